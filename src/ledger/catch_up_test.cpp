@@ -330,6 +330,60 @@ TEST_F(SmallNetworkCatchUpTest, TwoRunningCopiesDoNotOverspendBalance) {
   EXPECT_EQ(pay_at_two_copies(false), 1);
 }
 
+// Three of eight nodes have finished `leave` since the backup.
+class DepartureTest : public CatchUpTest {
+ protected:
+  DepartureTest() : CatchUpTest(8) {
+    for (sim::NodeHost& host : leavers) host.get_replicator().start_leaving();
+    world.run_for(1min);
+    for (const sim::NodeHost& host : leavers) {
+      EXPECT_THAT(call(host.identity.key_pair.public_key, wire::ReportDepartureRequest()),
+                  succeeds());
+    }
+  }
+
+  void restore_without_leavers() {
+    upload_file("clip", 5);
+    for (sim::NodeHost& host : leavers) host.kill_node();
+    ledger.reset();
+    world.run_for(10min);
+    serve_books(backup);
+    world.run_for(1min);
+  }
+
+  std::shared_ptr<Database> backup = copy_database(*database);
+  std::ranges::subrange<decltype(hosts)::iterator> leavers{hosts.begin() + 5, hosts.end()};
+};
+
+TEST_F(DepartureTest, RestoreDoesNotWaitForDepartedNodes) {
+  restore_without_leavers();
+  ASSERT_THAT(open_account(), succeeds());
+  EXPECT_EQ(get_debit(), 500);
+}
+
+TEST_F(DepartureTest, RestoreWaitsForNodesThatHaveReturned) {
+  for (sim::NodeHost& host : leavers) host.get_replicator().cancel_leaving();
+  world.run_for(11min);
+  restore_without_leavers();
+  EXPECT_THAT(open_account(), fails_with(ErrorCode::kUnavailable));
+}
+
+TEST_F(DepartureTest, RepeatedReportsCannotFillChangeLog) {
+  EXPECT_THAT(call(payer, wire::ReportDepartureRequest()), fails_with(ErrorCode::kNotFound));
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_THAT(call(hosts[0].identity.key_pair.public_key, wire::ReportDepartureRequest()),
+                succeeds());
+    world.run_for(1s);
+    get_status();
+  }
+  change_books([](sql::Connection& connection) {
+    auto change_count = connection.query_integer(
+        "SELECT COUNT(*) FROM change_log WHERE subject LIKE 'departure %'");
+    EXPECT_EQ(change_count.value_or(0), 3 + 16);
+    return change_count;
+  });
+}
+
 // The parameter is the number of witnesses that miss the manual deposit.
 class StaleWitnessTest : public SmallNetworkCatchUpTest, public testing::WithParamInterface<int> {};
 

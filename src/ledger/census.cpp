@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "core/utf8.hpp"
+#include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/chunk_health.hpp"
@@ -229,6 +230,9 @@ Task<Result<wire::Census>> Census::run_census() {
   Answers answers;
   CO_ASSIGN_OR_RETURN(answers.upgrading_ids,
                       co_await context_.read_books(accounting::list_upgrading_nodes));
+  // Read before the contacts, since only a record from after a departure shows a return.
+  CO_ASSIGN_OR_RETURN(const auto departed_ids,
+                      co_await context_.read_books(accounting::list_departed_nodes));
   const auto inspect = [&](RecordPtr record) {
     return inspect_node(context_, network_files_, witnesses_, std::move(record), answers);
   };
@@ -261,6 +265,7 @@ Task<Result<wire::Census>> Census::run_census() {
   }
 
   store_snapshot(std::move(answers.records), std::move(answers.prices));
+  CO_RETURN_IF_ERROR(co_await record_returned_nodes(departed_ids));
   summarize_bands(*snapshot_, answers);
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
   CO_ASSIGN_OR_RETURN(const size_t confirmed_count,
@@ -270,6 +275,17 @@ Task<Result<wire::Census>> Census::run_census() {
                      previous->get_records().size() != snapshot_->get_records().size();
   answers.census.set_unix_time_s(context_.get_unix_seconds());
   co_return answers.census;
+}
+
+Task<Result<>> Census::record_returned_nodes(std::vector<NodeId> departed_ids) {
+  for (const NodeId& id : departed_ids) {
+    const RecordPtr record = snapshot_->find_record(id);
+    if (!record || !record->has_positions()) continue;
+    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_departure, id, false,
+                                                     context_.get_unix_seconds()));
+    CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint());
+  }
+  co_return {};
 }
 
 Task<Result<>> Census::exchange_certificates(NodeMap nodes) {

@@ -48,6 +48,8 @@ class Census {
   Task<> save_probe(NodeId id, bool has_answered);
   Task<> run_requested();
   Task<Result<wire::Census>> run_census();
+  // Ends the departure of those of `departed_ids` that have positions in the snapshot.
+  Task<Result<>> record_returned_nodes(std::vector<NodeId> departed_ids);
   // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
   Task<Result<>> exchange_certificates(NodeMap nodes);
   void store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices);

@@ -1,5 +1,6 @@
 #include "ledger/node_registry.hpp"
 
+#include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
@@ -39,6 +40,7 @@ NodeRegistry::NodeRegistry(const Context& context, RpcServer& server)
     : context_(context), registrations_(context) {
   server.add_method(this, &NodeRegistry::register_node);
   server.add_method(this, &NodeRegistry::get_earnings);
+  server.add_method(this, &NodeRegistry::report_departure);
   server.add_method(this, &NodeRegistry::list_revocations);
 }
 
@@ -198,6 +200,14 @@ Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
   CO_ASSIGN_OR_RETURN(auto response, co_await context_.read_books(accounting::get_earnings, id));
   response.set_is_revoked(is_revoked(id));
   co_return response;
+}
+
+Task<Result<wire::ReportDepartureResponse>> NodeRegistry::report_departure(
+    const wire::ReportDepartureRequest& /*request*/, IncomingRequest& incoming) {
+  const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
+  CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_departure, id, true,
+                                                   context_.get_unix_seconds()));
+  co_return wire::ReportDepartureResponse();
 }
 
 Task<Result<wire::ListRevocationsResponse>> NodeRegistry::list_revocations(

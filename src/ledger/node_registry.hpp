@@ -48,6 +48,8 @@ class NodeRegistry {
                                                          IncomingRequest& incoming);
   Task<Result<wire::GetEarningsResponse>> get_earnings(const wire::GetEarningsRequest& request,
                                                        IncomingRequest& incoming);
+  Task<Result<wire::ReportDepartureResponse>> report_departure(
+      const wire::ReportDepartureRequest& request, IncomingRequest& incoming);
   Task<Result<wire::ListRevocationsResponse>> list_revocations(
       const wire::ListRevocationsRequest& request, IncomingRequest& incoming);
 

@@ -18,5 +18,6 @@ LARKSPUR_DEFINE_RPC(PutEntry, 67);
 LARKSPUR_DEFINE_RPC(ListEntries, 68);
 LARKSPUR_DEFINE_RPC(ExchangeNetworkFile, 69);
 LARKSPUR_DEFINE_RPC(CountLiveNodes, 74);
+LARKSPUR_DEFINE_RPC(ReportDeparture, 75);
 
 }  // namespace larkspur

@@ -93,6 +93,7 @@ void add_ledger_requests(Samples& samples, TappedCluster& tapped) {
   liveness.add_excluded_id_prefixes(1);
   liveness.set_grace_period_s(1);
   add_request(samples, liveness);
+  add_request(samples, wire::ReportDepartureRequest());
 
   wire::PutEntryRequest entry;
   entry.set_collection(wire::COLLECTION_VARIANTS);

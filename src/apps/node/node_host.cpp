@@ -16,6 +16,7 @@ namespace {
 
 constexpr Duration kRegistrationTimeout = 30s;
 constexpr Duration kEarningsTimeout = 5s;
+constexpr Duration kDepartureTimeout = 5s;
 constexpr Duration kPaddingTimeout = 60s;
 
 // Stays the same if the content of `data_directory` is lost. Containers can share a machine id or
@@ -125,6 +126,11 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
                      .payout_account{key},
                      .suspension_reason = response.suspension_reason(),
                      .is_revoked = response.is_revoked()};
+}
+
+Task<Result<>> NodeHost::report_departure() {
+  CO_RETURN_IF_ERROR(co_await ledger_.call(wire::ReportDepartureRequest(), kDepartureTimeout));
+  co_return {};
 }
 
 Task<> NodeHost::ensure_uplink_known() {

@@ -176,7 +176,12 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
                          make_port_mapper_hooks(node));
   EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
   HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
-  StatusPages pages(context, {config, node, *chunks, port_mapper, earnings, recorder, traffic});
+  DepartureReporter departure(
+      loop,
+      {.is_handed_off = [&node] { return node.get_status().replication.is_safe_to_switch_off; },
+       .send_report = [&host] { return host.report_departure(); }});
+  StatusPages pages(context,
+                    {config, node, *chunks, port_mapper, earnings, recorder, traffic, departure});
   StatusServer status_server(loop, pages);
   CO_RETURN_IF_ERROR(status_server.start_listening(config));
   publish_status_url(config, status_server.get_url());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "apps/node/departure_reporter.hpp"
 #include "apps/node/history_recorder.hpp"
 #include "apps/node/port_mapper.hpp"
 #include "apps/node/status_report.hpp"
@@ -21,6 +22,7 @@ class StatusPages final : public PageSource {
     EarningsCache& earnings;
     const HistoryRecorder& history;
     const TrafficMeter& traffic;
+    DepartureReporter& departure;
   };
 
   StatusPages(NetworkContext context, Sources sources)

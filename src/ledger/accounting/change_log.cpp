@@ -11,6 +11,7 @@ constexpr int64_t kBatchSize = 256;
 
 std::string get_subject(const wire::Change& change) {
   if (change.has_freeze()) return "freeze " + change.freeze().account();
+  if (change.has_departure()) return "departure " + encode_hex(change.departure().node_id());
   if (change.has_payout())
     return fmt::format("payout {} {}", change.payout().account(), change.payout().reference());
   return change.has_label() ? "label " + change.label().account() : "";
@@ -51,6 +52,11 @@ Result<wire::Change> get_latest_change(Connection& connection, const wire::Chang
           {get_subject(change)}));
   if (rows.empty()) return change;
   return parse_message<wire::Change>(rows[0][0].get_bytes());
+}
+
+Result<int64_t> count_related_changes(Connection& connection, const wire::Change& change) {
+  return connection.query_integer("SELECT COUNT(*) FROM change_log WHERE subject = $1",
+                                  {get_subject(change)});
 }
 
 Result<std::optional<int64_t>> find_change_cursor(Connection& connection,

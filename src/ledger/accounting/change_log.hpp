@@ -11,9 +11,11 @@ namespace larkspur::accounting {
 Result<> record_change(Connection& connection, wire::Change change, int64_t unix_time_s);
 // Appends `change` and returns true, unless the log has it.
 Result<bool> append_change(Connection& connection, const wire::Change& change);
-// Returns the change with the highest version for the same freeze, label or payout item as
-// `change`, or `change` if the log has none.
+// Returns the change with the highest version for the same freeze, label, departure or payout item
+// as `change`, or `change` if the log has none.
 Result<wire::Change> get_latest_change(Connection& connection, const wire::Change& change);
+// Returns the number of changes among which get_latest_change selects.
+Result<int64_t> count_related_changes(Connection& connection, const wire::Change& change);
 
 // Returns the length of the prefix, or nothing if the log has no such prefix.
 Result<std::optional<int64_t>> find_change_cursor(Connection& connection,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/sanctions.hpp"
@@ -95,6 +96,12 @@ Result<> replay_label(Connection& connection, const wire::Change& change) {
                             {latest.label().label(), change.label().account()});
 }
 
+Result<> replay_departure(Connection& connection, const wire::Change& change) {
+  ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(change.departure().node_id(), "node_id"));
+  ASSIGN_OR_RETURN(const wire::Change latest, get_latest_change(connection, change));
+  return set_departed(connection, id, latest.departure().has_departed());
+}
+
 Result<> replay_registration(Connection& connection, const wire::RegistrationChange& change,
                              int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(change.node_id(), "node_id"));
@@ -124,6 +131,7 @@ Result<> replay_change(Connection& connection, const wire::Change& change) {
   if (change.has_sanction()) return recover_sanctions(connection, {&change.sanction(), 1});
   if (change.has_payout()) return {};  // import_payout reads it from the log.
   if (change.has_label()) return replay_label(connection, change);
+  if (change.has_departure()) return replay_departure(connection, change);
   if (change.has_registration())
     return replay_registration(connection, change.registration(), change.unix_time_s());
   return make_error(ErrorCode::kUnsupportedVersion, "a newer release has changed the books");

@@ -130,7 +130,9 @@ Result<wire::Checkpoint> create_checkpoint(Connection& connection, int64_t id,
   }
   constexpr std::string_view kQuery = R"(
     SELECT (SELECT MAX(number) FROM checkpoints), (SELECT MAX(number) FROM payouts),
-           min_payout_number, (SELECT COUNT(*) FROM nodes WHERE state <> 'offline'),
+           min_payout_number,
+           (SELECT COUNT(*) FROM nodes WHERE state <> 'offline') -
+           (SELECT COUNT(*) FROM nodes WHERE has_departed = 1 AND state <> 'offline'),
            clock_step_count, clock_step_unix_time_s
     FROM books)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));

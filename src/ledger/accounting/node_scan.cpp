@@ -38,7 +38,8 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
                              int64_t receipt_count) {
   constexpr std::string_view kQuery = R"(
     SELECT node_id, is_reconciled, was_online,
-           (SELECT COUNT(*) FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0)
+           (SELECT COUNT(*) FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0),
+           has_departed
     FROM nodes)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
@@ -48,6 +49,9 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
   int64_t expected_count = 0;
   int64_t scanned_count = 0;
   for (const sql::Row& row : rows) {
+    const bool is_listed = listed_ids.contains(row[0].get_id<NodeId>());
+    // `min_count` omits a departed node too, so its scan must not replace that of another node.
+    if (row[4].get_integer() != 0 && !is_listed) continue;
     const bool was_online = state == RestoreState::kRestored && row[2].get_integer() != 0;
     if (row[1].get_integer() != 0) {
       ++scanned_count;
@@ -55,7 +59,7 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
     } else if (row[3].get_integer() != 0) {
       // A revoked node stays online in the books until the next census.
       if (was_online) --min_count;
-    } else if (was_online || listed_ids.contains(row[0].get_id<NodeId>())) {
+    } else if (was_online || is_listed) {
       ++expected_count;
     }
   }

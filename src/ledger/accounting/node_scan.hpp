@@ -25,8 +25,8 @@ Result<> replace_scan_state(Connection& connection, NodeScanState old_state,
                             NodeScanState new_state);
 
 // Fails with kUnavailable while a saved chunk is likely to have no scanned holder. It expects the
-// `listed_ids` and, in the state kRestored, the nodes that were online before. Fewer than
-// `receipt_count` of them may be missing, or a tenth.
+// `listed_ids` and, in the state kRestored, the nodes that were online before and have not
+// departed. Fewer than `receipt_count` of them may be missing, or a tenth.
 Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& listed_ids,
                              int64_t receipt_count);
 Result<> mark_payments_recovered(Connection& connection, int64_t restore_count,

@@ -174,6 +174,10 @@ Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection) {
   return select_node_ids(connection, "is_upgrading = 1");
 }
 
+Result<std::vector<NodeId>> list_departed_nodes(Connection& connection) {
+  return select_node_ids(connection, "has_departed = 1");
+}
+
 Result<bool> has_seen_node(Connection& connection) {
   ASSIGN_OR_RETURN(
       const auto row,

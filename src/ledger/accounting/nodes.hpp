@@ -68,6 +68,8 @@ Result<std::map<NodeId, int64_t>> list_failure_times(Connection& connection);
 
 // Returns the nodes of release 0.1.0 that no census has seen with their whole new share.
 Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection);
+// Returns the nodes that have finished `leave`, and have had no positions since.
+Result<std::vector<NodeId>> list_departed_nodes(Connection& connection);
 Result<bool> has_seen_node(Connection& connection);
 
 Result<int64_t> count_nodes(Connection& connection);

@@ -221,6 +221,7 @@ constexpr std::array kVersion3Statements = {
     "ALTER TABLE accounts ADD COLUMN interim_payout_number BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE accounts ADD COLUMN is_freeze_restored BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN was_online BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE nodes ADD COLUMN has_departed BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN failure_unix_time_s BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE nodes ADD COLUMN is_upgrading BIGINT NOT NULL DEFAULT 0",
     "UPDATE nodes SET is_upgrading = 1 WHERE last_seen_unix_time_s = 0",
@@ -244,6 +245,7 @@ constexpr std::array kVersion3Statements = {
     "UPDATE books SET has_witnesses = 2 WHERE payment_count > 0 AND EXISTS (SELECT 1 FROM nodes)",
     "UPDATE books SET has_witnesses = 1 WHERE EXISTS (SELECT 1 FROM nodes WHERE "
     "last_seen_unix_time_s > 0)",
+    "CREATE INDEX nodes_departed ON nodes (has_departed, state) WHERE has_departed = 1",
     "CREATE INDEX change_log_versions ON change_log (version)",
     "CREATE INDEX change_log_subjects ON change_log (subject, version)",
     "CREATE INDEX accounts_frozen ON accounts (account) WHERE is_frozen = 1",

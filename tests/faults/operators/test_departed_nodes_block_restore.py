@@ -13,7 +13,6 @@ from harness.programs import run_program
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_departed_nodes_block_restore(stack, directory):
     network = start_network(stack, directory, 8)
     client = network.create_client("client", BALANCE)

@@ -1,0 +1,39 @@
+#include "apps/node/departure_reporter.hpp"
+
+namespace larkspur::node_app {
+namespace {
+
+// With the wait for the earnings, shorter than the timeout of a status request.
+constexpr Duration kMaxWaitDuration = 2s;
+constexpr Duration kCheckInterval = 1min;
+
+}  // namespace
+
+DepartureReporter::DepartureReporter(EventLoop& loop, Hooks hooks)
+    : hooks_(std::move(hooks)), check_requested_(loop), attempt_ended_(loop), tasks_(loop) {
+  tasks_.spawn(send_reports());
+}
+
+Task<> DepartureReporter::wait_for_report() {
+  if (!hooks_.is_handed_off()) {
+    state_ = State::kUnsent;
+  } else if (state_ == State::kUnsent) {
+    check_requested_.notify_all();
+    co_await attempt_ended_.wait_for(kMaxWaitDuration);
+  }
+}
+
+Task<> DepartureReporter::send_reports() {
+  while (true) {
+    if (!hooks_.is_handed_off()) {
+      state_ = State::kUnsent;
+    } else if (state_ != State::kSent) {
+      const Result<> result = co_await hooks_.send_report();
+      state_ = result ? State::kSent : State::kFailed;
+      attempt_ended_.notify_all();
+    }
+    co_await check_requested_.wait_for(kCheckInterval);
+  }
+}
+
+}  // namespace larkspur::node_app

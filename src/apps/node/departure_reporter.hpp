@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+
+#include "core/result.hpp"
+#include "core/task_scope.hpp"
+
+namespace larkspur::node_app {
+
+// Tells the ledger when the node has handed off all its chunks, so that no restore waits for it.
+class DepartureReporter {
+ public:
+  struct Hooks {
+    std::function<bool()> is_handed_off;
+    std::function<Task<Result<>>()> send_report;
+  };
+
+  DepartureReporter(EventLoop& loop, Hooks hooks);
+
+  // Call before the verdict is shown, after which the operator may stop the node. It waits briefly
+  // for the first attempt at a report that is due, so `leave` also works without the ledger.
+  Task<> wait_for_report();
+
+ private:
+  enum class State { kUnsent, kFailed, kSent };
+
+  Task<> send_reports();
+
+  Hooks hooks_;
+  State state_ = State::kUnsent;
+  Condition check_requested_;
+  Condition attempt_ended_;
+  TaskScope tasks_;
+};
+
+}  // namespace larkspur::node_app
