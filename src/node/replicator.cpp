@@ -79,7 +79,8 @@ struct Replicator::Components {
     }
     response.set_has_spare_space(space.has_spare_space());
     response.set_has_member_space(space.has_member_space());
-    response.set_loss_count(counters.corrupt_chunk_count + store.get_usage().recovery_count);
+    const StoreUsage usage = store.get_usage();
+    response.set_loss_count(usage.unlisted_chunk_count + usage.recovery_count);
     response.set_is_handing_off(!handoff.is_complete());
     co_return response;
   }
@@ -285,6 +286,7 @@ ReplicationStatus Replicator::get_status() const {
       .is_leaving = is_leaving,
       .is_safe_to_switch_off = verdict_age.has_value(),
       .leave_verdict_age = verdict_age,
+      .intact_handoff_age = parts.departure.and_then(&retention::Departure::get_confirmation_age),
       .is_leave_blocked = parts.departure && parts.departure->is_blocked(),
       .is_handing_off = !parts.handoff.is_complete(),
       .owed_bytes = parts.space.get_owed_usage().stored_bytes,
@@ -297,8 +299,9 @@ ReplicationStatus Replicator::get_status() const {
   } else if (const Result<> space = check_free_space(); !space && status.state_reason.empty()) {
     status.state_reason = "too full to quote: " + space.error().message;
   } else if (usage.unreadable_segment_count > 0 && status.state_reason.empty()) {
-    status.state_reason = fmt::format("{} segment files have read errors; check the disk",
-                                      usage.unreadable_segment_count);
+    status.state_reason =
+        fmt::format("{} segment files are partly unreadable or missing; check the disk",
+                    usage.unreadable_segment_count);
   }
   return status;
 }

@@ -57,8 +57,10 @@ struct StoreUsage {
   // Rises whenever the store has lost or found chunks that no operation has named.
   uint64_t recovery_count = 0;
   uint64_t lost_chunk_count = 0;  // In those events.
-  // These files could not be scanned yet, and may have chunks that the store does not list.
+  // These files are damaged or missing, and may have chunks whose addresses are unknown.
   uint64_t unreadable_segment_count = 0;
+  // All chunks that have left the index without remove_chunk, also in a cancelled read.
+  uint64_t unlisted_chunk_count = 0;
 };
 
 // A node's chunks. It verifies no payment proof. A chunk is visible to every method only once it
@@ -106,7 +108,7 @@ class ChunkStore {
   // store without files has none.
   virtual Task<Result<>> refresh_index() { co_return {}; }
 
-  // Returns the unlisted chunks whose records read as corrupt, and may yet become intact.
+  // Returns the unlisted chunks whose records are corrupt or missing, and may yet become intact.
   virtual Task<Result<std::vector<ChunkAddress>>> list_corrupt_chunks() {
     co_return std::vector<ChunkAddress>();
   }

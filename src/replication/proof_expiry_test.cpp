@@ -117,7 +117,14 @@ TEST_F(LeaveVerdict, IsWithdrawnForOneChunkThatRunningHoldersLose) {
 }
 
 TEST_F(LeaveVerdict, IsWithdrawnForALossThatNoHolderHasNoticed) {
-  EXPECT_KNOWN_BUG(reacts_to_single_loss(/*do_holders_notice=*/false));
+  EXPECT_TRUE(reacts_to_single_loss(/*do_holders_notice=*/false));
+}
+
+TEST_F(LeaveVerdict, IsWithdrawnForCorruptionThatNoHolderHasRead) {
+  const ChunkAddress address = network.addresses.front();
+  for (size_t index = 0; index < 6; ++index)
+    network.nodes[index].get_replicas().at(address).is_corrupt = true;
+  EXPECT_KNOWN_BUG(wait_for_verdict(false, 50s));
 }
 
 TEST_F(LeaveVerdict, IsWithheldForALastCopyThatReadsAsCorrupt) {
@@ -161,6 +168,19 @@ TEST_F(LeaveVerdict, IsCheckedAgainOnRequest) {
   leaver.get_replicator().start_leaving();
   network.world.run_for(2s);
   EXPECT_LE(leaver.get_replicator().get_status().leave_verdict_age.value(), 2s);
+}
+
+// A removal changes no loss count, as no loss does in release 0.2.0.
+TEST_F(LeaveVerdict, CoversEveryChunkAfterARequest) {
+  leaver.host.link.latency = 1s;
+  network.world.run_for(1min);
+  const ChunkAddress address = network.addresses.front();
+  for (size_t index = 0; index < 6; ++index) {
+    ChunkStore& store = network.nodes[index].get_replicator().get_store();
+    ASSERT_TRUE(network.world.run_task(store.remove_chunk(address)));
+  }
+  leaver.get_replicator().start_leaving();
+  EXPECT_TRUE(wait_for_verdict(false, 50s));
 }
 
 TEST_F(LeaveVerdict, NamesALackOfOtherNodes) {

@@ -40,8 +40,9 @@ struct ReplicationStatus {
   bool is_leaving = false;
   // The node is leaving, and the other holders have proved each of its chunks.
   bool is_safe_to_switch_off = false;
-  std::optional<Duration> leave_verdict_age;  // Since the start of the last check of that.
-  bool is_leave_blocked = false;              // See Departure::is_blocked.
+  std::optional<Duration> leave_verdict_age;   // Since the start of the last check of that.
+  std::optional<Duration> intact_handoff_age;  // The same without the damaged records.
+  bool is_leave_blocked = false;               // See Departure::is_blocked.
   // It has chunks that no peer can fetch from it and that their members have not confirmed.
   bool is_handing_off = false;
   uint64_t owed_bytes = 0;  // The stored bytes of its own share, which set its price.

@@ -45,17 +45,18 @@ std::optional<Duration> Departure::get_confirmation_age() const {
 
 std::string Departure::describe_progress() const {
   if (get_verdict_age()) return "all chunks are handed off: it is safe to switch off";
-  if (get_confirmation_age() && corrupt_count_ > 0) {
-    return fmt::format(
-        "the intact chunks are handed off, but {} that read as corrupt lack {} other copies; check "
-        "the disk and its cable, restart the node, and keep the data directory",
-        corrupt_count_, context_.get_parameters().group_size);
-  }
   if (get_confirmation_age()) {
+    const std::string cause =
+        corrupt_count_ > 0
+            ? fmt::format("{} corrupt or missing ones are not known to have {} other copies",
+                          corrupt_count_, context_.get_parameters().group_size)
+            : fmt::format("{} segment files are partly unreadable or missing, and may hold others",
+                          store_.get_usage().unreadable_segment_count);
     return fmt::format(
-        "the readable chunks are handed off, but {} segment files have read errors and may hold "
-        "others; check the disk, and keep the data directory",
-        store_.get_usage().unreadable_segment_count);
+        "the intact chunks are handed off, but {}; check the disk and its cable, restart the node, "
+        "and keep the data directory; if the damage is permanent, run 'larkspur-node leave "
+        "--ignore-damaged'",
+        cause);
   }
   if (lacks_holders()) {
     return fmt::format(
@@ -77,7 +78,7 @@ Task<> Departure::run_passes() {
   for (Backoff delay(replication::kMinPeerBackoff, replication::kHandoffInterval);;) {
     // The first delay lets the other holders learn that this node has withdrawn.
     if (!is_check_requested_) co_await check_requested_.wait_for(delay.take_delay(context_.random));
-    is_check_requested_ = false;
+    if (std::exchange(is_check_requested_, false)) monitor_.forget_confirmations();
     if (const uint64_t count = store_.get_usage().recovery_count;
         std::exchange(recovery_count_, count) != count)
       restart_checks();

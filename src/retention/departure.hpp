@@ -18,7 +18,7 @@ class Departure {
     needs_full_pass_ = true;
     verdict_age_.reset();
   }
-  // Starts the next pass without its delay.
+  // Starts the next pass without its delay, and has it ask about all chunks.
   void request_check() {
     is_check_requested_ = true;
     check_requested_.notify_all();
@@ -26,6 +26,8 @@ class Departure {
   // Returns the time since the start of the check on which the verdict rests, or nothing while it
   // is not safe to switch off.
   std::optional<Duration> get_verdict_age() const;
+  // As get_verdict_age, for the chunks that the store lists.
+  std::optional<Duration> get_confirmation_age() const;
   // Returns whether the other nodes are too few, or all that remains is unreadable or corrupt.
   bool is_blocked() const;
   // Describes the progress, for the operator.
@@ -39,8 +41,6 @@ class Departure {
   };
 
   bool lacks_holders() const { return holder_count_ < context_.get_parameters().group_size; }
-  // As get_verdict_age, for the chunks that the store lists.
-  std::optional<Duration> get_confirmation_age() const;
   Task<> run_passes();
   // Renews or withdraws the verdict. It sends no chunk before that, which would hide a loss.
   Task<> update_verdict();

@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <chrono>
 #include <map>
+#include <set>
 
 namespace larkspur::storage {
 namespace {
 
 constexpr const char* kIndexFileName = "index.sqlite";
-// A sequence of addresses. A scan cannot find those of records whose headers read wrong too.
-constexpr const char* kCorruptFileName = "corrupt-addresses";
-constexpr const char* kCorruptLocationsFileName = "corrupt-locations";
 // Far more than one change of the index needs.
 constexpr uint64_t kMaxHiddenBytes = kMiB;
 // A newer empty segment may be one that another program has begun to restore.
@@ -23,43 +21,22 @@ void log_failure(const Result<>& result) {
   if (!result) spdlog::warn("chunk store: {}", result.error().message);
 }
 
-Result<> append_addresses(const std::filesystem::path& path, const AddressSet& addresses) {
-  std::string bytes;
-  for (const ChunkAddress& address : addresses) bytes += address.to_bytes();
-  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kCreate));
-  ASSIGN_OR_RETURN(const auto status, file.get_status());
-  RETURN_IF_ERROR(file.write_at(status.size - status.size % ChunkAddress::kSize, bytes));
-  RETURN_IF_ERROR(sync_file_data(file));
-  return status.size == 0 ? sync_directory(path.parent_path()) : Result<>();
-}
-
-AddressSet read_addresses(const std::filesystem::path& path) {
-  const std::string bytes = read_file(path, kGiB).value_or("");
-  AddressSet addresses;
-  for (size_t end = ChunkAddress::kSize; end <= bytes.size(); end += ChunkAddress::kSize) {
-    addresses.insert(
-        ChunkAddress::from_bytes(bytes.substr(end - ChunkAddress::kSize, ChunkAddress::kSize))
-            .value());
-  }
-  return addresses;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions options) {
   RETURN_IF_ERROR(ensure_directory(options.directory));
   ASSIGN_OR_RETURN(PinnedDirectory directory, PinnedDirectory::open(options.directory));
+  DamageLog damage_log(directory);
   SegmentDirectory segments(std::move(directory), options.sync_segment, options.min_block_size);
   // Any other error is left to the first put, so that a full disk still serves reads.
   if (const auto probe = segments.probe_disk();
       !probe && probe.error().code == ErrorCode::kInvalidDataDirectory) {
     return std::unexpected(probe.error());
   }
-  ASSIGN_OR_RETURN(auto index, recover_index(options.directory / kIndexFileName, segments));
-  auto store =
-      std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index));
-  store->corrupt_records_ = {read_addresses(store->options_.directory / kCorruptFileName),
-                             read_addresses(store->options_.directory / kCorruptLocationsFileName)};
+  ASSIGN_OR_RETURN(auto index,
+                   recover_index(options.directory / kIndexFileName, segments, damage_log));
+  auto store = std::make_unique<BlockingStore>(std::move(options), std::move(segments),
+                                               std::move(index), std::move(damage_log));
   log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
   RETURN_IF_ERROR(store->update_segments(0));
@@ -77,8 +54,11 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
 }
 
 BlockingStore::BlockingStore(SegmentStoreOptions options, SegmentDirectory segments,
-                             std::unique_ptr<ChunkIndex> index)
-    : options_(std::move(options)), segments_(std::move(segments)), index_(std::move(index)) {}
+                             std::unique_ptr<ChunkIndex> index, DamageLog damage_log)
+    : options_(std::move(options)),
+      segments_(std::move(segments)),
+      index_(std::move(index)),
+      damage_log_(std::move(damage_log)) {}
 
 std::vector<Result<>> BlockingStore::put_chunks(const std::vector<NewChunk>& chunks) {
   const std::scoped_lock lock(write_mutex_);
@@ -150,8 +130,12 @@ Result<> BlockingStore::refresh_index() {
 Result<std::vector<ChunkAddress>> BlockingStore::list_corrupt_chunks() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(check_index());
+  std::set<ChunkAddress> candidates;
+  for (const RecordLocation& location : damage_log_.get_records())
+    candidates.insert(location.address);
+  for (const ChunkAddress& address : follower_.list_guessed_addresses()) candidates.insert(address);
   std::vector<ChunkAddress> addresses;
-  for (const ChunkAddress& address : corrupt_records_.addresses) {
+  for (const ChunkAddress& address : candidates) {
     ASSIGN_OR_RETURN(const auto location, index_->find_record(address));
     if (!location) addresses.push_back(address);
   }
@@ -170,8 +154,13 @@ Result<> BlockingStore::maintain_index() {
 StoreUsage BlockingStore::get_usage() const {
   const std::shared_lock lock(index_mutex_);
   if (!index_) return last_usage_;
-  return {index_->get_chunk_count(), index_->get_byte_count(), capacity_bytes_,
-          recovery_count_,           lost_chunk_count_,        unreadable_segment_count_};
+  return {index_->get_chunk_count(),
+          index_->get_byte_count(),
+          capacity_bytes_,
+          recovery_count_,
+          lost_chunk_count_,
+          unreadable_segment_count_,
+          lost_chunk_count_ + discarded_chunk_count_};
 }
 
 bool BlockingStore::may_contain(const ChunkAddress& address) const {
@@ -196,7 +185,8 @@ Result<> BlockingStore::rebuild_index() {
   index.reset();
   writer_.reset();
   follower_ = {};
-  ASSIGN_OR_RETURN(index, recover_index(options_.directory / kIndexFileName, segments_));
+  ASSIGN_OR_RETURN(index,
+                   recover_index(options_.directory / kIndexFileName, segments_, damage_log_));
   lock.lock();
   index_ = std::move(index);
   ++recovery_count_;
@@ -204,9 +194,9 @@ Result<> BlockingStore::rebuild_index() {
 }
 
 Result<> BlockingStore::update_segments(size_t max_ambiguous_count) {
-  ASSIGN_OR_RETURN(
-      const auto change,
-      follower_.update_index(*index_, segments_, max_ambiguous_count, corrupt_records_));
+  ASSIGN_OR_RETURN(const auto change,
+                   follower_.update_index(*index_, segments_, max_ambiguous_count, damage_log_));
+  damage_log_.add_records({});
   if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
   lost_chunk_count_ += change.lost_chunk_count;
   if (change.lost_chunk_count + change.found_chunk_count > 0) {
@@ -245,30 +235,18 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
 // Repair skips what is listed, so the other records that the same damage has taken are unlisted
 // too. Nothing is erased: the file may be restored, or the disk may return the right bytes later.
 Result<> BlockingStore::discard_record(const RecordLocation& location) {
-  AddressSet addresses{location.address};
-  AddressSet location_hashes{hash_location(location.segment_id, location.offset)};
+  damage_log_.add_records({&location, 1});
   if (!segments_.read_proof(location)) {
     const auto is_neighbor = [&](const RecordLocation& other) {
       return other.segment_id == location.segment_id && other != location;
     };
     ASSIGN_OR_RETURN(const auto lost_locations,
-                     hide_erased_records(*index_, segments_, is_neighbor));
+                     hide_erased_records(*index_, segments_, damage_log_, is_neighbor));
     lost_chunk_count_ += lost_locations.size();
     if (!lost_locations.empty()) ++recovery_count_;
-    for (const RecordLocation& lost : lost_locations) {
-      addresses.insert(lost.address);
-      location_hashes.insert(hash_location(lost.segment_id, lost.offset));
-    }
   }
-  if (segments_.check_attached()) {
-    Result<> appended = append_addresses(options_.directory / kCorruptFileName, addresses);
-    if (appended)
-      appended = append_addresses(options_.directory / kCorruptLocationsFileName, location_hashes);
-    log_failure(appended);
-  }
-  corrupt_records_.addresses.merge(addresses);
-  corrupt_records_.location_hashes.merge(location_hashes);
   index_->hide_record(location);
+  ++discarded_chunk_count_;
   log_failure(index_->remove_hidden_records());
   // Each append would cause another scan of the segment, and a restore would overwrite it.
   if (writer_ && writer_->get_id() == location.segment_id) writer_.reset();
@@ -359,6 +337,8 @@ Result<> BlockingStore::collect_garbage() {
       failed_erasures_.push_back(location);
       continue;
     }
+    // A record without an intact header is not erased, and a scan could not identify it.
+    if (replacement && !segments_.read_proof(location)) damage_log_.add_records({&location, 1});
     if (const auto erased = segments_.erase_record(location); !erased) {
       failed_erasures_.push_back(location);
       return std::unexpected(erased.error());

@@ -34,7 +34,7 @@ class BlockingStore {
  public:
   static Result<std::unique_ptr<BlockingStore>> open(SegmentStoreOptions options);
   BlockingStore(SegmentStoreOptions options, SegmentDirectory segments,
-                std::unique_ptr<ChunkIndex> index);
+                std::unique_ptr<ChunkIndex> index, DamageLog damage_log);
 
   // Stores `chunks`, whose records total at most kMaxBatchSize, with one sync. Returns one result
   // per chunk.
@@ -93,12 +93,13 @@ class BlockingStore {
   mutable std::shared_mutex index_mutex_;
   std::atomic<uint64_t> recovery_count_ = 0;
   std::atomic<uint64_t> lost_chunk_count_ = 0;
+  std::atomic<uint64_t> discarded_chunk_count_ = 0;
   std::atomic<uint64_t> unreadable_segment_count_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
   SegmentFollower follower_;
-  CorruptRecords corrupt_records_;
+  DamageLog damage_log_;
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -164,7 +164,9 @@ Result<> ChunkIndex::forget_garbage(const RecordLocation& location) {
 }
 
 Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
-    const std::map<SegmentId, uint64_t>& file_sizes) {
+    const std::map<SegmentId, uint64_t>& file_sizes,
+    const std::function<void(const RecordLocation&)>& visit,
+    const std::function<void()>& prepare_removal) {
   const std::scoped_lock lock(mutex_);
   std::map<SegmentId, uint64_t> retained_sizes;
   std::vector<int64_t> lost_ids;
@@ -177,6 +179,16 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
     }
   }));
   if (lost_ids.empty()) return retained_sizes;
+  const auto has_records = [&](int64_t id) {
+    return record_sizes_[static_cast<SegmentId>(id)] > 0;
+  };
+  if (std::ranges::any_of(lost_ids, has_records)) {
+    RETURN_IF_ERROR(database_.for_each_row("SELECT * FROM chunks", {}, [&](const sqlite::Row& row) {
+      const RecordLocation location = get_location(row);
+      if (!retained_sizes.contains(location.segment_id)) visit(location);
+    }));
+    prepare_removal();
+  }
   RETURN_IF_ERROR(database_.run_transaction([&]() -> Result<> {
     for (const int64_t id : lost_ids) {
       RETURN_IF_ERROR(database_.execute("DELETE FROM segments WHERE id = ?", {id}));

@@ -55,9 +55,12 @@ class ChunkIndex {
   Result<> forget_garbage(const RecordLocation& location);
 
   // Forgets each segment, with its records, that `file_sizes` lacks or lists as shorter than its
-  // indexed size. Returns the indexed sizes of the others.
+  // indexed size. Visits those records first, and then calls `prepare_removal`.
+  // Returns the indexed sizes of the others.
   Result<std::map<SegmentId, uint64_t>> retain_segments(
-      const std::map<SegmentId, uint64_t>& file_sizes);
+      const std::map<SegmentId, uint64_t>& file_sizes,
+      const std::function<void(const RecordLocation&)>& visit,
+      const std::function<void()>& prepare_removal);
 
   // Continues the verification of the rows, whose result is_corrupt reports.
   void verify_next_rows();

@@ -40,6 +40,15 @@ void encode_header(const RecordLocation& location, std::string_view proof, uint1
   std::fill(std::ranges::copy(header, block.begin()).out, block.end(), 0);
 }
 
+RecordLocation decode_unverified_fields(SegmentId segment_id, uint64_t offset,
+                                        std::string_view bytes) {
+  return {.address = *ChunkAddress::from_bytes(bytes.substr(kAddressOffset, ChunkAddress::kSize)),
+          .segment_id = segment_id,
+          .offset = offset,
+          .proof_size = decode_big_endian<uint16_t>(&bytes[kProofSizeOffset]),
+          .payload_size = decode_big_endian<uint32_t>(&bytes[kPayloadSizeOffset])};
+}
+
 }  // namespace
 
 void encode_record(const RecordLocation& location, const StoredChunk& chunk,
@@ -65,12 +74,7 @@ Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offse
   if (bytes.size() < kRecordHeaderSize || !bytes.starts_with(kMagic)) {
     return make_error(ErrorCode::kCorruptData, "no record starts at offset {}", offset);
   }
-  RecordLocation location{
-      .address = *ChunkAddress::from_bytes(bytes.substr(kAddressOffset, ChunkAddress::kSize)),
-      .segment_id = segment_id,
-      .offset = offset,
-      .proof_size = decode_big_endian<uint16_t>(&bytes[kProofSizeOffset]),
-      .payload_size = decode_big_endian<uint32_t>(&bytes[kPayloadSizeOffset])};
+  RecordLocation location = decode_unverified_fields(segment_id, offset, bytes);
   const auto fields = bytes.substr(kVersionOffset, location.get_proof_end() - kVersionOffset);
   if (bytes.size() < location.get_proof_end() ||
       !bytes.substr(kChecksumOffset).starts_with(compute_checksum(segment_id, offset, fields))) {
@@ -93,13 +97,29 @@ Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offse
   return location;
 }
 
-bool has_record_magic(std::span<const char, kBlockSize> block) {
-  return std::string_view(block.data(), block.size()).starts_with(kMagic);
-}
+bool has_record_magic(std::string_view block) { return block.starts_with(kMagic); }
 
-ChunkAddress decode_unverified_address(std::span<const char, kBlockSize> block) {
-  return ChunkAddress::from_bytes(std::string_view(&block[kAddressOffset], ChunkAddress::kSize))
-      .value();
+std::optional<RecordLocation> guess_location(SegmentId segment_id, uint64_t offset,
+                                             std::string_view bytes) {
+  if (bytes.size() < kRecordHeaderSize) return std::nullopt;
+  RecordLocation location = decode_unverified_fields(segment_id, offset, bytes);
+  if (location.proof_size <= kMaxProofSize && location.payload_size > 0 &&
+      location.get_record_size() <= bytes.size()) {
+    // The checksum confirms the payload's hash if only the address field is damaged.
+    const ChunkAddress hash = compute_chunk_address(
+        bytes.substr(get_payload_offset(location, bytes), location.payload_size));
+    std::string header(bytes.substr(0, kBlockSize));
+    header.replace(kAddressOffset, ChunkAddress::kSize, hash.get_view());
+    return decode_record_header(segment_id, offset, header).value_or(location);
+  }
+  location.proof_size = 0;
+  location.payload_size = kMaxChunkSize;
+  if (has_record_magic(bytes)) return location;
+  // A record of kLeadingPaddingVersion has none of its payload in the first block.
+  if (bytes.size() < kMaxRecordSize || is_zero_filled(bytes.substr(kBlockSize, kBlockSize)))
+    return location.address == ChunkAddress{} ? std::nullopt : std::optional(location);
+  location.address = compute_chunk_address(bytes.substr(kBlockSize));
+  return location;
 }
 
 }  // namespace larkspur::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -58,8 +59,14 @@ size_t get_payload_offset(const RecordLocation& location, std::string_view recor
 Result<RecordLocation> decode_record_header(SegmentId segment_id, uint64_t offset,
                                             std::string_view bytes);
 
-// Both inspect a block that decode_record_header has rejected. The address may be wrong too.
-bool has_record_magic(std::span<const char, kBlockSize> block);
-ChunkAddress decode_unverified_address(std::span<const char, kBlockSize> block);
+bool has_record_magic(std::string_view block);
+inline bool is_zero_filled(std::string_view bytes) {
+  return bytes.find_first_not_of('\0') == std::string_view::npos;
+}
+
+// Returns the probable address and size of a record whose header decode_record_header has rejected.
+// `bytes` are kMaxRecordSize bytes from `offset`, or fewer if no more are readable.
+std::optional<RecordLocation> guess_location(SegmentId segment_id, uint64_t offset,
+                                             std::string_view bytes);
 
 }  // namespace larkspur::storage

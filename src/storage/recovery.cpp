@@ -4,46 +4,59 @@
 
 #include <algorithm>
 
+#include "storage/damage_analyzer.hpp"
+
 namespace larkspur::storage {
 namespace {
 
 constexpr size_t kRecordsPerTransaction = 8192;
 // A bad sector delays writes, so the updates between two scans of it double up to this number.
 constexpr uint64_t kMaxRetryUpdateCount = 256;
+// Bounds the memory of the DamageLog, and the queries of `leave`, if a whole store is deleted.
+constexpr size_t kMaxLoggedRecordCount = 8192;
 
-// Indexes the rest of one segment. A read error may be transient, so the indexed size stops before
-// the first one, and the next start scans from there again.
+// Indexes the rest of one segment. Damage may be transient, so the indexed size advances only if
+// the index or the log has each record below it.
 class SegmentIndexer {
  public:
-  SegmentIndexer(ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
-                 uint64_t file_size, uint64_t indexed_size)
+  SegmentIndexer(ChunkIndex& index, const SegmentDirectory& segments, DamageLog& log, SegmentId id,
+                 DamageAnalyzer::Range range)
       : index_(index),
         segments_(segments),
+        log_(log),
         id_(id),
-        file_size_(file_size),
-        readable_size_(file_size),
-        indexed_size_(indexed_size) {}
+        range_(range),
+        analyzer_(segments, log, id, range) {}
 
-  Result<> index_from(uint64_t offset) {
+  Result<> index_records() {
     ASSIGN_OR_RETURN(garbage_, index_.list_garbage());
     RETURN_IF_ERROR(segments_.scan_segment(
-        id_, offset, [this](const RecordLocation& location) { return add_record(location); },
-        [this](uint64_t error_offset, const Error& error) { note_read_error(error_offset, error); },
-        [this](uint64_t header_offset, const ChunkAddress& address) {
-          corrupt_headers_[header_offset] = address;
+        id_, range_.start_offset,
+        [this](const RecordLocation& location) { return add_record(location); },
+        [this](uint64_t offset, const Result<std::string_view>& block) {
+          if (!block) note_read_error(offset, block.error());
+          analyzer_.add_rejected_block(offset, block);
         }));
-    return commit_records(file_size_);
+    log_.add_records(corrupt_locations_);
+    const bool is_accounted =
+        !has_read_error_ && !has_unidentified_block() && get_guessed_addresses().empty();
+    return commit_records(is_accounted ? range_.file_size : range_.indexed_size);
   }
 
   bool has_read_error() const { return has_read_error_; }
-  AddressSet take_corrupt_addresses() { return std::move(corrupt_addresses_); }
-  // Returns their unverified addresses by offset.
-  const std::map<uint64_t, ChunkAddress>& get_corrupt_headers() const { return corrupt_headers_; }
+  bool has_unidentified_block() const { return analyzer_.has_unidentified_block(); }
+  bool has_corrupt_record() const {
+    return !corrupt_locations_.empty() || !get_guessed_addresses().empty();
+  }
+  const std::vector<ChunkAddress>& get_guessed_addresses() const {
+    return analyzer_.get_guessed_addresses();
+  }
 
  private:
   Result<> add_record(const RecordLocation& location) {
+    analyzer_.add_record(location);
     if (locations_.size() == kRecordsPerTransaction)
-      RETURN_IF_ERROR(commit_records(location.offset));
+      RETURN_IF_ERROR(commit_records(range_.indexed_size));
     ASSIGN_OR_RETURN(const bool is_admitted, admit_record(location));
     if (is_admitted) locations_.push_back(location);
     return {};
@@ -54,8 +67,9 @@ class SegmentIndexer {
   Result<bool> admit_record(const RecordLocation& location) {
     ASSIGN_OR_RETURN(const auto listed_copy, index_.find_record(location.address));
     if (listed_copy == location || std::ranges::count(garbage_, location) > 0) return false;
-    const bool may_be_torn = location.offset + kMaxBatchSize >= file_size_;
-    if (!may_be_torn && !listed_copy && location.offset >= indexed_size_) return true;
+    if (!may_be_torn(location.offset, range_.file_size) && !listed_copy &&
+        location.offset >= range_.indexed_size && !log_.find_record(id_, location.offset))
+      return true;
     const auto chunk = segments_.read_chunk(location);
     if (chunk) return true;
     if (chunk.error().code != ErrorCode::kCorruptData) {
@@ -63,7 +77,7 @@ class SegmentIndexer {
       // Each later read verifies the record.
       return !listed_copy;
     }
-    if (!listed_copy) corrupt_addresses_.insert(location.address);
+    if (!listed_copy) corrupt_locations_.push_back(location);
     // A corrupt record may become intact, so only a verified copy permits its erasure.
     if (listed_copy && segments_.read_chunk(*listed_copy)) {
       if (const auto erased = segments_.erase_record(location); !erased)
@@ -75,39 +89,60 @@ class SegmentIndexer {
 
   void note_read_error(uint64_t offset, const Error& error) {
     spdlog::warn("offset {}: {}", offset, error.message);
-    readable_size_ = std::min(readable_size_, offset);
     has_read_error_ = true;
   }
 
-  Result<> commit_records(uint64_t scanned_size) {
-    const uint64_t size = std::max(indexed_size_, std::min(scanned_size, readable_size_));
+  Result<> commit_records(uint64_t size) {
     // A scan that finds nothing must succeed on a full disk.
-    if (locations_.empty() && size == indexed_size_) return {};
+    if (locations_.empty() && size == range_.indexed_size) return {};
     return index_.add_records(id_, size, std::exchange(locations_, {}));
   }
 
   ChunkIndex& index_;
   const SegmentDirectory& segments_;
+  DamageLog& log_;
   SegmentId id_;
-  uint64_t file_size_;
-  uint64_t readable_size_;
-  uint64_t indexed_size_;  // Before this scan.
+  DamageAnalyzer::Range range_;
+  DamageAnalyzer analyzer_;
   bool has_read_error_ = false;
-  AddressSet corrupt_addresses_;
-  std::map<uint64_t, ChunkAddress> corrupt_headers_;
+  std::vector<RecordLocation> corrupt_locations_;
   std::vector<RecordLocation> garbage_;
   std::vector<RecordLocation> locations_;
 };
 
-Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments) {
+// As ChunkIndex::retain_segments, but first adds the records that the files lack to `log`.
+Result<std::map<SegmentId, uint64_t>> retain_segments(
+    ChunkIndex& index, const std::map<SegmentId, uint64_t>& file_sizes, DamageLog& log) {
+  std::vector<RecordLocation> entries;
+  std::map<SegmentId, uint64_t> required_sizes;
+  const auto visit = [&](const RecordLocation& location) {
+    const SegmentId id = location.segment_id;
+    const uint64_t end = location.offset + location.get_record_size();
+    if ((file_sizes.contains(id) && file_sizes.at(id) >= end) ||
+        log.find_record(id, location.offset))
+      return;
+    if (log.get_records().size() + entries.size() < kMaxLoggedRecordCount) {
+      entries.push_back(location);
+    } else {
+      required_sizes[id] = std::max(required_sizes[id], end);
+    }
+  };
+  return index.retain_segments(file_sizes, visit, [&] {
+    for (const auto& [id, size] : required_sizes)
+      entries.push_back(DamageLog::make_segment_entry(id, size));
+    log.add_records(entries);
+  });
+}
+
+Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments, DamageLog& log) {
   ASSIGN_OR_RETURN(const auto file_sizes, segments.list_segments());
-  ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
+  ASSIGN_OR_RETURN(auto indexed_sizes, retain_segments(index, file_sizes, log));
   // The index lags behind the holes after a crash on a full disk, or if it is an older copy.
   std::map<SegmentId, std::map<uint64_t, uint64_t>> extents_by_segment;
   for (const auto& [id, indexed_size] : indexed_sizes) {
     if (auto extents = segments.list_extents(id)) extents_by_segment[id] = *std::move(extents);
   }
-  RETURN_IF_ERROR(hide_erased_records(index, segments, [&](const RecordLocation& location) {
+  RETURN_IF_ERROR(hide_erased_records(index, segments, log, [&](const RecordLocation& location) {
     const auto& extents = extents_by_segment[location.segment_id];
     const auto extent = extents.lower_bound(location.offset + location.get_record_size());
     return extent == extents.end() || extent->second > location.offset;
@@ -116,8 +151,9 @@ Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments) {
     if (indexed_sizes[id] == file_size) continue;
     spdlog::info("indexing {} bytes of segment {:016x}", file_size - indexed_sizes[id],
                  std::to_underlying(id));
-    RETURN_IF_ERROR(SegmentIndexer(index, segments, id, file_size, indexed_sizes[id])
-                        .index_from(indexed_sizes[id]));
+    RETURN_IF_ERROR(
+        SegmentIndexer(index, segments, log, id, {indexed_sizes[id], indexed_sizes[id], file_size})
+            .index_records());
   }
   return {};
 }
@@ -133,12 +169,9 @@ Result<std::unique_ptr<ChunkIndex>> open_empty_index(const std::filesystem::path
 
 }  // namespace
 
-ChunkAddress hash_location(SegmentId id, uint64_t offset) {
-  return compute_chunk_address(fmt::format("{:016x}:{}", std::to_underlying(id), offset));
-}
-
 Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& index_path,
-                                                  const SegmentDirectory& segments) {
+                                                  const SegmentDirectory& segments,
+                                                  DamageLog& log) {
   using enum ErrorCode;
   auto index = ChunkIndex::open(index_path);
   if (!index && (index.error().code == kUnsupportedVersion || index.error().code == kBusy))
@@ -148,25 +181,27 @@ Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& i
     spdlog::warn("rebuilding the chunk index: {}", index.error().message);
     index = open_empty_index(index_path);
   }
-  const Result<> updated = index ? update_index(**index, segments) : std::unexpected(index.error());
+  const Result<> updated =
+      index ? update_index(**index, segments, log) : std::unexpected(index.error());
   if (updated) return index;
   if (index && updated.error().code != kDiskFull) return std::unexpected(updated.error());
   spdlog::warn("keeping the chunk index in memory until the next start: {}",
                updated.error().message);
   ASSIGN_OR_RETURN(auto memory_index, ChunkIndex::open(":memory:"));
-  RETURN_IF_ERROR(update_index(*memory_index, segments));
+  RETURN_IF_ERROR(update_index(*memory_index, segments, log));
   return memory_index;
 }
 
 Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
                                                               const SegmentDirectory& segments,
                                                               size_t max_ambiguous_count,
-                                                              CorruptRecords& corrupt_records) {
+                                                              DamageLog& log) {
   ASSIGN_OR_RETURN(auto file_sizes, segments.list_segments());
   const uint64_t previous_count = index.get_chunk_count();
-  ASSIGN_OR_RETURN(auto indexed_sizes, index.retain_segments(file_sizes));
+  ASSIGN_OR_RETURN(auto indexed_sizes, retain_segments(index, file_sizes, log));
   const uint64_t retained_count = index.get_chunk_count();
   ASSIGN_OR_RETURN(auto record_sizes, index.sum_record_sizes());
+  missing_segment_count_ = log.count_missing_segments(file_sizes);
   std::erase_if(states_, [&](const auto& entry) { return !file_sizes.contains(entry.first); });
   for (const auto& [id, file_size] : file_sizes) {
     const auto time = segments.get_status(id).value_or(platform::FileStatus{}).change_time;
@@ -177,8 +212,8 @@ Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
     const bool is_due =
         state.coverage == Coverage::kAmbiguous ? max_ambiguous_count > 0 : state.is_retry_due();
     if (!has_changed && !is_due) continue;
-    const auto coverage = index_segment(index, segments, id, version, indexed_sizes[id],
-                                        max_ambiguous_count, corrupt_records);
+    const auto coverage =
+        index_segment(index, segments, id, version, indexed_sizes[id], max_ambiguous_count, log);
     if (!coverage)
       spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
                    coverage.error().message);
@@ -190,8 +225,16 @@ Result<SegmentFollower::Change> SegmentFollower::update_index(ChunkIndex& index,
 }
 
 size_t SegmentFollower::count_unreadable_segments() const {
-  return std::ranges::count(states_, Coverage::kUnreadable,
+  return missing_segment_count_ +
+         std::ranges::count(states_, Coverage::kUnreadable,
                             [](const auto& entry) { return entry.second.coverage; });
+}
+
+std::vector<ChunkAddress> SegmentFollower::list_guessed_addresses() const {
+  std::vector<ChunkAddress> addresses;
+  for (const auto& [id, state] : states_)
+    std::ranges::copy(state.guessed_addresses, std::back_inserter(addresses));
+  return addresses;
 }
 
 bool SegmentFollower::SegmentState::is_retry_due() const {
@@ -204,8 +247,9 @@ bool SegmentFollower::SegmentState::is_retry_due() const {
 Result<SegmentFollower::Coverage> SegmentFollower::index_segment(
     ChunkIndex& index, const SegmentDirectory& segments, SegmentId id,
     const SegmentVersion& version, uint64_t indexed_size, size_t& max_ambiguous_count,
-    CorruptRecords& corrupt_records) {
+    DamageLog& log) {
   Coverage coverage = Coverage::kIncomplete;
+  states_[id].guessed_addresses.clear();
   if (indexed_size == version.file_size) {
     ASSIGN_OR_RETURN(const auto data_bytes, segments.count_data_bytes(id));
     if (std::cmp_less_equal(data_bytes.second, version.record_bytes)) return Coverage::kComplete;
@@ -215,20 +259,17 @@ Result<SegmentFollower::Coverage> SegmentFollower::index_segment(
       coverage = Coverage::kComplete;
     }
   }
-  SegmentIndexer indexer(index, segments, id, version.file_size, indexed_size);
-  RETURN_IF_ERROR(indexer.index_from(0));
-  AddressSet addresses = indexer.take_corrupt_addresses();
-  for (const auto& [offset, address] : indexer.get_corrupt_headers()) {
-    if (!corrupt_records.location_hashes.contains(hash_location(id, offset)))
-      addresses.insert(address);
-  }
-  if (!addresses.empty()) coverage = Coverage::kIncomplete;
-  corrupt_records.addresses.merge(addresses);
-  return indexer.has_read_error() ? Coverage::kUnreadable : coverage;
+  SegmentIndexer indexer(index, segments, log, id, {0, indexed_size, version.file_size});
+  RETURN_IF_ERROR(indexer.index_records());
+  states_[id].guessed_addresses = indexer.get_guessed_addresses();
+  if (indexer.has_unidentified_block()) return Coverage::kUnreadable;
+  return indexer.has_corrupt_record() || indexer.has_read_error() ? Coverage::kIncomplete
+                                                                  : coverage;
 }
 
 Result<std::vector<RecordLocation>> hide_erased_records(ChunkIndex& index,
                                                         const SegmentDirectory& segments,
+                                                        DamageLog& log,
                                                         const RecordFilter& is_suspect) {
   ASSIGN_OR_RETURN(auto locations, index.find_records(is_suspect));
   std::ranges::sort(locations, {}, [](const RecordLocation& location) {
@@ -247,6 +288,7 @@ Result<std::vector<RecordLocation>> hide_erased_records(ChunkIndex& index,
       unreadable_id = location.segment_id;
     }
   }
+  log.add_records(hidden_locations);
   return hidden_locations;
 }
 

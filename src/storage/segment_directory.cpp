@@ -169,11 +169,7 @@ Result<std::pair<uint64_t, uint64_t>> SegmentDirectory::count_data_bytes(Segment
   ASSIGN_OR_RETURN(const auto extents, list_extents(id));
   ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
   ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
-  ASSIGN_OR_RETURN(const uint64_t block_size,
-                   describe_failure(platform::get_block_size(file.get_handle()),
-                                    "get the block size of", file.get_path()));
-  const uint64_t margin =
-      std::max<uint64_t>({block_size, min_block_size_, kBlockSize}) - kBlockSize;
+  ASSIGN_OR_RETURN(const uint64_t margin, get_hole_margin(id));
   uint64_t min_count = 0;
   uint64_t max_count = 0;
   for (const auto& [end, start] : extents) {
@@ -182,6 +178,14 @@ Result<std::pair<uint64_t, uint64_t>> SegmentDirectory::count_data_bytes(Segment
     max_count += end - start;
   }
   return std::pair(min_count, max_count);
+}
+
+Result<uint64_t> SegmentDirectory::get_hole_margin(SegmentId id) const {
+  ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
+  ASSIGN_OR_RETURN(const uint64_t block_size,
+                   describe_failure(platform::get_block_size(file.get_handle()),
+                                    "get the block size of", file.get_path()));
+  return std::max<uint64_t>({block_size, min_block_size_, kBlockSize}) - kBlockSize;
 }
 
 Result<platform::FileStatus> SegmentDirectory::get_status(SegmentId id) const {
@@ -224,41 +228,46 @@ Result<std::string> SegmentDirectory::read_proof(const RecordLocation& location)
 }
 
 Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
-                                        const ReadErrorVisitor& visit_error,
-                                        const AddressVisitor& visit_corrupt_header) const {
+                                        const BlockVisitor& visit_rejected_block) const {
   ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
   // The previous process may have ended before its sync, or its sync may have failed and left
   // pages in the cache that are not on the disk.
   RETURN_IF_ERROR(sync_(file));
   std::ignore = platform::evict_cached_pages(file.get_handle(), offset);
-  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
-  // The end of the last record, until a block with data follows it.
-  std::optional<uint64_t> record_end = offset;
   while (true) {
     std::array<char, kBlockSize> block{};
     const auto location = read_header(file, id, offset, block);
     if (location) {
       RETURN_IF_ERROR(visit(*location));
       offset += location->get_record_size();
-      record_end = offset;
       continue;
     }
     const Error& error = location.error();
     if (error.code == ErrorCode::kUnsupportedVersion) return std::unexpected(error);
-    if (error.code == ErrorCode::kIoError) {
-      visit_error(offset, error);
-      record_end.reset();
-    } else if (std::ranges::any_of(block, [](char byte) { return byte != 0; })) {
-      // The first data after a record is a header, unless a torn write has left a gap before it.
-      const bool may_be_torn = offset + kMaxBatchSize >= status.size;
-      if (has_record_magic(block) || record_end == offset || (record_end && !may_be_torn))
-        visit_corrupt_header(offset, decode_unverified_address(block));
-      record_end.reset();
+    ASSIGN_OR_RETURN(const auto data_offset, find_data_block(file, offset));
+    if (!data_offset) return {};
+    if (*data_offset > offset) {
+      offset = *data_offset;
+      continue;
     }
-    ASSIGN_OR_RETURN(const auto next_offset, find_data_block(file, offset + kBlockSize));
-    if (!next_offset) return {};
-    offset = *next_offset;
+    if (error.code == ErrorCode::kCorruptData) {
+      visit_rejected_block(offset, std::string_view(block.data(), block.size()));
+    } else {
+      visit_rejected_block(offset, std::unexpected(error));
+    }
+    offset += kBlockSize;
   }
+}
+
+std::optional<RecordLocation> SegmentDirectory::guess_record(SegmentId id, uint64_t offset,
+                                                             std::string_view block) const {
+  const auto file = open_segment(id, FileAccess::kRead);
+  if (!file) return std::nullopt;
+  std::string bytes(block);
+  bytes.resize(kMaxRecordSize);
+  const auto rest_size = file->read_at(offset + kBlockSize, std::span(bytes).subspan(kBlockSize));
+  bytes.resize(kBlockSize + rest_size.value_or(0));
+  return guess_location(id, offset, bytes);
 }
 
 Result<> SegmentDirectory::erase_record(const RecordLocation& location) const {

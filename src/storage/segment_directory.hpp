@@ -16,6 +16,10 @@ inline constexpr size_t kMaxBatchSize = 8 * kMiB;
 static_assert(kBlockSize % kDirectIoAlignment == 0);
 static_assert(kMaxBatchSize >= kMaxRecordSize);
 
+constexpr bool may_be_torn(uint64_t offset, uint64_t file_size) {
+  return offset + kMaxBatchSize >= file_size;
+}
+
 // The temporary file of SegmentDirectory::probe_disk.
 inline constexpr const char* kProbeFileName = "probe";
 
@@ -59,8 +63,7 @@ class SegmentWriter {
 class SegmentDirectory {
  public:
   using RecordVisitor = std::function<Result<>(const RecordLocation&)>;
-  using AddressVisitor = std::function<void(uint64_t offset, const ChunkAddress&)>;
-  using ReadErrorVisitor = std::function<void(uint64_t offset, const Error&)>;
+  using BlockVisitor = std::function<void(uint64_t offset, const Result<std::string_view>&)>;
 
   SegmentDirectory(PinnedDirectory directory, SyncFunction sync, uint64_t min_block_size = 0)
       : directory_(std::move(directory)), sync_(std::move(sync)), min_block_size_(min_block_size) {}
@@ -74,6 +77,8 @@ class SegmentDirectory {
   // Returns a lower and an upper bound of a segment's size without its holes. They differ if blocks
   // exceed kBlockSize, as on ZFS, where an erasure leaves zeros on each side of a hole.
   Result<std::pair<uint64_t, uint64_t>> count_data_bytes(SegmentId id) const;
+  // Returns the most zeros that an erasure leaves on one side of a hole.
+  Result<uint64_t> get_hole_margin(SegmentId id) const;
   Result<platform::FileStatus> get_status(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
   // Deletes the segment file if all of it is a hole.
@@ -83,11 +88,13 @@ class SegmentDirectory {
   Result<StoredChunk> read_chunk(const RecordLocation& location) const;
   Result<std::string> read_proof(const RecordLocation& location) const;
 
-  // Syncs the segment, then visits each record from `offset` on whose header is intact, each
-  // block that cannot be read, and the unverified address in each corrupt header.
+  // Syncs the segment, then visits each record from `offset` on whose header is intact, and the
+  // bytes or the read error of each other block that is not a hole.
   Result<> scan_segment(SegmentId id, uint64_t offset, const RecordVisitor& visit,
-                        const ReadErrorVisitor& visit_error,
-                        const AddressVisitor& visit_corrupt_header) const;
+                        const BlockVisitor& visit_rejected_block) const;
+  // Applies guess_location to `block`, which is empty if unreadable, and the bytes after it.
+  std::optional<RecordLocation> guess_record(SegmentId id, uint64_t offset,
+                                             std::string_view block) const;
 
   // Durably replaces the record by a hole. Does nothing unless its header confirms `location`, so
   // a damaged index cannot destroy another record.

@@ -21,6 +21,7 @@ SimulatedStore::SimulatedStore(EventLoop& loop, Random& random, Disk& disk)
   for (const auto& [address, replica] : disk.content.replicas) {
     stored_bytes_ += replica.chunk.payload.get_size();
   }
+  expected_chunk_count_ = disk.content.replicas.size();
   scope_.spawn(run_writer());
 }
 
@@ -64,6 +65,7 @@ Task<Result<>> SimulatedStore::remove_chunk(ChunkAddress address) {
     if (disk_.unremovable_addresses.contains(address)) {
       return make_error(ErrorCode::kDiskFull, "the index has no space for a change");
     }
+    expected_chunk_count_ -= disk_.content.replicas.count(address);
     erase_replica(address);
     return {};
   });
@@ -122,7 +124,12 @@ Task<Result<std::vector<ChunkAddress>>> SimulatedStore::list_corrupt_chunks() {
 }
 
 StoreUsage SimulatedStore::get_usage() const {
-  return {disk_.content.replicas.size(), stored_bytes_, disk_.capacity_bytes, disk_.recovery_count};
+  const uint64_t chunk_count = disk_.content.replicas.size();
+  return {.chunk_count = chunk_count,
+          .stored_bytes = stored_bytes_,
+          .capacity_bytes = disk_.capacity_bytes,
+          .recovery_count = disk_.recovery_count,
+          .unlisted_chunk_count = expected_chunk_count_ - chunk_count};
 }
 
 Task<Result<std::string>> SimulatedStore::load_value(std::string name) {
@@ -176,6 +183,7 @@ Result<> SimulatedStore::add_replica(const ChunkAddress& address, StoredChunk ch
     chunk.payload = Payload::make_size_only(chunk.payload.get_bytes(), size);
     disk_.content.replicas[address] = {.chunk = std::move(chunk), .write_time = loop_.get_time()};
     stored_bytes_ += size;
+    ++expected_chunk_count_;
     for (uint64_t mask = cached_length_mask_; mask != 0; mask &= mask - 1) {
       const auto cached = summary_cache_.find(
           AddressRange::from_prefix(address.get_prefix(), std::countr_zero(mask)));

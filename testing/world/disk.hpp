@@ -90,6 +90,7 @@ class SimulatedStore final : public ChunkStore, public StateStore {
   Random& random_;
   Disk& disk_;
   std::set<ChunkAddress> corrupt_addresses_;
+  uint64_t expected_chunk_count_ = 0;  // Without losses.
   uint64_t stored_bytes_;
   TimePoint read_end_time_;  // Of the last queued read.
   std::map<AddressRange, RangeSummary> summary_cache_;

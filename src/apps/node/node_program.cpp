@@ -75,6 +75,8 @@ int run_node_program(int argument_count, char** arguments, const ProgramExtensio
       bind_config(sources,
                   [&](const NodeConfig& config) { return leave_network(config, leave_options); }));
   leave.add_flag("--cancel", leave_options.is_cancellation, "Stop leaving and take part again");
+  leave.add_flag("--ignore-damaged", leave_options.ignores_damage,
+                 "Wait only for the intact chunks, although a damaged one may be a last copy");
   add_duration_option(leave, "--timeout", leave_options.timeout,
                       "Stop waiting after this time; the node continues to leave");
   bool is_token_next = false;

@@ -43,6 +43,15 @@ std::string describe_backlog(const ReportedStatus& status) {
          (duration ? ", about " + format_duration(*duration) : "");
 }
 
+std::string describe_leave_result(const ReportedStatus& status) {
+  if (!status.is_leaving) return "The node takes part in the network again.";
+  return status.is_safe_to_switch_off
+             ? "Other nodes hold all of this node's chunks. It is safe to switch it off and delete "
+               "its data directory."
+             : "Other nodes hold all of this node's intact chunks, so you can switch it off. Its "
+               "damaged chunks may have no other copy.";
+}
+
 }  // namespace
 
 Result<CommandOutput> show_status(const NodeConfig& config) {
@@ -99,21 +108,18 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
   // Only a check that began after this command counts. Release 0.2.0 reports no age.
   const auto is_done = [&](const ReportedStatus& status) {
     if (options.is_cancellation) return !status.is_leaving;
+    const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
+    const Json handoff_age = status.json.value("intact_handoff_age_seconds", Json());
+    if (options.ignores_damage && handoff_age.is_number())
+      return from_seconds(handoff_age.get<double>()) <= elapsed_time;
     return status.is_safe_to_switch_off &&
-           from_seconds(status.json.value("leave_verdict_age_seconds", 0.0)) <=
-               std::chrono::steady_clock::now() - start_time;
+           from_seconds(status.json.value("leave_verdict_age_seconds", 0.0)) <= elapsed_time;
   };
   Duration blocked_duration{};
   for (Duration remaining = options.timeout;; remaining -= kProgressInterval) {
     ASSIGN_OR_RETURN(const ReportedStatus status,
                      client.wait_for_status(std::min(remaining, kProgressInterval), is_done));
-    if (is_done(status)) {
-      return CommandOutput{status.json,
-                           options.is_cancellation
-                               ? "The node takes part in the network again."
-                               : "Other nodes hold all of this node's chunks. It is safe "
-                                 "to switch it off and delete its data directory."};
-    }
+    if (is_done(status)) return CommandOutput{status.json, describe_leave_result(status)};
     const std::string state = status.is_safe_to_switch_off
                                   ? "leaving: checking the other holders again"
                                   : describe_state(status);

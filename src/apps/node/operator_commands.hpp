@@ -8,6 +8,7 @@ namespace larkspur::node_app {
 
 struct LeaveOptions {
   bool is_cancellation = false;
+  bool ignores_damage = false;
   Duration timeout = Duration::max();
 };
 

@@ -143,6 +143,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   const NodeRecord& record = *status.record;
   const std::optional<Earnings>& earnings = process.earnings;
   const std::optional<Duration>& verdict_age = status.replication.leave_verdict_age;
+  const std::optional<Duration>& handoff_age = status.replication.intact_handoff_age;
   Json positions = Json::array();
   // Positions are padded to the length of an address, so that the two can be compared.
   for (const Position position : list_active_positions(record)) {
@@ -172,6 +173,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"is_leaving", status.replication.is_leaving},
       {"is_leave_blocked", status.replication.is_leave_blocked},
       {"leave_verdict_age_seconds", verdict_age ? Json(to_seconds(*verdict_age)) : Json()},
+      {"intact_handoff_age_seconds", handoff_age ? Json(to_seconds(*handoff_age)) : Json()},
       {"is_safe_to_switch_off", status.replication.is_safe_to_switch_off}};
   for (const Figure& figure : list_figures(status, process)) json[figure.key] = figure.value;
   const auto reported = ReportedStatus::from_json(json);

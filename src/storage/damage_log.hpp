@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <ranges>
+
+#include "storage/pinned_directory.hpp"
+#include "storage/record_format.hpp"
+
+namespace larkspur::storage {
+
+// The records that left the index, or never entered it, because they were damaged or missing. They
+// may become intact, so the log keeps their addresses across restarts and rebuilds of the index.
+// Blocking and not thread-safe.
+class DamageLog {
+ public:
+  explicit DamageLog(PinnedDirectory directory);
+
+  // An entry that cannot be written stays in memory, and each later call writes it again.
+  void add_records(std::span<const RecordLocation> locations);
+  // Returns an entry that stands for all records of a segment of `size` bytes.
+  static RecordLocation make_segment_entry(SegmentId id, uint64_t size) { return {{}, id, size}; }
+
+  std::optional<RecordLocation> find_record(SegmentId id, uint64_t offset) const;
+  // Includes the chunks that are listed again.
+  auto get_records() const { return std::views::values(records_); }
+  // Returns how many segment entries `file_sizes` lacks or lists as shorter.
+  size_t count_missing_segments(const std::map<SegmentId, uint64_t>& file_sizes) const;
+  // Returns false if the file was unreadable or had an entry with a wrong checksum.
+  bool is_complete() const { return is_complete_; }
+
+ private:
+  // Returns whether the entry is new.
+  bool insert_entry(const RecordLocation& location);
+  Result<> write_pending_bytes();
+
+  PinnedDirectory directory_;
+  std::map<std::pair<SegmentId, uint64_t>, RecordLocation> records_;
+  std::map<SegmentId, uint64_t> segment_sizes_;
+  std::string pending_bytes_;
+  bool is_complete_ = true;
+};
+
+}  // namespace larkspur::storage

@@ -1,0 +1,181 @@
+// What the store reports to `leave` about records that it does not list.
+
+#include <gmock/gmock.h>
+
+#include "platform/server_file.hpp"
+#include "storage/damage_analyzer.hpp"
+#include "storage/store_fixture.hpp"
+
+namespace larkspur::storage {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Starts with one segment of three records, of which the second has a full chunk of version 2.
+class DamageReportTest : public StoreFixture {
+ protected:
+  void SetUp() override {
+    PayloadBuffer buffer(kMaxChunkSize, kBlockSize);
+    std::ranges::copy(full.chunk.payload.get_bytes(), buffer.get_span().begin());
+    full.chunk.payload = std::move(buffer).to_payload();
+    reopen_store();
+    for (const NewChunk& chunk : {first, full, last}) ASSERT_TRUE(put_chunk(chunk));
+    segment_path = list_segments().at(0);
+  }
+
+  void fill_block(uint64_t offset, char byte) {
+    overwrite_bytes(segment_path, offset, std::string(kBlockSize, byte));
+  }
+
+  void expect_report(const std::vector<ChunkAddress>& addresses, uint64_t segment_count = 0) {
+    ASSERT_TRUE(loop.run_task(store->refresh_index()));
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      EXPECT_THAT(loop.run_task(store->list_corrupt_chunks()).value(),
+                  testing::UnorderedElementsAreArray(addresses));
+      EXPECT_EQ(store->get_usage().unreadable_segment_count, segment_count);
+      reopen_store();
+    }
+  }
+
+  const NewChunk first = make_chunk(1);
+  NewChunk full = make_chunk(2, kMaxChunkSize);
+  const NewChunk last = make_chunk(3);
+  fs::path segment_path;
+};
+
+TEST_F(DamageReportTest, HasTheChunksOfAMissingSegmentUntilItReturns) {
+  fs::rename(segment_path, directory.get_path() / "moved");
+  reopen_store();
+  reopen_without_index();
+  expect_report({first.address, full.address, last.address});
+  fs::rename(directory.get_path() / "moved", segment_path);
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, HasTheChunksOfATruncatedTail) {
+  fs::resize_file(segment_path, first.get_record_size());
+  expect_report({full.address, last.address});
+}
+
+TEST_F(DamageReportTest, HasASegmentWithTooManyChunksUntilItReturns) {
+  std::vector<NewChunk> chunks;
+  for (uint64_t seed = 10; seed < 9000; ++seed) chunks.push_back(make_chunk(seed, 8));
+  ASSERT_EQ(put_concurrently(chunks), std::vector<Result<>>(chunks.size()));
+  fs::rename(segment_path, directory.get_path() / "moved");
+  reopen_store();
+  reopen_store();
+  EXPECT_EQ(store->get_usage().unreadable_segment_count, 1);
+  fs::rename(directory.get_path() / "moved", segment_path);
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, HasARecordThatTheStartFindsAsAHole) {
+  store.reset();
+  ASSERT_TRUE(platform::punch_hole(File::open(segment_path, FileAccess::kUpdate)->get_handle(), 0,
+                                   first.get_record_size()));
+  reopen_store();
+  expect_report({first.address});
+}
+
+TEST_F(DamageReportTest, HasASegmentThatARebuildReadsAsZerosUntilItIsIntact) {
+  const std::string bytes = read_file(segment_path, 2 * kMiB).value();
+  for (const size_t offset : {size_t{0}, bytes.size() - last.get_record_size()}) {
+    overwrite_bytes(segment_path, offset, std::string(bytes.size() - offset, 0));
+    reopen_without_index();
+    expect_report({}, 1);
+    overwrite_bytes(segment_path, 0, bytes);
+    expect_report({});
+    expect_exact_content({first, full, last});
+  }
+}
+
+TEST_F(DamageReportTest, OmitsRemovedChunks) {
+  ASSERT_TRUE(remove_chunk(first));
+  ASSERT_TRUE(remove_chunk(last));
+  reopen_without_index();
+  expect_report({});
+  ASSERT_TRUE(remove_chunk(full));
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, OmitsATornWrite) {
+  store.reset();
+  fill_block(fs::file_size(segment_path), 0);
+  fill_block(fs::file_size(segment_path), 'x');
+  reopen_store();
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, OmitsHolesThatACopyOrLargeBlocksHaveFilled) {
+  ASSERT_TRUE(remove_chunk(first));
+  overwrite_bytes(segment_path, 0, std::string(first.get_record_size(), 0));
+  expect_report({});
+  options.min_block_size = 32 * kBlockSize;
+  reopen_without_index();
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, OmitsADestroyedHeaderWhoseChunkAPutHasReplaced) {
+  fill_block(0, 'x');
+  ASSERT_TRUE(put_chunk(first));
+  expect_report({});
+  reopen_without_index();
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, OmitsThePayloadAfterAZeroedHeaderOnceItIsReplaced) {
+  for (uint64_t seed = 10; seed < 20; ++seed) ASSERT_TRUE(put_chunk(make_chunk(seed, kMiB)));
+  fill_block(0, 0);
+  ASSERT_FALSE(get_chunk(first));
+  expect_report({first.address});
+  ASSERT_TRUE(put_chunk(first));
+  reopen_without_index();
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, IdentifiesRecordsByTheirPayloads) {
+  overwrite_bytes(segment_path, kRecordHeaderSize - 7, "damaged");
+  for (const char byte : {'x', '\0'}) {
+    fill_block(first.get_record_size(), byte);
+    reopen_without_index();
+    expect_report({first.address, full.address});
+  }
+}
+
+TEST_F(DamageReportTest, IgnoresACorruptLogEntryAndScansForItsRecord) {
+  fill_block(first.get_record_size(), 0);
+  ASSERT_FALSE(get_chunk(full));
+  store.reset();
+  size_t damaged_file_count = 0;
+  for (const fs::path& path : fs::directory_iterator(options.directory)) {
+    const size_t offset = read_file(path, 2 * kMiB)->find(full.address.get_view());
+    if (path.has_extension() || offset == std::string::npos) continue;
+    overwrite_bytes(path, offset, "damaged");
+    ++damaged_file_count;
+  }
+  ASSERT_EQ(damaged_file_count, 1);
+  reopen_store();
+  expect_report({full.address});
+}
+
+TEST_F(DamageReportTest, OmitsAReadErrorOnlyBelowTheIndexedSize) {
+  const PinnedDirectory pinned = PinnedDirectory::open(options.directory).value();
+  const SegmentDirectory segments(pinned, sync_file_data);
+  const DamageLog log(pinned);
+  const auto [id, size] = *segments.list_segments()->begin();
+  for (const uint64_t indexed_size : {size, size - kBlockSize}) {
+    DamageAnalyzer analyzer(segments, log, id, {0, indexed_size, size});
+    analyzer.add_rejected_block(size - kBlockSize, make_system_error(EIO, "read"));
+    EXPECT_EQ(analyzer.has_unidentified_block(), indexed_size < size);
+  }
+}
+
+TEST_F(DamageReportTest, CountsAChunkThatAReadUnlists) {
+  ASSERT_TRUE(remove_chunk(last));
+  fill_block(kBlockSize, 'x');
+  ASSERT_FALSE(get_chunk(first));
+  EXPECT_EQ(store->get_usage().unlisted_chunk_count, 1);
+}
+
+}  // namespace
+}  // namespace larkspur::storage
