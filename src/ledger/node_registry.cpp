@@ -161,15 +161,20 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
   CO_RETURN_IF_ERROR(registrations_.admit_request(incoming.peer_endpoint.address));
   CO_ASSIGN_OR_RETURN(const auto account_key,
                       parse_id<PublicKey>(request.payout_account(), "payout_account"));
-  if (!request.installation_id().empty()) {
-    CO_RETURN_IF_ERROR(parse_id<Digest>(request.installation_id(), "installation_id"));
+  std::string installation_id = request.installation_id();
+  if (!installation_id.empty()) {
+    CO_RETURN_IF_ERROR(parse_id<Digest>(installation_id, "installation_id"));
+    // Bytes 8 to 15 depend only on settings, which other machines can share.
+    const Digest hash =
+        compute_sha256({installation_id.substr(8, 8), incoming.peer_endpoint.address.to_text()});
+    installation_id.replace(8, 8, hash.get_view().substr(0, 8));
   }
   const PublicKey key = incoming.peer_key;
   accounting::Registration registration{compute_node_id(key, derive_salt(key)),
                                         key,
                                         {account_key},
                                         kMaxPositionCount,
-                                        request.installation_id()};
+                                        installation_id};
   registration.is_implicit = request.is_implicit();
   if (request.position_count() > 0) registration.position_limit = request.position_count();
   CO_ASSIGN_OR_RETURN(

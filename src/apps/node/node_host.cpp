@@ -19,14 +19,15 @@ constexpr Duration kEarningsTimeout = 5s;
 constexpr Duration kDepartureTimeout = 5s;
 constexpr Duration kPaddingTimeout = 60s;
 
-// Stays the same if the content of `data_directory` is lost. Containers can share a machine id or
-// have none, so the host name counts too, in the second half.
-std::string compute_installation_id(const std::filesystem::path& data_directory) {
+// Stays the same if the content of the data directory is lost. A container that is created again
+// can change its host name and its machine id, so the first two parts omit one and both.
+std::string compute_installation_id(const NodeConfig& config) {
   std::error_code ignored;
-  const std::string path = std::filesystem::absolute(data_directory / "", ignored);
+  const std::string path = std::filesystem::absolute(config.data_directory / "", ignored);
   const std::string machine_id = read_file("/etc/machine-id", kKiB).value_or("");
   const std::string host_name = read_file("/proc/sys/kernel/hostname", kKiB).value_or("");
-  return compute_sha256({machine_id, path}).to_bytes().substr(0, Digest::kSize / 2) +
+  return compute_sha256({machine_id, path}).to_bytes().substr(0, Digest::kSize / 4) +
+         compute_sha256({config.listen.to_text(), path}).to_bytes().substr(0, Digest::kSize / 4) +
          compute_sha256({machine_id, host_name, path}).to_bytes().substr(Digest::kSize / 2);
 }
 
@@ -81,7 +82,7 @@ Task<Result<NodeIdentity>> NodeHost::ensure_registered(bool is_implicit) {
   wire::RegisterNodeRequest request;
   request.set_invitation_token(config_.invitation_token);
   request.set_payout_account(config_.payout_account->key.to_bytes());
-  request.set_installation_id(compute_installation_id(config_.data_directory));
+  request.set_installation_id(compute_installation_id(config_));
   request.set_is_implicit(is_implicit);
   CO_ASSIGN_OR_RETURN(const uint64_t disk_size, get_disk_size());
   request.set_position_count(

@@ -57,22 +57,25 @@ Result<> check_new_installation(Connection& connection, const Registration& regi
                                 std::string_view invitation_id) {
   const std::string& id = registration.installation_id;
   if (id.empty()) return {};
-  // A container that is created again has another host name.
-  const std::string machine_part = registration.is_implicit ? id.substr(0, 16) : "none";
+  // A container that is created again has another host name, and may have another machine id.
+  const std::string machine_part = registration.is_implicit ? id.substr(0, 8) : "none";
+  const std::string endpoint_part = registration.is_implicit ? id.substr(8, 8) : "none";
   const std::string host_part = id.substr(16);
   ASSIGN_OR_RETURN(
       const auto row,
       connection.find_row("SELECT node_id FROM nodes "
-                          "WHERE invitation_id = $1 AND (substr(installation_id, 1, 16) = $2 OR "
-                          "substr(installation_id, 17) = $3)",
-                          {invitation_id, sql::Blob{machine_part}, sql::Blob{host_part}}));
+                          "WHERE invitation_id = $1 AND (substr(installation_id, 1, 8) = $2 OR "
+                          "substr(installation_id, 9, 8) = $3 OR "
+                          "substr(installation_id, 17) = $4)",
+                          {invitation_id, sql::Blob{machine_part}, sql::Blob{endpoint_part},
+                           sql::Blob{host_part}}));
   if (!row) return {};
-  return make_error(ErrorCode::kInvalidDataDirectory,
-                    "this invitation has registered node {} with the same machine and data "
-                    "directory, which no longer holds its identity; check that the disk is "
-                    "mounted, or restore identity.json. A new node there needs a new invitation, "
-                    "or `larkspur-node init` under another host name",
-                    row->front().get_id<NodeId>().to_hex());
+  return make_error(
+      ErrorCode::kInvalidDataDirectory,
+      "this invitation has registered node {} with the same data directory on the same machine or "
+      "endpoint; check that the disk is mounted, or restore identity.json. A new node needs a new "
+      "invitation, or `larkspur-node init` on another machine or under another host name",
+      row->front().get_id<NodeId>().to_hex());
 }
 
 }  // namespace

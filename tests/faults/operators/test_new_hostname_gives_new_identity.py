@@ -16,12 +16,12 @@ from harness.node_process import NodeProcess
 MACHINE_ID_PATH = Path("/etc/machine-id")
 
 
-@pytest.mark.parametrize(
-    "has_new_machine_id", [False, pytest.param(True, marks=pytest.mark.known_bug)]
-)
-def test_new_hostname_gives_new_identity(stack, directory, has_new_machine_id):
-    if has_new_machine_id and not MACHINE_ID_PATH.exists():
-        pytest.skip(f"a bind mount needs an existing {MACHINE_ID_PATH}")
+def replace_machine_id(directory):
+    (machine_id := directory / "machine-id").write_text("0123456789abcdef" * 2 + "\n")
+    subprocess.run(["mount", "--bind", machine_id, MACHINE_ID_PATH], check=True)
+
+
+def register_and_unmount(stack, directory):
     network = start_network(stack, directory, 3)
     disk, mount_point = directory / "disk", directory / "mount"
     for path in (disk, mount_point):
@@ -43,11 +43,18 @@ def test_new_hostname_gives_new_identity(stack, directory, has_new_machine_id):
     first_id = node.wait_for_state("active")["node_id"]
     node.stop()
     subprocess.run(["umount", mount_point], check=True)
+    return node, first_id
+
+
+@pytest.mark.parametrize("has_new_machine_id", [False, True])
+def test_new_hostname_gives_new_identity(stack, directory, has_new_machine_id):
+    if has_new_machine_id and not MACHINE_ID_PATH.exists():
+        pytest.skip(f"a bind mount needs an existing {MACHINE_ID_PATH}")
+    node, first_id = register_and_unmount(stack, directory)
     if not IS_CONTROL:
         socket.sethostname("second-host")
         if has_new_machine_id:
-            (machine_id := directory / "machine-id").write_text("0123456789abcdef" * 2 + "\n")
-            subprocess.run(["mount", "--bind", machine_id, MACHINE_ID_PATH], check=True)
+            replace_machine_id(directory)
     node.start()
     try:
         second_id = node.wait_for_state("active")["node_id"]
@@ -60,3 +67,14 @@ def test_new_hostname_gives_new_identity(stack, directory, has_new_machine_id):
         first_id != second_id,
         f"node {first_id[:12]} is active as {second_id[:12]} without its disk",
     )
+
+
+def test_other_machine_registers_with_same_invitation_and_path(stack, directory):
+    if not MACHINE_ID_PATH.exists():
+        pytest.skip(f"a bind mount needs an existing {MACHINE_ID_PATH}")
+    node, first_id = register_and_unmount(stack, directory)
+    socket.sethostname("second-host")
+    replace_machine_id(directory)
+    node.settings["listen"] = "127.9.9.2:7400"
+    node.start()
+    assert node.wait_for_state("active")["node_id"] != first_id
