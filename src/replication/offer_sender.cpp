@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/async.hpp"
+#include "core/scope_exit.hpp"
 #include "core/task_scope.hpp"
 
 namespace larkspur::replication {
@@ -11,12 +12,15 @@ namespace {
 
 constexpr size_t kMaxConcurrentPeerCount = 8;
 constexpr Duration kPushTimeout = 60s;
-constexpr Duration kMinSlowPushDuration = 10s;
-constexpr int kSlowPushFactor = 4;
 
-Task<Result<>> wait_for_tasks(TaskScope& tasks) {
-  co_await tasks.wait_for_all();
+Task<Result<>> wait_for_next_task(TaskScope& tasks, size_t task_count) {
+  co_await tasks.wait_until_fewer_than(task_count);
   co_return {};
+}
+
+void record_copy(OfferResult& result, const NodeId& target) {
+  ++result.stored_count;
+  result.answered_ids.push_back(target);
 }
 
 }  // namespace
@@ -33,52 +37,75 @@ Task<std::vector<OfferResult>> OfferSender::send_offers(std::vector<Offer> offer
     }
   }
   TaskScope tasks(context_.loop);
-  for (auto& [id, peer_offers] : offers_by_peer) {
-    co_await tasks.wait_until_fewer_than(kMaxConcurrentPeerCount);
-    if (!peers_.is_suspended(id)) tasks.spawn(offer_to_peer(peer_offers, kind));
-  }
-  const auto count_slow_pushes = [&]() -> size_t {
-    return std::ranges::count_if(offers_by_peer | std::views::values,
-                                 std::bind_front(&OfferSender::is_push_slow, this));
+  const auto is_awaited = [&](const PeerOffers& peer_offers) {
+    return peer_offers.is_running &&
+           (kind != OfferKind::kDeparture || !pushes_.is_slow(peer_offers.peer->id));
   };
-  if (kind != OfferKind::kDeparture) co_await tasks.wait_for_all();
-  while (tasks.get_task_count() > count_slow_pushes())
-    std::ignore = co_await run_with_timeout(context_.loop, 1s, wait_for_tasks(tasks));
+  for (auto next = offers_by_peer.begin();;) {
+    const size_t awaited_count =
+        std::ranges::count_if(offers_by_peer | std::views::values, is_awaited);
+    if (next == offers_by_peer.end() && awaited_count == 0) break;
+    if (next == offers_by_peer.end() || awaited_count >= kMaxConcurrentPeerCount) {
+      std::ignore = co_await run_with_timeout(context_.loop, kPollInterval,
+                                              wait_for_next_task(tasks, tasks.get_task_count()));
+    } else if (auto& [id, peer_offers] = *next++; !peers_.is_suspended(id)) {
+      peer_offers.is_running = true;
+      tasks.spawn(offer_to_peer(peer_offers, kind));
+    }
+  }
   tasks.cancel_all();
   co_return results;
 }
 
 Task<> OfferSender::offer_to_peer(PeerOffers& offers, OfferKind kind) {
+  const ScopeExit mark_as_ended([&] { offers.is_running = false; });
   // The members of a chunk then get it at different times, and the later ones from the first.
   if (kind == OfferKind::kHandoff || kind == OfferKind::kDeparture)
     std::ranges::shuffle(offers.chunks, context_.random);
-  wire::OfferChunksRequest request;
-  for (const auto& [address, result] : offers.chunks) request.add_addresses(address.to_bytes());
-  const auto reply = co_await call_rpc(context_.transport, get_destination(*offers.peer), request,
-                                       {.timeout = kQueryTimeout});
-  if (!reply) peers_.record_failure(offers.peer->id, reply.error());
-  if (!reply || reply->body.answers_size() != request.addresses_size()) co_return;
-
-  bool can_push = kind != OfferKind::kQuery;
-  for (int index = 0; index < request.addresses_size(); ++index) {
-    const auto& [address, result] = offers.chunks[index];
-    const wire::OfferAnswer answer = reply->body.answers(index);
-    bool is_stored = answer == wire::OFFER_ANSWER_STORED;
-    if (answer == wire::OFFER_ANSWER_MISSING && can_push) {
-      offers.push_start_time = context_.get_time();
-      const Result<> pushed = co_await push_chunk(offers.peer, address, kind);
-      offers.push_start_time.reset();
-      is_stored = pushed.has_value();
-      // The caller tries again later, so one slow peer does not delay the offers to the others.
-      can_push =
-          pushed || (pushed.error().code != ErrorCode::kTimeout && !pushed.error().is_answer);
+  auto chunks = co_await find_missing_chunks(offers.peer, std::move(offers.chunks), kind);
+  while (kind != OfferKind::kQuery && chunks && !chunks->empty()) {
+    const auto next = std::ranges::find_if_not(
+        *chunks, [&](const OfferedChunk& chunk) { return pushes_.is_propagating(chunk.first); });
+    if (next == chunks->end()) {
+      co_await sleep_for(context_.loop, kPollInterval / 10);
+      continue;
     }
-    if (is_stored) ++result->stored_count;
-    // A full target fetches the chunk once it has space, but no list has a chunk of a handoff.
-    if (is_stored || (answer == wire::OFFER_ANSWER_NO_SPACE && kind == OfferKind::kFreshUpload)) {
-      result->answered_ids.push_back(offers.peer->id);
+    const OfferedChunk chunk = *next;
+    chunks->erase(next);
+    // A push of a chunk that the target has fetched meanwhile would count as a fast transfer.
+    if (pushes_.has_first_copy(chunk.first)) {
+      const auto missing = co_await find_missing_chunks(offers.peer, {chunk}, kind);
+      if (!missing) break;
+      if (missing->empty()) continue;
     }
+    const Result<> pushed = co_await push_chunk(offers.peer, chunk.first, kind);
+    if (pushed) record_copy(*chunk.second, offers.peer->id);
+    // The caller tries again later, so one slow peer does not delay the offers to the others.
+    if (!pushed && (pushed.error().code == ErrorCode::kTimeout || pushed.error().is_answer)) break;
   }
+}
+
+Task<Result<std::vector<OfferSender::OfferedChunk>>> OfferSender::find_missing_chunks(
+    RecordPtr peer, std::vector<OfferedChunk> chunks, OfferKind kind) {
+  wire::OfferChunksRequest request;
+  for (const auto& [address, result] : chunks) request.add_addresses(address.to_bytes());
+  const auto reply = co_await call_rpc(context_.transport, get_destination(*peer), request,
+                                       {.timeout = kQueryTimeout});
+  if (!reply) peers_.record_failure(peer->id, reply.error());
+  CO_RETURN_IF_ERROR(reply);
+  if (reply->body.answers_size() != request.addresses_size())
+    co_return make_error(ErrorCode::kProtocolError, "expected {} answers", chunks.size());
+  std::vector<OfferedChunk> missing_chunks;
+  for (int index = 0; index < request.addresses_size(); ++index) {
+    OfferResult& result = *chunks[index].second;
+    const wire::OfferAnswer answer = reply->body.answers(index);
+    if (answer == wire::OFFER_ANSWER_STORED) record_copy(result, peer->id);
+    if (answer == wire::OFFER_ANSWER_MISSING) missing_chunks.push_back(chunks[index]);
+    // A full target fetches the chunk once it has space, but no list has a chunk of a handoff.
+    if (answer == wire::OFFER_ANSWER_NO_SPACE && kind == OfferKind::kFreshUpload)
+      result.answered_ids.push_back(peer->id);
+  }
+  co_return missing_chunks;
 }
 
 Task<Result<>> OfferSender::push_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind) {
@@ -89,7 +116,8 @@ Task<Result<>> OfferSender::push_chunk(RecordPtr peer, ChunkAddress address, Off
   request.set_is_fresh(kind == OfferKind::kFreshUpload);
   CO_ASSIGN_OR_RETURN(*request.mutable_proof(), parse_message<wire::Signed>(chunk.proof));
   const uint64_t byte_count = chunk.payload.get_size();
-  const TimePoint start_time = context_.get_time();
+  std::optional<PushTracker::Push> push;
+  if (kind != OfferKind::kFreshUpload) push.emplace(pushes_, peer->id, address, byte_count);
   const auto reply = co_await call_rpc(
       context_.transport, get_destination(*peer), request,
       {.timeout = kPushTimeout, .priority = Priority::kUrgentRepair, .is_idle_timeout = true},
@@ -99,20 +127,8 @@ Task<Result<>> OfferSender::push_chunk(RecordPtr peer, ChunkAddress address, Off
     co_return std::unexpected(reply.error());
   }
   context_.counters.served_bytes += byte_count;
-  if (kind != OfferKind::kFreshUpload && byte_count > kMiB / 2)
-    push_durations_[peer->id] = context_.get_time() - start_time;
+  if (push) push->mark_as_stored();
   co_return {};
-}
-
-// A slow uplink of this node delays the pushes to all targets, and so makes none of them slow.
-bool OfferSender::is_push_slow(const PeerOffers& offers) const {
-  const TimePoint now = context_.get_time();
-  const Duration elapsed_time = now - offers.push_start_time.value_or(now);
-  if (elapsed_time < kMinSlowPushDuration) return false;
-  const auto faster_count = std::ranges::count_if(
-      push_durations_ | std::views::values,
-      [&](Duration duration) { return kSlowPushFactor * duration < elapsed_time; });
-  return 2 * faster_count > std::ssize(push_durations_);
 }
 
 }  // namespace larkspur::replication

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "replication/chunk_access.hpp"
+#include "replication/push_tracker.hpp"
 #include "replication/source_tracker.hpp"
 #include "rpc/replication_rpc.hpp"
 
@@ -20,34 +21,37 @@ struct OfferResult {
 };
 
 // kQuery pushes nothing, so its result tells what the targets had before. kDeparture is a handoff
-// whose targets can replace each other, so it ends when only slow pushes remain.
+// whose targets can replace each other, so it ends when only slow targets remain.
 enum class OfferKind { kFreshUpload, kHandoff, kDeparture, kQuery };
 
 // Offers chunks to peers, and pushes those that they lack. It needs only outbound connections.
 class OfferSender {
  public:
   OfferSender(ReplicationContext context, ChunkAccess& access, SourceTracker& peers)
-      : context_(context), access_(access), peers_(peers) {}
+      : context_(context), access_(access), peers_(peers), pushes_(context.loop) {}
 
   // Returns one result per offer. The offers to one peer share their requests.
   Task<std::vector<OfferResult>> send_offers(std::vector<Offer> offers, OfferKind kind);
 
  private:
+  using OfferedChunk = std::pair<ChunkAddress, OfferResult*>;
   struct PeerOffers {
     RecordPtr peer;
-    std::vector<std::pair<ChunkAddress, OfferResult*>> chunks;
-    std::optional<TimePoint> push_start_time;
+    std::vector<OfferedChunk> chunks;
+    bool is_running = false;
   };
 
   Task<> offer_to_peer(PeerOffers& offers, OfferKind kind);
+  // Records the answers of `peer`, and returns the chunks that it lacks and accepts.
+  Task<Result<std::vector<OfferedChunk>>> find_missing_chunks(RecordPtr peer,
+                                                              std::vector<OfferedChunk> chunks,
+                                                              OfferKind kind);
   Task<Result<>> push_chunk(RecordPtr peer, ChunkAddress address, OfferKind kind);
-  bool is_push_slow(const PeerOffers& offers) const;
 
   ReplicationContext context_;
   ChunkAccess& access_;
   SourceTracker& peers_;
-  // For each target, the duration of the last handoff of a large chunk.
-  std::map<NodeId, Duration> push_durations_;
+  PushTracker pushes_;
 };
 
 }  // namespace larkspur::replication

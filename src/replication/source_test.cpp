@@ -4,7 +4,6 @@
 #include "rpc/peer_transport.hpp"
 #include "rpc/routing_rpc.hpp"
 #include "testing/cluster/delaying_transport.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -21,9 +20,10 @@ void restart_node(Machine& machine) {
   machine.start_node();
 }
 
-ChunkAddress store_chunk(TestNetwork& network, const Machine& holder, AddressRange range = {}) {
-  TestNetwork::Chunk chunk = network.make_chunk();
-  while (!range.contains(chunk.address.get_prefix())) chunk = network.make_chunk();
+ChunkAddress store_chunk(TestNetwork& network, const Machine& holder, AddressRange range = {},
+                         size_t size = kMiB) {
+  TestNetwork::Chunk chunk = network.make_chunk(size);
+  while (!range.contains(chunk.address.get_prefix())) chunk = network.make_chunk(size);
   EXPECT_TRUE(network.world.run_task(holder.get_process().store.put_chunk(
       chunk.address, {chunk.payload, chunk.proof.SerializeAsString()})));
   return network.addresses.emplace_back(chunk.address);
@@ -218,11 +218,8 @@ void check_handoff_duration(const sim::WorldOptions& options) {
   const TimePoint start_time = network.world.get_time();
   ASSERT_TRUE(network.wait_until_repaired(10min));
   const Duration duration = network.world.get_time() - start_time;
-  ASSERT_LE(duration, 500s);
-  // A leaving node sends many chunks twice, so some seeds miss the bound by seconds.
-  EXPECT_KNOWN_BUG(duration <= 300s * 13 / 10 + 1min &&
-                   holder.get_process().transport.get_statistics().sent_payload_bytes <=
-                       360 * kMiB);
+  EXPECT_LE(duration, 300s * 13 / 10 + 1min);
+  EXPECT_LE(holder.get_process().transport.get_statistics().sent_payload_bytes, 360 * kMiB);
 }
 
 TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
@@ -230,13 +227,13 @@ TEST(Source, ItsHandoffKeepsTheBandwidthBoundOfRepair) {
 }
 
 // Returns whether the only holder of 200 chunks may switch off within `timeout`.
-bool leave_beside_slow_node(size_t node_count, Duration timeout) {
+bool leave_beside_slow_node(size_t node_count, Duration timeout, size_t chunk_size = kMiB) {
   TestNetwork network(node_count);
   Machine& holder = network.nodes.back();
   holder.get_node()->start_leaving();
   network.world.run_for(10s);
   holder.host.is_online = false;
-  for (int index = 0; index < 200; ++index) store_chunk(network, holder);
+  for (int index = 0; index < 200; ++index) store_chunk(network, holder, {}, chunk_size);
   network.nodes[3].host.link.down_bytes_per_second = 128 * 1024;
   holder.host.is_online = true;
   restart_node(holder);
@@ -244,6 +241,11 @@ bool leave_beside_slow_node(size_t node_count, Duration timeout) {
 }
 
 TEST(Source, LeavesWithoutWaitingForASlowMember) { EXPECT_TRUE(leave_beside_slow_node(7, 2min)); }
+
+TEST(Source, LeavesWithSmallChunksWithoutWaitingForASlowMember) {
+  EXPECT_TRUE(leave_beside_slow_node(7, 1min, 450 * kKiB));
+  EXPECT_TRUE(leave_beside_slow_node(7, 1min, 100 * kKiB));
+}
 
 TEST(Source, LeavesAlthoughItNeedsASlowMember) { EXPECT_TRUE(leave_beside_slow_node(6, 40min)); }
 

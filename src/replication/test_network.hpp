@@ -59,8 +59,8 @@ class TestNetwork : public sim::Cluster {
     Payload payload;
   };
 
-  Chunk make_chunk() {
-    const Payload payload = Payload::make_size_only(world.get_random().generate_bytes(8), kMiB);
+  Chunk make_chunk(size_t size = kMiB) {
+    const Payload payload = Payload::make_size_only(world.get_random().generate_bytes(8), size);
     const ChunkAddress address = compute_chunk_address(payload.get_bytes());
     return {address, world.issue_payment_proof(address, Amount{100}), payload};
   }

@@ -13,7 +13,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_slow_member_delays_small_chunk_handoff(directory):
     cluster = Cluster(directory)
