@@ -6,6 +6,11 @@
 
 **Cause:** A survey fails only at a third, because the fault can as well be the siblings'.
 
-**Fix:** None. With a lower threshold, a few siblings that lie or have an outbound filter could make every node of a section relayed, which leaves no relay.
+**Failed attempt:** A survey that fails at one rejection makes the node relayed, and puts it in all 15 tables (4 seeds). But with it, 3 siblings with an
+outbound filter made 6 healthy nodes of 16 relayed, in each seed. Those 6 get the same answers as a node with an inbound filter, and cannot verify a failed dial.
+So by reading, two siblings that lie could make every node of a section relayed, which leaves no relay. That is worse than the bug, and was undone.
 
-**Tests:** `OneWayTest.MemberThatFewSiblingsCannotDialIsInAllTables` shows it.
+**Not tried:** A record with both an endpoint and relays would make such a lie harmless. Every release takes a record with relays as undialable, and
+admission through a relay would hide a closed port, so it needs a new protocol version.
+
+**Tests:** `OneWayTest.MemberThatFewSiblingsCannotDialIsInAllTables` shows it. `OutboundFiltersOfFewSiblingsMakeNoMemberRelayed` fails with the attempt.

@@ -105,6 +105,17 @@ TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialIsInAllTables) {
   EXPECT_KNOWN_BUG(network.count_holders(member) == kNodeCount - 1);
 }
 
+// Each of 6 members gets the same answers as the member of the previous test.
+TEST_P(OneWayTest, OutboundFiltersOfFewSiblingsMakeNoMemberRelayed) {
+  world.get_network().set_dial_filter([this](const sim::Host& source, const sim::Host& target) {
+    return source.index >= network.members[kNodeCount - 3].host.index &&
+           target.index >= network.members[4].host.index &&
+           target.index < network.members[10].host.index;
+  });
+  world.run_for(10min);
+  EXPECT_EQ(std::ranges::count_if(network.members, is_relayed), 0);
+}
+
 TEST_P(OneWayTest, RelayedNodeThatManySiblingsCannotAdmitKnowsIt) {
   const Member& member = network.start_new_member(sim::Firewall::kReject);
   for (size_t index = 0; index < kNodeCount; index += 2) {
