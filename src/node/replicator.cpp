@@ -34,7 +34,7 @@ struct Replicator::Components {
         bands(context, state, store, section, reconciler, options.position_count),
         verifier(context, access, sources, server),
         scrubber(context, store, access, state_store),
-        service(context, store, access, section, reconciler, hinted_handoff, server) {
+        service(context, store, access, section, reconciler, bands, hinted_handoff, server) {
     server.add_method(this, &Components::handle_get_repair_status);
     membership.add_change_listener([this] { update_departure(); });
   }

@@ -71,7 +71,8 @@ Result<> BandController::check_ready() const {
     return make_error(
         ErrorCode::kSyncing,
         "all downloads from other nodes fail; check the connection, its firewall and its MTU");
-  if (section_.get_view()->is_isolated || reconciler_.is_in_minority()) {
+  if (section_.get_view()->is_isolated ||
+      (reconciler_.is_in_minority() && majority_check_.get_result())) {
     return make_error(
         ErrorCode::kSyncing,
         "isolated: many nodes of the section are missing; waiting up to {} minutes for them",
@@ -195,6 +196,7 @@ void BandController::advance_catch_up() {
   if (view.is_isolated || majority_check_.is_pending() || !can_fetch_ ||
       !context_.membership.has_complete_view())
     return;
+  if (own->held_mask == 0 && majority_check_.is_outnumbered()) return;
 
   const uint64_t ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
   const bool is_batch_due = ready_mask == pending_mask_ ||

@@ -27,6 +27,9 @@ class BandController {
 
   // Fails with kSyncing, and a message for the operator, if the node may not attest at all.
   Result<> check_ready() const;
+  bool needs_majority_confirmation() const {
+    return majority_check_.is_pending() || !majority_check_.get_result();
+  }
   // Returns false if the node may lack chunks near `target` because it has not asked for them yet.
   bool has_caught_up(Position target) const;
   // Returns why the node is not simply active, or an empty string.

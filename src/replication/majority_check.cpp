@@ -10,6 +10,12 @@ constexpr Backoff kCheckBackoff(250ms, 20s);
 // A check that is not required runs less often in a network with more sections, up to this factor.
 constexpr int kMaxDelayFactor = 8;
 
+size_t count_present_holders(const placement::SectionView& view) {
+  return std::ranges::count_if(view.nodes, [](const placement::SectionNode& node) {
+    return node.record && node.held_mask != 0;
+  });
+}
+
 }  // namespace
 
 void MajorityCheck::update_state() {
@@ -26,11 +32,9 @@ bool MajorityCheck::is_required() const {
 }
 
 bool MajorityCheck::lacks_many_nodes(TimePoint min_time) const {
-  size_t present_count = 0;
+  const size_t present_count = count_present_holders(*section_.get_view());
   size_t missing_count = 0;
-  const auto& nodes = section_.get_view()->nodes;
-  for (const placement::SectionNode& node : nodes) {
-    if (node.record && node.held_mask != 0) ++present_count;
+  for (const placement::SectionNode& node : section_.get_view()->nodes) {
     if (!node.record && node.change_time > min_time) ++missing_count;
   }
   return placement::is_mass_absence(present_count, present_count + missing_count);
@@ -71,21 +75,40 @@ Task<> MajorityCheck::run_checks() {
 
 Task<Result<bool>> MajorityCheck::query_minority() {
   const placement::ViewPtr view = section_.get_view();
+  // Without a history, the node has no isolation timeout of its own.
+  const Duration grace_period =
+      state_.get_values().needs_majority_check ? placement::kIsolationTimeout : 0s;
+  CO_ASSIGN_OR_RETURN(const size_t other_count, co_await count_other_nodes(view, grace_period));
+  const auto outnumbers_holders = [&, holder_count = count_present_holders(*view)](size_t count) {
+    return count >= context_.get_parameters().get_majority() &&
+           placement::is_mass_absence(holder_count, holder_count + count);
+  };
+  // Silent nodes may be joiners that have failed, so they only prolong the state.
+  size_t active_count = other_count;
+  if (grace_period > 0s && !is_outnumbered_ && outnumbers_holders(other_count)) {
+    CO_ASSIGN_OR_RETURN(active_count, co_await count_other_nodes(view, 0s));
+  }
+  is_outnumbered_ = outnumbers_holders(active_count);
+  const size_t present_count = std::ranges::count_if(
+      view->nodes, [](const placement::SectionNode& node) { return node.record != nullptr; });
+  co_return is_outnumbered_ ||
+      placement::is_mass_absence(present_count, present_count + other_count);
+}
+
+Task<Result<size_t>> MajorityCheck::count_other_nodes(placement::ViewPtr view,
+                                                      Duration grace_period) {
   wire::CountLiveNodesRequest request;
   request.set_range_first(view->known_range.first);
   request.set_range_prefix_length(view->known_range.prefix_length);
   for (const placement::SectionNode& node : view->nodes) {
     if (node.record) request.add_excluded_id_prefixes(node.id_prefix);
   }
-  // Without a history, the node has no isolation timeout of its own.
-  if (state_.get_values().needs_majority_check)
-    request.set_grace_period_s(placement::kIsolationTimeout / 1s);
+  request.set_grace_period_s(grace_period / 1s);
   const auto response = co_await ledger_.call(request, kLedgerTimeout);
   // A ledger of release 0.2.0 lacks the method.
-  if (!response && response.error().code == ErrorCode::kUnsupportedVersion) co_return false;
+  if (!response && response.error().code == ErrorCode::kUnsupportedVersion) co_return 0;
   CO_RETURN_IF_ERROR(response);
-  const size_t present_count = request.excluded_id_prefixes_size();
-  co_return placement::is_mass_absence(present_count, present_count + response->node_count());
+  co_return response->node_count();
 }
 
 }  // namespace larkspur::replication

@@ -23,6 +23,9 @@ class MajorityCheck {
   bool is_pending() const { return !has_result_ && is_required(); }
   // Fails with kSyncing while the node must not attest.
   const Result<>& get_result() const { return result_; }
+  // Returns whether, by the ledger's last answer, the nodes of the view that have been active are a
+  // minority. A joiner must not activate then, or enough joiners would make them a majority.
+  bool is_outnumbered() const { return is_outnumbered_; }
 
  private:
   bool is_required() const;
@@ -31,6 +34,8 @@ class MajorityCheck {
   Task<> run_checks();
   // Returns whether the ledger reaches so many other nodes that those of the view are a minority.
   Task<Result<bool>> query_minority();
+  // Returns the ledger's count of the active nodes that are missing from `view`.
+  Task<Result<size_t>> count_other_nodes(placement::ViewPtr view, Duration grace_period);
 
   ReplicationContext context_;
   PersistentState& state_;
@@ -39,6 +44,7 @@ class MajorityCheck {
   TimePoint confirmation_time_ = TimePoint::min();  // The ledger has confirmed earlier absences.
   bool has_started_ = false;
   bool has_result_ = false;  // Of the running check.
+  bool is_outnumbered_ = false;
   Result<> result_;
   TaskScope tasks_;
 };

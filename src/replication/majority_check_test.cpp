@@ -1,9 +1,17 @@
+#include <ranges>
+
 #include "replication/test_network.hpp"
 
 namespace larkspur::replication {
 namespace {
 
 using Machine = TestNetwork::Machine;
+
+bool attests_any_of(const Machine& machine, const std::vector<ChunkAddress>& addresses) {
+  return std::ranges::any_of(addresses, [&](const ChunkAddress& address) {
+    return machine.get_replicator().check_attestation(address).has_value();
+  });
+}
 
 // 6 of 16 nodes are cut off from the others. The parameter says whether they reach the ledger.
 class LongPartition : public ::testing::TestWithParam<bool> {
@@ -23,9 +31,7 @@ class LongPartition : public ::testing::TestWithParam<bool> {
   }
 
   bool attests_any_chunk(const Machine& machine) const {
-    return std::ranges::any_of(network.addresses, [&](const ChunkAddress& address) {
-      return machine.get_replicator().check_attestation(address).has_value();
-    });
+    return attests_any_of(machine, network.addresses);
   }
 
   bool wait_for_attestation(Duration timeout) {
@@ -97,6 +103,60 @@ TEST_P(LongPartition, MinorityRecoversIfTheOthersAreLost) {
   }
   network.world.get_network().set_partition({});
   EXPECT_TRUE(wait_for_attestation(7min));
+}
+
+// 5 nodes join 3 of 8 that are cut off with the bootstrap nodes. The parameter says whether the
+// ledger is reachable from the start.
+class GrowingMinority : public ::testing::TestWithParam<bool> {
+ protected:
+  static constexpr size_t kOldNodeCount = 8;
+
+  GrowingMinority() {
+    network.seed_chunks(50);
+    network.world.run_for(11min);  // The census of an idle ledger finds all nodes.
+    network.world.get_network().set_partition(
+        [this](const sim::Host& source, const sim::Host& target) {
+          const sim::Host* ledger = &network.get_ledger_host();
+          return &source != ledger && &target != ledger &&
+                 is_in_majority(source) != is_in_majority(target);
+        });
+    network.world.run_for(90s);
+    for (int count = 0; count < 5; ++count) network.register_machine();
+    network.get_ledger_host().is_online = GetParam();
+    for (Machine& joiner : network.nodes | std::views::drop(kOldNodeCount)) joiner.start_node();
+  }
+
+  bool is_in_majority(const sim::Host& host) const {
+    return host.index >= network.nodes[3].host.index &&
+           host.index <= network.nodes[kOldNodeCount - 1].host.index;
+  }
+
+  size_t count_attesting_minority_nodes() const {
+    return std::ranges::count_if(network.nodes, [&](const Machine& machine) {
+      return !is_in_majority(machine.host) && attests_any_of(machine, network.addresses);
+    });
+  }
+
+  TestNetwork network{kOldNodeCount};
+};
+
+INSTANTIATE_TEST_SUITE_P(Ledger, GrowingMinority, ::testing::Bool());
+
+TEST_P(GrowingMinority, AttestsOnlyAfterHealing) {
+  const auto attests = [&] { return count_attesting_minority_nodes() > 0; };
+  EXPECT_FALSE(network.wait_until(attests, 10min));
+  network.get_ledger_host().is_online = true;
+  EXPECT_FALSE(network.wait_until(attests, 20min));
+  network.world.get_network().set_partition({});
+  EXPECT_TRUE(network.wait_until([&] { return count_attesting_minority_nodes() == 8; }, 3min));
+}
+
+TEST_P(GrowingMinority, RecoversIfTheOthersAreLost) {
+  network.world.run_for(7min);
+  for (size_t index = 3; index < kOldNodeCount; ++index)
+    TestNetwork::kill_node(network.nodes[index]);
+  network.get_ledger_host().is_online = true;
+  EXPECT_TRUE(network.wait_until([&] { return count_attesting_minority_nodes() == 8; }, 7min));
 }
 
 TEST(MajorityCheck, RestartedNodeAttestsWhileTheLedgerIsDown) {

@@ -14,14 +14,15 @@ Result<> check_count(int count, size_t limit, std::string_view field_name) {
                     limit);
 }
 
-// Returns the node_count of a CompareListsResponse.
-size_t count_expected_nodes(const placement::SectionView& view, AddressRange range, TimePoint now) {
+// Returns the node_count of a CompareListsResponse. It includes the nodes that have left after
+// `min_time`.
+size_t count_expected_nodes(const placement::SectionView& view, AddressRange range,
+                            TimePoint min_time) {
   const placement::SectionNode* own = view.find_node(view.own_id_prefix);
   if (own == nullptr || own->held_mask == 0) return 0;
   return std::ranges::count_if(view.nodes, [&](const placement::SectionNode& node) {
     return range.contains(node.id_prefix) &&
-           (node.record ? node.record->has_active_positions()
-                        : now < node.change_time + placement::kIsolationTimeout);
+           (node.record ? node.record->has_active_positions() : node.change_time > min_time);
   });
 }
 
@@ -35,12 +36,14 @@ Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
 
 RepairService::RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
                              SectionTracker& section, Reconciler& reconciler,
-                             HintedHandoff& hinted_handoff, RpcServer& server)
+                             const BandController& bands, HintedHandoff& hinted_handoff,
+                             RpcServer& server)
     : context_(context),
       store_(store),
       access_(access),
       section_(section),
       reconciler_(reconciler),
+      bands_(bands),
       hinted_handoff_(hinted_handoff),
       query_slots_(context.loop, kMaxRunningQueryCount) {
   server.add_method(this, &RepairService::handle_compare_lists);
@@ -77,8 +80,13 @@ Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
   const auto caller_range = AddressRange::from_prefix(
       context_.get_own_id().get_prefix(),
       static_cast<int>(std::min<uint32_t>(request.known_prefix_length(), kMaxSectionDepth)));
-  response.set_node_count(
-      count_expected_nodes(*section_.get_view(), caller_range, context_.get_time()));
+  // A joiner that cannot ask the ledger must not activate in a minority either.
+  const placement::SectionNode* caller = section_.get_view()->find_peer(incoming.peer_key);
+  const bool is_joiner = caller == nullptr || caller->held_mask == 0;
+  const TimePoint min_time = is_joiner && bands_.needs_majority_confirmation()
+                                 ? TimePoint::min()
+                                 : context_.get_time() - placement::kIsolationTimeout;
+  response.set_node_count(count_expected_nodes(*section_.get_view(), caller_range, min_time));
   if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) co_return response;
   CO_RETURN_IF_ERROR(
       identify_peer(incoming.peer_key, request.section_depth(), request.band_mask()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/semaphore.hpp"
+#include "replication/band_controller.hpp"
 #include "replication/hinted_handoff.hpp"
 #include "replication/reconciler.hpp"
 
@@ -10,8 +11,8 @@ namespace larkspur::replication {
 class RepairService {
  public:
   RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
-                SectionTracker& section, Reconciler& reconciler, HintedHandoff& hinted_handoff,
-                RpcServer& server);
+                SectionTracker& section, Reconciler& reconciler, const BandController& bands,
+                HintedHandoff& hinted_handoff, RpcServer& server);
 
   // Fails with kWrongGroup unless the table ranks this node as a holder of `address`, now or after
   // its catch-up, and with kDiskFull if it is a standby that takes no copies.
@@ -45,6 +46,7 @@ class RepairService {
   ChunkAccess& access_;
   SectionTracker& section_;
   Reconciler& reconciler_;
+  const BandController& bands_;
   HintedHandoff& hinted_handoff_;
   Semaphore query_slots_;
 };

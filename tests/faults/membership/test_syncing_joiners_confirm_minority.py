@@ -14,7 +14,6 @@ from harness.footage import MIB
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_syncing_joiners_confirm_minority(directory):
     cluster = FirewalledCluster(directory)
