@@ -5,6 +5,8 @@
 #include "apps/client/key_rotation.hpp"
 #include "apps/client/location.hpp"
 #include "apps/client/path_output.hpp"
+#include "apps/client/secret_status.hpp"
+#include "apps/client/state_owner.hpp"
 #include "apps/client/upload_log.hpp"
 #include "archive/chunk_list.hpp"
 #include "core/units.hpp"
@@ -91,8 +93,8 @@ Task<Result<>> report_account(Session& session, bool is_recovery) {
 
 }  // namespace
 
-Result<> initialize_home(const SessionOptions& options,
-                         const std::filesystem::path& recovery_key_file) {
+Result<std::optional<RecoveryKit>> initialize_home(const SessionOptions& options,
+                                                   const std::filesystem::path& recovery_key_file) {
   if (options.network_file.empty() && (recovery_key_file.empty() || recovery_key_file == "-")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "init requires --network FILE, or a recovery kit as --recovery-key FILE");
@@ -106,22 +108,44 @@ Result<> initialize_home(const SessionOptions& options,
                                                 : NetworkConfig::from_file(options.network_file));
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
   RETURN_IF_ERROR(home.initialize(network, kit));
-  return StateDatabase::rename_if_corrupt(home.get_state_path());
+  ASSIGN_OR_RETURN(const RecoveryKit secrets, home.read_secrets());
+  RETURN_IF_ERROR(StateDatabase::rename_if_corrupt(home.get_state_path(),
+                                                   std::bind_front(claim_state, secrets)));
+  return kit;
 }
 
-Task<Result<>> run_open_account(Session& session, bool is_recovery) {
-  Result<> result = co_await report_account(session, is_recovery);
-  if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
-  CO_RETURN_IF_ERROR(co_await resume_rotation(session, result.error()));
-  co_return co_await run_with_current_secret(
-      session, [is_recovery](Session& rotated) { return report_account(rotated, is_recovery); });
+Task<Result<>> run_open_account(Session& session, std::optional<RecoveryKit> recovered) {
+  const bool is_recovery = recovered.has_value();
+  if (session.get_other_secrets().empty()) co_return co_await report_account(session, is_recovery);
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  CO_ASSIGN_OR_RETURN(SecretLock lock, home.lock_secrets());
+  CO_RETURN_IF_ERROR(co_await adopt_current_secret(session, home, lock));
+  CO_ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
+  lock.reset();
+  CO_RETURN_IF_ERROR(co_await run_with_current_secret(
+      session, [is_recovery](Session& current) { return report_account(current, is_recovery); }));
+  if (recovered && !recovered->contains_secret(secret)) {
+    co_return make_error(
+        ErrorCode::kAlreadyExists,
+        "the ledger accepts the secret of this home, and not this recovery key, "
+        "which the home keeps only to read its uploads; keep a copy of '{}' instead",
+        home.get_recovery_kit_path().string());
+  }
+  const Secret expected_secret = recovered ? recovered->secret : session.get_secret();
+  if (secret == expected_secret) co_return {};
+  if (co_await fetch_secret_status(session, expected_secret) == SecretStatus::kUnknown) {
+    spdlog::warn(
+        "a restore of the ledger has undone `larkspur key rotate`, so an earlier recovery "
+        "kit WORKS AGAIN; repeat that command");
+  }
+  co_return {};
 }
 
 Result<CommandOutput> export_key(const SessionOptions& options) {
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
-  ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_recovery_secrets());
+  ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
   std::string keys = kit.secret.to_recovery_key();
-  for (const Secret& pending : kit.pending_secrets) keys += " " + pending.to_pending_key();
+  for (const Secret& other : kit.other_secrets) keys += " " + other.to_pending_key();
   return CommandOutput{{{"recovery_key", keys}}, keys};
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/client/secret_status.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::client_app {
@@ -21,6 +22,16 @@ Task<> renew_lease(EventLoop& loop, const CatalogLog& log, uint64_t lease_id) {
   }
 }
 
+// A secret that was assigned and then replaced before its first use has no key record.
+bool has_all_earlier_generations(const Session& session) {
+  const int generation = session.get_secret().get_generation();
+  for (int earlier = 1; earlier < generation; ++earlier) {
+    if (std::ranges::count(session.get_other_secrets(), earlier, &Secret::get_generation) == 0)
+      return false;
+  }
+  return generation > 0;
+}
+
 }  // namespace
 
 Task<Result<Catalog>> Catalog::open_synchronized(Session& session) { return open(session, true); }
@@ -34,10 +45,12 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   catalog.synchronization_ = co_await catalog.log_.synchronize(
       is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
   CO_RETURN_IF_ERROR(catalog.index_.add_records(catalog.log_.take_new_records()));
+  CO_RETURN_IF_ERROR(co_await catalog.add_missing_keys());
   catalog.log_.set_catalog_keys(catalog.index_.get_catalog_keys());
   if (catalog.synchronization_) {
-    catalog.replication_ =
+    const Result<> replication =
         co_await catalog.log_.replicate_backlog(catalog.index_.get_decrypted_addresses());
+    if (catalog.replication_) catalog.replication_ = replication;
   } else if (needs_ledger ||
              catalog.synchronization_.error().code == ErrorCode::kPermissionDenied) {
     co_return std::unexpected(catalog.synchronization_.error());
@@ -57,6 +70,31 @@ Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
   co_return catalog;
 }
 
+Task<Result<>> Catalog::add_missing_keys() {
+  for (const Secret& secret : session_->get_other_secrets()) {
+    CO_ASSIGN_OR_RETURN(const bool is_added, index_.add_missing_key(secret.derive_catalog_key()));
+    if (is_added && synchronization_ && replication_)
+      replication_ = co_await append_key_record(secret);
+  }
+  co_return index_.add_records(log_.take_new_records());
+}
+
+Task<Result<>> Catalog::append_key_record(Secret other_secret) {
+  const Secret& secret = session_->get_secret();
+  // A rotation that a restore has lost may be repeated, and no secret may lead to a later one.
+  if (other_secret.get_generation() > secret.get_generation()) {
+    CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_secret_status(*session_, other_secret));
+    if (status != SecretStatus::kReplaced) co_return {};
+  }
+  co_return co_await log_.append_record(encrypt_key_record(secret, other_secret));
+}
+
+Task<Result<>> Catalog::replicate_key_records() {
+  for (const ChunkAddress& address : index_.get_key_record_addresses())
+    CO_RETURN_IF_ERROR(co_await log_.replicate_record(address));
+  co_return {};
+}
+
 Result<> Catalog::check_listing() const {
   if (!synchronization_) {
     const Error& error = synchronization_.error();
@@ -70,7 +108,10 @@ Result<> Catalog::check_listing() const {
                       "uploads may be missing: no node supplies {} of the catalog",
                       format_count(log_.get_absent_count(), "record"));
   }
-  if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys()) return {};
+  if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys() ||
+      has_all_earlier_generations(*session_)) {
+    return {};
+  }
   return make_error(
       ErrorCode::kCorruptData,
       "uploads may be missing: this secret does not decrypt {} of the catalog; use the newest "

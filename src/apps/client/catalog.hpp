@@ -29,7 +29,6 @@ class Catalog {
   Result<> check_listing() const;
   // Also fails if the nodes may lack a record.
   Result<> check_complete() const;
-  const Result<>& get_replication_result() const { return replication_; }
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.
@@ -44,12 +43,18 @@ class Catalog {
   // Returns once the recovery key leads to the listed `link` even if the home is lost and the
   // ledger is restored from an older backup.
   Task<Result<>> replicate_link(Link link);
+  // Stores on the nodes again the records that lead to earlier catalog keys.
+  Task<Result<>> replicate_key_records();
 
  private:
   Catalog(Session& session, CatalogLog log)
       : session_(&session), log_(std::move(log)), index_(session.get_secret()) {}
 
   static Task<Result<Catalog>> open(Session& session, bool needs_ledger);
+  // Reads the records that only the home's other secrets decrypt, and appends key records, through
+  // which every holder of the current secret reads them too.
+  Task<Result<>> add_missing_keys();
+  Task<Result<>> append_key_record(Secret other_secret);
   Task<Result<>> wait_for_lease(uint64_t lease_id);
   Task<Change> compute_modification(const std::string& link, const Modifier& modify) const;
   Result<wire::CatalogEntry> get_upload(const std::string& link) const;

@@ -72,6 +72,16 @@ std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEnt
   return RecordCipher(catalog_key).encrypt_record(entry.SerializeAsString());
 }
 
+std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret) {
+  wire::CatalogEntry entry;
+  entry.set_previous_catalog_key(earlier_secret.derive_catalog_key().to_bytes());
+  return encrypt_catalog_entry(secret.derive_catalog_key(), entry);
+}
+
+bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record) {
+  return RecordCipher(catalog_key).decrypt_record(record).has_value();
+}
+
 std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
                                               const std::string& record) {
   std::vector<std::string> variants{record};
@@ -127,6 +137,7 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
       ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
       decrypted_addresses_.insert(address);
       if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
+        key_record_addresses_.insert(address);
         if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
       } else {
         add_entry(address, std::move(entry));
@@ -134,6 +145,17 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
     }
   }
   return {};
+}
+
+Result<bool> CatalogIndex::add_missing_key(const CipherKey& key) {
+  const auto is_decrypted = [&](const auto& item) { return can_decrypt_record(key, item.second); };
+  if (std::ranges::count(catalog_keys_, key) > 0 ||
+      std::ranges::none_of(undecrypted_records_, is_decrypted)) {
+    return false;
+  }
+  catalog_keys_.push_back(key);
+  RETURN_IF_ERROR(add_records({}));
+  return true;
 }
 
 void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {

@@ -11,6 +11,9 @@ namespace larkspur::client_app {
 
 // Returns the record of `entry`, which depends only on the arguments.
 std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry);
+// Returns the record through which `secret` leads to the catalog key of `earlier_secret`.
+std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret);
+bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record);
 // Returns `record`, followed by the other records of its entry if one of `catalog_keys` decrypts
 // it.
 std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
@@ -35,6 +38,8 @@ class CatalogIndex {
   // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
   // a record under the current key, so that the holder of a replaced one cannot block the catalog.
   Result<> add_records(std::map<ChunkAddress, std::string> records);
+  // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
+  Result<bool> add_missing_key(const CipherKey& key);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
   const std::vector<CipherKey>& get_catalog_keys() const { return catalog_keys_; }
   uint64_t get_last_revision() const { return last_revision_; }
@@ -46,6 +51,7 @@ class CatalogIndex {
   // Returns, by the token of a wire::UploadCharge, how much of it the entries' costs include.
   const std::map<int64_t, Amount>& get_counted_charges() const { return counted_charges_; }
   const std::set<ChunkAddress>& get_decrypted_addresses() const { return decrypted_addresses_; }
+  const std::set<ChunkAddress>& get_key_record_addresses() const { return key_record_addresses_; }
 
   // Returns the oldest upload first.
   std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
@@ -83,6 +89,7 @@ class CatalogIndex {
   std::vector<CipherKey> catalog_keys_;
   std::map<int64_t, Amount> counted_charges_;
   std::set<ChunkAddress> decrypted_addresses_;
+  std::set<ChunkAddress> key_record_addresses_;
   std::map<ChunkAddress, std::string> undecrypted_records_;
   std::map<std::string, Item> items_;                        // By link.
   std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.

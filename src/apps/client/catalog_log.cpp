@@ -152,13 +152,17 @@ Task<Result<bool>> CatalogLog::append_if_current(std::string value) {
   co_return true;
 }
 
+Task<Result<>> CatalogLog::append_record(std::string value) {
+  wire::SyncCatalogRequest request;
+  request.add_values(value);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  unused_proofs_[compute_chunk_address(value)] = response.proof();
+  co_return {};
+}
+
 Task<Result<>> CatalogLog::replicate_record(ChunkAddress address) {
-  if (!unused_proofs_.contains(address)) {
-    wire::SyncCatalogRequest request;
-    request.add_values(records_.at(address));
-    CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
-    unused_proofs_[address] = response.proof();
-  }
+  if (!unused_proofs_.contains(address))
+    CO_RETURN_IF_ERROR(co_await append_record(records_.at(address)));
   wire::Signed proof = std::move(unused_proofs_.extract(address).mapped());
   co_return co_await store_record(address, std::move(proof));
 }

@@ -30,6 +30,8 @@ class CatalogLog {
   // Appends `value`, unless the ledger has records that this object had not seen. Returns whether
   // it did; otherwise those records are now known.
   Task<Result<bool>> append_if_current(std::string value);
+  // Appends `value` unless the ledger has it.
+  Task<Result<>> append_record(std::string value);
   // Returns once the ledger has the known record `address` intact, and a majority of its group has
   // signed receipts.
   Task<Result<>> replicate_record(ChunkAddress address);

@@ -51,14 +51,12 @@ class CommandLine : public CommandBuilder {
   using CommandBuilder::CommandBuilder;
 
   void add_setup_commands() {
-    CLI::App& init =
-        add_action(get_root(), "init", "Create a home and its account, or recover them",
-                   "--network network.json", [this]() -> Result<CommandOutput> {
-                     RETURN_IF_ERROR(initialize_home(get_options(), recovery_key_file_));
-                     return run(Access::kAccount, [this](Session& session) {
-                       return run_open_account(session, !recovery_key_file_.empty());
-                     });
-                   });
+    CLI::App& init = add_action(
+        get_root(), "init", "Create a home and its account, or recover them",
+        "--network network.json", [this]() -> Result<CommandOutput> {
+          ASSIGN_OR_RETURN(const auto kit, initialize_home(get_options(), recovery_key_file_));
+          return run(Access::kAccount, run_open_account, kit);
+        });
     init.add_option("--network", get_options().network_file,
                     "The network file (default: the one in the recovery kit)")
         ->type_name("FILE");

@@ -11,9 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<> write_secret(const fs::path& path, const Secret& secret, Overwrite overwrite) {
-  return write_file(path, secret.to_recovery_key() + "\n", overwrite);
-}
+constexpr Duration kSecretLockTimeout = 3s;
 
 // FAT and exFAT give every file the mode of their mount.
 Result<> check_private(const fs::path& directory) {
@@ -46,13 +44,6 @@ Result<RecoveryKit> read_home_secrets(const fs::path& path) {
   return kit;
 }
 
-void add_pending_secrets(RecoveryKit& kit, const RecoveryKit& other) {
-  if (other.secret != kit.secret) return;
-  for (const Secret& secret : other.pending_secrets) {
-    if (!kit.contains_secret(secret)) kit.pending_secrets.push_back(secret);
-  }
-}
-
 // Returns nullopt if `path` is absent, a dangling symbolic link, or damaged.
 Result<std::optional<RecoveryKit>> read_if_intact(const fs::path& path) {
   if (is_absent(path)) return std::nullopt;
@@ -63,6 +54,26 @@ Result<std::optional<RecoveryKit>> read_if_intact(const fs::path& path) {
   }
   return kit;
 }
+
+// A damaged content of `path` stays under another name.
+Result<> replace_secret_file(const fs::path& path, const std::string& text) {
+  ASSIGN_OR_RETURN(const auto existing, read_if_intact(path));
+  if (!existing && !is_absent(path)) {
+    const std::string name = path.filename().string();
+    const std::string new_name =
+        "corrupt-" + encode_hex(SystemRandom().generate_bytes(4)) + "-" + name;
+    RETURN_IF_ERROR(rename_sibling(name, path.parent_path() / new_name, Overwrite::kNo));
+    spdlog::warn("'{}' is corrupt and was renamed to '{}'", path.string(), new_name);
+  }
+  return write_file(path, text, Overwrite::kYes);
+}
+
+bool has_regular_type(const fs::path& path) {
+  const auto status = platform::get_status(path, platform::FollowLink::kNo);
+  return status && status->type == platform::FileType::kRegular;
+}
+
+std::string format_secret_file(const Secret& secret) { return secret.to_recovery_key() + "\n"; }
 
 }  // namespace
 
@@ -93,19 +104,12 @@ Result<> Home::initialize(const NetworkConfig& network,
     }
   }
   RETURN_IF_ERROR(ensure_directory(directory_));
-  ASSIGN_OR_RETURN(std::optional<Secret> secret, select_secret(recovered));
-  if (!secret) secret = Secret{SystemRandom().generate_id<CipherKey>()};
-  if (!has_secret()) {
-    RETURN_IF_ERROR(check_private(directory_));
-    // Of two concurrent calls with different secrets, one fails here.
-    RETURN_IF_ERROR(write_secret(get_secret_path(), *secret, Overwrite::kNo));
-  }
-
-  RecoveryKit kit = collect_secrets(*secret);
-  if (recovered) add_pending_secrets(kit, *recovered);
-  RETURN_IF_ERROR(
-      replace_secret_file(get_recovery_kit_path(), kit, add_previous_secret(kit).to_text(network)));
-  RETURN_IF_ERROR(replace_secret_file(get_secret_path(), kit, secret->to_recovery_key() + "\n"));
+  if (!has_secret()) RETURN_IF_ERROR(check_private(directory_));
+  ASSIGN_OR_RETURN(const SecretLock lock, lock_secrets());
+  ASSIGN_OR_RETURN(const std::optional<Secret> secret, select_secret(recovered));
+  RecoveryKit kit{secret.value_or(Secret{SystemRandom().generate_id<CipherKey>()})};
+  if (recovered) kit.add_secrets(*recovered);
+  RETURN_IF_ERROR(write_secrets(lock, kit, network));
   return write_file(get_network_path(), network.to_json(), Overwrite::kYes, 0644);
 }
 
@@ -119,8 +123,7 @@ Result<std::optional<Secret>> Home::select_secret(
                       "overwritten; move it out of the home, and use it with another --home",
                       get_recovery_kit_path().string());
   }
-  if (!newest || (kit && kit->secret.get_generation() > newest->secret.get_generation()))
-    newest = kit;
+  if (!newest) newest = kit;
   if (!recovered) {
     if (newest) return newest->secret;
     for (const fs::path& path : {get_secret_path(), get_recovery_kit_path()}) {
@@ -137,50 +140,78 @@ Result<std::optional<Secret>> Home::select_secret(
         "home '{}' has another secret, which is never overwritten; use another --home",
         directory_.string());
   }
-  if (newest && recovered->contains_secret(newest->secret)) return newest->secret;
-  if (newest && recovered->secret.get_generation() < newest->secret.get_generation()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "`larkspur key rotate` has replaced this recovery key, and home '{}' "
-                      "already has a newer one; keep a copy of '{}' instead",
-                      directory_.string(), get_recovery_kit_path().string());
-  }
-  return recovered->secret;
+  return newest.value_or(*recovered).secret;
 }
 
-RecoveryKit Home::collect_secrets(const Secret& secret) const {
+Result<RecoveryKit> Home::collect_secrets(const Secret& secret) const {
   RecoveryKit kit{secret};
-  // An unreadable file is not lost: replace_secret_file keeps it or fails.
-  if (const auto next = RecoveryKit::from_file(get_secret_path("next", secret)))
-    kit.pending_secrets.push_back(next->secret);
-  if (const auto existing = RecoveryKit::from_file(get_recovery_kit_path()))
-    add_pending_secrets(kit, *existing);
+  std::error_code error;
+  for (fs::directory_iterator entry(directory_, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    const std::string name = entry->path().filename().string();
+    const bool is_secret_file = name.starts_with("secret") && name.ends_with(".key");
+    if (!is_secret_file && name != get_recovery_kit_path().filename()) continue;
+    // An unreadable file is not lost: replace_secret_file keeps it or fails.
+    if (const auto other = RecoveryKit::from_file(entry->path())) kit.add_secrets(*other);
+  }
+  if (error) return make_file_error(error, "list", directory_);
   return kit;
 }
 
-Result<> Home::replace_secret_file(const fs::path& path, const RecoveryKit& kept,
-                                   const std::string& text) const {
-  ASSIGN_OR_RETURN(const auto existing, read_if_intact(path));
-  if (existing) {
-    std::vector<Secret> secrets = existing->pending_secrets;
-    secrets.push_back(existing->secret);
-    for (const Secret& secret : secrets) {
-      if (kept.contains_secret(secret)) continue;
-      RETURN_IF_ERROR(write_secret(get_secret_path("replaced", secret), secret, Overwrite::kYes));
-    }
-  } else if (!is_absent(path)) {
-    const std::string name = path.filename().string();
-    const std::string new_name =
-        "corrupt-" + encode_hex(SystemRandom().generate_bytes(4)) + "-" + name;
-    RETURN_IF_ERROR(rename_sibling(name, directory_ / new_name, Overwrite::kNo));
-    spdlog::warn("'{}' is corrupt and was renamed to '{}'", path.string(), new_name);
+Result<SecretLock> Home::lock_secrets() const {
+  auto lock = std::make_shared<sqlite::WriterLock>(get_secret_path(), kSecretLockTimeout);
+  const Result<> result = lock->acquire();
+  if (result) return lock;
+  if (result.error().code != ErrorCode::kBusy) return std::unexpected(result.error());
+  return make_error(ErrorCode::kBusy, "another `init` or `key rotate` is running in home '{}'",
+                    directory_.string());
+}
+
+Result<> Home::write_other_secrets(const RecoveryKit& kit) const {
+  for (const Secret& secret : kit.other_secrets) {
+    const fs::path path = get_secret_path("other", secret);
+    if (!RecoveryKit::from_file(path))
+      RETURN_IF_ERROR(replace_secret_file(path, format_secret_file(secret)));
   }
-  RETURN_IF_ERROR(write_file(path, text, Overwrite::kYes));
-  if (!existing || path != get_secret_path()) return {};
-  const fs::path next_path = get_secret_path("next", existing->secret);
-  std::error_code ignored;
-  if (const auto next = RecoveryKit::from_file(next_path); next && next->secret == kept.secret)
-    fs::remove(next_path, ignored);
   return {};
+}
+
+Result<> Home::write_secrets(const SecretLock& /*lock*/, const RecoveryKit& added,
+                             const NetworkConfig& network) const {
+  ASSIGN_OR_RETURN(RecoveryKit kit, collect_secrets(added.secret));
+  kit.add_secrets(added);
+  // collect_secrets ignores read errors and other accounts, which a file that is replaced must not.
+  RETURN_IF_ERROR(select_secret(kit));
+  for (const fs::path& path : {get_secret_path(), get_recovery_kit_path()}) {
+    ASSIGN_OR_RETURN(const auto existing, read_if_intact(path));
+    if (existing) kit.add_secrets(*existing);
+  }
+  RETURN_IF_ERROR(write_other_secrets(kit));
+  RETURN_IF_ERROR(replace_secret_file(get_recovery_kit_path(), kit.to_text(network)));
+  RETURN_IF_ERROR(replace_secret_file(get_secret_path(), format_secret_file(kit.secret)));
+  std::error_code ignored;
+  fs::remove(get_secret_path("other", kit.secret), ignored);
+  return {};
+}
+
+Result<> Home::adopt_secret(const SecretLock& lock, const Secret& secret) const {
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  return write_secrets(lock, {secret}, network);
+}
+
+Result<> Home::rewrite_recovery_kit() const {
+  ASSIGN_OR_RETURN(const SecretLock lock, lock_secrets());
+  ASSIGN_OR_RETURN(const Secret secret, read_secret());
+  return adopt_secret(lock, secret);
+}
+
+Result<> Home::update_kit_network() const {
+  // Writing the kit would replace a symbolic link.
+  if (!has_regular_type(get_recovery_kit_path())) return {};
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  ASSIGN_OR_RETURN(const auto kit_network, read_recovery_kit_network(get_recovery_kit_path()));
+  if (kit_network.sequence >= network.sequence) return {};
+  return rewrite_recovery_kit();
 }
 
 Result<> Home::ensure_recovery_kit() const {
@@ -191,8 +222,7 @@ Result<> Home::ensure_recovery_kit() const {
   if (const fs::path path = get_recovery_kit_path(); !is_absent(path)) {
     RETURN_IF_ERROR(describe_failure(platform::resolve_path(path), "open", path));
   }
-  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
-  RETURN_IF_ERROR(initialize(network, std::nullopt));
+  RETURN_IF_ERROR(rewrite_recovery_kit());
   spdlog::warn(
       "'{}' lacked this home's secret and was written again; copy it to a safe place AWAY FROM "
       "THIS COMPUTER",
@@ -215,14 +245,12 @@ Result<> Home::check_kit_copy_path(const fs::path& path) const {
   if (is_absent(path)) return {};
   ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
   const auto is_in_home = [&](const Secret& secret) {
-    return kit.contains_secret(secret) || secret == Secret{kit.secret.key} ||
-           !is_absent(get_secret_path("replaced", secret));
+    return kit.contains_secret(secret) || secret == Secret{kit.secret.key};
   };
-  const auto status = platform::get_status(path, platform::FollowLink::kNo);
-  if (status && status->type == platform::FileType::kRegular) {
+  if (has_regular_type(path)) {
     const auto existing = RecoveryKit::from_file(path);
     if (existing && is_in_home(existing->secret) &&
-        std::ranges::all_of(existing->pending_secrets, is_in_home)) {
+        std::ranges::all_of(existing->other_secrets, is_in_home)) {
       return {};
     }
   }
@@ -234,44 +262,9 @@ Result<> Home::check_kit_copy_path(const fs::path& path) const {
 
 Result<> Home::write_kit_copy(const fs::path& path) const {
   RETURN_IF_ERROR(check_kit_copy_path(path));
-  ASSIGN_OR_RETURN(const RecoveryKit kit, read_recovery_secrets());
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
   ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
   return write_file(path, kit.to_text(network), Overwrite::kYes);
-}
-
-Result<> Home::write_rotation_marker(const Secret& new_secret) const {
-  ASSIGN_OR_RETURN(const Secret secret, read_secret());
-  const RecoveryKit kit = add_previous_secret(RecoveryKit{secret});
-  if (kit.contains_secret(new_secret)) return {};
-  // The marker lists the secrets of all unreplicated rotations, oldest first.
-  std::string keys = kit.secret.to_recovery_key();
-  for (const Secret& pending : kit.pending_secrets) keys += " " + pending.to_pending_key();
-  return write_file(get_rotation_marker_path(),
-                    fmt::format("{} {}\n", keys, new_secret.to_pending_key()), Overwrite::kYes);
-}
-
-RecoveryKit Home::add_previous_secret(const RecoveryKit& kit) const {
-  auto marker = RecoveryKit::from_file(get_rotation_marker_path());
-  if (!marker) return kit;
-  const auto current = std::ranges::find(marker->pending_secrets, kit.secret);
-  if (current == marker->pending_secrets.end()) return kit;
-  marker->pending_secrets.erase(std::next(current), marker->pending_secrets.end());
-  std::ranges::copy(kit.pending_secrets, std::back_inserter(marker->pending_secrets));
-  return *marker;
-}
-
-Result<bool> Home::revert_rotation() const {
-  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
-  const RecoveryKit previous = add_previous_secret(kit);
-  if (previous.secret == kit.secret) return false;
-  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
-  RETURN_IF_ERROR(initialize(network, std::nullopt));
-  RETURN_IF_ERROR(replace_secret_file(get_secret_path("next", previous.secret), previous,
-                                      kit.secret.to_recovery_key() + "\n"));
-  RETURN_IF_ERROR(write_secret(get_secret_path(), previous.secret, Overwrite::kYes));
-  const fs::path marker_path = get_rotation_marker_path();
-  RETURN_IF_ERROR(describe_failure(platform::remove_tree(marker_path), "remove", marker_path));
-  return true;
 }
 
 fs::path Home::get_secret_path(std::string_view role, const Secret& secret) const {
@@ -279,18 +272,37 @@ fs::path Home::get_secret_path(std::string_view role, const Secret& secret) cons
                                   secret.derive_account_key_pair().public_key.to_hex());
 }
 
-Result<Secret> Home::prepare_next_secret() const {
+Result<Rotation> Home::begin_rotation(const SecretLock& lock) const {
+  RETURN_IF_ERROR(end_rotation(lock));
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
-  const fs::path path = get_secret_path("next", secret);
-  if (is_absent(path)) {
-    auto rotated_key = SystemRandom().generate_id<CipherKey>();
-    rotated_key.bytes[0] = secret.get_generation() + 1;
-    RETURN_IF_ERROR(write_secret(path, {secret.key, rotated_key}, Overwrite::kNo));
+  auto rotated_key = SystemRandom().generate_id<CipherKey>();
+  rotated_key.bytes[0] = secret.get_generation() + 1;
+  const Secret new_secret{secret.key, rotated_key};
+  RETURN_IF_ERROR(
+      replace_secret_file(get_secret_path("next", secret), format_secret_file(new_secret)));
+  return Rotation{secret, new_secret};
+}
+
+Result<std::optional<Rotation>> Home::read_unfinished_rotation() const {
+  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
+  for (const Secret& secret : kit.list_secrets()) {
+    ASSIGN_OR_RETURN(const auto next, read_if_intact(get_secret_path("next", secret)));
+    if (next) return Rotation{secret, next->secret};
   }
-  ASSIGN_OR_RETURN(const RecoveryKit next, RecoveryKit::from_file(path));
-  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
-  RETURN_IF_ERROR(initialize(network, std::nullopt));
-  return next.secret;
+  return std::nullopt;
+}
+
+Result<> Home::end_rotation(const SecretLock& /*lock*/) const {
+  // A home of 0.2.0 may have several.
+  while (true) {
+    ASSIGN_OR_RETURN(const auto rotation, read_unfinished_rotation());
+    if (!rotation) return {};
+    ASSIGN_OR_RETURN(RecoveryKit kit, read_secrets());
+    kit.add_secrets({rotation->new_secret});
+    RETURN_IF_ERROR(write_other_secrets(kit));
+    const fs::path path = get_secret_path("next", rotation->old_secret);
+    RETURN_IF_ERROR(describe_failure(platform::remove_tree(path), "remove", path));
+  }
 }
 
 bool Home::has_secret() const { return !is_absent(get_secret_path()); }
@@ -312,11 +324,6 @@ Result<Secret> Home::read_secret() const {
 Result<RecoveryKit> Home::read_secrets() const {
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
   return collect_secrets(secret);
-}
-
-Result<RecoveryKit> Home::read_recovery_secrets() const {
-  ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
-  return add_previous_secret(kit);
 }
 
 Result<NetworkConfig> Home::read_network() const {

@@ -44,15 +44,28 @@ Result<RecoveryKit> RecoveryKit::from_file(const std::filesystem::path& path) {
 }
 
 std::string RecoveryKit::to_text(const NetworkConfig& network) const {
-  std::string pending_lines;
-  for (const Secret& pending : pending_secrets)
-    pending_lines += fmt::format("Pending key:  {}\n", pending.to_pending_key());
-  return fmt::format(kRecoveryKit, secret.to_recovery_key(), pending_lines,
+  std::string other_lines;
+  for (const Secret& other : other_secrets)
+    other_lines += fmt::format("Other key:    {}\n", other.to_pending_key());
+  return fmt::format(kRecoveryKit, secret.to_recovery_key(), other_lines,
                      secret.derive_account_id().to_text(), network.to_json());
 }
 
 bool RecoveryKit::contains_secret(const Secret& other) const {
-  return other == secret || std::ranges::count(pending_secrets, other) > 0;
+  return other == secret || std::ranges::count(other_secrets, other) > 0;
+}
+
+std::vector<Secret> RecoveryKit::list_secrets() const {
+  std::vector<Secret> secrets = other_secrets;
+  secrets.insert(secrets.begin(), secret);
+  return secrets;
+}
+
+void RecoveryKit::add_secrets(const RecoveryKit& other) {
+  for (const Secret& added : other.list_secrets()) {
+    if (added.key == secret.key && !contains_secret(added)) other_secrets.push_back(added);
+  }
+  std::ranges::sort(other_secrets, std::greater(), &Secret::rotated_key);
 }
 
 Result<NetworkConfig> read_recovery_kit_network(const std::filesystem::path& path) {

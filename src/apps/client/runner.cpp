@@ -65,6 +65,7 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
     loop.run_task(session->get_client().report_saved_chunks(kSettlementTimeout));
   loop.run_task(session->close());
   const int exit_status = session->get_report().finish(result);
+  if (exit_status == 0) session->run_success_handler();
   platform::finish_renames(kRenameTimeout);
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.

@@ -22,7 +22,7 @@ struct Secret {
   // Finds the recovery key anywhere in `text`, such as a recovery kit or the JSON of `key export`.
   static Result<Secret> from_text(std::string_view text);
   std::string to_recovery_key() const;
-  // The text form of a rotated secret that may not be in use yet. from_text ignores it.
+  // The text form of a secret that is not the recovery key of its kit. from_text ignores it.
   std::string to_pending_key() const;
   // Returns the intact pending keys of this account in `text`.
   std::vector<Secret> find_pending_secrets(std::string_view text) const;

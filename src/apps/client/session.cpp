@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/proxy_option.hpp"
+#include "apps/client/state_owner.hpp"
 #include "apps/client/upload_log.hpp"
 #include "core/file.hpp"
 #include "platform/process.hpp"
@@ -52,8 +53,9 @@ Result<std::unique_ptr<Session>> Session::open(AsioLoop& loop, Progress& progres
     if (access == Access::kAccount) {
       ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
       session->secret_ = kit.secret;
-      session->initial_pending_secrets_ = kit.pending_secrets;
-      ASSIGN_OR_RETURN(session->state_, StateDatabase::open(loop, home.get_state_path()));
+      session->other_secrets_ = kit.other_secrets;
+      ASSIGN_OR_RETURN(session->state_, StateDatabase::open(loop, home.get_state_path(),
+                                                            std::bind_front(claim_state, kit)));
     }
   }
   ASSIGN_OR_RETURN(session->proxy_, open_proxy(options.proxy_url));
@@ -150,7 +152,7 @@ bool Session::is_secret_outdated() const {
   const auto home = Home::locate(options_.home);
   if (!home) return false;
   const auto kit = home->read_secrets();
-  return kit && (kit->secret != *secret_ || kit->pending_secrets != initial_pending_secrets_);
+  return kit && (kit->secret != *secret_ || kit->other_secrets != other_secrets_);
 }
 
 void Session::enable_offline_wait() {
@@ -204,6 +206,10 @@ Task<Result<>> Session::restore_chunk(ChunkAddress address, Payload chunk) {
 Task<> Session::close() {
   reader_.reset();
   if (state_) co_await state_->wait_for_commits();
+  if (const auto home = Home::locate(options_.home); home && network_path_) {
+    if (const Result<> updated = home->update_kit_network(); !updated)
+      spdlog::debug("the recovery kit keeps its network file: {}", updated.error().message);
+  }
   if (!peer_cache_path_ || node_transport_->get_statistics().received_bytes == 0) co_return;
   const Result<> result =
       write_file(*peer_cache_path_, client_->export_peer_cache(), Overwrite::kYes);

@@ -65,6 +65,7 @@ class Session final : public ChunkSource {
   bool has_account() const { return secret_.has_value(); }
   // With Access::kAccount only.
   const Secret& get_secret() const { return *secret_; }
+  const std::vector<Secret>& get_other_secrets() const { return other_secrets_; }
   StateDatabase& get_state() { return *state_; }
   AccountId get_account() const { return secret_->derive_account_id(); }
   // Returns whether another command has given the home a new secret since this one started. A
@@ -82,16 +83,28 @@ class Session final : public ChunkSource {
   }
   bool is_stop_deferred() const { return deferred_signal_.has_value(); }
 
+  // `handler` runs after the command's success has been reported.
+  void set_success_handler(std::function<void()> handler) { success_handler_ = std::move(handler); }
+  void run_success_handler() const {
+    if (success_handler_) success_handler_();
+  }
+
   // See RetryPolicy::enable_offline_wait.
   void enable_offline_wait();
 
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
-    if constexpr (requires { request.is_rotated_key(); })
-      request.set_is_rotated_key(secret_ && secret_->rotated_key);
-    const auto delay = client_->record_ledger_wait();
-    co_return co_await retry_policy_.run_with_retries(
-        [&] { return ledger_->call(request, limit_to_retry_duration(kLedgerTimeout)); });
+    return send_ledger_request(*ledger_, secret_ && secret_->rotated_key, std::move(request));
+  }
+  // Authenticates with `secret` instead of the session's, on a connection of its own.
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call_ledger_as(Secret secret, Request request) {
+    CO_ASSIGN_OR_RETURN(
+        const auto transport,
+        TlsTransport::create(loop_, make_transport_options(secret.derive_account_key_pair(), {})));
+    LedgerClient ledger({loop_, random_, get_ed25519_scheme()}, *transport, network_);
+    co_return co_await send_ledger_request(ledger, secret.rotated_key.has_value(),
+                                           std::move(request));
   }
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
   Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
@@ -109,6 +122,16 @@ class Session final : public ChunkSource {
   static constexpr Duration kLedgerTimeout = 15s;
 
   Session(AsioLoop& loop, Progress& progress, const SessionOptions& options, NetworkConfig network);
+
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> send_ledger_request(LedgerClient& ledger, bool is_rotated_key,
+                                                        Request request) {
+    if constexpr (requires { request.is_rotated_key(); })
+      request.set_is_rotated_key(is_rotated_key);
+    const auto delay = client_->record_ledger_wait();
+    co_return co_await retry_policy_.run_with_retries(
+        [&] { return ledger.call(request, limit_to_retry_duration(kLedgerTimeout)); });
+  }
 
   Result<> connect();
   TransportOptions make_transport_options(const KeyPair& key_pair,
@@ -128,7 +151,8 @@ class Session final : public ChunkSource {
   std::optional<std::filesystem::path> peer_cache_path_;
   std::optional<std::filesystem::path> network_path_;  // Where a published file is stored.
   std::optional<Secret> secret_;
-  std::vector<Secret> initial_pending_secrets_;
+  std::vector<Secret> other_secrets_;
+  std::function<void()> success_handler_;
   bool has_rotated_secret_ = false;
   std::unique_ptr<StateDatabase> state_;
   decltype(ClientOptions::on_chunk_paid) payment_observer_;

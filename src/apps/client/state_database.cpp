@@ -41,6 +41,7 @@ constexpr std::string_view kVersion2 = R"(
 )";
 
 constexpr std::string_view kVersion3 = R"(
+  CREATE TABLE owner (account TEXT NOT NULL);
   CREATE TABLE replicated_records (address BLOB PRIMARY KEY) WITHOUT ROWID;
   CREATE TABLE upload_chunks (
     upload_id INTEGER NOT NULL, address BLOB NOT NULL,
@@ -56,15 +57,18 @@ constexpr std::string_view kVersion3 = R"(
     address BLOB, batch_id BLOB, PRIMARY KEY (address, batch_id)) WITHOUT ROWID;
 )";
 
-Result<sqlite::Database> open_database(const std::filesystem::path& path) {
+Result<sqlite::Database> open_database(const std::filesystem::path& path,
+                                       const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
   RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3}));
+  if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }
 
-Result<> check_integrity(const std::filesystem::path& path) {
+Result<> check_integrity(const std::filesystem::path& path,
+                         const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(const File registration, register_computer(path, platform::get_system_id()));
-  ASSIGN_OR_RETURN(sqlite::Database database, open_database(path));
+  ASSIGN_OR_RETURN(sqlite::Database database, open_database(path, validate));
   ASSIGN_OR_RETURN(const auto is_intact,
                    database.query_integer("SELECT quick_check = 'ok' FROM pragma_quick_check(1)"));
   if (is_intact == 1) return {};
@@ -73,8 +77,9 @@ Result<> check_integrity(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<> StateDatabase::rename_if_corrupt(const std::filesystem::path& path) {
-  Result<> result = check_integrity(path);
+Result<> StateDatabase::rename_if_corrupt(const std::filesystem::path& path,
+                                          const Validator& validate) {
+  Result<> result = check_integrity(path, validate);
   if (result || result.error().code != ErrorCode::kCorruptData) return result;
   const std::string name = path.filename().string();
   const std::string new_name =
@@ -86,15 +91,16 @@ Result<> StateDatabase::rename_if_corrupt(const std::filesystem::path& path) {
   }
   spdlog::warn(
       "'{}' is corrupt and was renamed to '{}'; the catalog returns from the ledger, and "
-      "a repeated `put` collects its receipts again",
-      path.string(), new_name);
+      "a repeated `put` collects its receipts again: {}",
+      path.string(), new_name, result.error().message);
   return {};
 }
 
 Result<std::unique_ptr<StateDatabase>> StateDatabase::open(EventLoop& loop,
-                                                           const std::filesystem::path& path) {
+                                                           const std::filesystem::path& path,
+                                                           const Validator& validate) {
   ASSIGN_OR_RETURN(File registration, register_computer(path, platform::get_system_id()));
-  auto database = open_database(path);
+  auto database = open_database(path, validate);
   if (database)
     return std::make_unique<StateDatabase>(loop, std::move(*database), std::move(registration));
   if (database.error().code == ErrorCode::kCorruptData)

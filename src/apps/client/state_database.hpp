@@ -17,11 +17,15 @@ class StateDatabase {
  public:
   // Runs on a worker thread, so it owns what it uses.
   using Mutation = absl::AnyInvocable<Result<>(sqlite::Database&)>;
+  // Returns kCorruptData for a database that the home must not use.
+  using Validator = std::function<Result<>(sqlite::Database&)>;
 
   static Result<std::unique_ptr<StateDatabase>> open(EventLoop& loop,
-                                                     const std::filesystem::path& path);
+                                                     const std::filesystem::path& path,
+                                                     const Validator& validate = {});
   // Reads the whole file, and if it is corrupt makes room for a new one. Blocks.
-  static Result<> rename_if_corrupt(const std::filesystem::path& path);
+  static Result<> rename_if_corrupt(const std::filesystem::path& path,
+                                    const Validator& validate = {});
   StateDatabase(EventLoop& loop, sqlite::Database database, File registration);
 
   // Adds `mutation` to the next transaction. The result is set once that is durable; the mutation
