@@ -27,6 +27,8 @@ constexpr auto kReferenceColumns =
 // Other reference columns may hold the payer's text, or a row number.
 constexpr auto kUniqueIdColumns =
     std::to_array<std::string_view>({"transaction id", "bank reference"});
+constexpr std::string_view kDateColumnWords =
+    "date *bookingdate *valuedate *datum buchungstag wertstellung fecha data day timestamp created";
 constexpr std::string_view kHexDigits = "0123456789abcdef";
 
 struct Columns {
@@ -116,17 +118,20 @@ std::map<std::string, std::string> find_accounts(const CsvRow& row) {
   return accounts;
 }
 
-// Returns the earliest time for which a date at the start of a cell can stand, or 0 without a date.
-int64_t find_min_unix_time_s(const CsvRow& row) {
+// Returns the earliest time for which the row's dates can stand. Returns 0 if it has none, or one
+// of an unknown format. Only a column's name tells a date from a sort code or the payer's text.
+int64_t find_min_unix_time_s(const CsvRow& row, const CsvRow& header) {
   static const std::regex kDate(R"((\d{4}|\d\d?)([-./])(\d\d?)\2(\d{4}|\d\d?)(?!\d))");
   std::vector<std::chrono::sys_seconds> times;
   const auto add_date = [&](int year, int month, int day) {
     const auto date = std::chrono::year(year < 100 ? 2000 + year : year) / month / day;
     if (date.ok()) times.emplace_back(std::chrono::sys_days(date));
   };
-  for (const std::string& cell : row.cells) {
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    const std::string cell = row.get_cell(index);
+    if (!has_digits(cell) || !has_listed_word(header.get_cell(index), kDateColumnWords)) continue;
     std::smatch match;
-    if (!std::regex_search(cell, match, kDate, std::regex_constants::match_continuous)) continue;
+    if (!std::regex_search(cell, match, kDate, std::regex_constants::match_continuous)) return 0;
     const int first = std::stoi(match[1]);
     const int second = std::stoi(match[3]);
     const int third = std::stoi(match[4]);
@@ -135,6 +140,7 @@ int64_t find_min_unix_time_s(const CsvRow& row) {
     } else {
       add_date(third, second, first);
       if (match[2] != ".") add_date(third, first, second);
+      if (match[2] == "-" && match.length(4) < 4) add_date(first, second, third);
     }
   }
   return times.empty() ? 0 : std::ranges::min(times).time_since_epoch().count();
@@ -144,7 +150,8 @@ class RowReader {
  public:
   RowReader(const CsvRow& header, Columns columns, const TransferMarks& marks, Currency currency,
             BareNumber bare_number)
-      : columns_(std::move(columns)),
+      : header_(header),
+        columns_(std::move(columns)),
         marks_(marks),
         currency_(std::move(currency)),
         bare_number_(bare_number),
@@ -207,7 +214,7 @@ class RowReader {
     ASSIGN_OR_RETURN(*deposit.mutable_reference(), accounting::parse_reference(reference));
     deposit.set_alternative_reference(compute_row_reference(row));
     deposit.set_may_repeat_reference(!has_unique_references_);
-    deposit.set_min_unix_time_s(find_min_unix_time_s(row));
+    deposit.set_min_unix_time_s(find_min_unix_time_s(row, header_));
     if (columns_.references.size() == 1 && may_recur(deposit.reference())) {
       return refuse_row(
           "its reference is the payer's text or a placeholder; name the column of the bank's "
@@ -240,6 +247,7 @@ class RowReader {
     return refuse_row(fmt::format("its amount '{}' is not a plain whole number of units", text));
   }
 
+  const CsvRow& header_;
   Columns columns_;
   const TransferMarks& marks_;
   Currency currency_;
@@ -263,13 +271,19 @@ Result<BankExport> parse_bank_export(std::string_view text, const BankExportForm
     return make_error(ErrorCode::kInvalidArgument,
                       "--amounts-in currency needs a network that names a currency");
   }
-  const TransferMarks marks(table, columns.amount, columns.references, currency,
+  std::vector<CsvRow> headings = table.preamble;
+  std::ranges::copy_if(table.rows, std::back_inserter(headings), [&](const CsvRow& row) {
+    return !has_transfer_details(row, table.header, columns.amount, columns.references) &&
+           find_accounts(row).empty();
+  });
+  const TransferMarks marks(table, headings, columns.amount, columns.references, currency,
                             format.accepted_cells);
   const bool has_currency_column = marks.has_column(ColumnRole::kCurrency);
   const bool has_row_currencies = std::ranges::all_of(table.rows, [&](const CsvRow& row) {
     return marks.has_currency(row) || find_accounts(row).empty();
   });
-  RETURN_IF_ERROR(check_export_currency(table, columns.amount, has_row_currencies, currency));
+  RETURN_IF_ERROR(
+      check_export_currency(table, headings, columns.amount, has_row_currencies, currency));
   ASSIGN_OR_RETURN(const BareNumber bare_number,
                    format.bare_number
                        ? *format.bare_number

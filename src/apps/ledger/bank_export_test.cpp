@@ -185,10 +185,97 @@ TEST(BankExportTest, PageNumberWeekdayOrTotalHoldsNoRowBack) {
   }
 }
 
+TEST(BankExportTest, StatusInAnyCellOrWithExplanationHoldsRowsBack) {
+  for (const char* heading :
+       {"Pending - not yet booked,,", "Pending (not included in balance),,",
+        "Vorgemerkte Umsätze (nicht im Saldo enthalten),,",
+        "Pending transactions for account no. 1234,,", "Not yet booked,Total,7.00",
+        "In progress,Total,7.00", "Pending transactions (1),Total,7.00",
+        "Pending transactions (1),,7.00", "08.01.2027,Pending total,7.00",
+        "Incoming transfers,Pending,", "Total,Pending,7.00", "Today,In progress,",
+        "Pending,,-7.00"}) {
+    EXPECT_THAT(describe_rows(fmt::format("id,text,amount\n{}\nA1,@,5.00\n", heading)).back(),
+                HasSubstr("heading in row 2"))
+        << heading;
+  }
+  for (const char* first : {"Status,Pending", "Pending transactions,7.00"}) {
+    for (const char* second : {"Yesterday,Booked", "Transactions"}) {
+      EXPECT_THAT(describe_rows(
+                      fmt::format("{}\nid,text,amount\nB1,@,7.00\n{}\nid,text,amount\nA1,@,5.00\n",
+                                  first, second))
+                      .front(),
+                  HasSubstr("heading in row 1"))
+          << first << ", " << second;
+    }
+  }
+}
+
+TEST(BankExportTest, TextOfTransferIsNoHeading) {
+  const auto describe_last_row = [](const char* heading, const std::string& row) {
+    return describe_rows(
+               fmt::format("Date,Description,ID,Paid out,Paid in\n{},,,,\n{}\n8/1/27,@,B1,,7.00\n",
+                           heading, row))
+        .back();
+  };
+  for (const char* text : {"Rent paid", "Book shop", "Refund to Lee", "Hosting USD 12.00"}) {
+    for (const char* cells : {"C1,3.00,", ",3.00,", ",,3.00"}) {
+      const std::string row = fmt::format("07/01/2027,{},{}", text, cells);
+      EXPECT_THAT(describe_last_row("Pending", row), HasSubstr("heading in row 2")) << row;
+      EXPECT_EQ(describe_last_row("Transactions", row), "4 B1 700") << row;
+    }
+  }
+}
+
+TEST(BankExportTest, NameNegatedStatusOrBalanceHoldsNoRowBack) {
+  EXPECT_THAT(describe_rows(
+                  "DE02120300000000202051,Return Films\nid,text,amount\nNo pending transactions,,\n"
+                  "Opening ledger balance,,9.00\nBalance excluding pending items,,9.00\nRefund to "
+                  "Lee,,-3.00\nA1,@,5.00\n"),
+              ElementsAre("7 A1 500"));
+}
+
+TEST(BankExportTest, OnlyDateColumnsDateRow) {
+  const auto get_time = [](const char* cells) {
+    const std::string text = fmt::format("Date,Value date,Memo,text,id,amount\n{},{},A1,5.00\n",
+                                         cells, format_payment_code({{{1}}}));
+    return parse_bank_export(text, {}, {"EUR", 100})
+        .value()
+        .rows.at(0)
+        .deposit.value()
+        .min_unix_time_s();
+  };
+  constexpr int64_t kExpectedTime = 1'799'366'400;  // 8 January 2027.
+  EXPECT_EQ(get_time("2027-01-08,09.01.27,20-11-45"), kExpectedTime);
+  for (const char* cells :
+       {"08 Jan 2027,,20-11-45", "20270108,,09.03.2027 shoot", "08 Jan 2027,2027-03-09,"})
+    EXPECT_EQ(get_time(cells), 0) << cells;
+  EXPECT_LT(get_time("26-12-30,,"), kExpectedTime);
+}
+
 TEST(BankExportTest, UnknownTitleOfUnsettledTransfersHoldsThemBack) {
   const auto rows = describe_rows("Katevaraukset\nid,text,amount\nA1,@,5.00\n");
   ASSERT_EQ(rows.size(), 1);
-  EXPECT_KNOWN_BUG(rows[0].contains("heading"));
+  EXPECT_THAT(rows[0], HasSubstr("heading"));
+}
+
+TEST(BankExportTest, OrdinaryOrAcceptedTitleHoldsNoRowBack) {
+  const std::string rows = "\nid,text,amount\nA1,@,5.00\n";
+  for (const char* title :
+       {"Film Bank", "Umsatzanzeige", "Statement of Film Collective", "Owner,Anna Berg",
+        "Owner: Anna Berg", "DE02120300000000202051", "January 2027"})
+    EXPECT_THAT(describe_rows(title + rows), ElementsAre("3 A1 500")) << title;
+  EXPECT_THAT(describe_rows("Nordea" + rows), ElementsAre(HasSubstr("--accept")));
+  EXPECT_THAT(describe_rows("Nordea" + rows, {.accepted_cells = {"nordea"}}),
+              ElementsAre("3 A1 500"));
+  EXPECT_THAT(describe_rows("Nordea\nid,text,amount,Status\nA1,@,5.00,Booked\n"),
+              ElementsAre("3 A1 500"));
+}
+
+// "Tila" means status, and this bank's code for a pending transfer is 2.
+TEST(BankExportTest, NumericCodeOfUnsettledTransferHoldsItBack) {
+  const auto rows = describe_rows("id,text,amount,Tila\nA1,@,5.00,2\n");
+  ASSERT_EQ(rows.size(), 1);
+  EXPECT_KNOWN_BUG(rows[0].contains("--accept"));
 }
 
 TEST(BankExportTest, AccountsForEveryRow) {

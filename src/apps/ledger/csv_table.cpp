@@ -117,15 +117,6 @@ Result<CsvTable> CsvTable::parse(std::string_view text,
   return make_error(ErrorCode::kCorruptData, "no row is a header with {}", expected_header);
 }
 
-std::vector<const CsvRow*> CsvTable::list_headings(size_t number_index) const {
-  std::vector<const CsvRow*> headings(preamble.size());
-  std::ranges::transform(preamble, headings.begin(), [](const CsvRow& row) { return &row; });
-  for (const CsvRow& row : rows) {
-    if (!has_digits(row.get_cell(number_index))) headings.push_back(&row);
-  }
-  return headings;
-}
-
 bool has_digits(std::string_view text) {
   return text.find_first_of("0123456789") != std::string_view::npos;
 }

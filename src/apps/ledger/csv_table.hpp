@@ -37,9 +37,6 @@ struct CsvTable {
   static Result<CsvTable> parse(std::string_view text,
                                 const std::function<bool(const CsvRow&)>& is_header,
                                 std::string_view expected_header);
-
-  // Returns the preamble and the rows that have no digit in the column `number_index`.
-  std::vector<const CsvRow*> list_headings(size_t number_index) const;
 };
 
 bool has_digits(std::string_view text);

@@ -195,7 +195,7 @@ void add_csv_options(CLI::App& command, CLI::Option* csv, DepositOptions& option
       ->needs(csv);
   command
       .add_option("--accept", options.format.accepted_cells,
-                  "A value, or a whole column, that does not put a transfer in doubt")
+                  "A value, a whole column or a heading that does not put a transfer in doubt")
       ->type_name("COLUMN[=VALUE]")
       ->needs(csv);
   add_parsed_option(command, "--amounts-in", options.format.bare_number, parse_bare_number,

@@ -62,7 +62,8 @@ bool names_other_currency(const std::string& text, const Currency& currency) {
   });
 }
 
-Result<> check_export_currency(const CsvTable& table, size_t amount_index, bool has_row_currencies,
+Result<> check_export_currency(const CsvTable& table, std::span<const CsvRow> headings,
+                               size_t amount_index, bool has_row_currencies,
                                const Currency& currency) {
   const CsvRow& header = table.header;
   const bool is_settled =
@@ -72,8 +73,10 @@ Result<> check_export_currency(const CsvTable& table, size_t amount_index, bool 
     RETURN_IF_ERROR(check_text(to_upper_case(header.get_cell(index)), header.number, currency));
   }
   if (is_settled) return {};
-  for (const CsvRow* row : table.list_headings(amount_index)) {
-    RETURN_IF_ERROR(check_row(*row, currency));
+  for (const CsvRow& row : headings) {
+    // A total can also be stated in a second currency.
+    if (row.number > header.number && has_digits(row.get_cell(amount_index))) continue;
+    RETURN_IF_ERROR(check_row(row, currency));
   }
   return {};
 }

@@ -12,7 +12,8 @@ bool is_money(const std::string& cell);
 
 // Fails with kCorruptData if the name of the amount column has another currency than `currency`.
 // Unless `has_row_currencies`, the same holds for the rest of the header and for all headings.
-Result<> check_export_currency(const CsvTable& table, size_t amount_index, bool has_row_currencies,
+Result<> check_export_currency(const CsvTable& table, std::span<const CsvRow> headings,
+                               size_t amount_index, bool has_row_currencies,
                                const Currency& currency);
 
 }  // namespace larkspur::ledger_app

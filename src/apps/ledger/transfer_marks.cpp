@@ -1,6 +1,7 @@
 #include "apps/ledger/transfer_marks.hpp"
 
 #include <algorithm>
+#include <regex>
 
 #include "apps/ledger/export_currency.hpp"
 #include "core/unicode.hpp"
@@ -65,8 +66,14 @@ constexpr std::string_view kTotalLabelWords =
     "opening closing starting start beginning ending end initial final new old previous current "
     "running daily day month period statement available brought carried forward as at on for the "
     "amount out debit debits outgoing alter neuer aktueller am vom zum per den ancien nouveau au";
+// A title with one of these names the document, the bank or the account.
+constexpr std::string_view kTitleWords =
+    "statement* export activity history transaction* account* period *bank* *kasse *konto* *auszug "
+    "umsatz* umsätze zeitraum relevé extracto estratto";
 constexpr std::string_view kNegationWords = "not no without excluding nicht ohne keine non";
 constexpr std::string_view kFalseWords = "0 00 false no n nein";
+// In "does not include any pending", the negation is this many words before the status.
+constexpr size_t kMaxNegationDistance = 3;
 // A longer text without digits is a description.
 constexpr size_t kMaxMarkWordCount = 4;
 
@@ -106,30 +113,6 @@ bool is_date_or_page_word(const std::string& word) {
   return has_digits(word) || is_listed(word, kDateWords) || is_listed(word, kPageWords);
 }
 
-// Returns the first cell that is more than a date or a page number.
-std::string get_heading_label(const CsvRow& row) {
-  const auto label = std::ranges::find_if_not(row.cells, [](const std::string& cell) {
-    return std::ranges::all_of(split_words(cell), is_date_or_page_word);
-  });
-  return row.get_cell(label - row.cells.begin());
-}
-
-// A row like "Pending; Total; 7.00", which unlike a transfer has neither a date nor a reference.
-bool is_unsettled_total(const CsvRow& row, size_t amount_index) {
-  const std::string label = get_heading_label(row);
-  return row.get_cell(amount_index).find_first_of("123456789") != std::string::npos &&
-         std::ranges::count_if(row.cells, has_digits) == 1 &&
-         has_listed_word(label, kUnsettledWords) && !has_listed_word(label, kNegationWords);
-}
-
-// Above the header stand names and titles, but also a heading if each section has its own header.
-bool has_sections(const CsvTable& table, size_t amount_index) {
-  return table.has_repeated_header &&
-         std::ranges::any_of(table.list_headings(amount_index), [](const CsvRow* row) {
-           return has_listed_word(row->get_cell(0), kCompletedWords);
-         });
-}
-
 ColumnRole get_column_role(const std::string& name) {
   for (const auto& [role, list] : kColumnWords) {
     if (has_listed_word(name, list)) return role;
@@ -137,11 +120,91 @@ ColumnRole get_column_role(const std::string& name) {
   return ColumnRole::kUnknown;
 }
 
+// Unlike an account number, a date or a page number has no long word with digits.
+bool is_date_or_page(const std::string& cell) {
+  static const std::regex kCompactDate(R"(20\d{6})");
+  return std::ranges::all_of(split_words(cell), [](const std::string& word) {
+    return has_digits(word) ? word.size() <= 5 || std::regex_match(word, kCompactDate)
+                            : is_date_or_page_word(word);
+  });
+}
+
+// Returns whether `cell` has only words that a heading uses, so that it is no name or description.
+bool has_only_heading_words(const std::string& cell) {
+  return std::ranges::all_of(split_words(cell), [](const std::string& word) {
+    return is_date_or_page_word(word) || is_ordinary_type(word) ||
+           is_listed(word, kUnsettledWords) || is_listed(word, kNegationWords);
+  });
+}
+
+// Returns the index of the first cell that is more than a date, a page number or "Status".
+size_t find_label_index(const CsvRow& row) {
+  size_t index = 0;
+  while (index < row.cells.size() &&
+         (is_date_or_page(row.get_cell(index)) || consists_of(row.get_cell(index), "*status")))
+    ++index;
+  return index;
+}
+
+// "No pending transfers" negates its status, and "Pending, not in the balance" only explains it. In
+// a title any negation counts, as in "Pending transfers are not included".
+bool states_unsettled(const std::string& cell, bool is_title) {
+  const std::vector<std::string> words = split_words(cell);
+  std::optional<size_t> negation_index;
+  for (size_t index = 0; index < words.size(); ++index) {
+    const std::string& word = words[index];
+    // "No. 12" is a number.
+    if (has_digits(word)) negation_index.reset();
+    if (is_listed(word, kNegationWords)) negation_index = index;
+    if (negation_index && is_listed(word, kCompletedWords)) return true;
+    const bool is_negated = is_title
+                                ? has_listed_word(cell, kNegationWords)
+                                : negation_index && index - *negation_index <= kMaxNegationDistance;
+    if (!is_negated && is_listed(word, kUnsettledWords)) return true;
+  }
+  return false;
+}
+
+// Above the header stand names and titles, but also a heading if each section has its own header.
+bool has_sections(const CsvTable& table, std::span<const CsvRow> headings) {
+  return table.has_repeated_header && std::ranges::any_of(headings, [&](const CsvRow& row) {
+           const std::string label = row.get_cell(find_label_index(row));
+           return has_listed_word(label, kCompletedWords) ||
+                  (row.number > table.header.number && !label.empty() && is_ordinary_type(label) &&
+                   std::ranges::count(table.preamble, row.cells, &CsvRow::cells) == 0);
+         });
+}
+
 }  // namespace
 
-TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
-                             std::span<const size_t> reference_indexes, Currency currency,
-                             std::span<const std::string> accepted_cells)
+bool has_transfer_details(const CsvRow& row, const CsvRow& header, size_t amount_index,
+                          std::span<const size_t> reference_indexes) {
+  if (std::ranges::count_if(row.cells, has_digits) < 2) return false;
+  // A heading can put its text, date or total into the column of the reference.
+  static const std::regex kDateOrAmount(R"([-+]?\d+([-./,]\d+){1,2})");
+  const std::string reference = row.get_cell(reference_indexes.front());
+  if (reference_indexes.size() == 1 && has_digits(reference) && !reference.contains(' ') &&
+      !std::regex_match(reference, kDateOrAmount))
+    return true;
+  const size_t debit_index = header.find_column(kDebitColumns).value_or(amount_index);
+  bool has_date = false;
+  bool has_amount = false;
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    const std::string cell = row.get_cell(index);
+    if (has_listed_word(cell, kTotalWords)) return false;
+    if (!has_digits(cell)) continue;
+    if (index == amount_index || index == debit_index) {
+      has_amount = true;
+    } else if (is_date_or_page(cell)) {
+      has_date = true;
+    }
+  }
+  return has_date && has_amount;
+}
+
+TransferMarks::TransferMarks(const CsvTable& table, std::span<const CsvRow> headings,
+                             size_t amount_index, std::span<const size_t> reference_indexes,
+                             Currency currency, std::span<const std::string> accepted_cells)
     : header_(table.header), currency_(std::move(currency)), accepted_cells_(accepted_cells) {
   for (size_t index = 0; index < header_.cells.size(); ++index) {
     roles_.push_back(get_column_role(header_.get_cell(index)));
@@ -155,9 +218,14 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
   if (const auto index = header_.find_column(kDebitColumns))
     roles_[*index] = ColumnRole::kDebitAmount;
   roles_[amount_index] = ColumnRole::kAmount;
-  classify_headings(table, amount_index);
-  for (const CsvRow& row : table.rows) {
-    if (is_unsettled_total(row, amount_index)) status_headings_[row.number] = Status::kUnsettled;
+  if (!table.preamble.empty()) last_title_number_ = table.preamble.back().number;
+  const size_t first_heading_number = has_sections(table, headings) ? 0 : header_.number;
+  for (const CsvRow& row : headings) {
+    const auto status = classify_heading(row, amount_index, row.number < first_heading_number);
+    const bool is_in_unsettled_section =
+        !status_headings_.empty() && status_headings_.rbegin()->second == Status::kUnsettled;
+    if (status && (status != Status::kUnknown || !is_in_unsettled_section))
+      status_headings_[row.number] = *status;
   }
   has_directed_amounts_ =
       has_column(ColumnRole::kDebitAmount) ||
@@ -170,29 +238,43 @@ TransferMarks::TransferMarks(const CsvTable& table, size_t amount_index,
       });
 }
 
-void TransferMarks::classify_headings(const CsvTable& table, size_t amount_index) {
-  const size_t first_heading_number = has_sections(table, amount_index) ? 0 : header_.number;
-  for (const CsvRow* row : table.list_headings(amount_index)) {
-    // "Pending amount; 0.00" is a total, and in "Account; Return Films" only the label counts.
-    // Below the header, another total than 0 may be that of the rows that follow.
-    const std::string total = row->get_cell(1);
-    const bool has_total = parse_amount(total, currency_) || total.starts_with('-');
-    const bool is_zero = total.find_first_of("123456789") == std::string::npos;
-    if (has_total && (row->number < first_heading_number || (is_zero && has_digits(total))))
-      continue;
-    const std::string text = get_heading_label(*row);
-    const bool is_negated = has_listed_word(text, kNegationWords);
-    if (has_listed_word(text, kUnsettledWords)) {
-      if (!is_negated) status_headings_[row->number] = Status::kUnsettled;
-    } else if (has_listed_word(text, kCompletedWords)) {
-      if (has_total && !is_negated) continue;
-      status_headings_[row->number] = is_negated ? Status::kUnsettled : Status::kCompleted;
-    } else if (row->number >= first_heading_number && is_unknown_heading(*row) &&
-               (status_headings_.empty() ||
-                status_headings_.rbegin()->second != Status::kUnsettled)) {
-      status_headings_[row->number] = Status::kUnknown;
-    }
+std::optional<TransferMarks::Status> TransferMarks::classify_heading(const CsvRow& row,
+                                                                     size_t amount_index,
+                                                                     bool is_title) const {
+  // "Pending amount; 0.00" is a total. Another total than 0 may be that of the rows that follow.
+  const bool is_below_header = row.number > header_.number;
+  const bool has_amount = is_below_header && has_digits(row.get_cell(amount_index));
+  const std::string total = row.get_cell(has_amount ? amount_index : 1);
+  const bool has_total = has_amount || parse_amount(total, currency_) || total.starts_with('-');
+  const bool is_zero = has_digits(total) && total.find_first_of("123456789") == std::string::npos;
+  if (has_total && (is_title || is_zero)) return std::nullopt;
+
+  const size_t label_index = find_label_index(row);
+  for (size_t index = label_index; index < row.cells.size(); ++index) {
+    // In "Account; Return Films", the second cell is a name.
+    const std::string cell = row.get_cell(index);
+    const bool may_be_name = (index > label_index || (has_amount && is_negative(total))) &&
+                             !has_only_heading_words(cell);
+    if (!may_be_name && states_unsettled(cell, is_title)) return Status::kUnsettled;
   }
+  // "Rent paid" in a later column is a description.
+  const std::string label = row.get_cell(label_index);
+  if (has_listed_word(label, kUnsettledWords)) return std::nullopt;
+  if (has_listed_word(label, kCompletedWords)) {
+    if (has_total || (label_index > 0 && !has_only_heading_words(label))) return std::nullopt;
+    return has_listed_word(label, kNegationWords) ? Status::kUnsettled : Status::kCompleted;
+  }
+  // A text that stands alone directly above the header may be a heading as well as a name.
+  const bool may_be_heading =
+      !is_title || (row.number == last_title_number_ &&
+                    std::ranges::count(row.cells, "") + 1 == std::ssize(row.cells) &&
+                    !has_listed_word(label, kTitleWords) && !label.contains(": "));
+  const bool is_label_accepted = std::ranges::any_of(
+      accepted_cells_,
+      [&](const std::string& accepted) { return fold_case(accepted) == fold_case(label); });
+  if (may_be_heading && !is_label_accepted && is_unknown_heading(row, has_amount))
+    return Status::kUnknown;
+  return std::nullopt;
 }
 
 Result<Direction> TransferMarks::get_direction(const CsvRow& row) const {
@@ -203,11 +285,13 @@ Result<Direction> TransferMarks::get_direction(const CsvRow& row) const {
       next != status_headings_.begin() &&
       (std::prev(next)->second == Status::kUnsettled ||
        (std::prev(next)->second == Status::kUnknown && !is_completed))) {
-    doubt =
-        Error{ErrorCode::kCorruptData,
-              fmt::format("the heading in row {} may mark it as not completed; if the amount has "
-                          "arrived, remove that heading",
-                          std::prev(next)->first)};
+    doubt = Error{
+        ErrorCode::kCorruptData,
+        fmt::format(
+            "the heading in row {} may mark it as not completed; if the amount has "
+            "arrived, remove that heading{}",
+            std::prev(next)->first,
+            std::prev(next)->second == Status::kUnknown ? ", or pass its text to --accept" : "")};
   }
   for (size_t index = 0; index < roles_.size(); ++index) {
     const std::string cell = row.get_cell(index);
@@ -256,9 +340,13 @@ bool TransferMarks::is_marked_completed(const CsvRow& row) const {
 }
 
 // Text in a later column continues a description.
-bool TransferMarks::is_unknown_heading(const CsvRow& row) const {
-  const std::string text = row.get_cell(0);
+bool TransferMarks::is_unknown_heading(const CsvRow& row, bool has_amount) const {
+  if (row.get_cell(0).empty()) return false;
+  const std::string text = row.get_cell(find_label_index(row));
   const bool names_total = has_listed_word(text, kTotalWords);
+  // A row with an amount is a transfer or a balance, unless it is like "In progress; Total; 7.00".
+  const auto is_total_cell = [](const std::string& cell) { return consists_of(cell, kTotalWords); };
+  if (has_amount && (names_total || std::ranges::none_of(row.cells, is_total_cell))) return false;
   const auto is_total_label = [&](const std::string& word) {
     return is_listed(word, kTotalWords) || is_listed(word, kTotalLabelWords) ||
            is_ordinary_type(word) || parse_amount("1 " + word, currency_);
@@ -267,7 +355,7 @@ bool TransferMarks::is_unknown_heading(const CsvRow& row) const {
     return is_date_or_page_word(word) || (names_total && is_total_label(word));
   });
   return text != header_.get_cell(0) && !is_known && !is_ordinary_type(text) &&
-         std::ssize(row.cells) - std::ranges::count(row.cells, "") <= 2;
+         std::ssize(row.cells) - std::ranges::count(row.cells, "") <= (has_amount ? 3 : 2);
 }
 
 bool TransferMarks::is_unknown_type(size_t index, const std::string& cell) const {

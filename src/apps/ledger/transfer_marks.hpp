@@ -26,14 +26,20 @@ enum class ColumnRole {
   kUnknown
 };
 
+// Returns whether `row` has a bank's id, or a date and an amount that it does not call a total. The
+// text of such a row describes one transfer, and is no heading.
+bool has_transfer_details(const CsvRow& row, const CsvRow& header, size_t amount_index,
+                          std::span<const size_t> reference_indexes);
+
 // Reads the marks of a bank export: the cells that state a transfer's direction, currency or
 // status. Any column of unknown meaning may hold marks, and a mark must be understood or accepted
-// before its row is credited. Only descriptions and the lines above the header are free text, in
+// before its row is credited. Only descriptions and most lines above the header are free text, in
 // which an unknown word is harmless. So are the type and heading of a row that is marked completed.
 class TransferMarks {
  public:
-  // Each of `accepted_cells` is "COLUMN=VALUE", or "COLUMN" for all its values.
-  TransferMarks(const CsvTable& table, size_t amount_index,
+  // `headings` are the rows that are no transfers, also those above the header, in their order.
+  // Each of `accepted_cells` is "COLUMN=VALUE", "COLUMN" for all its values, or an unknown heading.
+  TransferMarks(const CsvTable& table, std::span<const CsvRow> headings, size_t amount_index,
                 std::span<const size_t> reference_indexes, Currency currency,
                 std::span<const std::string> accepted_cells);
 
@@ -49,8 +55,10 @@ class TransferMarks {
 
   bool is_marked_incoming(const CsvRow& row) const;
   bool is_marked_completed(const CsvRow& row) const;
-  void classify_headings(const CsvTable& table, size_t amount_index);
-  bool is_unknown_heading(const CsvRow& row) const;
+  // `is_title` is true above the header, unless each section of the export has its own header.
+  std::optional<Status> classify_heading(const CsvRow& row, size_t amount_index,
+                                         bool is_title) const;
+  bool is_unknown_heading(const CsvRow& row, bool has_amount) const;
   bool is_unknown_type(size_t index, const std::string& cell) const;
   bool is_outgoing_mark(size_t index, const std::string& cell) const;
   bool is_harmless_mark(size_t index, const std::string& cell, bool is_direction_known) const;
@@ -58,6 +66,7 @@ class TransferMarks {
   Error describe_doubt(size_t index, const std::string& cell) const;
 
   CsvRow header_;
+  size_t last_title_number_ = 0;  // Of the last row above the header.
   Currency currency_;
   std::span<const std::string> accepted_cells_;
   std::vector<ColumnRole> roles_;
