@@ -85,7 +85,16 @@ Task<> Witnesses::follow_nodes() {
       std::ignore = co_await record_witnesses(false);
       const auto is_needed =
           co_await context_.read_books(accounting::needs_checkpoint, newest_.number());
-      if (is_needed.value_or(false) && co_await create_checkpoint()) co_await run_round();
+      const bool is_first = newest_.number() == 0;
+      if (is_needed.value_or(false) && co_await create_checkpoint()) {
+        const uint64_t round = co_await run_round();
+        // Until the books record who stores a checkpoint, their backup counts as one of 0.2.0.
+        if (is_first) {
+          co_await wait_until(context_.loop, progress_, kQuorumTimeout,
+                              [&] { return is_round_finished(round); });
+          std::ignore = co_await record_witnesses(false);
+        }
+      }
     }
     const bool awaits_replacement = has_absent_witness() || idle_replacement_time_;
     co_await wait_until(context_.loop, lookup_requested_,
