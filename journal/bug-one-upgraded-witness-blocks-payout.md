@@ -11,4 +11,8 @@
 **Open.** The refusal remains. Nodes of 0.2.0 store no checkpoint, so they answer alike for current books and for books that lack a payout.
 Counting them would pay earnings twice. Start that node, or run `reconcile --ignore-absent-nodes`. The test is expected to fail.
 
+**Failed attempt.** Counting all answers while only a minority stores checkpoints made the test pass, and let rolled-back books allow a payout
+(`test_previous_release_nodes_confirm_no_rolled_back_payout`). Hiding a counter in the certificates, which 0.2.0 does store, was not tried:
+their sequence also decides which payout account is the newer one. The upgrade guide's order, nodes first, avoids the state.
+
 **Tests.** `tests/faults/operators/test_one_upgraded_witness_blocks_payout.py`.

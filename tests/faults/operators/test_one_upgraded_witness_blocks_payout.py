@@ -4,6 +4,7 @@ Four nodes run 0.2.0 (in PREVIOUS_BIN), and the upgraded one stops. In the contr
 """
 
 import os
+import shutil
 from pathlib import Path
 
 import pytest
@@ -14,9 +15,7 @@ from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
 
-@pytest.mark.slow
-@pytest.mark.known_bug
-def test_one_upgraded_witness_blocks_payout(stack, directory):
+def start_mixed_network(stack, directory):
     network = start_network(stack, directory, 0)
     programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
     network.add_nodes(4)
@@ -25,6 +24,30 @@ def test_one_upgraded_witness_blocks_payout(stack, directory):
     network.wait_for_nodes()
     network.start_ledgers()
     network.run_command("payout", "--reference", "january")
+    return network
+
+
+@pytest.mark.slow
+def test_previous_release_nodes_confirm_no_rolled_back_payout(stack, directory):
+    """The ledger sees the same answers as in the next test, but its books are rolled back."""
+    network = start_mixed_network(stack, directory)
+    network.stop_ledgers()
+    snapshot = shutil.copytree(network.ledger_directory, directory / "snapshot")
+    network.start_ledgers()
+    network.run_command("payout", "--reference", "february")
+    network.stop_ledgers()
+    network.stop_nodes([4])
+    shutil.rmtree(network.ledger_directory)
+    snapshot.rename(network.ledger_directory)
+    network.start_ledgers()
+    outcome = network.try_command("payout", "--reference", "march")
+    assert_no_bug(outcome.exit_status == 0, "rolled-back books have allowed a payout")
+
+
+@pytest.mark.slow
+@pytest.mark.known_bug
+def test_one_upgraded_witness_blocks_payout(stack, directory):
+    network = start_mixed_network(stack, directory)
     network.stop_nodes([3 if IS_CONTROL else 4])
     outcome = network.try_command("payout", "--reference", "february")
     assert_no_bug(outcome.exit_status != 0, f"payout: {outcome.output.get('error')}")

@@ -7,6 +7,8 @@ import json
 import subprocess
 import time
 
+import pytest
+
 from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
@@ -49,3 +51,27 @@ def test_reconcile_misses_prepaid_chunks(stack, directory):
         f"reconcile: {describe_outcome(outcome)}; the saved chunks cost {price}, the books debit "
         f"{debit}",
     )
+
+
+@pytest.mark.slow
+@pytest.mark.known_bug
+def test_prepaid_balance_is_spent_again_after_restore(stack, directory):
+    """The whole restored balance is transferred before the prepaid chunks reach a node."""
+    network = start_network(stack, directory)
+    client, other = network.create_client("client", BALANCE), network.create_client("other")
+    accounts, backup = (client.get_account(), other.get_account()), network.create_backup()
+    if not IS_CONTROL:
+        subprocess.run(["nft", "-f", "-"], input=PAYLOAD_FILTER_SCRIPT, text=True, check=True)
+    process = client.start_command("put", write_random_file(directory / "clip", 20 * MIB))
+    if IS_CONTROL:
+        process.wait(120)
+    wait_until(lambda: client.get_balance() < BALANCE, 60, "the upload has paid")
+    restore_in_place(network, backup)
+    network.run_command("reconcile", "--no-payouts")
+    network.run_command("transfer", *accounts, client.get_balance(), "--reference", "gift")
+    if not IS_CONTROL:
+        subprocess.run(["nft", "delete table inet faults"], check=True)
+    process.communicate(timeout=400)
+    network.run_command("reconcile", "--no-payouts")
+    balance = client.get_balance()
+    assert_no_bug(balance < 0, f"the balance is {balance}")

@@ -2,12 +2,14 @@
 cancelled under 0.1.0 as lost. In the control the upload is cancelled after the upgrade.
 """
 
+import os
 import signal
 import time
 from pathlib import Path
 
 import pytest
 
+from harness import programs
 from harness.administration import select_released_programs, stop_for_upgrade
 from harness.devnet import Client
 from harness.fault_network import wait_for_active_nodes
@@ -27,7 +29,10 @@ def cancel_upload(client: Client, path: Path) -> None:
 
 
 @pytest.mark.slow
-def test_upgrade_counts_unsent_as_lost(directory):
+@pytest.mark.parametrize(
+    "is_converted_by_previous_release", [False, pytest.param(True, marks=pytest.mark.known_bug)]
+)
+def test_upgrade_counts_unsent_as_lost(directory, is_converted_by_previous_release):
     select_released_programs()
     with create_ledger_network(directory) as network:
         network.start_ledgers()
@@ -36,6 +41,10 @@ def test_upgrade_counts_unsent_as_lost(directory):
         if not IS_CONTROL:
             cancel_upload(client, directory / "clip")
         stop_for_upgrade(network)
+        if is_converted_by_previous_release:
+            programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
+            network.start_ledgers()
+            stop_for_upgrade(network)
         network.start_ledgers()
         for node in network.nodes:
             node.start()
