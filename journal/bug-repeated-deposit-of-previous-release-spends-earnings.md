@@ -12,3 +12,7 @@
 
 **Tests.** `PayoutTest.RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog`;
 `tests/faults/operators/test_repeated_*_of_previous_release_*.py`.
+
+**Why the cost has no fix.** `PayoutTest.NewTransferWithoutChangeLogDoesNotOverdraw` and `PayoutTest.NewDepositWithoutChangeLogIsNotPaidOut`
+are expected to fail. They have the books and the amounts of the test above, and need the opposite results. Release 0.2.0 left no trace of a
+deposit or transfer on any node, so only the administrator knows whether a command is new, and says so by entering it after `reconcile`.

@@ -88,7 +88,8 @@ Task<Result<wire::RotateKeyResponse>> CatalogService::rotate_key(
   CO_ASSIGN_OR_RETURN(const OwnedRecord record,
                       co_await context_.write_books(
                           accounting::rotate_catalog_key, incoming.peer_key, AccountId{account},
-                          new_key, request.catalog_value(), context_.get_parameters().price_floor));
+                          new_key, request.catalog_value(), context_.get_parameters().price_floor,
+                          context_.get_unix_seconds()));
   wire::RotateKeyResponse response;
   *response.mutable_proof() = sign_proof(context_, record);
   co_return response;

@@ -2,6 +2,7 @@
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -56,12 +57,23 @@ class PayoutTest : public LedgerTest {
     return call(administrator, request);
   }
 
-  void spend_wrong_deposit(int64_t amount) {
-    ASSERT_THAT(deposit(get_account(0), amount, "wrong"), succeeds());
-    ASSERT_THAT(transfer_to_payer(amount, "gift"), succeeds());
+  void spend_wrong_deposit(int64_t amount, const std::string& reference = "wrong") {
+    ASSERT_THAT(deposit(get_account(0), amount, reference), succeeds());
+    ASSERT_THAT(transfer_to_payer(amount, "gift " + reference), succeeds());
     wire::ReverseDepositRequest request;
-    request.set_reference("wrong");
+    request.set_reference(reference);
     ASSERT_THAT(call(administrator, request), succeeds());
+  }
+
+  // Node 0 has earned 1,000 units before the backup, and has paid 300 since.
+  void restore_without_change_log() {
+    run_epoch({100});
+    change_books(accounting::replace_witnesses,
+                 accounting::WitnessMap{{nodes[1].id, accounting::WitnessState::kAssumed}});
+    serve_without_nodes(copy_database(*database));
+    const std::vector<accounting::Payment> payments = {
+        {ChunkAddress(), {300}, {get_account(0)}, 1}};
+    change_books(accounting::recover_payments, payments);
   }
 
   Result<wire::FinishRestoreResponse> finish_restore(const std::string& last_reference) {
@@ -280,16 +292,43 @@ TEST_F(PayoutTest, NewDepositDoesNotCoverPaymentThatIsRecoveredAfterIt) {
 }
 
 TEST_F(PayoutTest, RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog) {
-  run_epoch({100});
-  change_books(accounting::replace_witnesses,
-               accounting::WitnessMap{{nodes[1].id, accounting::WitnessState::kAssumed}});
-  serve_without_nodes(copy_database(*database));
-  const std::vector<accounting::Payment> payments = {{ChunkAddress(), {300}, {get_account(0)}, 1}};
-  change_books(accounting::recover_payments, payments);
+  restore_without_change_log();
   ASSERT_THAT(transfer_to_payer(800, "repeated"), succeeds());
   ASSERT_THAT(deposit(get_account(0), 9000, "repeated"), succeeds());
   ASSERT_THAT(finish_restore(""), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 200);
+}
+
+TEST_F(PayoutTest, NewTransferWithoutChangeLogDoesNotOverdraw) {
+  restore_without_change_log();
+  ASSERT_EQ(get_balance(get_account(0)), 700);
+  EXPECT_KNOWN_BUG(!transfer_to_payer(800, "new"));
+}
+
+TEST_F(PayoutTest, NewDepositWithoutChangeLogIsNotPaidOut) {
+  restore_without_change_log();
+  ASSERT_THAT(deposit(get_account(0), 9000, "new"), succeeds());
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_KNOWN_BUG(export_payout("first").payout().total_amount() == 700);
+}
+
+TEST_F(PayoutTest, RowThatReplacesManualDepositKeepsEarningsPayable) {
+  for (const bool is_restored : {false, true}) {
+    const std::string name = is_restored ? "second" : "first";
+    run_epoch({100});
+    const int64_t earnings = get_balance(get_account(0));
+    wire::ImportDepositsRequest request;
+    wire::DepositRequest& row = *request.add_deposits();
+    row.set_account(AccountId{get_account(0)}.to_text());
+    row.set_amount(5000);
+    row.set_reference("bank " + name);
+    row.set_alternative_reference("row:" + name);
+    spend_wrong_deposit(5000, name);
+    if (is_restored) serve_without_nodes(copy_database(*database));
+    ASSERT_THAT(call(administrator, request), succeeds());
+    if (is_restored) ASSERT_THAT(finish_restore("first"), succeeds());
+    EXPECT_EQ(export_payout(name).payout().total_amount(), earnings);
+  }
 }
 
 TEST_F(PayoutTest, TransferDuringRestoreDoesNotOverdraw) {

@@ -26,6 +26,18 @@ def restore_on_empty_disk(network: LedgerNetwork, backup: Path) -> None:
     restore_in_place(network, backup)
 
 
+def erase_change_logs(network: LedgerNetwork) -> None:
+    """Stops the ledgers, and leaves the nodes without a change log, like nodes of 0.2.0."""
+    network.stop_ledgers()
+    for node in network.nodes:
+        node.stop()
+        data_directory = Path(node.command[node.command.index("--data-dir") + 1])
+        for path in data_directory.glob("state/changes*"):
+            path.unlink()
+        node.start()
+        network.wait_for_nodes()
+
+
 def select_released_programs() -> None:
     programs.PROGRAM_DIRECTORY = Path(os.environ["RELEASED_BIN"])
 

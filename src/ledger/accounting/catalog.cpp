@@ -2,6 +2,7 @@
 
 #include "core/hash.hpp"
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/change_log.hpp"
 #include "rpc/catalog_rpc.hpp"
 
 namespace larkspur::accounting {
@@ -90,13 +91,21 @@ Result<bool> store_catalog_value(Connection& connection, const AccountId& accoun
 
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
-                                       const std::string& value, Amount price_floor) {
+                                       const std::string& value, Amount price_floor,
+                                       int64_t unix_time_s) {
   RETURN_IF_ERROR(check_value_size(value, kMaxRotationValueSize));
   ASSIGN_OR_RETURN(const bool is_new_key, rotate_key(connection, caller, account, new_key));
   ASSIGN_OR_RETURN(const AccountKey owner, resolve_caller(connection, new_key));
   const OwnedRecord record{owner, compute_chunk_address(value)};
   if (is_new_key) {
     RETURN_IF_ERROR(append_record(connection, account.to_text(), record.address, value));
+    wire::Change change;
+    wire::RotationChange& rotation = *change.mutable_rotation();
+    rotation.set_account(account.key.to_bytes());
+    rotation.set_public_key(new_key.to_bytes());
+    rotation.set_generation(owner.generation);
+    rotation.set_catalog_value(value);
+    RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   } else {
     RETURN_IF_ERROR(store_catalog_value(connection, account, value, price_floor, true));
   }
@@ -132,6 +141,17 @@ Result<> recover_catalog_records(Connection& connection, const std::vector<Owned
     RETURN_IF_ERROR(record_key(connection, owner));
     RETURN_IF_ERROR(append_record(connection, owner.account.to_text(), address, ""));
   }
+  return {};
+}
+
+Result<> recover_rotation(Connection& connection, const wire::RotationChange& change) {
+  OwnedRecord record{{.generation = change.generation()},
+                     compute_chunk_address(change.catalog_value())};
+  ASSIGN_OR_RETURN(record.owner.account.key, parse_id<PublicKey>(change.account(), "account"));
+  ASSIGN_OR_RETURN(record.owner.public_key, parse_id<PublicKey>(change.public_key(), "public_key"));
+  RETURN_IF_ERROR(recover_catalog_records(connection, {record}));
+  RETURN_IF_ERROR(
+      store_catalog_value(connection, record.owner.account, change.catalog_value(), {}, false));
   return {};
 }
 

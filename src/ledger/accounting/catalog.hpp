@@ -2,6 +2,7 @@
 
 #include "ledger/accounting/account_keys.hpp"
 #include "wire/catalog.pb.h"
+#include "wire/change_log.pb.h"
 
 // Each account's append-only log of catalog records, which its clients encrypt.
 namespace larkspur::accounting {
@@ -26,10 +27,13 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
 // quota.
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
-                                       const std::string& value, Amount price_floor);
+                                       const std::string& value, Amount price_floor,
+                                       int64_t unix_time_s);
 
 // Records the addresses and key rotations that the books lack after a restore.
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records);
+// Records the key and the catalog record of a logged rotation, unless the books have them.
+Result<> recover_rotation(Connection& connection, const wire::RotationChange& change);
 
 // Moves the catalog entries of format version 1 into the logs.
 Result<> migrate_catalog_entries(Connection& connection);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/catalog.hpp"
 #include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/references.hpp"
@@ -25,14 +26,15 @@ Result<> replay_transfer(Connection& connection, const wire::TransferChange& cha
   while (true) {
     ASSIGN_OR_RETURN(auto entries,
                      find_by_reference(connection, transfer.kind, transfer.reference));
-    if (entries.empty()) {
-      ASSIGN_OR_RETURN(
-          entries, find_by_reference(connection, transfer.kind, change.alternative_reference()));
-    }
+    ASSIGN_OR_RETURN(const auto same_rows,
+                     find_by_reference(connection, transfer.kind, change.alternative_reference()));
+    if (entries.empty()) entries = same_rows;
     const bool is_reference_free = std::ranges::all_of(entries, &ReferencedTransfer::is_reversed);
     std::erase_if(entries, std::not_fn(std::bind_front(has_same_effect, transfer)));
     if (entries.size() > change.index()) {
       const ReferencedTransfer& entry = entries[change.index()];
+      if (same_rows.empty() && !change.alternative_reference().empty())
+        RETURN_IF_ERROR(add_reference(connection, entry, change.alternative_reference()));
       if (!change.is_reversed())
         return mark_entry_recovered(connection, entry.journal_id, change.deficit());
       return entry.is_reversed ? Result<>() : post_reversal(connection, entry, unix_time_s);
@@ -132,6 +134,7 @@ Result<> replay_change(Connection& connection, const wire::Change& change) {
   if (change.has_payout()) return {};  // import_payout reads it from the log.
   if (change.has_label()) return replay_label(connection, change);
   if (change.has_departure()) return replay_departure(connection, change);
+  if (change.has_rotation()) return recover_rotation(connection, change.rotation());
   if (change.has_registration())
     return replay_registration(connection, change.registration(), change.unix_time_s());
   return make_error(ErrorCode::kUnsupportedVersion, "a newer release has changed the books");

@@ -134,7 +134,7 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
       earlier = std::move(same_rows);
     }
   }
-  const bool is_correction = std::ranges::any_of(earlier, [&](const ReferencedTransfer& entry) {
+  bool is_correction = std::ranges::any_of(earlier, [&](const ReferencedTransfer& entry) {
     return entry.is_reversed && entry.credit_account == transfer.credit_account;
   });
   if (request.undoes_reversal()) {
@@ -144,10 +144,18 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
     if (is_unknown_row) RETURN_IF_ERROR(check_manual_deposits(connection, request, transfer));
+    if (is_unknown_row && !is_correction) {
+      ASSIGN_OR_RETURN(is_correction, has_reversed_manual_deposit(
+                                          connection, transfer.credit_account, transfer.amount));
+    }
     RETURN_IF_ERROR(post_and_log(connection, transfer, alternative, is_correction));
   } else if (is_unknown_row) {
     std::erase_if(earlier, std::not_fn(std::bind_front(has_same_effect, transfer)));
     RETURN_IF_ERROR(link_imported_row(connection, request, earlier.back()));
+    wire::Change change = make_change(earlier);
+    change.mutable_transfer()->set_alternative_reference(alternative);
+    change.mutable_transfer()->set_is_reversed(earlier.back().is_reversed);
+    RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   }
   wire::DepositOutcome outcome;
   outcome.set_status(status);

@@ -43,4 +43,13 @@ Result<> check_manual_deposits(Connection& connection, const wire::DepositReques
                     entries[0][0].get_text(), transfer.reference);
 }
 
+Result<bool> has_reversed_manual_deposit(Connection& connection, std::string_view account,
+                                         Amount amount) {
+  constexpr std::string_view kQuery = R"(
+    SELECT 1 FROM manual_deposits JOIN journal_references USING (journal_id)
+    WHERE account = $1 AND amount = $2 AND is_reversed <> 0 LIMIT 1)";
+  ASSIGN_OR_RETURN(const auto row, connection.find_row(kQuery, {account, amount.value}));
+  return row.has_value();
+}
+
 }  // namespace larkspur::accounting

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "ledger/accounting/imported_rows.hpp"
 #include "ledger/accounting/references.hpp"
 
 namespace larkspur::accounting {
@@ -52,7 +53,10 @@ Result<int64_t> replay_unpaid_earnings(Connection& connection, const std::string
 Result<> recompute_account(Connection& connection, const std::string& account, int64_t balance,
                            int64_t net_earnings, int64_t spent_amount) {
   constexpr std::string_view kQuery = R"(
-    SELECT kind, amount, reference, COALESCE(deficit, -1) FROM (
+    SELECT kind, amount, reference, COALESCE(deficit, -1),
+           (SELECT COUNT(*) FROM journal_references AS keys
+            WHERE keys.journal_id = id AND reference_key LIKE 'row:%')
+    FROM (
       SELECT id, unix_time_s, kind, amount, reference FROM journal
       WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
       UNION ALL SELECT id, unix_time_s, kind, -amount, reference FROM journal
@@ -83,10 +87,14 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
     const std::string& kind = row[0].get_text();
     if (const int64_t deficit = row[3].get_integer(); deficit >= 0) {
       if (row[1].get_integer() > 0) cover_deficit(deficit);
-    } else if (kind == "transfer" ||
-               (kind == "deposit" &&
-                !reversed_keys.contains(compute_reference_key(row[2].get_text())))) {
-      cover_deficit(net_earnings - balance);
+    } else if (kind == "transfer" || kind == "deposit") {
+      bool is_correction =
+          kind == "deposit" && reversed_keys.contains(compute_reference_key(row[2].get_text()));
+      if (!is_correction && row[4].get_integer() > 0) {
+        ASSIGN_OR_RETURN(is_correction,
+                         has_reversed_manual_deposit(connection, account, {row[1].get_integer()}));
+      }
+      if (!is_correction) cover_deficit(net_earnings - balance);
     }
     add_amount(row, 1);
   }
