@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from harness import programs
+from harness.fault_network import FaultNetwork
 from harness.ledger import LedgerNetwork
 
 CURRENT_PROGRAM_DIRECTORY = programs.PROGRAM_DIRECTORY
@@ -26,7 +27,7 @@ def restore_on_empty_disk(network: LedgerNetwork, backup: Path) -> None:
     restore_in_place(network, backup)
 
 
-def erase_change_logs(network: LedgerNetwork) -> None:
+def erase_change_logs(network: FaultNetwork) -> None:
     """Stops the ledgers, and leaves the nodes without a change log, like nodes of 0.2.0."""
     network.stop_ledgers()
     for node in network.nodes:

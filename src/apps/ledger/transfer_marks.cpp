@@ -165,6 +165,13 @@ bool states_unsettled(const std::string& cell, bool is_title) {
   return false;
 }
 
+// A text that stands alone directly above the header may be a heading as well as a name.
+bool is_ambiguous_title(const CsvRow& row) {
+  const std::string text = row.get_cell(0);
+  return std::ranges::count(row.cells, "") + 1 == std::ssize(row.cells) &&
+         !has_listed_word(text, kTitleWords) && !text.contains(": ");
+}
+
 // Above the header stand names and titles, but also a heading if each section has its own header.
 bool has_sections(const CsvTable& table, std::span<const CsvRow> headings) {
   return table.has_repeated_header && std::ranges::any_of(headings, [&](const CsvRow& row) {
@@ -264,11 +271,8 @@ std::optional<TransferMarks::Status> TransferMarks::classify_heading(const CsvRo
     if (has_total || (label_index > 0 && !has_only_heading_words(label))) return std::nullopt;
     return has_listed_word(label, kNegationWords) ? Status::kUnsettled : Status::kCompleted;
   }
-  // A text that stands alone directly above the header may be a heading as well as a name.
   const bool may_be_heading =
-      !is_title || (row.number == last_title_number_ &&
-                    std::ranges::count(row.cells, "") + 1 == std::ssize(row.cells) &&
-                    !has_listed_word(label, kTitleWords) && !label.contains(": "));
+      !is_title || (row.number == last_title_number_ && is_ambiguous_title(row));
   const bool is_label_accepted = std::ranges::any_of(
       accepted_cells_,
       [&](const std::string& accepted) { return fold_case(accepted) == fold_case(label); });

@@ -1,6 +1,6 @@
 """M10: a cell that only looks like a later date must not disable the check for manual deposits.
 
-Each row is dated today, in a format that the import does not parse. In the control, it lacks that cell.
+Each row is dated today, in a format that the import does not parse. The control lacks that cell.
 """
 
 import time
