@@ -47,15 +47,38 @@ Result<int64_t> replay_unpaid_earnings(Connection& connection, const std::string
   return earnings;
 }
 
+// Returns whether `posting`, a row of recompute_account, follows the reversal that it corrects.
+Result<bool> is_correction(Connection& connection, const std::string& account,
+                           const sql::Row& posting) {
+  if (posting[0].get_text() != "deposit") return false;
+  ASSIGN_OR_RETURN(
+      const auto reversals,
+      connection.query_rows("SELECT reference, amount FROM journal WHERE debit_account = $1 "
+                            "AND kind <> 'payment' AND kind = 'reversal' AND id < $2",
+                            {account, posting[5]}));
+  const std::string key = compute_reference_key(posting[2].get_text());
+  const Amount amount{posting[1].get_integer()};
+  bool has_equal_reversal = false;
+  for (const sql::Row& reversal : reversals) {
+    if (compute_reference_key(reversal[0].get_text()) == key) return true;
+    if (reversal[1].get_integer() == amount.value) has_equal_reversal = true;
+  }
+  const bool is_imported = posting[4].get_integer() > 0;
+  if (!is_imported || !has_equal_reversal) return false;
+  return has_reversed_manual_deposit(connection, account, amount);
+}
+
 // Proofs state only the second of a payment, so a recovered credit brings its own deficit. The time
 // decides only between recovered entries and new ones. No payout can follow a new one.
+// An entry is older than a recovered one if the backup, from an unfinished restore, already had it.
+// A replayed entry precedes those with a higher id, even if the clock was set back.
 // Without a change log, a new credit may be a repeated one, and precedes the recovered payments.
 Result<> recompute_account(Connection& connection, const std::string& account, int64_t balance,
                            int64_t net_earnings, int64_t spent_amount) {
   constexpr std::string_view kQuery = R"(
     SELECT kind, amount, reference, COALESCE(deficit, -1),
            (SELECT COUNT(*) FROM journal_references AS keys
-            WHERE keys.journal_id = id AND reference_key LIKE 'row:%')
+            WHERE keys.journal_id = id AND reference_key LIKE 'row:%'), id
     FROM (
       SELECT id, unix_time_s, kind, amount, reference FROM journal
       WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
@@ -64,7 +87,10 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
     LEFT JOIN recovered_entries ON journal_id = id
     ORDER BY kind = 'payout' OR (kind = 'earnings' AND reference = 'recovered') DESC,
              reference = 'recovered' AND (SELECT lacks_change_log FROM books) = 1,
-             journal_id IS NULL, unix_time_s, reference <> 'recovered', id)";
+             CASE WHEN journal_id IS NULL THEN unix_time_s ELSE
+               MIN(CASE WHEN kind IN ('deposit', 'transfer') THEN unix_time_s END)
+                 OVER (ORDER BY id DESC) END,
+             reference <> 'recovered', id)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {account}));
   const auto add_amount = [&](const sql::Row& row, int64_t sign) {
     const std::string& kind = row[0].get_text();
@@ -74,13 +100,6 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
   const auto cover_deficit = [&](int64_t deficit) {
     spent_amount = std::min(std::max(spent_amount, deficit), net_earnings);
   };
-  ASSIGN_OR_RETURN(const auto reversals,
-                   connection.query_rows("SELECT reference FROM journal WHERE debit_account = $1 "
-                                         "AND kind <> 'payment' AND kind = 'reversal'",
-                                         {account}));
-  std::set<std::string> reversed_keys;
-  for (const sql::Row& row : reversals)
-    reversed_keys.insert(compute_reference_key(row[0].get_text()));
 
   for (const sql::Row& row : rows) add_amount(row, -1);
   for (const sql::Row& row : rows) {
@@ -88,13 +107,8 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
     if (const int64_t deficit = row[3].get_integer(); deficit >= 0) {
       if (row[1].get_integer() > 0) cover_deficit(deficit);
     } else if (kind == "transfer" || kind == "deposit") {
-      bool is_correction =
-          kind == "deposit" && reversed_keys.contains(compute_reference_key(row[2].get_text()));
-      if (!is_correction && row[4].get_integer() > 0) {
-        ASSIGN_OR_RETURN(is_correction,
-                         has_reversed_manual_deposit(connection, account, {row[1].get_integer()}));
-      }
-      if (!is_correction) cover_deficit(net_earnings - balance);
+      ASSIGN_OR_RETURN(const bool corrects_deposit, is_correction(connection, account, row));
+      if (!corrects_deposit) cover_deficit(net_earnings - balance);
     }
     add_amount(row, 1);
   }
