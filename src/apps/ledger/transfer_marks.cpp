@@ -165,6 +165,17 @@ bool states_unsettled(const std::string& cell, bool is_title) {
   return false;
 }
 
+// In "Account; Return Films" the second cell is a name, and the label of a debit may be one too.
+bool has_unsettled_cell(const CsvRow& row, bool is_title, bool is_debit) {
+  const size_t label_index = find_label_index(row);
+  for (size_t index = label_index; index < row.cells.size(); ++index) {
+    const std::string cell = row.get_cell(index);
+    const bool may_be_name = (index > label_index || is_debit) && !has_only_heading_words(cell);
+    if (!may_be_name && states_unsettled(cell, is_title)) return true;
+  }
+  return false;
+}
+
 // A text that stands alone directly above the header may be a heading as well as a name.
 bool is_ambiguous_title(const CsvRow& row) {
   const std::string text = row.get_cell(0);
@@ -256,14 +267,9 @@ std::optional<TransferMarks::Status> TransferMarks::classify_heading(const CsvRo
   const bool is_zero = has_digits(total) && total.find_first_of("123456789") == std::string::npos;
   if (has_total && (is_title || is_zero)) return std::nullopt;
 
+  if (has_unsettled_cell(row, is_title, has_amount && is_negative(total)))
+    return Status::kUnsettled;
   const size_t label_index = find_label_index(row);
-  for (size_t index = label_index; index < row.cells.size(); ++index) {
-    // In "Account; Return Films", the second cell is a name.
-    const std::string cell = row.get_cell(index);
-    const bool may_be_name = (index > label_index || (has_amount && is_negative(total))) &&
-                             !has_only_heading_words(cell);
-    if (!may_be_name && states_unsettled(cell, is_title)) return Status::kUnsettled;
-  }
   // "Rent paid" in a later column is a description.
   const std::string label = row.get_cell(label_index);
   if (has_listed_word(label, kUnsettledWords)) return std::nullopt;
