@@ -1,10 +1,20 @@
 // A node keeps only the bands whose chunks it can store, and takes back those that fit again.
 #include "replication/test_network.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
 
 using Machine = TestNetwork::Machine;
+
+// A chunk can have had all seven copies on the failed nodes.
+void forget_lost_chunks(TestNetwork& network) {
+  std::erase_if(network.addresses, [&](const ChunkAddress& address) {
+    return std::ranges::none_of(network.nodes, [&](const Machine& node) {
+      return node.get_node() != nullptr && node.has_chunk(address);
+    });
+  });
+}
 
 class BandRelease : public ::testing::Test {
  protected:
@@ -46,12 +56,7 @@ TEST_F(BandRelease, CompletesTheGroupsOfANodeThatFailuresFill) {
   network.world.run_for(2min);
   ASSERT_EQ(count_bands(), 16);
   for (size_t index = 3; index < 11; ++index) TestNetwork::kill_node(network.nodes[index]);
-  // A chunk can have had all seven copies on the failed nodes.
-  std::erase_if(network.addresses, [&](const ChunkAddress& address) {
-    return std::ranges::none_of(network.nodes, [&](const Machine& node) {
-      return node.get_node() != nullptr && node.has_chunk(address);
-    });
-  });
+  forget_lost_chunks(network);
   EXPECT_TRUE(network.wait_until_repaired(9min));
   network.world.run_for(10min);
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
@@ -123,6 +128,46 @@ TEST_F(BandRelease, IsNotSubtractedFromALowerSetting) {
   ASSERT_TRUE(kept_count > 1 && kept_count <= 8) << kept_count;
   restart_node(kept_count);
   EXPECT_EQ(count_bands(), kept_count);
+}
+
+TEST(BandReleaseInSmallNetwork, NeedsAGroupOfOtherFailureDomains) {
+  TestNetwork network(5, {.parameters = {.failure_domain = FailureDomain::kSubnet}});
+  for (int index = 0; index < 2; ++index) {
+    Machine& neighbor = network.register_machine();
+    network.world.get_network().assign_address_in_subnet(neighbor.host, network.nodes[3].host);
+    TestNetwork::start_node(neighbor);
+  }
+  ASSERT_TRUE(network.wait_until_active(3min));
+  network.seed_chunks(100);
+  set_fullness(network.nodes[4], 0.92);
+  network.world.run_for(10min);
+  EXPECT_EQ(std::popcount(network.nodes[4].get_record()->active_mask), 16);
+}
+
+// Nodes 0 and 1 are large, and the others are full once only `survivor_count` nodes remain.
+void fill_small_nodes(TestNetwork& network, size_t survivor_count) {
+  network.seed_chunks(600);
+  for (size_t index = 2; index < network.nodes.size(); ++index)
+    network.nodes[index].host.disk.capacity_bytes = 128 * kMiB;
+  network.world.run_for(2min);
+  for (size_t index = survivor_count; index < network.nodes.size(); ++index)
+    TestNetwork::kill_node(network.nodes[index]);
+  forget_lost_chunks(network);
+}
+
+TEST(BandReleaseAmongFullNodes, DoesNotCascade) {
+  TestNetwork network(36);
+  fill_small_nodes(network, 15);
+  network.world.run_for(10min);
+  for (size_t index = 0; index < 15; ++index)
+    EXPECT_TRUE(network.nodes[index].get_record()->has_active_positions());
+}
+
+// With both large nodes in every group, the small ones would be 70% full.
+TEST(BandReleaseAmongFullNodes, UsesTwoEmptyNodes) {
+  TestNetwork network(36);
+  fill_small_nodes(network, 22);
+  EXPECT_KNOWN_BUG(network.wait_until_repaired(10min));
 }
 
 }  // namespace

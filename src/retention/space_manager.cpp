@@ -67,6 +67,8 @@ bool SpaceManager::has_spare_space() const {
 }
 
 bool SpaceManager::has_member_space() const {
+  // A node that lacks the space for its own bands would only pass the chunks on.
+  if (state_.get_values().released_position_count > 0 && is_nearly_full()) return false;
   return failed_attempt_count_ <= kToleratedAttemptCount &&
          get_fullness(get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby})) <
              kSpareSpaceBelow;
@@ -197,9 +199,14 @@ Task<bool> SpaceManager::have_neighbors_spare_space(bool is_urgent) {
   const placement::SectionView& view = *section_.get_view();
   std::vector<RecordPtr> peers;
   for (const placement::SectionNode& node : view.nodes) {
-    if (node.record && node.id_prefix != view.own_id_prefix) peers.push_back(node.record);
+    if (node.record && !node.is_suspended && node.id_prefix != view.own_id_prefix)
+      peers.push_back(node.record);
   }
-  if (peers.size() < context_.get_parameters().group_size) co_return false;
+  // Fewer failure domains than a group's can neither prove a copy nor replace this node.
+  const NetworkParameters& parameters = context_.get_parameters();
+  if (rank_nodes(peers, view.own_id_prefix, parameters.group_size, parameters.failure_domain)
+          .size() < parameters.group_size)
+    co_return false;
   std::vector<RecordPtr> sample;
   std::ranges::sample(peers, std::back_inserter(sample), kNeighborSampleSize, context_.random);
   std::vector<Task<Result<Reply<wire::GetRepairStatusResponse>>>> calls;

@@ -124,9 +124,11 @@ void measure_repair(Simulation& simulation, double dropped_fraction) {
            static_cast<size_t>(dropped_fraction * static_cast<double>(node_count)))) {
     node->cut_power();
   }
+  // check_events would remove the relayed nodes that are about to replace their relays from the
+  // groups, and their substitutes never get those copies.
+  const std::vector<MissingReplica> missing = list_missing_replicas(simulation, addresses);
   simulation.checker.check_events();
   const TimePoint start_time = simulation.world.get_time();
-  const std::vector<MissingReplica> missing = list_missing_replicas(simulation, addresses);
   const size_t host_count = simulation.world.get_network().get_hosts().size();
   const double bound_s = compute_bound_s(simulation, missing);
   spdlog::info("{} replicas are missing; the bound is {:.0f} s", missing.size(), bound_s);
