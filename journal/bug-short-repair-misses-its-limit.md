@@ -17,7 +17,13 @@ over 50 s. In the three that fail, half of the bound is 37 to 48 s, so detection
 the bound. The chunks with the fewest copies get their first new one after 45 to 50 s, and from then the repair takes 1.0 to 1.1 times the bound.
 
 **Fix:** None. The transfers have next to nothing left to gain, so it takes a detection that is 10 to 15 s faster. Shorter probe timeouts
-were not tried: they would evict more healthy nodes on slow paths, which is the worse fault. Starting repair on two failure reports,
+would evict more healthy nodes on slow paths, which is the worse fault. Starting repair on two failure reports,
 before the node's own probe, would gain up to 12 s, but would let two liars move copies.
+
+**Attempt:** `kReportDelay` of 12 s instead of 19, so that a single timed-out probe reports a peer, gives 125 s in the third run. That still misses
+121 s, and was not kept. A log of the missing replicas shows the first copies after 30 to 35 s, and then a constant rate of the slowest receivers until 15 s before the end.
+
+**A defect of the scenario:** With later code, seed 1 takes all relays from a live node. The scenario then waited for 3,756 copies on that node's substitutes, which are never due, and computed
+a bound of 106 s. It now lists the missing replicas with such nodes as members, which gives 81 s and 135 s again.
 
 **Tests:** `larkspur-sim run bandwidth-short-mixed` fails.

@@ -101,6 +101,7 @@ Task<Result<std::vector<OfferSender::OfferedChunk>>> OfferSender::find_missing_c
     const wire::OfferAnswer answer = reply->body.answers(index);
     if (answer == wire::OFFER_ANSWER_STORED) record_copy(result, peer->id);
     if (answer == wire::OFFER_ANSWER_MISSING) missing_chunks.push_back(chunks[index]);
+    if (answer == wire::OFFER_ANSWER_NO_SPACE) ++result.full_count;
     // A full target fetches the chunk once it has space, but no list has a chunk of a handoff.
     if (answer == wire::OFFER_ANSWER_NO_SPACE && kind == OfferKind::kFreshUpload)
       result.answered_ids.push_back(peer->id);

@@ -18,6 +18,7 @@ struct Offer {
 struct OfferResult {
   size_t stored_count = 0;           // The targets that have the chunk now.
   std::vector<NodeId> answered_ids;  // Those, and the full targets of a fresh upload.
+  size_t full_count = 0;             // The targets that lack space.
 };
 
 // kQuery pushes nothing, so its result tells what the targets had before. kDeparture is a handoff

@@ -191,6 +191,20 @@ TEST_F(LeaveVerdict, NamesALackOfOtherNodes) {
   EXPECT_TRUE(status.state_reason.contains("5 other failure domains, and there are 4"));
 }
 
+TEST(Leaving, IsBlockedWhileTheFifthReceiverIsFull) {
+  TestNetwork network(6);
+  network.nodes[4].host.disk.capacity_bytes = 20 * kMiB;
+  network.nodes[5].get_replicator().start_leaving();
+  network.seed_chunks(60);
+  const auto get_status = [&] { return network.nodes[5].get_replicator().get_status(); };
+  ASSERT_TRUE(network.wait_until([&] { return get_status().is_leave_blocked; }, 2min));
+  EXPECT_FALSE(network.wait_until([&] { return !get_status().is_leave_blocked; }, 2min));
+  EXPECT_TRUE(get_status().state_reason.contains("full"));
+  network.nodes[4].host.disk.capacity_bytes = kGiB;
+  EXPECT_TRUE(network.wait_until([&] { return get_status().is_safe_to_switch_off; }, 2min));
+  EXPECT_FALSE(get_status().is_leave_blocked);
+}
+
 TEST(Leaving, IsNotDelayedByJoinersOnSlowLinks) {
   TestNetwork network(8);
   network.seed_chunks(200);

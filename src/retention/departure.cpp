@@ -33,7 +33,7 @@ std::optional<Duration> Departure::get_verdict_age() const {
 }
 
 bool Departure::is_blocked() const {
-  return lacks_holders() || (get_confirmation_age() && !get_verdict_age());
+  return lacks_holders() || lacks_space_ || (get_confirmation_age() && !get_verdict_age());
 }
 
 std::optional<Duration> Departure::get_confirmation_age() const {
@@ -64,6 +64,10 @@ std::string Departure::describe_progress() const {
         "are {}; keep the node running",
         context_.get_parameters().group_size, holder_count_);
   }
+  if (lacks_space_) {
+    return "cannot hand all chunks off: too many of the other holders are full; keep the node "
+           "running, and ask the administrator for more nodes";
+  }
   if (last_unproved_count_ > 0) {
     return fmt::format(
         "handing chunks off: {} are not yet proved by {} other holders; keep the node running",
@@ -82,19 +86,24 @@ Task<> Departure::run_passes() {
     if (const uint64_t count = store_.get_usage().recovery_count;
         std::exchange(recovery_count_, count) != count)
       restart_checks();
-    if (std::exchange(needs_full_pass_, false)) {
-      intervals = {Interval{}};
-      checked_count_ = 0;
-    }
-    unproved_count_ = 0;
-    for (const Interval& interval : std::exchange(intervals, {}))
-      co_await verify_interval(interval, intervals);
-    last_unproved_count_ = unproved_count_;
-    if (!intervals.empty() || needs_full_pass_) continue;
     const bool had_verdict = verdict_age_.has_value();
-    co_await update_verdict();
+    const uint64_t previous_declined_count = std::exchange(declined_count_, 0);
+    co_await run_pass(intervals);
+    lacks_space_ = previous_declined_count > 0 && declined_count_ >= previous_declined_count;
     if (had_verdict && !verdict_age_) delay.reset();
   }
+}
+
+Task<> Departure::run_pass(std::vector<Interval>& intervals) {
+  if (std::exchange(needs_full_pass_, false)) {
+    intervals = {Interval{}};
+    checked_count_ = 0;
+  }
+  unproved_count_ = 0;
+  for (const Interval& interval : std::exchange(intervals, {}))
+    co_await verify_interval(interval, intervals);
+  last_unproved_count_ = unproved_count_;
+  if (intervals.empty() && !needs_full_pass_) co_await update_verdict();
 }
 
 Task<> Departure::update_verdict() {
@@ -214,8 +223,15 @@ Task<size_t> Departure::hand_off_chunks(std::vector<ChunkAddress> addresses) {
   for (const auto& [target_count, kind] : attempts) {
     auto offers = co_await make_offers(addresses, target_count);
     if (!offers) break;
-    co_await sender_.send_offers(*std::move(offers), kind);
+    const auto results = co_await sender_.send_offers(*offers, kind);
+    for (size_t index = 0; kind == OfferKind::kHandoff && index < results.size(); ++index) {
+      const size_t full_count = results[index].full_count;
+      if (full_count > 0 && (*offers)[index].targets.size() - full_count < parameters.group_size)
+        ++declined_count_;
+    }
     co_await remove_proved_addresses(addresses);
+    // A pass can take hours once the targets have space again.
+    if (target_count > 0 && addresses.size() < offers->size()) lacks_space_ = false;
     if (addresses.empty()) break;
   }
   co_return addresses.size();

@@ -28,7 +28,8 @@ class Departure {
   std::optional<Duration> get_verdict_age() const;
   // As get_verdict_age, for the chunks that the store lists.
   std::optional<Duration> get_confirmation_age() const;
-  // Returns whether the other nodes are too few, or all that remains is unreadable or corrupt.
+  // Returns whether the other nodes are too few or full, or all that remains is unreadable or
+  // corrupt.
   bool is_blocked() const;
   // Describes the progress, for the operator.
   std::string describe_progress() const;
@@ -42,6 +43,8 @@ class Departure {
 
   bool lacks_holders() const { return holder_count_ < context_.get_parameters().group_size; }
   Task<> run_passes();
+  // `intervals` have the unproved chunks, before and after the pass.
+  Task<> run_pass(std::vector<Interval>& intervals);
   // Renews or withdraws the verdict. It sends no chunk before that, which would hide a loss.
   Task<> update_verdict();
   // Returns how many of the chunks that read as corrupt lack group_size other copies.
@@ -69,6 +72,8 @@ class Departure {
   uint64_t checked_count_ = 0;
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.
+  uint64_t declined_count_ = 0;  // Of the running pass's chunks, those whose targets are full.
+  bool lacks_space_ = false;     // That count has not fallen between the last two passes.
   bool needs_full_pass_ = true;
   bool is_check_requested_ = false;
   std::optional<Stopwatch> verdict_age_;
