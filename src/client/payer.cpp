@@ -61,6 +61,7 @@ Task<Result<PaymentOutcome>> Payer::pay_chunk(PaymentOrder request, Duration max
   auto outcome =
       co_await run_with_timeout(context_.loop, timeout, place_order(std::move(request), max_delay));
   if (outcome || outcome.error().code != ErrorCode::kTimeout) co_return outcome;
+  is_ledger_unavailable_ = true;
   co_return make_error(ErrorCode::kLedgerUnavailable,
                        "the ledger did not confirm a payment within {:.0f} s", to_seconds(timeout));
 }
@@ -103,11 +104,13 @@ std::vector<NodeStatement> Payer::take_quotes(const ChunkAddress& address) {
 }
 
 Task<> Payer::settle_payments(Duration timeout) {
+  if (is_ledger_unavailable_) co_return;
   co_await wait_until(context_.loop, order_released_, timeout,
                       [&] { return get_unconfirmed_amount() == Amount(); });
 }
 
 Task<> Payer::report_saved_chunks(Duration timeout) {
+  if (is_ledger_unavailable_) co_return;
   const TimePoint deadline = context_.loop.get_time() + timeout;
   while (context_.loop.get_time() < deadline) {
     if (!unreported_addresses_.empty() && batches_.get_task_count() < kMaxConcurrentBatchCount) {
@@ -216,6 +219,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   do {
     response = co_await context_.ledger.call(request, kLedgerCallTimeout);
   } while (!response && response.error().code == ErrorCode::kLedgerUnavailable);
+  is_ledger_unavailable_ = false;
   if (!response) co_return std::unexpected(std::move(response).error());
   co_return co_await run_offloaded(
       context_.loop, WorkKind::kCompute,

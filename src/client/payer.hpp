@@ -64,6 +64,8 @@ class Payer {
   std::map<ChunkAddress, std::vector<NodeStatement>> charged_quotes_;
   std::deque<ChunkAddress> unreported_addresses_;
   size_t pending_report_count_ = 0;  // The saved addresses in unanswered requests.
+  // A payment has timed out since the ledger's last answer, so the retry budget is spent.
+  bool is_ledger_unavailable_ = false;
   Condition order_released_;
   TaskScope batches_;
   TaskScope dispatcher_;
