@@ -1,11 +1,21 @@
-# A read through rate-limited relays is very slow beside a handoff (open)
+# A read through rate-limited relays was very slow beside a handoff
 
 **Found by:** an independent tester (a model).
 
-**Symptom:** With relays limited to 64 KiB/s, `get` had 2 of 4 MiB after 400 s from their leaving sole holder. It kept progressing at 2 to 17 KiB/s, and said that the nodes are slow.
+**Symptom:** With relays limited to 64 KiB/s, `get` had 2 of 4 MiB after 400 s from their leaving sole holder.
 
-**Cause:** By reading: a rate limit takes turns between reads and urgent repair, and the relay receives each block before it sends it, so a block waits for its share twice.
+**Cause:** Only the send queue of one connection let reads and urgent repair take turns. A download limit gave credit in the order of
+arrival, so a block waited behind whole chunks of repair on the holder's connection. And both limits took turns by connection, of which
+repair has more.
 
-**Fix:** None was tried. Putting reads first would let readers starve the repair of those same last copies.
+**Fix:** The send queue and the rate limiters share one `PriorityQueue`, in which the two classes get half of the turns each. A connection
+has a credit queue for each class.
 
-**Tests:** `test_limited_relays_stall_read.py` shows it.
+**Cost:** On a limited node, many clients together now leave urgent repair half of the limit, and the reverse. A relay still receives a block
+before it sends it, so a read with one block in flight gets a quarter of the limit.
+
+**Tests:** `ListenerTest.DownloadLimitLetsClientPayloadPassQueuedRepair`, `ListenerTest.RateLimitsGiveClientsHalfBesideManyRepairConnections`
+and `test_limited_relays_stall_read.py`.
+
+**Wrong guesses:** That the limits already took turns, so that only the relay's two hops were the cause. Then, that the order of credit
+was the only one: with that fixed, a block still took 3 to 11 s.

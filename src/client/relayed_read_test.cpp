@@ -3,7 +3,6 @@
 #include "rpc/relay_rpc.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
 #include "testing/cluster/nat_limited_transport.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -141,7 +140,7 @@ TEST_F(RelayedReadTest, OtherTransfersDoNotDelayTheErrorIfAllRelaysStall) {
   EXPECT_LT(control_duration, 3min);
   const auto [is_fetched, duration] = fetch_with_stalls(SIZE_MAX, true);
   EXPECT_FALSE(is_fetched);
-  EXPECT_KNOWN_BUG(duration < 3min);
+  EXPECT_LT(duration, 3min);
 }
 
 }  // namespace

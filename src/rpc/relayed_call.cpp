@@ -11,11 +11,6 @@ constexpr Duration kStatusInterval = kMaxRelayedCallTimeout / 6;
 // Between relay and target. The connections to all its relays share the target's link.
 constexpr Duration kMinIdleTimeout = 30s;
 
-uint64_t count_payload_bytes(const Transport& transport) {
-  const TransportStatistics statistics = transport.get_statistics();
-  return statistics.sent_payload_bytes + statistics.received_payload_bytes;
-}
-
 // The idle timeout of a transfer with a node behind NAT. The relay stores a payload before it
 // forwards it, so the caller sees only its own part of the path, and asks the target about the
 // other. Returns once neither has progressed for kMaxRelayedCallTimeout.
@@ -32,7 +27,7 @@ Task<Result<Reply<wire::RelayResponse>>> wait_for_stall(NetworkContext context, 
                                  .is_idle_timeout = true}};
   for (TimePoint progress_time = context.loop.get_time();
        context.loop.get_time() - progress_time < kMaxRelayedCallTimeout;) {
-    const uint64_t byte_count = count_payload_bytes(context.transport);
+    const uint64_t progress_count = *call.request.progress_count;
     co_await sleep_for(context.loop, kStatusInterval);
     const Delivery status = co_await call_through_relay(context, relay, status_call);
     if (!status && !status.error().is_answer && status.error().code == ErrorCode::kTimeout)
@@ -42,7 +37,7 @@ Task<Result<Reply<wire::RelayResponse>>> wait_for_stall(NetworkContext context, 
                                 .value_or(wire::GetDeliveryStatusResponse())
                                 .is_running();
     if (is_running) call.on_progress();
-    if (is_running || count_payload_bytes(context.transport) != byte_count)
+    if (is_running || *call.request.progress_count != progress_count)
       progress_time = context.loop.get_time();
   }
   auto error = make_error(ErrorCode::kTimeout, "the transfer through relay {} has stalled",
@@ -90,8 +85,11 @@ Task<Delivery> call_through_relay(NetworkContext context, Destination relay, Rel
     *inner.mutable_caller_proof() = context.get_codec().sign(*caller_key_pair, proof);
   }
 
-  auto relayed =
-      call_rpc(context.transport, relay, request, call.options, std::move(call.request.payload));
+  if (has_hidden_progress) call.request.progress_count = std::make_shared<std::atomic<uint64_t>>();
+  auto relayed = detail::parse_reply<wire::RelayResponse>(context.transport.call(
+      relay, Rpc<wire::RelayRequest>::kMethod,
+      {request.SerializeAsString(), std::move(call.request.payload), call.request.progress_count},
+      call.options));
   if (has_hidden_progress) {
     relayed = race(context.loop, std::move(relayed),
                    wait_for_stall(context, relay, call, request_digest));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -30,6 +31,9 @@ enum class Priority : uint8_t { kControl, kClient, kUrgentRepair, kBackground };
 struct Message {
   std::string body;  // A serialized Protocol Buffers message of at most kMaxBodySize bytes.
   Payload payload;   // At most kMaxPayloadSize bytes.
+  // Optional, and only of a request. The transport increments it, on any thread, if the connection
+  // moves payload bytes while a payload of this call is in transit or queued on it.
+  std::shared_ptr<std::atomic<uint64_t>> progress_count{};
 };
 
 struct Destination {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/async.hpp"
 #include "core/scope_exit.hpp"
 #include "rpc/peer_error.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 // A caller with a timeout of its own cancels instead of timing out. After this much silence that
 // counts as a timeout.
 constexpr Duration kMaxSilenceBeforeCancel = 5s;
+constexpr Duration kProgressReportInterval = 1s;
 
 Error describe_reset(ResetReason reason) {
   constexpr std::array<std::string_view, 4> kCauses = {
@@ -68,6 +70,11 @@ Task<CallingConnection::Outcome> CallingConnection::run_call(MethodId method,
   const ScopeExit cancel_if_running([&] {
     if (!call.outcome) cancel_call(call, {}, false);
   });
+  Task<> reporter;
+  if (request.progress_count) {
+    reporter = report_progress(call, *request.progress_count);
+    reporter.start();
+  }
   uint64_t payload_bytes = 0;
   do {
     payload_bytes = get_counters().payload_bytes;
@@ -78,6 +85,17 @@ Task<CallingConnection::Outcome> CallingConnection::run_call(MethodId method,
   if (!call.outcome) cancel_call(call, describe_timeout(options.timeout), true);
   call.outcome->was_stale &= was_established;
   co_return std::move(*call.outcome);
+}
+
+Task<> CallingConnection::report_progress(const Call& call, std::atomic<uint64_t>& progress_count) {
+  while (true) {
+    const uint64_t payload_bytes = get_counters().payload_bytes;
+    co_await sleep_for(get_context().loop, kProgressReportInterval);
+    if ((call.request.has_unsent_payload() || call.response) &&
+        get_counters().payload_bytes > payload_bytes) {
+      ++progress_count;
+    }
+  }
 }
 
 void CallingConnection::abort_calls(const Error& error) {

@@ -17,7 +17,6 @@ Connection::Connection(ConnectionContext& context, const Endpoint& peer_endpoint
     : context_(context),
       peer_endpoint_(peer_endpoint),
       last_use_time_(context.loop.get_time()),
-      download_waiter_(bind_step(&Connection::grant_credit)),
       upload_waiter_(bind_step(&Connection::send_batch)),
       send_timer_(context.loop) {}
 
@@ -54,7 +53,8 @@ void Connection::close(const Error& error) {
   if (socket_) --context_.statistics.connection_count;
   stream_.reset();
   socket_.reset();
-  download_waiter_.unlink();
+  client_credit_queue_.waiter.unlink();
+  repair_credit_queue_.waiter.unlink();
   upload_waiter_.unlink();
   send_timer_.cancel();
   on_closed(error);
@@ -153,19 +153,21 @@ Result<> Connection::receive_data(IncomingMessage& message, std::string_view byt
 
 void Connection::accept_payload(IncomingMessage& message) {
   if (message.get_uncredited_size() == 0) return;
-  const auto position = std::ranges::find_if(uncredited_messages_, [&](const auto& queued) {
+  CreditQueue& queue =
+      message.get_priority() > Priority::kClient ? repair_credit_queue_ : client_credit_queue_;
+  const auto position = std::ranges::find_if(queue.messages, [&](const auto& queued) {
     return queued.get_priority() == Priority::kBackground &&
            message.get_priority() != Priority::kBackground;
   });
-  uncredited_messages_.insert(position, message);
-  download_waiter_.on_turn();
+  queue.messages.insert(position, message);
+  grant_credit(queue);
 }
 
-Result<> Connection::grant_credit() {
-  while (!uncredited_messages_.empty()) {
-    IncomingMessage& message = uncredited_messages_.front();
-    const size_t allowance = context_.download_limiter.request_allowance(
-        download_waiter_, message.get_priority() == Priority::kBackground);
+void Connection::grant_credit(CreditQueue& queue) {
+  while (!queue.messages.empty()) {
+    IncomingMessage& message = queue.messages.front();
+    const size_t allowance =
+        context_.download_limiter.request_allowance(queue.waiter, message.get_priority());
     if (allowance == 0) break;
     const auto size = static_cast<uint32_t>(std::min(allowance, message.get_uncredited_size()));
     context_.download_limiter.charge_bytes(size);
@@ -173,7 +175,6 @@ Result<> Connection::grant_credit() {
     send_control_frame(CreditFrame{message.get_stream_id(), size});
     if (message.get_uncredited_size() == 0) message.unlink();
   }
-  return {};
 }
 
 Result<> Connection::send_batch() {
@@ -209,7 +210,7 @@ void Connection::encrypt_bulk_items() {
   if (capacity == 0 || !send_queue_.has_payload()) return;
 
   const size_t allowance = context_.upload_limiter.request_allowance(
-      upload_waiter_, !send_queue_.has_foreground_payload());
+      upload_waiter_, send_queue_.get_top_payload_priority());
   if (allowance == 0) ++counters_.upload_limiter_wait_count;
   capacity = std::min(capacity, allowance);
   while (capacity > 0 && send_queue_.has_payload()) {

@@ -43,10 +43,15 @@ struct ConnectionContext {
   RequestThrottle throttle{loop, upload_limiter, download_limiter};
   RequestBudget budget;
   RequestHandler* handler = nullptr;
+  bool is_offline = false;  // See TlsTransport::set_rate_limits.
   OfferedConnections offered_connections;
   ContactLog contacts;
   TransportStatistics statistics;
 };
+
+inline Error make_offline_error() {
+  return {ErrorCode::kConnectionFailed, "the local traffic limit is exhausted"};
+}
 
 // Moves frames over one TLS connection within the rate limits. Its subclasses give the frames their
 // meaning. It is owned by a shared_ptr, which its owner may release in on_closed.
@@ -103,6 +108,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return socket_ && !(stream_ && stream_->is_awaiting_tunnel()) &&
            is_established(socket_->get_descriptor());
   }
+  bool has_unread_bytes() const {
+    return platform::wait_for_socket(socket_->get_descriptor(), platform::Readiness::kReadable, 0);
+  }
   // Returns how many of the sent bytes the peer's kernel has, whatever its process does.
   uint64_t count_acknowledged_bytes() const {
     return counters_.sent_bytes - count_unacknowledged_bytes(socket_->get_descriptor());
@@ -116,6 +124,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void record_use() { last_use_time_ = context_.loop.get_time(); }
 
  private:
+  // Messages that have not been given all their credit, in the order in which they get it.
+  struct CreditQueue {
+    explicit CreditQueue(Connection& connection)
+        : waiter([this, &connection] { connection.grant_credit(*this); }) {}
+    IntrusiveList<IncomingMessage> messages;
+    RateLimiter::Waiter waiter;
+  };
+
   // Returns a callback that runs `step` and closes the connection if that fails.
   Callback bind_step(Result<> (Connection::*step)());
   void schedule_send();
@@ -124,7 +140,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<> receive_batch();
   Result<> continue_handshake();
   Result<> dispatch_frames(std::string_view plaintext);
-  Result<> grant_credit();
+  void grant_credit(CreditQueue& queue);
 
   Result<> send_batch();
   void encrypt_bulk_items();
@@ -142,9 +158,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TlsRole role_ = TlsRole::kDialler;
   std::optional<TlsStream> stream_;
   FrameParser parser_;
-  // Messages that have not been given all their credit, in the order in which they get it.
-  IntrusiveList<IncomingMessage> uncredited_messages_;
-  RateLimiter::Waiter download_waiter_;
+  CreditQueue client_credit_queue_{*this};
+  CreditQueue repair_credit_queue_{*this};
 
   SendQueue send_queue_;
   SendWindow send_window_;

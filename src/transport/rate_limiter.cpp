@@ -30,7 +30,7 @@ void RateLimiter::set_rate(uint64_t bytes_per_second) {
   if (has_waiter()) timer_.schedule(get_delay(), [this] { serve_waiters(); });
 }
 
-size_t RateLimiter::request_allowance(Waiter& waiter, bool is_background) {
+size_t RateLimiter::request_allowance(Waiter& waiter, Priority priority) {
   if (!bucket_) return std::numeric_limits<size_t>::max();
   if (served_waiter_ == &waiter) {
     served_waiter_ = nullptr;
@@ -42,11 +42,8 @@ size_t RateLimiter::request_allowance(Waiter& waiter, bool is_background) {
     timer_.schedule(delay, [this] { serve_waiters(); });
   }
   // A connection that waited with a background payload may have another payload by now.
-  if (waiter.is_background != is_background) waiter.unlink();
-  waiter.is_background = is_background;
-  if (!waiter.is_linked()) {
-    (is_background ? background_waiters_ : foreground_waiters_).push_back(waiter);
-  }
+  if (std::exchange(waiter.priority, priority) != priority) waiter.unlink();
+  if (!waiter.is_linked()) waiters_.get_list(priority).push_back(waiter);
   return 0;
 }
 
@@ -60,8 +57,7 @@ Duration RateLimiter::get_delay() const {
 
 void RateLimiter::serve_waiters() {
   while (has_waiter() && get_delay() == 0s) {
-    Waiter& waiter =
-        (foreground_waiters_.empty() ? background_waiters_ : foreground_waiters_).front();
+    Waiter& waiter = waiters_.take_turn();
     waiter.unlink();
     served_waiter_ = &waiter;
     waiter.on_turn();

@@ -4,7 +4,7 @@
 
 #include "core/event_loop.hpp"
 #include "core/token_bucket.hpp"
-#include "transport/intrusive_list.hpp"
+#include "transport/priority_queue.hpp"
 
 namespace larkspur::transport {
 
@@ -15,7 +15,7 @@ class RateLimiter {
   struct Waiter : ListHook {
     explicit Waiter(Callback callback) : on_turn(std::move(callback)) {}
     Callback on_turn;
-    bool is_background = false;
+    Priority priority = Priority::kClient;
   };
 
   RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second);
@@ -26,21 +26,21 @@ class RateLimiter {
   // Returns whether the bytes that did not wait have put the limit over a second in debt.
   bool is_exceeded() const { return bucket_ && bucket_->get_delay(0, loop_.get_time()) > 1s; }
   // Returns how many payload bytes may move now. If that is zero, `waiter` is called once at its
-  // turn, and asks again. Background waiters have a turn only when no other is queued.
-  size_t request_allowance(Waiter& waiter, bool is_background);
+  // turn, and asks again. Client and urgent repair waiters get half of the turns each, whatever
+  // their numbers. Background waiters have a turn only when no other is queued.
+  size_t request_allowance(Waiter& waiter, Priority priority);
   // A negative `byte_count` is a refund.
   void charge_bytes(int64_t byte_count);
 
  private:
-  bool has_waiter() const { return !foreground_waiters_.empty() || !background_waiters_.empty(); }
+  bool has_waiter() const { return !waiters_.is_empty(); }
   Duration get_delay() const;
   void serve_waiters();
 
   EventLoop& loop_;
   size_t turn_size_ = 0;
   std::optional<TokenBucket> bucket_;
-  IntrusiveList<Waiter> foreground_waiters_;
-  IntrusiveList<Waiter> background_waiters_;
+  PriorityQueue<Waiter> waiters_;
   const Waiter* served_waiter_ = nullptr;
   Timer timer_;
 };

@@ -18,7 +18,8 @@ struct GreedySender {
   }
 
   void send_bytes() {
-    while (const size_t size = limiter.request_allowance(waiter, is_background)) {
+    while (const size_t size = limiter.request_allowance(
+               waiter, is_background ? Priority::kBackground : Priority::kClient)) {
       limiter.charge_bytes(static_cast<int64_t>(size));
       sent_bytes += static_cast<double>(size);
     }

@@ -1,6 +1,7 @@
 #include "transport/send_queue.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace larkspur::transport {
@@ -17,9 +18,11 @@ void SendQueue::add_credit(OutgoingMessage& message, size_t byte_count) {
 bool SendQueue::has_bulk_payload() const {
   // A shorter one may be a block, which its sender cancels if another connection is faster.
   constexpr size_t kMaxShortPayloadSize = 64 * kKiB;
-  return std::ranges::any_of(foreground_payloads_, [](const MessageList& messages) {
-    return !messages.empty() && messages.front().payload_.size() > kMaxShortPayloadSize;
-  });
+  return std::ranges::any_of(
+      std::array{Priority::kClient, Priority::kUrgentRepair}, [&](Priority priority) {
+        const MessageList& messages = payloads_.get_list(priority);
+        return !messages.empty() && messages.front().payload_.size() > kMaxShortPayloadSize;
+      });
 }
 
 SendItem SendQueue::take_urgent() {
@@ -32,9 +35,7 @@ SendItem SendQueue::take_long_body(size_t max_size) {
 }
 
 SendItem SendQueue::take_payload(size_t max_size) {
-  if (!foreground_payloads_.at(last_foreground_index_ ^ 1).empty()) last_foreground_index_ ^= 1;
-  MessageList& foreground = foreground_payloads_.at(last_foreground_index_);
-  OutgoingMessage& message = (foreground.empty() ? background_payloads_ : foreground).front();
+  OutgoingMessage& message = payloads_.take_turn();
 
   SendItem item;
   take_content(message, message.payload_, std::min(max_size, message.credit_), item);
@@ -66,9 +67,7 @@ void SendQueue::take_content(OutgoingMessage& message, std::string_view& source,
 
 void SendQueue::enqueue_payload(OutgoingMessage& message) {
   if (message.credit_ == 0 || message.payload_.empty()) return;
-  MessageList& list = message.priority_ == Priority::kBackground
-                          ? background_payloads_
-                          : foreground_payloads_.at(message.priority_ == Priority::kUrgentRepair);
+  MessageList& list = payloads_.get_list(message.priority_);
   // A payload that ran out of credit continues before those that have not begun.
   list.insert(message.has_started_payload_ ? list.begin() : list.end(), message);
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string>
 
 #include "transport/frame.hpp"
-#include "transport/intrusive_list.hpp"
+#include "transport/priority_queue.hpp"
 
 namespace larkspur::transport {
 
@@ -21,6 +20,7 @@ class OutgoingMessage : public ListHook {
         credit_(credit) {}
 
   bool has_started() const { return has_started_; }
+  bool has_unsent_payload() const { return !payload_.empty(); }
 
  private:
   friend class SendQueue;
@@ -57,10 +57,8 @@ class SendQueue {
   // Urgent items are control frames and messages' short bodies.
   bool has_urgent() const { return !control_frames_.empty() || !short_bodies_.empty(); }
   bool has_long_body() const { return !long_bodies_.empty(); }
-  bool has_payload() const { return has_foreground_payload() || !background_payloads_.empty(); }
-  bool has_foreground_payload() const {
-    return !foreground_payloads_[0].empty() || !foreground_payloads_[1].empty();
-  }
+  bool has_payload() const { return !payloads_.is_empty(); }
+  Priority get_top_payload_priority() const { return payloads_.get_top_priority(); }
   // Returns whether the next foreground payload is far from its end.
   bool has_bulk_payload() const;
 
@@ -80,10 +78,7 @@ class SendQueue {
   std::string control_frames_;
   MessageList short_bodies_;
   MessageList long_bodies_;
-  // Client and urgent repair payloads, which take turns.
-  std::array<MessageList, 2> foreground_payloads_;
-  size_t last_foreground_index_ = 0;
-  MessageList background_payloads_;
+  PriorityQueue<OutgoingMessage> payloads_;
 };
 
 }  // namespace larkspur::transport

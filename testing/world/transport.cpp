@@ -80,7 +80,16 @@ struct SimulatedTransport::OutgoingCall final : Stream {
   bool is_complete() const {
     return result && (!*result || received_size >= (*result)->message.payload.get_size());
   }
+  // Other streams of the flow do not notify `changed`, so report_progress needs polling.
+  Duration limit_wait(Duration timeout) const {
+    return progress_count ? std::min<Duration>(timeout, 1s) : timeout;
+  }
+  void report_progress(TimePoint start_time, const std::optional<Task<>>& upload) const {
+    const bool is_in_transit = result || (upload && !upload->is_done());
+    if (progress_count && is_in_transit && has_progressed_since(start_time)) ++*progress_count;
+  }
 
+  std::shared_ptr<std::atomic<uint64_t>> progress_count;
   std::optional<PublicKey> expected_key;
   std::optional<uint32_t> peer_instance;  // Set once the peer's process has answered.
   std::optional<Semaphore::Permit> dial_slot;
@@ -175,13 +184,14 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   OutgoingCall call(streams_);
   call.peer.endpoint = destination.endpoint;
   call.expected_key = destination.key;
-  RequestPacket packet{streams_.get_address(call),
-                       key_,
-                       destination,
-                       std::nullopt,
-                       method,
-                       options.priority,
-                       {std::move(request.body), copy_payload(request.payload)}};
+  RequestPacket packet{
+      streams_.get_address(call),
+      key_,
+      destination,
+      std::nullopt,
+      method,
+      options.priority,
+      {std::move(request.body), copy_payload(request.payload), request.progress_count}};
   attach_flow(streams_, host_.link, call, packet, options);
 
   const auto* connection = destination.key
@@ -235,6 +245,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
   const bool has_handshake = !packet.connected_instance && !packet.shares_dial;
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
+  call.progress_count = std::move(packet.message.progress_count);
   const bool is_accepted = is_dial && network_.accepts_connection(host_, call.peer.endpoint);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
@@ -243,16 +254,17 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
   if (is_accepted && has_handshake) host_.loop.charge_cpu(&CpuCosts::handshake);
   send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
-  Task<> upload;
+  std::optional<Task<>> upload;
   while (!call.is_complete() && loop.get_time() < deadline) {
     if (std::exchange(call.is_payload_requested, false)) {
       if (observed)
         host_.observer->observe_payload_send(observed->destination, observed->method,
                                              observed->message);
-      upload = streams_.send_blocks(call, payload_size);
-      upload.start();
+      upload.emplace(streams_.send_blocks(call, payload_size)).start();
     }
-    co_await call.changed.wait_for(deadline - loop.get_time());
+    const TimePoint wait_time = loop.get_time();
+    co_await call.changed.wait_for(call.limit_wait(deadline - wait_time));
+    call.report_progress(wait_time, upload);
     if (idle_timeout && call.has_progressed_since(deadline - *idle_timeout)) {
       deadline = std::min(call.flow->progress_time + *idle_timeout, final_deadline);
     }

@@ -15,11 +15,10 @@ from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 RATE_LIMIT = "64K"
-# One relay needs 130 s to receive and then send the file.
-TIMEOUT_S = 400
+# At half of its limits, one relay needs 260 s to receive and then send the file.
+TIMEOUT_S = 300
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_limited_relays_stall_read(directory):
     cluster = FirewalledCluster(directory)
