@@ -99,6 +99,11 @@ void ConnectionPool::cancel_requests() {
     connection->cancel_requests();
 }
 
+void ConnectionPool::close_connections(const Error& error) {
+  for (const ConnectionPointer& connection : std::vector(dialled_connections_))
+    connection->abort_calls(error);
+}
+
 Result<ConnectionPool::CallerPointer> ConnectionPool::find_or_queue_connection(
     const Destination& destination, const CallOptions& options) {
   const bool is_fresh = options.use_fresh_connection;

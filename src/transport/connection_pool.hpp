@@ -25,6 +25,7 @@ class ConnectionPool {
   void release_connection(const PublicKey& key);
   // Cancels the requests that the outbound connections serve.
   void cancel_requests();
+  void close_connections(const Error& error);
 
  private:
   using ConnectionPointer = std::shared_ptr<OutboundConnection>;

@@ -11,6 +11,7 @@ InboundConnection::InboundConnection(ConnectionContext& context, Owner& owner,
       timer_(context.loop) {}
 
 void InboundConnection::start(int descriptor) {
+  connect_time_ = get_context().loop.get_time() - platform::get_accept_delay_ms(descriptor) * 1ms;
   timer_.schedule(get_context().limits.handshake_timeout,
                   [this] { close({ErrorCode::kTimeout, "TLS handshake timed out"}); });
   open(descriptor, TlsRole::kListener);

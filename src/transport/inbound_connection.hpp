@@ -21,6 +21,10 @@ class InboundConnection final : public CallingConnection {
 
   // Takes ownership of `descriptor`.
   void start(int descriptor);
+  // Returns whether the peer connected by `time`, and has still not sent a whole ClientHello.
+  bool lacks_hello_since(TimePoint time) const {
+    return connect_time_ <= time && get_counters().sent_bytes == 0 && !has_unread_bytes();
+  }
 
  private:
   Result<> on_established() override;
@@ -31,6 +35,7 @@ class InboundConnection final : public CallingConnection {
   Result<> check_idle_time() const override;
 
   Owner& owner_;
+  TimePoint connect_time_;  // The end of the TCP handshake.
   bool is_admitted_ = false;
   std::optional<OfferedConnections::iterator> offer_;
   // The handshake timeout, and later the delay before a retired connection closes.

@@ -35,6 +35,12 @@ void Listener::cancel_requests() {
   for (const auto& connection : admitted_connections_) connection->cancel_requests();
 }
 
+void Listener::close_connections(const Error& error) {
+  for (const ConnectionList& connections : {pending_connections_, admitted_connections_}) {
+    for (const auto& connection : connections) connection->abort_calls(error);
+  }
+}
+
 void Listener::accept_connection() {
   if (pending_connections_.size() >= context_.limits.max_inbound_handshake_count) {
     const TimePoint now = context_.loop.get_time();
@@ -55,10 +61,10 @@ void Listener::accept_connection() {
     pending_connections_.push_back(
         std::make_shared<InboundConnection>(context_, owner, socket->peer_endpoint));
     pending_connections_.back()->start(socket->descriptor);
-    if (!context_.throttle.try_charge_bytes(socket->peer_endpoint.address,
-                                            RequestThrottle::TrafficClass::kHandshake,
-                                            kHandshakeSize)) {
-      pending_connections_.back()->close({ErrorCode::kBusy, "its subnet exceeds the rate limit"});
+    if (context_.is_offline || !context_.throttle.try_charge_bytes(
+                                   socket->peer_endpoint.address,
+                                   RequestThrottle::TrafficClass::kHandshake, kHandshakeSize)) {
+      pending_connections_.back()->close({ErrorCode::kBusy, "a traffic limit is exceeded"});
     }
   }
   socket_.watch_readable();
@@ -67,6 +73,10 @@ void Listener::accept_connection() {
 InboundConnection* Listener::select_handshake_eviction() const {
   const TimePoint threshold = context_.loop.get_time() - kMinHandshakeDuration;
   InboundConnection* oldest = pending_connections_.front().get();
+  // The time in the kernel's queue counts, so silent connections delay it by 2 s in all.
+  for (const auto& connection : pending_connections_) {
+    if (connection->lacks_hello_since(threshold)) return connection.get();
+  }
   // A burst of dials only waits. A lasting backlog is drained at the cost of the subnet with the
   // most handshakes, because the diallers of all other subnets wait behind that one's.
   if (backlog_start_time_ <= threshold) {
@@ -78,6 +88,10 @@ InboundConnection* Listener::select_handshake_eviction() const {
       return find_least_recently_used(pending_connections_, [&](const Connection& connection) {
         return get_subnet(connection) == subnet;
       });
+    }
+    for (const auto& connection : pending_connections_) {
+      if (handshake_budget_.is_exhausted(get_subnet(*connection), context_.loop.get_time()))
+        return connection.get();
     }
   }
   return oldest->get_last_use_time() <= threshold ? oldest : nullptr;
@@ -118,6 +132,12 @@ InboundConnection* Listener::select_eviction(const InboundConnection& newcomer) 
 
 void Listener::remove_connection(InboundConnection& connection) {
   const auto is_same = [&](const auto& other) { return other.get() == &connection; };
+  const TimePoint now = context_.loop.get_time();
+  if (!connection.get_peer_key() && now - last_backlog_time_ <= kMinHandshakeDuration) {
+    handshake_budget_.record_failure(
+        get_subnet(connection),
+        std::min(now - connection.get_last_use_time(), kMinHandshakeDuration), now);
+  }
   if (std::erase_if(pending_connections_, is_same) == 0) {
     std::erase_if(admitted_connections_, is_same);
   }

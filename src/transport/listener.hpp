@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "transport/handshake_budget.hpp"
 #include "transport/inbound_connection.hpp"
 
 namespace larkspur::transport {
@@ -14,6 +15,7 @@ class Listener final : InboundConnection::Owner {
 
   Endpoint get_endpoint() const { return get_local_endpoint(socket_.get_descriptor()); }
   void cancel_requests();
+  void close_connections(const Error& error);
 
  private:
   // Contiguous, because each closed connection is searched for.
@@ -35,6 +37,7 @@ class Listener final : InboundConnection::Owner {
   // The period in which dials have kept arriving at the handshake limit.
   TimePoint backlog_start_time_;
   TimePoint last_backlog_time_;
+  HandshakeBudget handshake_budget_;
   // In the handshake or not admitted, oldest first.
   ConnectionList pending_connections_;
   ConnectionList admitted_connections_;

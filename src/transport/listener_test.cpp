@@ -116,12 +116,18 @@ TEST_F(ListenerTest, BoundsHandshakesAndStillServes) {
 // A silent dialler delays the last packet of the TCP handshake.
 constexpr Duration kAcceptDelay = 500ms;
 
-// The result closes the connections.
-auto open_silent_connections(const Endpoint& endpoint, uint32_t subnet_count) {
+// Each connection is silent after `first_bytes`. The result closes the connections.
+auto open_silent_connections(const Endpoint& endpoint, uint32_t subnet_count,
+                             uint32_t connection_count = 300, std::string_view first_bytes = {}) {
   std::vector<int> descriptors;
-  for (uint32_t index = 0; index < 300; ++index) {
+  for (uint32_t index = 0; index < connection_count; ++index) {
     const IpAddress source = IpAddress::from_v4(0x7f000101 + ((index % subnet_count) << 8));
     descriptors.push_back(open_dialling_socket(endpoint, source).value());
+    while (!first_bytes.empty() &&
+           send(descriptors.back(), first_bytes.data(), first_bytes.size(), 0) < 0 &&
+           errno == EAGAIN) {
+      std::this_thread::yield();
+    }
   }
   return ScopeExit([descriptors] { std::ranges::for_each(descriptors, close); });
 }
@@ -138,10 +144,71 @@ TEST_F(ListenerTest, SilentConnectionsOfManySubnetsDoNotDelayAnother) {
   const auto sockets = open_silent_connections(server.destination.endpoint, 32);
   run_for(kAcceptDelay);
   const auto result = call(start_peer(), server.destination, kEcho, {}, make_options(4s));
-  EXPECT_KNOWN_BUG(result.has_value());
+  EXPECT_THAT(result, succeeds());
 }
 
-// TrafficMeter sets this rate once monthly_traffic_limit is exhausted.
+TEST_F(ListenerTest, PartialHellosOfManySubnetsDoNotDelayAnother) {
+  start_server({.max_inbound_handshake_count = 16});
+  const auto sockets = open_silent_connections(server.destination.endpoint, 300, 300, "\x16");
+  EXPECT_THAT(call(start_peer(), server.destination, kEcho, {}, make_options(8s)), succeeds());
+}
+
+// At 2 s for each connection, the kernel's queue would drain in 23 s.
+TEST_F(ListenerTest, AbandonedHandshakesOfManySubnetsDoNotBlockAnother) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+  const ScopeExit close_socket([&] { close(descriptors[1]); });
+  RawPeer(descriptors[0], TlsRole::kDialler, generate_key_pair()).poll_socket();
+  std::string hello(4 * kKiB, '\0');
+  const ssize_t hello_size = recv(descriptors[1], hello.data(), hello.size(), 0);
+  ASSERT_GT(hello_size, 0);
+  hello.resize(hello_size);
+
+  start_server();
+  const auto sockets = open_silent_connections(server.destination.endpoint, 32, 1500, hello);
+  const Peer client = start_peer({.limits = {.handshake_timeout = kTestTimeout}});
+  EXPECT_THAT(call(client, server.destination, kEcho, {}, make_options(15s)), succeeds());
+}
+
+TEST_F(ListenerTest, BurstOfSlowDiallersLosesNoHandshake) {
+  start_server({.max_inbound_handshake_count = 4});
+  std::vector<std::unique_ptr<RawPeer>> peers(8);
+  for (auto& peer : peers) peer = open_silent_peer();
+  run_for(kAcceptDelay);
+  EXPECT_TRUE(wait_until([&] {
+    return std::ranges::count_if(
+               peers, [](auto& peer) { return !peer->poll_socket() && !peer->failure; }) == 0;
+  }));
+  for (const auto& peer : peers) EXPECT_FALSE(peer->failure);
+}
+
+// TrafficMeter sets these rates once monthly_traffic_limit is exhausted.
+TEST_F(ListenerTest, PingsOfManySubnetsMoveNoBytesAtRateZero) {
+  start_server();
+  const Peer sibling = start_peer();
+  auto inbound_call = start_call(sibling, server.destination, kHang);
+  auto outbound_call = start_call(server, sibling.destination, kHang);
+  ASSERT_TRUE(wait_until([&] { return handler.running_count == 2; }));
+  server->set_rate_limits(0, 0);
+  const TransportStatistics initial = server->get_statistics();
+  EXPECT_FALSE(finish_call(inbound_call));
+  EXPECT_THAT(finish_call(outbound_call), fails_with(ErrorCode::kConnectionFailed, "exhausted"));
+  EXPECT_THAT(call(server, sibling.destination, kEcho),
+              fails_with(ErrorCode::kConnectionFailed, "exhausted"));
+  for (uint32_t index = 0; index < 64; ++index) {
+    const Peer peer = start_peer({.source_address = IpAddress::from_v4(0x7f000101 + (index << 8))});
+    EXPECT_THAT(
+        call(peer, server.destination, kEcho, {}, make_options(kTestTimeout, Priority::kControl)),
+        fails_with(ErrorCode::kConnectionFailed, ""));
+  }
+  EXPECT_EQ(server->get_statistics().sent_bytes, initial.sent_bytes);
+  EXPECT_EQ(server->get_statistics().received_bytes, initial.received_bytes);
+
+  server->set_rate_limits(kMiB, kMiB);
+  EXPECT_THAT(send_heartbeat(), succeeds());
+  EXPECT_THAT(call(server, sibling.destination, kEcho), succeeds());
+}
+
 TEST_F(ListenerTest, PingsOfManySubnetsStayWithinTheUploadLimit) {
   server = start_peer({.upload_rate_limit = kKiB});
   const TimePoint start_time = loop.get_time();
@@ -334,6 +401,57 @@ TEST_F(ListenerTest, FailsReadOfTrickledPayloadWithTimeout) {
     return peer->poll_socket() && peer->received_frames.size() == 2;
   }));
   EXPECT_EQ(std::get<ResponseFrame>(peer->received_frames[1]).error_code, ErrorCode::kTimeout);
+}
+
+TEST_F(ListenerTest, DownloadLimitLetsClientPayloadPassQueuedRepair) {
+  start_server();
+  const Peer relay = start_peer({.download_rate_limit = 2 * kMiB});
+  std::vector<Task<Result<CallResult>>> repairs(8);
+  for (auto& repair : repairs) {
+    repair = start_call(relay, server.destination, kDownload, {},
+                        make_options(kTestTimeout, Priority::kUrgentRepair));
+  }
+  ASSERT_TRUE(wait_until([&] { return relay->get_statistics().received_payload_bytes > 0; }));
+  ASSERT_THAT(call(relay, server.destination, kDownload), succeeds());
+  // Each class has received about 1 MiB.
+  EXPECT_GT(relay->get_statistics().received_payload_bytes, kMiB * 3 / 2);
+  EXPECT_LT(relay->get_statistics().received_payload_bytes, 4 * kMiB);
+}
+
+TEST_F(ListenerTest, RateLimitsGiveClientsHalfBesideManyRepairConnections) {
+  for (const bool is_upload_limit : {false, true}) {
+    server = start_peer();
+    const Peer client = start_peer();
+    (is_upload_limit ? server : client)->set_rate_limits(2 * kMiB, 2 * kMiB);
+    ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
+    std::vector<Task<Result<CallResult>>> repairs(8);
+    CallOptions options = make_options(kTestTimeout, Priority::kUrgentRepair);
+    for (auto& repair : repairs) {
+      ++options.flow_index;
+      repair = start_call(client, server.destination, kDownload, {}, options);
+    }
+    ASSERT_THAT(call(client, server.destination, kDownload), succeeds());
+    EXPECT_LT(client->get_statistics().received_payload_bytes, 4 * kMiB) << is_upload_limit;
+  }
+}
+
+TEST_F(ListenerTest, ReportsProgressOnlyForCallsWithPayloadInTransit) {
+  server = start_peer({.upload_rate_limit = 64 * kKiB, .download_rate_limit = 64 * kKiB});
+  const Peer client = start_peer();
+  std::vector<Task<Result<CallResult>>> calls;
+  const auto start_observed_call = [&](MethodId method, size_t payload_size) {
+    auto progress_count = std::make_shared<std::atomic<uint64_t>>();
+    calls.push_back(start_call(client, server.destination, method,
+                               {"", generate_payload(payload_size), progress_count}));
+    return progress_count;
+  };
+  const auto unanswered_count = start_observed_call(kHang, 0);
+  // The second payload of each direction is queued behind the first for 16 s.
+  const std::array counts = {start_observed_call(kDownload, 0), start_observed_call(kDownload, 0),
+                             start_observed_call(kEcho, kMiB), start_observed_call(kEcho, kMiB)};
+  for (const auto& count : counts) EXPECT_TRUE(wait_until([&] { return *count >= 2; }));
+  for (const auto& task : calls) EXPECT_FALSE(task.is_done());
+  EXPECT_EQ(*unanswered_count, 0);
 }
 
 struct RateLimitCase {

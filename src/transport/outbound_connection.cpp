@@ -21,6 +21,7 @@ OutboundConnection::OutboundConnection(ConnectionContext& context, const Destina
 void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   ConnectionContext& context = get_context();
   dial_time_ = context.loop.get_time();
+  if (context.is_offline) return close(make_offline_error());
   ++context.statistics.dial_count;
   const Duration timeout = context.limits.handshake_timeout;
   timer_.schedule(timeout, [this, timeout] { close(describe_timeout(timeout)); });

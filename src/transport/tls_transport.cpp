@@ -47,6 +47,12 @@ class SocketTransport final : public TlsTransport {
   }
 
   void set_rate_limits(uint64_t upload_rate, uint64_t download_rate) override {
+    context_.is_offline = upload_rate == 0 || download_rate == 0;
+    if (context_.is_offline) {
+      pool_.close_connections(transport::make_offline_error());
+      if (listener_) listener_->close_connections(transport::make_offline_error());
+      return;
+    }
     context_.upload_limiter.set_rate(upload_rate);
     context_.download_limiter.set_rate(download_rate);
   }

@@ -18,7 +18,8 @@ class TlsTransport : public Transport {
 
   // Returns the endpoint with the port that was bound, or nothing if it does not listen.
   virtual std::optional<Endpoint> get_listen_endpoint() const = 0;
-  // Replaces the limits of TransportOptions. Both are bytes per second, above zero.
+  // Replaces the limits of TransportOptions. Both are bytes per second. While either is 0, the
+  // transport is offline: it has no connections, and calls fail with kConnectionFailed.
   virtual void set_rate_limits(uint64_t upload_rate, uint64_t download_rate) = 0;
 };
 

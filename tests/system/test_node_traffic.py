@@ -9,7 +9,7 @@ from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 LIMIT_BYTES = 4 << 40
-EVICTION_TIMEOUT_S = 60
+EVICTION_TIMEOUT_S = 90
 
 
 def write_traffic_count(node, byte_count):
@@ -21,7 +21,7 @@ def is_known_to_all(status_urls, node_id):
     return all(node_id in str(fetch_node_page(url, "/peers")) for url in status_urls)
 
 
-def test_exhausted_limit_survives_a_crash_and_the_node_stays_a_member(devnet, node, tmp_path):
+def test_exhausted_limit_survives_a_crash_and_is_not_exceeded(devnet, node, tmp_path):
     node.settings["monthly_traffic_limit"] = LIMIT_BYTES
     node.settings["traffic_reset_day"] = (time.gmtime().tm_mday + 14) % 28 + 1
     node.start()
@@ -36,21 +36,25 @@ def test_exhausted_limit_survives_a_crash_and_the_node_stays_a_member(devnet, no
     node.wait_for_status(bool, "a status")
     node.kill()
     node.start()
-    node.wait_for_state("active")
+    node.wait_for_status(bool, "a status")
     status_urls = [peer["status_url"] for peer in devnet.list_nodes()]
-    wait_until(lambda: is_known_to_all(status_urls, status["node_id"]), 60, "peers admit the node")
 
-    end_time = time.monotonic() + EVICTION_TIMEOUT_S
     links.append(devnet.client.run_command("put", sources[1])["link"])
     for source, link in zip(sources, links, strict=True):
         devnet.client.run_command("get", link, source.with_suffix(".copy"))
         assert source.with_suffix(".copy").read_bytes() == source.read_bytes()
-    while time.monotonic() < end_time:
-        assert is_known_to_all(status_urls, status["node_id"])
-        time.sleep(2)
+    assert fetch_node_page(node.status_url, "/status")["monthly_traffic_bytes"] == LIMIT_BYTES
+    wait_until(
+        lambda: not any(is_known_to_all([url], status["node_id"]) for url in status_urls),
+        EVICTION_TIMEOUT_S,
+        "peers evict the node",
+    )
+    assert fetch_node_page(node.status_url, "/status")["monthly_traffic_bytes"] == LIMIT_BYTES
+    assert "monthly_traffic_limit is exhausted" in str(node.try_command("doctor").output)
 
-    assert is_known_to_all(status_urls, status["node_id"])
-    assert devnet.run_ledger_command("status")["reachable_node_count"] == len(status_urls) + 1
+    node.stop()
+    node.settings["monthly_traffic_limit"] = 2 * LIMIT_BYTES
+    node.start()
+    node.wait_for_state("active")
+    wait_until(lambda: is_known_to_all(status_urls, status["node_id"]), 60, "peers admit the node")
     assert addresses <= set(list_stored_addresses(node.status_url))
-    status = fetch_node_page(node.status_url, "/status")
-    assert 0 < status["monthly_traffic_bytes"] - LIMIT_BYTES < 3 * MIB

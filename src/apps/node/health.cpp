@@ -1,5 +1,6 @@
 #include "apps/node/health.hpp"
 
+#include "apps/node/traffic_meter.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::node_app {
@@ -10,6 +11,8 @@ bool has_passed_self_check(const ReportedStatus& status) {
 }
 
 Finding check_reachability(const ReportedStatus& status) {
+  if (status.monthly_traffic_bytes >= status.monthly_traffic_limit.value_or(UINT64_MAX))
+    return {"reachability", Verdict::kFailed, std::string(kTrafficExhaustedMessage)};
   if (status.has_one_way_admission) return {"reachability", Verdict::kFailed, status.state_reason};
   if (is_reachable(status) && status.relay_count > 0) {
     return {"reachability", Verdict::kOk,

@@ -39,6 +39,9 @@ ReportedStatus read_members(const Json& json, NodeState state) {
   if (const Json& seconds = json.at("repair_backlog_seconds"); !seconds.is_null()) {
     status.repair_backlog_duration = from_seconds(seconds);
   }
+  if (const Json limit = json.value("monthly_traffic_limit_bytes", Json()); !limit.is_null()) {
+    status.monthly_traffic_limit = limit.get<uint64_t>();
+  }
   if (const Json& amount = json.at("earned_amount"); !amount.is_null()) {
     const std::string account = json.at("payout_account");
     status.earnings = {.earned_amount = Amount{amount.get<int64_t>()},

@@ -39,6 +39,7 @@ struct ReportedStatus {
   uint64_t received_bytes = 0;
   uint64_t monthly_traffic_bytes = 0;
   uint64_t repair_backlog_bytes = 0;
+  std::optional<uint64_t> monthly_traffic_limit;
   std::optional<Duration> repair_backlog_duration;
   std::optional<Earnings> earnings;
   // The whole page, which --json prints.

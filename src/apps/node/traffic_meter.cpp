@@ -23,7 +23,7 @@ constexpr uint64_t kMaxUnsavedBytes = 64 * kMiB;
 constexpr uint64_t kOverheadPercent = 10;
 constexpr double kDownloadReserveShare = 0.5;
 constexpr double kUploadReserveShare = 0.25;
-// The transport needs a rate above zero.
+// A rate of 0 would take the transport offline.
 constexpr double kMinRate = 1024;
 
 struct BillingMonth {
@@ -132,8 +132,12 @@ double TrafficMeter::get_surplus(double reserve_share) const {
   return limit * (1 - reserve_share * remaining_share) - static_cast<double>(used_bytes_);
 }
 
-void TrafficMeter::apply_rates() const {
+void TrafficMeter::apply_rates() {
   if (!config_.monthly_traffic_limit) return;
+  const bool was_exhausted = std::exchange(is_exhausted_, get_surplus(0) <= 0);
+  if (is_exhausted_ && !was_exhausted) spdlog::warn("{}", kTrafficExhaustedMessage);
+  // A rate above 0 would not limit control messages.
+  if (is_exhausted_) return hooks_.set_rates({});
   const Duration remaining_time = find_billing_month(count_time_, config_.traffic_reset_day).end -
                                   count_time_ + kSpendingDuration;
   // This also lasts if a lowered limit leaves less than the reserve.

@@ -9,7 +9,11 @@
 
 namespace larkspur::node_app {
 
-// In bytes per second.
+inline constexpr std::string_view kTrafficExhaustedMessage =
+    "monthly_traffic_limit is exhausted, so the node is offline until traffic_reset_day; to end "
+    "that sooner, raise the limit and restart the node";
+
+// In bytes per second. Both are 0 while monthly_traffic_limit is exhausted.
 struct TrafficRates {
   uint64_t upload = 0;
   uint64_t download = 0;
@@ -50,7 +54,7 @@ class TrafficMeter {
   Task<Result<>> save_counts(std::string name, const std::vector<Count>& counts);
   void update_count();
   void change_month(UnixTime now);
-  void apply_rates() const;
+  void apply_rates();
   // Returns the bytes above `reserve_share` of the limit's share of the remaining time.
   double get_surplus(double reserve_share) const;
   Task<> run_updates();
@@ -68,6 +72,7 @@ class TrafficMeter {
   std::vector<Count> left_months_;
   uint64_t process_bytes_ = 0;
   uint64_t unsaved_bytes_ = 0;
+  bool is_exhausted_ = false;
   TaskScope tasks_;
 };
 

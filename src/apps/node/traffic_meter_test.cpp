@@ -80,7 +80,9 @@ TEST_F(TrafficMeterTest, ALimitThatIsSetLaterCountsTheEarlierTraffic) {
   ASSERT_GT(transfer_for(2h), kLimit);
   config.monthly_traffic_limit = kLimit;
   restart_node();
-  EXPECT_LT(transfer_for(1h), 10 * kMiB);
+  EXPECT_EQ(transfer_for(1h), 0);
+  transfer_for(31 * 24h, {});
+  EXPECT_EQ(transfer_for(1min), 120 * kLinkRate);
 }
 
 TEST_F(TrafficMeterTest, TheCountSurvivesAWrongClockAndStillEndsWithItsMonth) {

@@ -71,6 +71,14 @@ size_t count_unacknowledged_bytes(Socket socket) {
   return byte_count;
 }
 
+uint32_t get_accept_delay_ms(Socket socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  // Until the first send, this counts from the end of the TCP handshake.
+  return info.tcpi_last_data_sent;
+}
+
 size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   tcp_info info{};
   socklen_t size = sizeof(info);

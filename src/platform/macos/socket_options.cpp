@@ -40,6 +40,8 @@ void configure_dialling_socket(Socket /*socket*/, const SocketAddress& /*peer*/)
 // That is the default.
 void delay_acknowledgements(Socket /*socket*/) {}
 
+uint32_t get_accept_delay_ms(Socket /*socket*/) { return 0; }
+
 size_t count_unacknowledged_bytes(Socket socket) {
   int byte_count = 0;
   socklen_t size = sizeof(byte_count);

@@ -83,6 +83,8 @@ void configure_dialling_socket(Socket /*socket*/, const SocketAddress& /*peer*/)
 // That is the default.
 void delay_acknowledgements(Socket /*socket*/) {}
 
+uint32_t get_accept_delay_ms(Socket /*socket*/) { return 0; }
+
 bool is_failed_dial_exceptional() { return true; }
 
 // Windows does not report the unsent bytes, but there are none unless some are in flight or the
