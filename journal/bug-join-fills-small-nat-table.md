@@ -8,4 +8,17 @@
 
 **Fix:** None. With a default of 512, every join in a large section would take about 150 s, where 120 s is the bound.
 
+**Attempt:** A closed connection frees its entry within 10 s, so a joiner that keeps fewer connections open, or dials at a rate between the two,
+might have fitted. One run of `make bench-section` with an upload of 1 MiB, on saturated cores, where even the default's joins took 214 and 275 s:
+
+| `nat_entries`; outbound connections | Other connections that failed: dialable; relayed joiner | Join, s |
+|---|---|---|
+| 4,000; 640 | 19%; 12% | 214; 275 |
+| 4,000; 128 | 9%; 2% | 210; 341 |
+| 1,600; 128 | 6%; 1% | 339; 336 |
+| 1,024; 256 | 5%; none | 329; 364 |
+
+None was kept. The last two would pass the unit test, but still fill the table and delay every join. The siblings' dials to a dialable joiner also
+take entries, and it does not pace those.
+
 **Tests:** `ListenerTest.DialsWithDefaultLimitsFitIntoASmallNatTable` shows the dials, and `make bench-section` the failures.

@@ -29,6 +29,24 @@ A slower catch-up costs more bytes, because a joiner also fetches an eighth copy
 bypass any pacing: only one peer's list has named their chunk so far, so they count as endangered. Forwarding to syncing nodes gains four points, where real nodes
 lack fifteen or more, and would entrust a standby's copy to a node that may never become active.
 
+A second series, also simulated and not kept. The nodes send about 555 MiB in any 10 s, of which repair takes up to 145. Dialable nodes use 80% of
+their uplinks, and relayed ones 65%.
+
+| Attempt | Seed 1; 2 | Repair of seed 1 |
+|---|---|---|
+| None | 69%; 76% | 1.50 GB |
+| A: forwards and hinted handoff both go to a syncing node in place of the standby that it will displace | 76% | 1.18 GB |
+| A, and B: dialable nodes fetch from relayed sources | 77% | 1.16 GB |
+| A and B, with 5 or 3 fetches at once | 77% or 73% | 1.16 or 1.13 GB |
+| A, and an overdue forward is abandoned on a busy uplink too | 73% | 1.18 GB |
+| A, and C: a queued copy for a dialable holder waits for a relayed delegate | 72% | 1.20 GB |
+| A, B and C, and a congested coordinator admits one more chunk | 79%; 79% | 1.50 GB |
+| The same with two more chunks | 77% | 1.92 GB |
+| With one more chunk, and longer queues at relayed delegates | 75%; 79% | 1.48 GB |
+
+A window has about 240 chunks, so a few points are noise, and further tuning could pass one seed by chance. What remains is the
+joiners' own shares. Only delaying their activation, or saving uploads with fewer copies, would free those bytes.
+
 Without relayed nodes, a forwarding window of 6 chunks instead of 3 ends the 32 uploads after 334 s instead of 338; the test allows 305.
 
 **Tests:** `tests/scenarios/test_open_bugs.py`; `larkspur-sim run overload-churn` fails too.
