@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "archive/pasted_path.hpp"
 #include "gateway/assets.hpp"
 #include "gateway/media_type.hpp"
 #include "gateway/pages.hpp"
@@ -86,17 +87,12 @@ Task<Result<>> RequestHandler::serve_home(http::Connection& connection,
   return redirect_to_pasted_link(connection, *location);
 }
 
-// White space after a path was selected by accident, unless a name really ends with it.
 Task<Result<>> RequestHandler::redirect_to_pasted_link(http::Connection& connection,
                                                        LinkPath location) {
-  if (const size_t size = http::trim_url_end(location.path).size(); size < location.path.size()) {
-    const auto entry = co_await reader_.open_entry(location);
-    if (!entry && entry.error().code != ErrorCode::kNotFound) {
-      co_return co_await send_error(connection, entry.error());
-    }
-    if (!entry) location.path.resize(size);
-  }
-  co_return co_await send_status(connection, 303, "", {{"Location", format_url("./", location)}});
+  const size_t trimmed_size = http::trim_url_end(location.path).size();
+  const auto target = co_await trim_absent_path(reader_, std::move(location), trimmed_size);
+  if (!target) co_return co_await send_error(connection, target.error());
+  co_return co_await send_status(connection, 303, "", {{"Location", format_url("./", *target)}});
 }
 
 Task<Result<>> RequestHandler::serve_link(http::Connection& connection,

@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <pugixml.hpp>
+#include <set>
 
 #include "archive/link.hpp"
 #include "core/file.hpp"
@@ -33,7 +34,7 @@ pugi::xml_node find_child(const pugi::xml_node& parent, std::string_view name) {
 }
 
 std::string read_path(const pugi::xml_node& element) {
-  return normalize_unicode(fmt::to_string(fmt::join(split_path(element.text().get()), "/")));
+  return fmt::to_string(fmt::join(split_path(element.text().get()), "/"));
 }
 
 Result<pugi::xml_document> parse_document(const fs::path& path, std::string_view text,
@@ -49,10 +50,32 @@ Result<pugi::xml_document> parse_document(const fs::path& path, std::string_view
   return document;
 }
 
-void add_file(History& history, const pugi::xml_node& element) {
-  auto renamed = history.files.extract(read_path(find_child(element, "previousPath")));
-  Hashes& hashes = history.files[read_path(find_child(element, "path"))];
-  if (renamed) hashes.merge(renamed.mapped());
+// The keys of History::files that are not ASCII, by their Normalization Form C.
+using Spellings = std::map<std::string, std::set<std::string>>;
+
+// Removes `path`, and its other spellings unless their hashes are those of another file.
+Hashes extract_hashes(History& history, Spellings& spellings, const std::string& path) {
+  Hashes hashes;
+  if (auto file = history.files.extract(path)) hashes = std::move(file.mapped());
+  if (is_ascii(path)) return hashes;
+  const auto is_different = [&](const auto& hash) {
+    return hashes.contains(hash.first) && hashes.at(hash.first) != hash.second;
+  };
+  for (const std::string& spelling : spellings[normalize_unicode(path)]) {
+    const auto file = history.files.find(spelling);
+    if (file != history.files.end() && std::ranges::none_of(file->second, is_different))
+      hashes.merge(history.files.extract(file).mapped());
+  }
+  return hashes;
+}
+
+void add_file(History& history, Spellings& spellings, const pugi::xml_node& element) {
+  Hashes renamed =
+      extract_hashes(history, spellings, read_path(find_child(element, "previousPath")));
+  const std::string path = read_path(find_child(element, "path"));
+  if (!is_ascii(path)) spellings[normalize_unicode(path)].insert(path);
+  Hashes& hashes = history.files[path];
+  hashes.merge(renamed);
   for (const pugi::xml_node& child : element) {
     const auto format = find_format(get_local_name(child));
     if (!format || std::string_view(child.attribute("action").value()) == "failed") continue;
@@ -74,7 +97,7 @@ Result<std::string> read_document(const fs::path& path) {
 std::vector<Generation> list_generations(const pugi::xml_node& parent) {
   std::vector<Generation> generations;
   for (const pugi::xml_node& element : parent) {
-    generations.push_back({.path = read_path(find_child(element, "path")),
+    generations.push_back({.path = normalize_unicode(read_path(find_child(element, "path"))),
                            .c4 = std::string(trim_text(find_child(element, "c4").text().get()))});
   }
   return generations;
@@ -86,13 +109,13 @@ Result<std::vector<Generation>> parse_chain(const fs::path& path, std::string_vi
   return list_generations(document.document_element());
 }
 
-Result<> add_generation(History& history, const fs::path& path) {
+Result<> add_generation(History& history, Spellings& spellings, const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_document(path));
   // A killed writer may leave only the name. check_chain fails if the chain file lists it.
   if (text.empty() && !is_absent(path.parent_path() / kChainFileName)) return {};
   ASSIGN_OR_RETURN(const pugi::xml_document document, parse_document(path, text, "hashlist"));
   for (const pugi::xml_node& element : find_child(document.document_element(), "hashes")) {
-    if (get_local_name(element) == "hash") add_file(history, element);
+    if (get_local_name(element) == "hash") add_file(history, spellings, element);
   }
   std::ranges::move(list_generations(find_child(document.document_element(), "references")),
                     std::back_inserter(history.references));
@@ -140,7 +163,8 @@ Result<History> read_history(const fs::path& root) {
   std::ranges::sort(paths);
 
   History history{root};
-  for (const fs::path& path : paths) RETURN_IF_ERROR(add_generation(history, path));
+  Spellings spellings;
+  for (const fs::path& path : paths) RETURN_IF_ERROR(add_generation(history, spellings, path));
   RETURN_IF_ERROR(check_chain(history, directory / kChainFileName));
   return history;
 }

@@ -22,7 +22,7 @@ struct Generation {
 struct History {
   std::filesystem::path root;
   std::vector<Generation> generations{};
-  // The earliest hash in each format that did not fail, by path in Normalization Form C.
+  // The earliest hash in each format that did not fail, by path as the generations spell it.
   std::map<std::string, Hashes> files{};
   // Those of the latest generation that has any, in the syntax of gitignore.
   std::vector<std::string> ignore_patterns{};

@@ -23,10 +23,22 @@ std::vector<std::string> list_output_paths(const std::string& path) {
         output_path +=
             (output_path.empty() ? "" : "/") + get_output_name(name, NameLimits{rules, unit});
       }
-      paths.push_back(normalize_unicode(output_path));
+      paths.push_back(output_path);
     }
   }
   return paths;
+}
+
+// Two names may differ only in their Unicode form, so an exact path has precedence.
+void add_path(std::map<std::string, std::string>& files, const std::string& path,
+              std::string target) {
+  files.emplace(normalize_unicode(path), target);
+  files[path] = std::move(target);
+}
+
+auto find_path(const std::map<std::string, std::string>& files, const std::string& path) {
+  const auto file = files.find(path);
+  return file != files.end() ? file : files.find(normalize_unicode(path));
 }
 
 }  // namespace
@@ -59,7 +71,7 @@ Task<Result<>> TreeHasher::read_histories() {
       links.push_back(*entry);
       continue;
     }
-    files[normalize_unicode(path)] = path;
+    add_path(files, path, path);
     if (entry->size == 0) empty_files.push_back(*entry);
   }
   if (!histories_.empty()) co_await resolve_links(std::move(links), files);
@@ -75,9 +87,9 @@ Task<> TreeHasher::resolve_links(std::vector<SourceEntry> links, FileMap& files)
     const auto resolved = co_await run_offloaded(
         loop_, WorkKind::kBlockingIo, [path = link.path] { return platform::resolve_path(path); });
     if (!resolved) continue;
-    const auto target = files.find(normalize_unicode(
-        resolved->lexically_relative(source_.get_resolved_root()).generic_string()));
-    if (target != files.end()) files.emplace(normalize_unicode(link.relative_path), target->second);
+    const auto target = find_path(
+        files, resolved->lexically_relative(source_.get_resolved_root()).generic_string());
+    if (target != files.end()) add_path(files, link.relative_path, target->second);
   }
 }
 
@@ -85,10 +97,10 @@ void TreeHasher::locate_listed_files(const FileMap& files) {
   for (const auto& [prefix, history] : histories_) {
     for (const auto& [listed_path, hashes] : history.files) {
       const std::string path = prefix + listed_path;
-      auto file = files.find(normalize_unicode(prefix) + listed_path);
+      auto file = find_path(files, path);
       if (file == files.end()) {
         for (const std::string& output_path : list_output_paths(path)) {
-          if (files.contains(output_path)) file = files.find(output_path);
+          if (const auto found = find_path(files, output_path); found != files.end()) file = found;
         }
       }
       if (file == files.end()) {
@@ -123,8 +135,9 @@ std::vector<std::string> TreeHasher::dismiss_absent_generations() {
   std::vector<std::string> dismissed_paths;
   for (std::string& path : std::exchange(absent_paths_, {})) {
     const bool has_history = std::ranges::any_of(
-        list_output_paths(path.substr(0, path.rfind('/'))),
-        [&](const std::string& directory) { return directories.contains(directory); });
+        list_output_paths(path.substr(0, path.rfind('/'))), [&](const std::string& directory) {
+          return directories.contains(normalize_unicode(directory));
+        });
     (has_history ? dismissed_paths : absent_paths_).push_back(std::move(path));
   }
   return dismissed_paths;
@@ -196,7 +209,7 @@ void TreeHasher::add_listed_hashes(const std::string& path, ExpectedHashes& expe
     if (length > 0 && path[length - 1] != '/') continue;
     const auto history = histories_.find(path.substr(0, length));
     if (history == histories_.end()) continue;
-    const auto file = history->second.files.find(normalize_unicode(path.substr(length)));
+    const auto file = history->second.files.find(path.substr(length));
     if (file != history->second.files.end())
       expected.insert(file->second.begin(), file->second.end());
   }

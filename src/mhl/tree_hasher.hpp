@@ -59,7 +59,7 @@ class TreeHasher {
     Condition advanced;
   };
 
-  // By the path in Normalization Form C: the path of the regular file that it names or leads to.
+  // By a path and by its Normalization Form C: the regular file that it names or leads to.
   using FileMap = std::map<std::string, std::string>;
 
   Task<> resolve_links(std::vector<SourceEntry> links, FileMap& files);

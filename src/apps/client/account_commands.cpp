@@ -79,7 +79,7 @@ Task<Result<>> report_account(Session& session, bool is_recovery) {
   Json upload_count;
   if (!state.is_state_unknown()) {
     CO_ASSIGN_OR_RETURN(const Catalog catalog, co_await Catalog::open_synchronized(session));
-    upload_count = catalog.get_index().list_uploads().size();
+    if (catalog.check_listing()) upload_count = catalog.get_index().list_uploads().size();
   }
   CommandOutput& output = session.get_report().get_output();
   const std::string kit_path = home.get_recovery_kit_path().string();

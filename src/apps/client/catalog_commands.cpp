@@ -81,22 +81,29 @@ void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
                                session.format_amount(upload.paid_amount), upload.name, detail));
 }
 
-// Returns the listed upload that `text` leads to, or else the unlisted one that has its link.
-Result<wire::CatalogEntry> resolve_upload(const CatalogIndex& index, std::string_view text) {
-  ASSIGN_OR_RETURN(const LinkPath location, resolve_location(index, text));
-  if (!split_path(location.path).empty()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the catalog lists whole uploads, so their path '{}' cannot be changed",
-                      location.path);
-  }
-  if (auto upload = index.find_link(location.link.to_text())) return std::move(*upload);
-  if (auto upload = index.find_entry(location.link.to_text())) return std::move(*upload);
+// Returns the listed upload that `link` leads to, or else the unlisted one that has it.
+Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::string& link) {
+  if (auto upload = index.find_link(link)) return std::move(*upload);
+  if (auto upload = index.find_entry(link)) return std::move(*upload);
   return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
+}
+
+Task<Result<wire::CatalogEntry>> resolve_upload(Session& session, const Catalog& catalog,
+                                                std::string text) {
+  // A new entry for a link that a missing record has replaced would list that link again.
+  CO_RETURN_IF_ERROR(catalog.check_listing());
+  CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(session, catalog, text));
+  if (!split_path(location.path).empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the catalog lists whole uploads, so their path '{}' cannot be changed",
+                         location.path);
+  }
+  co_return find_upload(catalog.get_index(), location.link.to_text());
 }
 
 Task<Catalog::Change> compute_renamed_entry(const CatalogIndex& index, const std::string& link,
                                             const std::string& new_name) {
-  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, resolve_upload(index, link));
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, find_upload(index, link));
   const auto other = index.find_name(new_name);
   if (!other || (*other && (*other)->link() != entry.link())) {
     co_return make_error(ErrorCode::kAlreadyExists, "another upload has the name '{}'", new_name);
@@ -146,7 +153,7 @@ Task<Result<>> run_list_uploads(Session& session, UploadState state) {
 Task<Result<>> run_rename(Session& session, std::string upload, std::string new_name) {
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
-                      resolve_upload(catalog.get_index(), upload));
+                      co_await resolve_upload(session, catalog, upload));
   CO_RETURN_IF_ERROR(co_await catalog.apply_replicated_change(
       [&] { return compute_renamed_entry(catalog.get_index(), old_entry.link(), new_name); }));
   report_upload(session, new_name, old_entry.link(),
@@ -165,7 +172,7 @@ Task<Result<>> run_forget(Session& session, std::string upload) {
   }
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
-                      resolve_upload(catalog.get_index(), upload));
+                      co_await resolve_upload(session, catalog, upload));
   CO_RETURN_IF_ERROR(
       co_await catalog.modify_upload(old_entry.link(), [&](wire::CatalogEntry& entry) -> Result<> {
         if (entry.link() != old_entry.link()) {

@@ -10,8 +10,6 @@ using sqlite::Blob;
 using sqlite::Database;
 using sqlite::Row;
 
-// A record that no node supplies must not stall every command.
-constexpr Duration kFetchRetryInterval = 10min;
 constexpr Duration kRecordFetchTimeout = 8s;
 constexpr size_t kMaxConcurrentFetchCount = 64;
 constexpr Duration kBacklogStoreTimeout = 15s;
@@ -61,11 +59,10 @@ Task<Result<CatalogLog>> CatalogLog::load(Session& session) {
 
 Result<> CatalogLog::read_home(Database& database) {
   // The cursor is read first, so that it covers no record that another process adds meanwhile.
-  RETURN_IF_ERROR(database.for_each_row(
-      "SELECT sequence, digest, fetch_unix_time_s FROM catalog_cursor", {}, [&](const Row& row) {
+  RETURN_IF_ERROR(
+      database.for_each_row("SELECT sequence, digest FROM catalog_cursor", {}, [&](const Row& row) {
         cursor_.set_sequence(row.get_integer(0));
         cursor_.set_digest(std::string(row.get_bytes(1)));
-        fetch_unix_time_s_ = row.get_integer(2);
       }));
   RETURN_IF_ERROR(
       database.for_each_row("SELECT address FROM replicated_records", {}, [&](const Row& row) {
@@ -119,18 +116,12 @@ Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) 
 }
 
 Task<> CatalogLog::fetch_absent_records() {
-  const int64_t now = to_unix_seconds(session_->get_loop().get_unix_time());
-  if (absent_addresses_.empty() || std::abs(now - fetch_unix_time_s_) < kFetchRetryInterval / 1s)
-    co_return;
   TaskScope fetches(session_->get_loop());
   for (const ChunkAddress& address : std::set(absent_addresses_)) {
     co_await fetches.wait_until_fewer_than(kMaxConcurrentFetchCount);
     fetches.spawn(fetch_absent_record(address));
   }
   co_await fetches.wait_for_all();
-  session_->get_state().submit_mutation([now](Database& database) {
-    return database.execute("UPDATE catalog_cursor SET fetch_unix_time_s = ?", {now});
-  });
 }
 
 Task<> CatalogLog::fetch_absent_record(ChunkAddress address) {
@@ -263,7 +254,6 @@ Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(record.address(), "address"));
     const bool is_intact = add_record(address, record.value());
     if (is_intact) addresses_at_ledger_.insert(address);
-    if (!is_intact) fetch_unix_time_s_ = 0;
     received[address] = is_intact ? record.value() : "";
   }
   cursor_ = page.last();

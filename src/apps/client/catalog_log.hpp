@@ -67,7 +67,6 @@ class CatalogLog {
   Records records_;
   Records new_records_;
   std::set<ChunkAddress> absent_addresses_;
-  int64_t fetch_unix_time_s_ = 0;  // When nodes were last asked for all of `absent_addresses_`.
   std::set<ChunkAddress> addresses_at_ledger_;   // Of the records that the ledger has intact.
   std::set<ChunkAddress> replicated_addresses_;  // For which this home has seen receipts.
   std::map<ChunkAddress, wire::Signed> unused_proofs_;

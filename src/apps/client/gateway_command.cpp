@@ -10,7 +10,7 @@ namespace larkspur::client_app {
 
 Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
   session.get_progress().stop();
-  gateway::RequestHandler handler(session.get_reader(), parse_pasted_link);
+  gateway::RequestHandler handler(session.get_reader(), parse_untrimmed_link);
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(session.get_loop(), handler,
                                            {.endpoint = options.listen_address,

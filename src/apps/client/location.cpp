@@ -1,6 +1,7 @@
 #include "apps/client/location.hpp"
 
 #include "apps/client/pasted_text.hpp"
+#include "archive/pasted_path.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -17,6 +18,13 @@ bool resembles_link(std::string_view text) {
   return text.contains("://") || (word.size() > kMaxQuotedWordLength && word.contains("lark"));
 }
 
+Task<Result<LinkPath>> resolve_link(Session& session, std::string text) {
+  CO_ASSIGN_OR_RETURN(const LinkPath trimmed, parse_pasted_link(text));
+  CO_ASSIGN_OR_RETURN(LinkPath untrimmed, parse_untrimmed_link(text));
+  co_return co_await trim_absent_path(session.get_reader(), std::move(untrimmed),
+                                      trimmed.path.size());
+}
+
 }  // namespace
 
 Access choose_access(const SessionOptions& options, std::string_view text) {
@@ -27,9 +35,9 @@ Access choose_access(const SessionOptions& options, std::string_view text) {
 
 Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
   auto location = parse_pasted_link(text);
-  if (location || !session.has_account()) co_return location;
+  if (location || !session.has_account()) co_return co_await resolve_link(session, text);
   const Result<Catalog> catalog = co_await Catalog::open_synchronized(session);
-  if (catalog) co_return resolve_location(catalog->get_index(), text);
+  if (catalog) co_return co_await resolve_location(session, *catalog, text);
   if (resembles_link(text)) co_return location;
   Error error = catalog.error();
   if (error.code == ErrorCode::kLedgerUnavailable)
@@ -37,16 +45,18 @@ Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
   co_return std::unexpected(std::move(error));
 }
 
-Result<LinkPath> resolve_location(const CatalogIndex& index, std::string_view text) {
+Task<Result<LinkPath>> resolve_location(Session& session, const Catalog& catalog,
+                                        std::string text) {
   auto location = parse_pasted_link(text);
-  if (location) return location;
+  if (location) co_return co_await resolve_link(session, text);
   const std::string_view name = get_first_component(text);
-  ASSIGN_OR_RETURN(const auto upload, index.find_name(name));
-  if (upload) return LinkPath::from_text(upload->link() + std::string(text.substr(name.size())));
-  if (resembles_link(text)) return location;
-  return make_error(ErrorCode::kInvalidLink,
-                    "'{}' is neither a link nor a name that `larkspur ls` lists",
-                    name.substr(0, kMaxQuotedWordLength));
+  CO_ASSIGN_OR_RETURN(const auto upload, catalog.get_index().find_name(name));
+  if (!upload && resembles_link(text)) co_return location;
+  CO_RETURN_IF_ERROR(catalog.check_listing());
+  if (upload) co_return LinkPath::from_text(upload->link() + text.substr(name.size()));
+  co_return make_error(ErrorCode::kInvalidLink,
+                       "'{}' is neither a link nor a name that `larkspur ls` lists",
+                       name.substr(0, kMaxQuotedWordLength));
 }
 
 Task<Result<Entry>> open_location(Session& session, std::string text) {

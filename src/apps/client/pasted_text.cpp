@@ -52,10 +52,7 @@ Result<LinkPath> parse_gateway_url(std::string_view url) {
   return make_error(ErrorCode::kInvalidLink, "no component of the URL is an intact link");
 }
 
-}  // namespace
-
-Result<LinkPath> parse_pasted_link(std::string_view pasted_text) {
-  ASSIGN_OR_RETURN(const std::string text, remove_closing_bracket(std::string(pasted_text)));
+Result<LinkPath> parse_link_or_url(std::string_view text) {
   const std::string token = fold_case(clean_pasted_token(text));
   if (token.starts_with("http://") || token.starts_with("https://")) return parse_gateway_url(text);
   auto location = LinkPath::from_text(text.substr(0, text.find_last_not_of('\r') + 1));
@@ -63,6 +60,24 @@ Result<LinkPath> parse_pasted_link(std::string_view pasted_text) {
   const std::string host = token.substr(0, token.find('/'));
   if (!location && (host == "localhost" || host.find_first_of(".:") != host.npos)) {
     if (auto url_location = parse_gateway_url(text)) return url_location;
+  }
+  return location;
+}
+
+}  // namespace
+
+Result<LinkPath> parse_pasted_link(std::string_view pasted_text) {
+  ASSIGN_OR_RETURN(const std::string text, remove_closing_bracket(std::string(pasted_text)));
+  return parse_link_or_url(text);
+}
+
+Result<LinkPath> parse_untrimmed_link(std::string_view pasted_text) {
+  ASSIGN_OR_RETURN(LinkPath location, parse_pasted_link(pasted_text));
+  ASSIGN_OR_RETURN(const std::string text, remove_closing_bracket(std::string(pasted_text)));
+  // Before a '/', nothing is trimmed.
+  if (const auto untrimmed = parse_link_or_url(text + "/");
+      untrimmed && untrimmed->path.size() > location.path.size()) {
+    location.path = untrimmed->path.substr(0, untrimmed->path.size() - 1);
   }
   return location;
 }

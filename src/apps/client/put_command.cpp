@@ -55,7 +55,7 @@ class PutCommand {
     session_.get_progress().start_phase("scanning");
     for (PutJob& job : jobs_) record_failure(job, co_await scan_source(job));
     if (!std::ranges::all_of(jobs_, &PutJob::has_failed))
-      CO_RETURN_IF_ERROR(co_await classify_outage(co_await save_sources()));
+      CO_RETURN_IF_ERROR(co_await session_.classify_outage(co_await save_sources()));
 
     const auto failed = std::ranges::find_if(jobs_, &PutJob::has_failed);
     if (failed == jobs_.end()) co_return {};
@@ -116,12 +116,7 @@ class PutCommand {
   }
 
   Task<> connect_to_ledger() {
-    has_ledger_answered_ = (co_await session_.call_ledger(wire::GetBeaconRequest())).has_value();
-  }
-
-  Task<Result<>> classify_outage(Result<> result) {
-    if (result || !has_ledger_answered_) co_return result;
-    co_return std::unexpected(co_await session_.get_client().classify_outage(result.error()));
+    std::ignore = co_await session_.call_ledger(wire::GetBeaconRequest());
   }
 
   Task<Result<>> save_sources() {
@@ -185,7 +180,8 @@ class PutCommand {
         spdlog::info("{} source {} of {}: '{}'", verb, &job - jobs_.data() + 1, jobs_.size(),
                      escape_text(job.argument));
       }
-      const Result<> result = co_await classify_outage(co_await (this->*step)(job, destination));
+      const Result<> result =
+          co_await session_.classify_outage(co_await (this->*step)(job, destination));
       record_failure(job, result);
       if (!result && is_outage(result.error().code)) co_return result;
     }
@@ -270,7 +266,6 @@ class PutCommand {
   Session& session_;
   const PutOptions& options_;
   std::vector<PutJob> jobs_;
-  bool has_ledger_answered_ = false;
   std::set<const PutJob*> added_jobs_;  // Their copies were not in the catalog before.
   std::map<PutJob*, EraseVerdict> verdicts_;
 };

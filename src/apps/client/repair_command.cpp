@@ -58,6 +58,7 @@ Task<Result<>> add_parity(Session& session, const LinkPath& location, CommandOut
   Source source{.path = fmt::format("{}'{}@{}'", kRepairSourcePrefix, upload->name(),
                                     compute_upload_id(*upload)),
                 .name = upload->name()};
+  CO_RETURN_IF_ERROR(catalog.check_listing());
   CO_ASSIGN_OR_RETURN(source.stored_root, co_await session.get_reader().open_entry(location));
   UploadDestination destination(session, catalog, std::nullopt, false);
   CO_RETURN_IF_ERROR(co_await upload_source(session, source, destination, output));

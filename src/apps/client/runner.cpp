@@ -37,6 +37,10 @@ Task<Result<>> wait_for_stop(Session& session, StopSignal stop_signal, int& numb
                        number);
 }
 
+Task<Result<>> run_with_classification(Session& session, const Command& command) {
+  co_return co_await session.classify_outage(co_await command(session));
+}
+
 }  // namespace
 
 Result<CommandOutput> run_command(const SessionOptions& options, Access access,
@@ -46,7 +50,7 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   // It reports from here on, also while the files of the home are being opened.
   Progress progress(loop, options.progress_mode);
   ASSIGN_OR_RETURN(const auto session, Session::open(loop, progress, options, access));
-  Task<Result<>> task = command(*session);
+  Task<Result<>> task = run_with_classification(*session, command);
   // A server idles until it is stopped, so it neither stalls nor may keep a laptop awake.
   if (stop_signal != StopSignal::kSucceeds) {
     platform::prevent_idle_sleep();

@@ -159,6 +159,11 @@ void Session::enable_offline_wait() {
   retry_policy_.enable_offline_wait([this] { return probe_offline_state(); });
 }
 
+Task<Result<>> Session::classify_outage(Result<> result) {
+  if (result || !has_ledger_answered_) co_return result;
+  co_return std::unexpected(co_await client_->classify_outage(result.error()));
+}
+
 // Only authenticated answers count, because a captive portal sends bytes too.
 Task<bool> Session::probe_offline_state() {
   if (co_await ledger_->call(wire::GetBeaconRequest(), kLedgerTimeout)) co_return false;

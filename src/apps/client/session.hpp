@@ -91,6 +91,8 @@ class Session final : public ChunkSource {
 
   // See RetryPolicy::enable_offline_wait.
   void enable_offline_wait();
+  // Applies Client::classify_outage to a failure, if the ledger has answered this session.
+  Task<Result<>> classify_outage(Result<> result);
 
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
@@ -129,8 +131,10 @@ class Session final : public ChunkSource {
     if constexpr (requires { request.is_rotated_key(); })
       request.set_is_rotated_key(is_rotated_key);
     const auto delay = client_->record_ledger_wait();
-    co_return co_await retry_policy_.run_with_retries(
+    auto response = co_await retry_policy_.run_with_retries(
         [&] { return ledger.call(request, limit_to_retry_duration(kLedgerTimeout)); });
+    has_ledger_answered_ |= response.has_value();
+    co_return response;
   }
 
   Result<> connect();
@@ -153,6 +157,7 @@ class Session final : public ChunkSource {
   std::optional<Secret> secret_;
   std::vector<Secret> other_secrets_;
   std::function<void()> success_handler_;
+  bool has_ledger_answered_ = false;
   bool has_rotated_secret_ = false;
   std::unique_ptr<StateDatabase> state_;
   decltype(ClientOptions::on_chunk_paid) payment_observer_;

@@ -45,6 +45,8 @@ UploadDestination::UploadDestination(Session& session, Catalog& catalog,
 }
 
 Result<wire::CatalogEntry> UploadDestination::find_project() {
+  // A missing record may have a later link of the project, which an addition would fork.
+  RETURN_IF_ERROR(catalog_.check_listing());
   const CatalogIndex& index = catalog_.get_index();
   // Once found, the project is followed by its link: its name or its ID may change during the run.
   const auto link = Link::from_text(*project_name_);

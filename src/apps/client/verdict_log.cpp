@@ -97,6 +97,8 @@ Task<Result<>> apply_verdict(Session& session, Catalog& catalog, LinkPath locati
   const bool concerns_damage =
       verdict.result() == "damaged" || upload->verdict().result() == "damaged";
   if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
+  // A new entry for a link that a missing record has replaced would list that link again.
+  if (catalog.get_unreadable_count() > 0) CO_RETURN_IF_ERROR(catalog.check_listing());
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != upload->link() && is_good(verdict)) {
       return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());

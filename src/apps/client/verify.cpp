@@ -18,7 +18,7 @@ Task<Result<>> verify_source(Session& session, const VerifyOptions& options) {
   output.json["safe_to_erase"] = false;
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const LinkPath location,
-                      resolve_location(catalog.get_index(), *options.link));
+                      co_await resolve_location(session, catalog, *options.link));
   session.get_report().begin_list("chunks");
   CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
                       co_await scan_source_tree(session, *options.source, options.excluded));

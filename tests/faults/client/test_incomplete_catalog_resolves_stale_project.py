@@ -1,0 +1,78 @@
+"""P2, C29, C32: a name must not resolve in a catalog whose newest records are known to be missing.
+
+After a ledger restore, one command of the second home runs during a short outage of the nodes.
+In the control, the nodes stay up.
+"""
+
+import pytest
+
+from harness.administration import restore_in_place
+from harness.fault_network import BALANCE, start_network
+from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
+from harness.footage import write_clips
+from harness.formats import corrupt_all_copies, execute_sql
+
+
+@pytest.fixture
+def homes(stack, directory):
+    network = start_network(stack, directory, 5)
+    laptop = network.create_client("laptop", BALANCE)
+    laptop.run_command("put", write_clips(directory / "A001", "a.mov"), "--into", "Film")
+    editor, _ = network.recover_client("editor", network.copy_recovery_kit(laptop))
+    backup = network.create_backup()
+    card = write_clips(directory / "B001", "b.mov")
+    laptop.run_command("put", card, "--into", "Film", "--verify")
+    restore_in_place(network, backup)
+    editor.try_command("wallet", "balance")
+    network.run_command("reconcile", "--no-payouts")
+    stopped_indexes = [] if IS_CONTROL else range(5)
+    network.stop_nodes(stopped_indexes)
+    editor.try_command("ls")
+    network.start_nodes(stopped_indexes)
+    return laptop, editor
+
+
+def test_get_fetches_stale_project(homes, directory):
+    outcome = homes[1].try_command("get", "Film", directory / "copy", "--retry-for", "1m")
+    names = sorted(path.name for path in (directory / "copy").glob("*"))
+    assert_no_bug(
+        outcome.exit_status == 0 and names != ["A001", "B001"],
+        f"get: {describe_outcome(outcome)}, {names}, {outcome.output}, {outcome.stderr!r}",
+    )
+
+
+def test_put_forks_project(homes, directory):
+    card = write_clips(directory / "C001", "c.mov")
+    outcome = homes[1].try_command("put", card, "--into", "Film", "--verify")
+    names = [entry["name"] for entry in homes[0].run_command("ls")["entries"]]
+    assert_no_bug(
+        names != ["Film"],
+        f"put: {describe_outcome(outcome)}; ls: {names}; "
+        f"ls Film: {describe_outcome(homes[0].try_command('ls', 'Film'))}",
+    )
+
+
+@pytest.mark.slow
+def test_missing_record_fails_names(stack, directory):
+    network = start_network(stack, directory, 5)
+    laptop = network.create_client("laptop", BALANCE)
+    cards = [write_clips(directory / name, "clip.mov") for name in "ABC"]
+    link = laptop.run_command("put", cards[0], "--into", "Film")["link"]
+    backup = network.create_backup()
+    laptop.run_command("put", cards[1], "--into", "Film")
+    restore_in_place(network, backup)
+    network.run_command("reconcile", "--no-payouts")
+    rows = execute_sql(laptop.home / "state.sqlite", "SELECT address FROM catalog_records")
+    corrupt_all_copies(network.directory, [address for (address,) in rows])
+    editor, recovery = network.recover_client("editor", network.copy_recovery_kit(laptop))
+    for command in (
+        ("get", "Film", directory / "copy"),
+        ("put", cards[2], "--into", "Film"),
+        ("rename", link, "Other"),
+        ("forget", "Film"),
+    ):
+        outcome = editor.try_command(*command)
+        assert_no_bug(outcome.exit_status != 75, f"{command[0]}: {describe_outcome(outcome)}")
+    assert recovery.output["upload_count"] is None
+    editor.run_command("get", link, directory / "copy")
+    assert editor.run_command("put", cards[2], "--verify")["safe_to_erase"]
