@@ -220,7 +220,8 @@ Task<> Reconciler::run_anti_entropy() {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kAntiEntropyInterval));
     const bool is_retry_due = round % (kRetryInterval / kAntiEntropyInterval) == 0;
     if (co_await section_.update_index()) comparer_.compare_next_peer(is_retry_due);
-    if (is_in_minority()) compare_peers_in({});
+    // A joiner also counts as a minority until it has admitted most of its section.
+    if (is_in_minority() && section_.has_complete_view()) compare_peers_in({});
     if (!is_retry_due) continue;
     retry_failed_ranges();
     // A holder that stays without active positions may be unable to dial, and so to announce.
