@@ -36,6 +36,7 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
   std::vector<RecordPtr> sample = list_candidates(request);
   const size_t candidate_count = sample.size();
   wire::CountLiveNodesResponse response;
+  response.set_known_node_count(candidate_count);
   if (candidate_count == 0) co_return response;
   // Ids are random, and the nodes of one side get the same sample.
   std::ranges::sort(sample, {}, &NodeRecord::id);
@@ -50,9 +51,11 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
     const ProbeState& state = states_[record->id];
     while (state.is_running) co_await probe_ended_.wait();
     const auto failure_time = census_.find_failure_time(record->id);
-    if (state.is_active &&
-        (!failure_time || context_.loop.get_time() - *failure_time < request.grace_period_s() * 1s))
+    if (state.is_active && (!failure_time || context_.loop.get_time() - *failure_time <
+                                                 request.grace_period_s() * 1s)) {
       ++live_count;
+      if (request.includes_records()) response.add_records(record->encoded);
+    }
   }
   response.set_node_count(live_count * candidate_count / sample.size());
   co_return response;
