@@ -10,6 +10,11 @@ constexpr Backoff kCheckBackoff(250ms, 20s);
 // A check that is not required runs less often in a network with more sections, up to this factor.
 constexpr int kMaxDelayFactor = 8;
 
+size_t count_present_nodes(const placement::SectionView& view) {
+  return std::ranges::count_if(
+      view.nodes, [](const placement::SectionNode& node) { return node.record != nullptr; });
+}
+
 size_t count_present_holders(const placement::SectionView& view) {
   return std::ranges::count_if(view.nodes, [](const placement::SectionNode& node) {
     return node.record && node.held_mask != 0;
@@ -22,7 +27,8 @@ void MajorityCheck::update_state() {
   const bool is_needed = is_required();
   if (!is_needed) result_ = {};
   if (tasks_.get_task_count() == 0 && section_.has_complete_view() &&
-      !section_.get_view()->nodes.empty() && (!std::exchange(has_started_, true) || is_needed))
+      !section_.get_view()->nodes.empty() &&
+      (!std::exchange(has_started_, true) || is_needed || may_be_minority()))
     tasks_.spawn(run_checks());
 }
 
@@ -38,6 +44,12 @@ bool MajorityCheck::lacks_many_nodes(TimePoint min_time) const {
     if (!node.record && node.change_time > min_time) ++missing_count;
   }
   return placement::is_mass_absence(present_count, present_count + missing_count);
+}
+
+bool MajorityCheck::may_be_minority() const {
+  const size_t present_count = count_present_nodes(*section_.get_view());
+  return lacks_many_nodes(TimePoint::min()) ||
+         (present_count > 0 && placement::is_mass_absence(present_count, known_node_count_));
 }
 
 Task<> MajorityCheck::run_checks() {
@@ -57,7 +69,8 @@ Task<> MajorityCheck::run_checks() {
                            "node cannot reach; check its connection");
     } else if (is_minority) {
       // During the isolation the missing nodes may yet restart on the other side of a partition.
-      if (!section_.get_view()->is_isolated) confirmation_time_ = start_time;
+      if (!section_.get_view()->is_isolated)
+        confirmation_time_ = lacks_many_nodes(TimePoint::min()) ? start_time : TimePoint::min();
     } else if (is_required()) {
       result_ = make_error(ErrorCode::kSyncing,
                            "accepting no uploads until the ledger confirms that this node reaches "
@@ -69,7 +82,7 @@ Task<> MajorityCheck::run_checks() {
     for (int count = 1; count < factor && !is_required(); ++count)
       co_await sleep_for(context_.loop, backoff.take_delay(context_.random));
     // The ledger may reach the missing nodes later, so no confirmation is final.
-  } while (!has_answer || is_required() || lacks_many_nodes(TimePoint::min()));
+  } while (!has_answer || is_required() || may_be_minority());
   has_result_ = false;
 }
 
@@ -89,8 +102,7 @@ Task<Result<bool>> MajorityCheck::query_minority() {
     CO_ASSIGN_OR_RETURN(active_count, co_await count_other_nodes(view, 0s));
   }
   is_outnumbered_ = outnumbers_holders(active_count);
-  const size_t present_count = std::ranges::count_if(
-      view->nodes, [](const placement::SectionNode& node) { return node.record != nullptr; });
+  const size_t present_count = count_present_nodes(*view);
   co_return is_outnumbered_ ||
       placement::is_mass_absence(present_count, present_count + other_count);
 }
@@ -108,6 +120,7 @@ Task<Result<size_t>> MajorityCheck::count_other_nodes(placement::ViewPtr view,
   // A ledger of release 0.2.0 lacks the method.
   if (!response && response.error().code == ErrorCode::kUnsupportedVersion) co_return 0;
   CO_RETURN_IF_ERROR(response);
+  known_node_count_ = count_present_nodes(*view) + response->known_node_count();
   co_return response->node_count();
 }
 

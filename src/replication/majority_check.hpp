@@ -31,6 +31,9 @@ class MajorityCheck {
   bool is_required() const;
   // Counts the nodes that have left after `min_time` as missing.
   bool lacks_many_nodes(TimePoint min_time) const;
+  // Returns whether the view would be a minority if all absent nodes ran, also those that only the
+  // ledger remembers.
+  bool may_be_minority() const;
   Task<> run_checks();
   // Returns whether the ledger reaches so many other nodes that those of the view are a minority.
   Task<Result<bool>> query_minority();
@@ -42,6 +45,7 @@ class MajorityCheck {
   const SectionTracker& section_;
   LedgerClient ledger_;
   TimePoint confirmation_time_ = TimePoint::min();  // The ledger has confirmed earlier absences.
+  size_t known_node_count_ = 0;  // In the section, present or not, by the ledger's last answer.
   bool has_started_ = false;
   bool has_result_ = false;  // Of the running check.
   bool is_outnumbered_ = false;

@@ -159,6 +159,41 @@ TEST_P(GrowingMinority, RecoversIfTheOthersAreLost) {
   EXPECT_TRUE(network.wait_until([&] { return count_attesting_minority_nodes() == 8; }, 7min));
 }
 
+// While 7 of 20 nodes are off, 8 others restart. Those 8 are then cut off, and the 7 return.
+TEST(MajorityCheck, NodesThatWereAbsentAtAStartCountLater) {
+  for (const bool erases_disks : {false, true}) {
+    TestNetwork network(20);
+    network.seed_chunks(50);
+    network.world.run_for(11min);
+    const auto minority = network.nodes | std::views::drop(5) | std::views::take(8);
+    const auto absent_nodes = network.nodes | std::views::drop(13);
+    std::ranges::for_each(absent_nodes, TestNetwork::kill_node);
+    network.world.run_for(6min);
+    for (Machine& machine : minority) {
+      machine.kill_node();
+      if (erases_disks) machine.host.disk.content = {};
+      machine.start_node();
+      network.world.run_for(30s);
+    }
+    network.world.run_for(4min);
+    const auto is_in_minority = [&](const sim::Host& host) {
+      return host.index >= minority.front().host.index && host.index <= minority.back().host.index;
+    };
+    const sim::Host* ledger = &network.get_ledger_host();
+    network.world.get_network().set_partition([&](const sim::Host& left, const sim::Host& right) {
+      return &left != ledger && &right != ledger && is_in_minority(left) != is_in_minority(right);
+    });
+    const auto attests = [&] { return attests_any_of(minority.front(), network.addresses); };
+    network.world.run_for(2min);
+    EXPECT_TRUE(attests());
+    std::ranges::for_each(absent_nodes, TestNetwork::start_node);
+    network.world.run_for(3min);
+    EXPECT_FALSE(network.wait_until(attests, 10min)) << erases_disks;
+    network.world.get_network().set_partition({});
+    EXPECT_TRUE(network.wait_until(attests, 3min));
+  }
+}
+
 TEST(MajorityCheck, RestartedNodeAttestsWhileTheLedgerIsDown) {
   TestNetwork network(5);
   network.seed_chunks(1);
