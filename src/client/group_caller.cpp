@@ -85,6 +85,7 @@ Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& re
   co_await request_attestations(view, view.list_unconfirmed_nodes(), kResponseTimeout,
                                 has_majority);
   if (has_majority()) co_return {};
+  locator_.start_omission_check(view.get_address());
   co_return make_error(ErrorCode::kImplausibleGroup,
                        "found {} active nodes at a plausible distance from chunk {}, need {}",
                        view.list_members().size(), view.get_address().to_hex(),

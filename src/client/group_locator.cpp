@@ -75,8 +75,39 @@ Task<> GroupLocator::prefetch_route(Position target) {
   std::ignore = co_await finder_.find_nearest(target, copy_count_);
 }
 
+GroupLocator::Omissions& GroupLocator::get_omissions(const ChunkAddress& address) {
+  const auto section =
+      AddressRange::from_prefix(address.get_prefix(), context_.get_parameters().section_depth);
+  return omissions_by_section_.try_emplace(section, context_.loop).first->second;
+}
+
+Task<bool> GroupLocator::check_omissions(ChunkAddress address) {
+  const auto result = co_await get_omissions(address).check.get_or_load(load_omissions(address));
+  co_return result.value_or(false);
+}
+
+Task<Result<bool>> GroupLocator::load_omissions(ChunkAddress address) {
+  std::vector<RecordPtr>& records = get_omissions(address).records;
+  CO_ASSIGN_OR_RETURN(records, co_await finder_.find_omitted_nodes(ledger_, address.get_prefix()));
+  co_return !records.empty();
+}
+
+void GroupLocator::start_omission_check(const ChunkAddress& address) {
+  Omissions& omissions = get_omissions(address);
+  if (!std::exchange(omissions.has_background_check, true))
+    lookups_.spawn(run_omission_check(address, omissions));
+}
+
+Task<> GroupLocator::run_omission_check(ChunkAddress address, Omissions& omissions) {
+  co_await check_omissions(address);
+  omissions.has_background_check = false;
+}
+
 Task<Result<std::vector<RecordPtr>>> GroupLocator::find_neighborhood(ChunkAddress address) {
-  CO_ASSIGN_OR_RETURN(const auto nodes, co_await finder_.find_section(address.get_prefix()));
+  CO_ASSIGN_OR_RETURN(auto nodes, co_await finder_.find_section(address.get_prefix()));
+  for (const RecordPtr& record : get_omissions(address).records) {
+    if (std::ranges::count(nodes, record->id, &NodeRecord::id) == 0) nodes.push_back(record);
+  }
   // A node that another one of its subnet has displaced can still have the chunk.
   co_return rank_nodes(nodes, address.get_prefix(), nodes.size(), FailureDomain::kNode,
                        PositionSet::kActiveAndSyncing);

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/cached_result.hpp"
 #include "client/client_context.hpp"
 #include "client/queue_probe.hpp"
 #include "core/task_scope.hpp"
@@ -14,6 +15,7 @@ class GroupLocator {
  public:
   GroupLocator(const ClientContext& context, GroupFinder& finder, QueueProbe& queue_probe)
       : context_(context),
+        ledger_(context.ledger),
         finder_(finder),
         queue_probe_(queue_probe),
         copy_count_(context.get_parameters().get_copy_count()),
@@ -34,6 +36,11 @@ class GroupLocator {
   std::vector<RecordPtr> guess_holders(const ChunkAddress& address);
   // Starts to connect to the subtrees other than that of `address`, for the lookups that follow.
   void prefetch_routes(const ChunkAddress& address);
+  // Runs GroupFinder::find_omitted_nodes, unless it has just run for the section of `address`, and
+  // returns whether it has found any. They become part of find_neighborhood's result.
+  Task<bool> check_omissions(ChunkAddress address);
+  // The same in the background, for a caller that retries, and must not wait for the ledger.
+  void start_omission_check(const ChunkAddress& address);
   // Counts a guess that was judged without a lookup.
   void record_prediction(bool is_correct);
   // Together they return every node that may have a copy: the address's whole section, nearest
@@ -56,15 +63,28 @@ class GroupLocator {
     TimePoint renewal_time;
   };
 
+  struct Omissions {
+    explicit Omissions(EventLoop& loop) : check(loop, 20s) {}
+
+    CachedResult<bool> check;
+    std::vector<RecordPtr> records;
+    bool has_background_check = false;
+  };
+
+  Omissions& get_omissions(const ChunkAddress& address);
+  Task<Result<bool>> load_omissions(ChunkAddress address);
+  Task<> run_omission_check(ChunkAddress address, Omissions& omissions);
   Task<> renew_listing(Position target, Listing& listing);
   Task<> prefetch_route(Position target);
 
   NetworkContext context_;
+  LedgerClient& ledger_;
   GroupFinder& finder_;
   QueueProbe& queue_probe_;
   size_t copy_count_;
   double prediction_rate_ = 0;
   std::map<AddressRange, Listing> listings_by_section_;
+  std::map<AddressRange, Omissions> omissions_by_section_;
   TaskScope lookups_;
 };
 

@@ -54,6 +54,7 @@ bool HolderSearch::widen_search() {
     // A member is busy only for a chunk that it has, so asking the section would only add load.
     start_section_search();
   } else {
+    if (stage_ == Stage::kSection) locator_.start_omission_check(address_);
     return false;
   }
   return true;

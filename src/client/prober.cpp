@@ -24,7 +24,8 @@ struct Prober::Round {
   RecordPtr responder{};             // A dialable node that has answered.
   std::map<NodeId, Error> errors{};  // Of those members and standbys that could not be asked.
   bool has_silent_node = false;      // Whether any other node could not be asked.
-  bool has_claim = false;            // Whether a node claims the chunk that none has supplied.
+  bool has_repeated_lookup = false;
+  bool has_claim = false;  // Whether a node claims the chunk that none has supplied.
 
   // The chunk's holder may be restarting, if it is silent or has just supplied the chunk.
   bool may_lack_holder(bool is_challenge_fetched) const {
@@ -145,6 +146,11 @@ Task<Result<>> Prober::run_round(Round& round) {
 }
 
 Task<Result<>> Prober::challenge_section(Round& round) {
+  // The round's lookup may have ranked only the minority of a partition.
+  if (!round.has_repeated_lookup && co_await locator_.check_omissions(round.address)) {
+    round = {.address = round.address, .challenge = round.challenge, .has_repeated_lookup = true};
+    co_return co_await run_round(round);
+  }
   CO_ASSIGN_OR_RETURN(auto nodes, co_await locator_.find_neighborhood(round.address));
   CO_ASSIGN_OR_RETURN(const auto sources, co_await locator_.find_sources(round.address));
   for (const RecordPtr& source : sources) {

@@ -53,6 +53,8 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   Result<Agreement> agreement = view.compute_agreement();
   history_.record_attestations(view);
   if (!agreement && !view.get_payment()) history_.record_failures(view, start_time);
+  if (!agreement && agreement.error().code == ErrorCode::kSyncing)
+    locator_.start_omission_check(view.get_address());
   co_return agreement ? agreement : view.compute_agreement(is_outcome_final(view));
 }
 

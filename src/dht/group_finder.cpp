@@ -3,6 +3,7 @@
 #include "core/check.hpp"
 #include "core/scope_exit.hpp"
 #include "dht/lookup.hpp"
+#include "dht/omitted_nodes.hpp"
 #include "dht/record_cache.hpp"
 #include "dht/responder_table.hpp"
 #include "dht/source_coverage.hpp"
@@ -185,6 +186,27 @@ Task<Result<>> GroupFinder::refresh_revocations(LedgerClient& ledger, Duration t
     if (state_->revocations.is_revoked(record->id)) state_->erase_node(record->id);
   }
   co_return result;
+}
+
+Task<Result<std::vector<RecordPtr>>> GroupFinder::find_omitted_nodes(LedgerClient& ledger,
+                                                                     Position target) {
+  const AddressRange section = state_->get_section(target);
+  CO_ASSIGN_OR_RETURN(auto listed, co_await find_section(target));
+  std::erase_if(
+      listed, [&](const RecordPtr& record) { return !section.contains(record->id.get_prefix()); });
+  dht::OmittedNodes omitted =
+      co_await dht::search_omitted_nodes(state_->context, ledger, section, listed);
+  std::erase_if(omitted.records, [&](const RecordPtr& record) {
+    return state_->revocations.is_revoked(record->id);
+  });
+  if (std::cmp_greater(omitted.node_count,
+                       std::ranges::count_if(listed, &NodeRecord::has_active_positions))) {
+    std::vector<RecordPtr> seeds = omitted.records;
+    std::erase_if(seeds, std::mem_fn(&NodeRecord::is_relayed));
+    state_->responders.set_seeds(target, std::move(seeds));
+    std::ranges::move(listed, std::back_inserter(omitted.records));
+  }
+  co_return std::move(omitted.records);
 }
 
 bool GroupFinder::may_attest(const NodeId& id) const {

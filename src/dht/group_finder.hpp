@@ -70,6 +70,10 @@ class GroupFinder {
 
   // Reads the ledger's new revocations. A revoked node is in no later result, and is never asked.
   Task<Result<>> refresh_revocations(LedgerClient& ledger, Duration timeout);
+  // Returns active nodes that the listing of the section of `target` omits, as in a partition: a
+  // sample from the ledger, or without one those that a bootstrap node leads to. If they outnumber
+  // the listed nodes, later lookups start at them, and the result has the nodes of both sides.
+  Task<Result<std::vector<RecordPtr>>> find_omitted_nodes(LedgerClient& ledger, Position target);
   // Returns false for a node that is revoked or suspended.
   bool may_attest(const NodeId& id) const;
 

@@ -28,6 +28,11 @@ std::vector<RecordPtr> ResponderTable::select_nodes(Position target) {
                                              ? responders.begin() + 1
                                              : responders.end());
   }
+  if (const auto entry = seeds_by_section_.find(section);
+      entry != seeds_by_section_.end() && responders.size() < kParallelQueryCount) {
+    std::ranges::shuffle(entry->second, context_.random);
+    for (const RecordPtr& seed : entry->second) add_node(responders, kParallelQueryCount, seed);
+  }
   if (cache_.get_id_prefixes(section).size() >= kMinSampledMemberCount)
     add_random_nodes(responders, kParallelQueryCount, section);
   std::vector<RecordPtr> nodes = responders;
@@ -48,9 +53,16 @@ void ResponderTable::add_responder(const RecordPtr& record, bool is_independent)
            is_independent ? kParallelQueryCount : kResponderCount, record);
 }
 
+void ResponderTable::set_seeds(Position target, std::vector<RecordPtr> seeds) {
+  responders_by_section_.erase(get_section(target));
+  seeds_by_section_[get_section(target)] = std::move(seeds);
+}
+
 void ResponderTable::erase_responder(const NodeId& id) {
-  std::erase_if(responders_by_section_[get_section(id.get_prefix())],
-                [&](const RecordPtr& record) { return record->id == id; });
+  for (auto* nodes_by_section : {&responders_by_section_, &seeds_by_section_}) {
+    std::erase_if((*nodes_by_section)[get_section(id.get_prefix())],
+                  [&](const RecordPtr& record) { return record->id == id; });
+  }
 }
 
 AddressRange ResponderTable::get_section(Position position) const {

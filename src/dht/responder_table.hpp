@@ -22,6 +22,9 @@ class ResponderTable {
   std::vector<RecordPtr> select_nodes(Position target);
   // Keeps a member that has answered. One that another member named only completes a pair.
   void add_responder(const RecordPtr& record, bool is_independent);
+  // Replaces the responders of the section of `target`. Later ones are drawn from `seeds`, instead
+  // of being named by the bootstrap nodes.
+  void set_seeds(Position target, std::vector<RecordPtr> seeds);
   void erase_responder(const NodeId& id);
 
  private:
@@ -32,6 +35,7 @@ class ResponderTable {
   NetworkContext context_;
   const RecordIndex& cache_;
   std::map<AddressRange, std::vector<RecordPtr>> responders_by_section_;  // Oldest first.
+  std::map<AddressRange, std::vector<RecordPtr>> seeds_by_section_;
 };
 
 }  // namespace larkspur::dht

@@ -1,0 +1,84 @@
+#include "testing/cluster/cluster_fixture.hpp"
+
+namespace larkspur::sim {
+namespace {
+
+struct PartitionCase {
+  size_t node_count;
+  size_t minority_count;
+  int section_depth;
+  Duration duration;
+};
+
+// The first nodes, and so all bootstrap nodes, are cut off from the other nodes. Clients and the
+// ledger reach both sides.
+class BootstrapMinorityTest : public ClusterTest,
+                              public testing::WithParamInterface<PartitionCase> {
+ protected:
+  BootstrapMinorityTest() {
+    world.get_config().parameters.section_depth = GetParam().section_depth;
+    cluster.add_nodes(GetParam().node_count);
+    auto& endpoints = world.get_config().bootstrap_endpoints;
+    endpoints.resize(std::min(endpoints.size(), GetParam().minority_count));
+    earlier_chunks = upload(*cluster.start_client(user), {"earlier", 30});
+    world.run_for(1min);
+    std::map<const Host*, bool> sides;
+    for (size_t index = 0; const NodeHost& node : cluster.nodes)
+      sides[&node.host] = index++ < GetParam().minority_count;
+    world.get_network().set_partition([sides](const Host& source, const Host& target) {
+      return sides.contains(&source) && sides.contains(&target) &&
+             sides.at(&source) != sides.at(&target);
+    });
+    world.run_for(GetParam().duration);
+  }
+
+  Chunks earlier_chunks;
+};
+
+TEST_P(BootstrapMinorityTest, NewClientUploadsToTheMajority) {
+  const TimePoint start_time = world.get_time();
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 200});
+  EXPECT_LT(to_seconds(world.get_time() - start_time), 120);
+  EXPECT_EQ(fetch_spent_amount(user), Amount{230 * 100});
+  for (const UploadedChunk& chunk : chunks) {
+    for (size_t index = 0; index < GetParam().minority_count; ++index) {
+      for (const NodeStatement& receipt : chunk.saved.receipts)
+        ASSERT_NE(receipt.signer->id, cluster.nodes[index].identity.id);
+    }
+  }
+  EXPECT_TRUE(download(chunks));
+}
+
+TEST_P(BootstrapMinorityTest, NewClientFindsTheHoldersOfEachChunk) {
+  for (const UploadedChunk& chunk : earlier_chunks) {
+    const auto reader = cluster.start_client({world.add_host(), world.generate_key_pair()});
+    const auto payload = world.run_task(reader->client.fetch_chunk(chunk.address));
+    ASSERT_TRUE(payload) << payload.error().message;
+    const auto prober = cluster.start_client(user);
+    const auto challenge = world.run_task(prober->client.prepare_challenge(*payload));
+    const auto probe = world.run_task(prober->client.probe_chunk(chunk.address, challenge));
+    ASSERT_TRUE(probe) << probe.error().message;
+    EXPECT_FALSE(probe->holders.empty());
+  }
+}
+
+TEST_P(BootstrapMinorityTest, OneBootstrapNodeOfTheMajorityReplacesTheLedger) {
+  cluster.kill_ledger();
+  const auto reader = cluster.start_client(user);
+  // The reader learns only of the minority.
+  EXPECT_FALSE(world.run_task(reader->client.fetch_chunk({})));
+  world.get_config().bootstrap_endpoints.push_back(get_host_port(cluster.nodes.back().host));
+  world.run_for(1min);
+  for (const UploadedChunk& chunk : earlier_chunks)
+    EXPECT_TRUE(world.run_task(reader->client.fetch_chunk(chunk.address)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, BootstrapMinorityTest,
+                         testing::Values(PartitionCase{8, 3, 0, 2min},
+                                         PartitionCase{8, 1, 0, 10min},
+                                         PartitionCase{8, 2, 0, 10min},
+                                         PartitionCase{30, 10, 0, 10min},
+                                         PartitionCase{90, 3, 1, 6min}));
+
+}  // namespace
+}  // namespace larkspur::sim

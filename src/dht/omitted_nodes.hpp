@@ -1,0 +1,21 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/placement.hpp"
+#include "rpc/ledger_client.hpp"
+#include "rpc/network_context.hpp"
+
+namespace larkspur::dht {
+
+struct OmittedNodes {
+  size_t node_count = 0;
+  std::vector<RecordPtr> records;  // Can be a sample.
+};
+
+// The nodes on one side of a partition list only each other. Finds the active nodes of `section`
+// that are not `listed`: through the ledger, or if that fails through each bootstrap node.
+Task<OmittedNodes> search_omitted_nodes(NetworkContext context, LedgerClient& ledger,
+                                        AddressRange section, std::vector<RecordPtr> listed);
+
+}  // namespace larkspur::dht
