@@ -147,6 +147,8 @@ Result<> LedgerDirectory::record_database_url(const std::string& url) const {
     const fs::path relative = fs::relative(file, path_);
     recorded = std::string(kSqliteScheme) + (*relative.begin() == ".." ? file : relative).string();
   }
+  // A restore that has just filled the disk must not fail for an unchanged record.
+  if (read_file(path_ / kDatabaseUrlName, recorded.size() + 1) == recorded + "\n") return {};
   return write_file(path_ / kDatabaseUrlName, recorded + "\n", Overwrite::kYes);
 }
 
