@@ -159,6 +159,19 @@ Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOption
                             client->get_currency());
 }
 
+// A ledger of 0.2.0 ignores the account and amount of a reversal. It also lacks CountLiveNodes.
+Result<> check_conditional_reversal_supported(AdminClient& client) {
+  wire::CountLiveNodesRequest probe;
+  probe.set_range_prefix_length(kMaxSectionDepth);
+  const auto response = client.call(probe);
+  if (response) return {};
+  if (response.error().code != ErrorCode::kUnsupportedVersion)
+    return std::unexpected(response.error());
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "the running ledger is of release 0.2.0, which cannot check --account and "
+                    "--amount; restart it with this release");
+}
+
 Result<CommandOutput> run_reverse(const AdminOptions& admin, const ReverseOptions& options) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   wire::ReverseDepositRequest request;
@@ -169,6 +182,8 @@ Result<CommandOutput> run_reverse(const AdminOptions& admin, const ReverseOption
     ASSIGN_OR_RETURN(const Amount amount, parse_amount(options.amount, client->get_currency()));
     request.set_amount(amount.value);
   }
+  if (!options.account.empty() || !options.amount.empty())
+    RETURN_IF_ERROR(check_conditional_reversal_supported(*client));
   ASSIGN_OR_RETURN(const auto response, client->call(request));
   return make_record_output({{"account", response.account()},
                              {"amount", response.amount()},
