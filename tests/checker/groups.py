@@ -71,10 +71,11 @@ class CommonView:
         has_partition = any(truth.partition_counts.list_values(catch_up_s, begin_s))
         if node.is_healthy_throughout(catch_up_s, end_s) and not has_partition:
             return True
-        interval_s = self.run.record.sampling["status_interval_s"]
-        counts = self.run.observations.nodes[node.name].status["position_count"]
-        is_active = counts.list_values(begin_s, end_s + interval_s) == [node.position_count]
-        return is_active and node.is_healthy_throughout(begin_s - interval_s, end_s)
+        observations = self.run.observations
+        first_s, last_s = observations.find_status_bounds_s(node.plan["host"], begin_s, end_s)
+        counts = observations.nodes[node.name].status["position_count"]
+        is_active = counts.list_values(begin_s, last_s) == [node.position_count]
+        return is_active and node.is_healthy_throughout(first_s, end_s)
 
     def _select_nearest(self, node_ids: Iterator[str], count: int) -> list[str]:
         return list(islice(select_distinct_domains(node_ids, self._get_domain), count))

@@ -1,8 +1,10 @@
 """What the nodes reported about themselves: status samples, stores and routing tables."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from dataclasses import dataclass, field
+from operator import itemgetter
 from typing import Any
 
 from checker.record import Json, Record
@@ -24,6 +26,8 @@ class NodeObservations:
     relayed_peer_ids: set[str] = field(default_factory=set)
     """The peers that the last inventory listed as reached through relays."""
     inventory_times_s: list[float] = field(default_factory=list)
+    inventory_start_times_s: dict[float, float] = field(default_factory=dict)
+    """By the time of an inventory: when its round started. The node was read between the two."""
 
     def holds_chunk(self, address: str, time_s: float) -> bool:
         """A stale inventory proves nothing."""
@@ -52,19 +56,35 @@ class Observations:
         self.nodes: dict[str, NodeObservations] = defaultdict(lambda: NodeObservations(max_age_s))
         self.holder_names: dict[str, set[str]] = defaultdict(set)
         """By address: the nodes that ever listed it."""
+        self._status_events: dict[int, list[Json]] = defaultdict(list)
         self._apply_statuses(record)
         for event in record.get_events("inventory"):
             for name, inventory in event["nodes"].items():
                 if "error" not in inventory:
                     _apply_inventory(self.nodes[name], inventory, event["t"])
+                    self.nodes[name].inventory_start_times_s[event["t"]] = event["started"]
                 for address in inventory.get("chunks_added", ()):
                     self.holder_names[address].add(name)
         self.round_times_s = _list_round_times(record)
         """When each round of inventories was complete on all hosts."""
 
+    def find_status_bounds_s(self, host: int, begin_s: float, end_s: float) -> tuple[float, float]:
+        """Returns the start of the last sample before begin_s and the end of the first after end_s.
+
+        A sample that overlaps the interval shows neither the state before it nor the one after it.
+        """
+        events = self._status_events[host]
+        first_index = bisect_right(events, begin_s, key=itemgetter("t")) - 1
+        last_index = bisect_left(events, end_s, key=itemgetter("started"))
+        return (
+            events[first_index]["started"] if first_index >= 0 else begin_s,
+            events[last_index]["t"] if last_index < len(events) else math.inf,
+        )
+
     def _apply_statuses(self, record: Record) -> None:
         samples: dict[str, Json] = defaultdict(dict)
         for event in record.get_events("status"):
+            self._status_events[event["host"]].append(event)
             for name, changes in event["changes"].items():
                 sample = samples[name]
                 sample.update(changes)

@@ -13,7 +13,7 @@ from typing import Any
 from checker.placement import Layout
 from testbed.plan import is_in_sample
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MIB = 1 << 20
 
 Json = dict[str, Any]

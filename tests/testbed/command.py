@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import IO, Any
 
 from testbed.product import Command
-from testbed.system import read_process_usage
+from testbed.system import add_nice_prefix, read_process_usage
 
 POLL_INTERVAL_S = 0.2
 STDERR_TAIL_LINE_COUNT = 10
@@ -51,7 +51,11 @@ class ObservedCommand:
         pipe = subprocess.PIPE
         with (
             subprocess.Popen(
-                self._command, stdin=pipe, stdout=pipe, stderr=pipe, group=self._group_id
+                add_nice_prefix(self._command),
+                stdin=pipe,
+                stdout=pipe,
+                stderr=pipe,
+                group=self._group_id,
             ) as process,
             self._log_file.open("ab") as log,
             ThreadPoolExecutor() as pool,

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import lzma
+import os
 import resource
 import shutil
 import sqlite3
@@ -33,6 +34,8 @@ from testbed.system import run_program
 SETUP_CONCURRENCY = 8
 COPY_DELAY_S = 30
 EVENT_FILE_NAME = "events.jsonl"
+# At the nodes' priority, saturated cores would delay the faults, samples and progress timestamps.
+RUNNER_NICE_VALUE = -15
 
 
 @dataclass(frozen=True)
@@ -54,6 +57,7 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
     """Needs the initialized ledger directory. Returns whether this host's part was valid."""
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    os.setpriority(os.PRIO_PROCESS, 0, RUNNER_NICE_VALUE)
     paths.output.mkdir(parents=True, exist_ok=True)
     event_file = paths.output / EVENT_FILE_NAME
     settings = plan.scenario.network

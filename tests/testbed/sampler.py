@@ -1,6 +1,7 @@
 """Periodic observations of one host's processes: status, routing tables, stores and traffic."""
 
 import http.client
+import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -70,6 +71,7 @@ class Sampler:
                     observed_starts[node.name] = start_count
 
     def sample_status(self) -> None:
+        started = round(time.time(), 3)
         with ThreadPoolExecutor(REQUEST_CONCURRENCY) as pool:
             samples = list(pool.map(_read_status, self._services))
         changes = {}
@@ -78,7 +80,7 @@ class Sampler:
             if change := {k: v for k, v in sample.items() if k not in status or status[k] != v}:
                 changes[service.name] = change
                 status.update(change)
-        self._recorder.record_event("status", changes=changes)
+        self._recorder.record_event("status", started=started, changes=changes)
         traffic: dict[str, Any] = {"devices": read_device_counters(), "cpu_ticks": read_cpu_ticks()}
         if shaper := self._context.shaper:
             traffic |= shaper.read_counters()
@@ -87,11 +89,12 @@ class Sampler:
         self._recorder.record_event("traffic", **traffic)
 
     def sample_inventories(self) -> None:
+        started = round(time.time(), 3)
         nodes = [node for node in self._nodes if node.can_answer]
         with ThreadPoolExecutor(REQUEST_CONCURRENCY) as pool:
             inventories = pool.map(self._read_inventory, nodes)
             by_name = {node.name: item for node, item in zip(nodes, inventories, strict=True)}
-        self._recorder.record_event("inventory", nodes=by_name)
+        self._recorder.record_event("inventory", started=started, nodes=by_name)
 
     def has_pending_repair(self, timeout_s: float) -> bool:
         """Whether a live node dropped a corrupted copy in the last `timeout_s`, and lacks it."""

@@ -18,7 +18,7 @@ from testbed.plan import LEDGER, Endpoint, Link, NodePlan
 from testbed.product import Command, NodeCommands, format_rate_limits
 from testbed.scenario import Reachability
 from testbed.segments import list_intact_records
-from testbed.system import read_process_usage
+from testbed.system import add_nice_prefix, read_process_usage
 
 TERMINATION_TIMEOUT_S = 30
 HTTP_TIMEOUT_S = 3
@@ -38,6 +38,7 @@ class Service:
         self.start_count = 0
         self.corrupted_addresses: set[str] = set()
         self._context = context
+        self._nice_value = 0
         self._operations = operations
         self._disk = Disk(work / "data" / name, work / "faults" / name, context.paths.tools)
         self._clock_file = work / "faults" / name / "clock"
@@ -62,7 +63,7 @@ class Service:
     def start(self) -> dict[str, Any]:
         with self._log_file.open("ab") as log:
             self._process = process = subprocess.Popen(
-                self.build_command(),
+                add_nice_prefix(self.build_command(), self._nice_value),
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -194,6 +195,7 @@ class Node(Service):
         super().__init__(context, plan.name, operations)
         self.plan = plan
         self._commands = commands
+        self._nice_value = BOOTSTRAP_NICE_VALUE if plan.is_bootstrap else 0
         self._identity_index = 0
         self._limit_options: Command = []
         context.set_link(plan.listen.address, plan.link)
@@ -211,10 +213,7 @@ class Node(Service):
         """The node keeps its upload and download limit in later starts."""
         if rate_limits:
             self._limit_options = format_rate_limits(**rate_limits)
-        result = super().start()
-        if self.plan.is_bootstrap:
-            os.setpriority(os.PRIO_PROCESS, result["pid"], BOOTSTRAP_NICE_VALUE)
-        return result
+        return super().start()
 
     def kill(self, is_silent: bool = False) -> dict[str, Any]:
         if is_silent:

@@ -12,7 +12,7 @@ from testbed.errors import RunError
 from testbed.placement import SHAPED_NETWORK
 from testbed.plan import Link
 from testbed.scenario import NetworkSettings
-from testbed.system import read_device_counters, run_program
+from testbed.system import add_nice_prefix, read_device_counters, run_program
 
 DEVICE = "wan"
 MAX_LATE_FRACTION = 0.01
@@ -26,7 +26,7 @@ class Shaper:
         self._seed = seed
         self._lock = threading.Lock()
         # At normal priority, the nodes' CPU load would become latency on every link.
-        command = ["nice", "-n", "-20", str(tools / "testbed-shaper"), DEVICE]
+        command = add_nice_prefix([str(tools / "testbed-shaper"), DEVICE], -20)
         self.process = subprocess.Popen(
             [*command, str(settings.shaper_thread_count)],
             stdin=subprocess.PIPE,

@@ -15,6 +15,12 @@ def run_program(*words: object, stdin: str = "") -> str:
     return result.stdout
 
 
+def add_nice_prefix(command: list[str], nice_value: int = 0) -> list[str]:
+    """Returns a command line that runs at `nice_value`, instead of the calling thread's."""
+    increment = nice_value - os.getpriority(os.PRIO_PROCESS, 0)
+    return ["nice", "-n", str(increment), *command] if increment else command
+
+
 def read_process_usage(pid: int) -> dict[str, float]:
     """Returns nothing for a process that has exited."""
     directory = Path(f"/proc/{pid}")
@@ -34,8 +40,11 @@ def read_process_usage(pid: int) -> dict[str, float]:
 
 
 def read_cpu_ticks() -> dict[str, int]:
-    """Returns the time of all cores since the boot. `idle` includes `io_wait`."""
-    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    """Returns the time of the usable cores since the boot. `idle` includes `io_wait`."""
+    names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
+    lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+    rows = (map(int, words[1:9]) for words in lines if words[0] in names)
+    ticks = [sum(column) for column in zip(*rows, strict=True)]
     return {"idle": sum(ticks[3:5]), "io_wait": ticks[4], "steal": ticks[7], "total": sum(ticks)}
 
 

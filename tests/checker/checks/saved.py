@@ -164,8 +164,7 @@ def find_earliest_arrival_s(run: Run, node: Node, address: str, paid_s: float) -
     # An inventory after the copy's destruction does not show that the copy had not arrived.
     while absent_s > 0 and node.is_copy_destroyed(address, paid_s, absent_s):
         absent_s = observed.find_previous_inventory_s(absent_s)
-    # An inventory is read at some time of the interval that precedes its event.
-    return max(paid_s, float(absent_s - run.record.sampling["inventory_interval_s"]))
+    return max(paid_s, observed.inventory_start_times_s.get(absent_s, paid_s))
 
 
 def _are_deletions_allowed(
