@@ -9,7 +9,7 @@ file(MAKE_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
 file(CREATE_LINK /usr/lib/${CMAKE_LIBRARY_ARCHITECTURE}/faketime/libfaketimeMT.so.1
                  ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libfaketime.so SYMBOLIC)
 
-add_executable(testbed-shaper shaper/forwarder.cpp shaper/link.cpp shaper/main.cpp)
+add_executable(testbed-shaper shaper/forwarder.cpp shaper/frame.cpp shaper/link.cpp shaper/main.cpp)
 target_link_libraries(testbed-shaper PRIVATE nlohmann_json::nlohmann_json Threads::Threads)
 
 add_library(testbed-undo-log OBJECT disk_faults/undo_log.cpp)

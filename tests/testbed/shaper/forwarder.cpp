@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -14,43 +12,15 @@
 #include <thread>
 #include <tuple>
 
+#include "frame.hpp"
+
 namespace testbed {
 namespace {
 
-// A frame is a virtio_net_hdr, whose kernel header is not valid C++, and then an IP packet.
-constexpr std::size_t kVirtioHeaderSize = 10;
-constexpr std::size_t kIpHeaderSize = 20;
-constexpr std::size_t kProtocolOffset = kVirtioHeaderSize + 9;
-constexpr std::size_t kSourceOffset = kVirtioHeaderSize + 12;
-constexpr std::size_t kDestinationOffset = kVirtioHeaderSize + 16;
-constexpr std::size_t kTcpFlagsOffset = kVirtioHeaderSize + kIpHeaderSize + 13;
-constexpr std::size_t kMaxFrameSize = kVirtioHeaderSize + 65535;
 constexpr int kReadBatchSize = 4096;
 
 // Waking for each packet costs more than forwarding it, so packets are handled once per tick.
 constexpr std::chrono::microseconds kTick{500};
-
-using Frame = std::span<const std::uint8_t>;
-
-bool is_ipv4(Frame frame) {
-  return frame.size() >= kVirtioHeaderSize + kIpHeaderSize && frame[kVirtioHeaderSize] >> 4 == 4;
-}
-
-bool is_syn(Frame frame) {
-  return frame[kProtocolOffset] == IPPROTO_TCP && frame.size() > kTcpFlagsOffset &&
-         (frame[kTcpFlagsOffset] & (TH_SYN | TH_ACK)) == TH_SYN;
-}
-
-std::size_t get_link_index(Frame frame, std::size_t address_offset) {
-  return (std::size_t{frame[address_offset + 2]} << 8) | frame[address_offset + 3];
-}
-
-// Hashes the addresses and the ports.
-std::uint64_t compute_flow_id(Frame frame) {
-  const Frame bytes =
-      frame.subspan(kSourceOffset, std::min<std::size_t>(12, frame.size() - kSourceOffset));
-  return std::hash<std::string>()({bytes.begin(), bytes.end()});
-}
 
 int open_queue(const std::string& device_name) {
   ifreq request{};
@@ -115,7 +85,7 @@ void Forwarder::forward_due_packets() {
     Packet packet = std::move(heap_.back());
     heap_.pop_back();
     if (packet.passed_downlink) {
-      deliver_packet(packet);
+      deliver_packet(std::move(packet));
     } else {
       // The downlink is entered only now, so that it serves packets in order of arrival.
       packet.passed_downlink = true;
@@ -123,6 +93,9 @@ void Forwarder::forward_due_packets() {
       enqueue_packet(std::move(packet), downlink);
     }
   }
+  for (const Delivery& delivery : deliveries_) write_frame(delivery);
+  deliveries_.clear();
+  delivery_indexes_.clear();
 }
 
 void Forwarder::enqueue_packet(Packet packet, Channel& channel) {
@@ -154,12 +127,27 @@ void Forwarder::transmit_packet(Packet packet, Channel& channel) {
   }
 }
 
-void Forwarder::deliver_packet(const Packet& packet) {
-  const bool is_late = packet.read_delay + (Clock::now() - packet.due) > kLatenessLimit;
-  const bool is_written = ::write(descriptor_, packet.frame.data(), packet.frame.size()) > 0;
-  ++packet_count_;
+// The receiver's TCP runs inside `write`, and costs more for each frame than for its bytes. So the
+// segments of a flow that are due in the same tick become one frame, as in a network card.
+void Forwarder::deliver_packet(Packet packet) {
+  const Clock::time_point due = packet.due - packet.read_delay;
+  const auto [entry, is_new] = delivery_indexes_.try_emplace(compute_flow_id(packet.frame));
+  if (!is_new && append_segment(deliveries_[entry->second].frame, packet.frame)) {
+    Delivery& delivery = deliveries_[entry->second];
+    delivery.due = std::min(delivery.due, due);
+    ++delivery.packet_count;
+  } else {
+    entry->second = deliveries_.size();
+    deliveries_.push_back({.frame = std::move(packet.frame), .due = due});
+  }
+}
+
+void Forwarder::write_frame(const Delivery& delivery) {
+  const bool is_late = Clock::now() - delivery.due > kLatenessLimit;
+  const bool is_written = ::write(descriptor_, delivery.frame.data(), delivery.frame.size()) > 0;
+  packet_count_ += delivery.packet_count;
   if (is_late || !is_written) {
-    ++late_packet_count_;
+    late_packet_count_ += delivery.packet_count;
   }
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <stop_token>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "link.hpp"
@@ -36,18 +37,27 @@ class Forwarder {
   [[nodiscard]] std::uint64_t get_late_packet_count() const { return late_packet_count_; }
 
  private:
+  struct Delivery {
+    std::vector<std::uint8_t> frame;
+    Clock::time_point due;  ///< Of its earliest packet, had the shaper read that without delay.
+    std::uint64_t packet_count = 1;
+  };
+
   static bool is_due_later(const Packet& left, const Packet& right);
   void read_packets();
   void forward_due_packets();
   void enqueue_packet(Packet packet, Channel& channel);
   void serve_fair_queue(Channel& channel, Clock::time_point now);
   void transmit_packet(Packet packet, Channel& channel);
-  void deliver_packet(const Packet& packet);
+  void deliver_packet(Packet packet);
+  void write_frame(const Delivery& delivery);
 
   int descriptor_;
   std::span<Link> links_;
   std::vector<Packet> heap_;
   std::set<Channel*> fair_channels_;  ///< Those in which a packet of this thread may wait.
+  std::vector<Delivery> deliveries_;
+  std::unordered_map<std::uint64_t, std::size_t> delivery_indexes_;  ///< The last, by flow id.
   std::vector<std::uint8_t> read_buffer_;
   std::uint64_t next_sequence_ = 0;
   Clock::time_point last_empty_read_ = Clock::now();

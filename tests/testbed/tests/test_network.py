@@ -4,7 +4,10 @@ import contextlib
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from pathlib import Path
+from random import Random
 
 import pytest
 
@@ -12,7 +15,7 @@ from testbed.errors import RunError
 from testbed.firewall import Firewall
 from testbed.plan import Endpoint, Link
 from testbed.scenario import NetworkSettings
-from testbed.shaper import Shaper
+from testbed.shaper import DEVICE, Shaper
 
 NODE = Endpoint("127.1.0.1", 10001)
 PEER = Endpoint("127.1.0.2", 10002)
@@ -110,6 +113,24 @@ def test_loss_has_the_configured_rate_and_jitter_does_not_reorder(shaper):
         payloads = [receiver.recv(2) for _ in range(2000 - lost_count)]
     assert 150 < lost_count < 250
     assert payloads == sorted(payloads)
+
+
+@pytest.mark.parametrize("loss_percent", [0, 2])
+def test_coalesced_segments_arrive_intact_and_count_as_packets(shaper, loss_percent):
+    shaper.set_link(NODE.address, replace(LINK, loss_percent=loss_percent))
+    payload = Random(1).randbytes(1000 * NetworkSettings().mtu)
+    with socket.create_server((PEER.address, PEER.port)) as listener:
+        sender, receiver = dial(NODE, PEER), listener.accept()[0]
+    with ThreadPoolExecutor() as pool, sender, receiver, receiver.makefile("rb") as stream:
+        receiver.settimeout(TIMEOUT_S)
+        sender.settimeout(None)
+        pool.submit(sender.sendall, payload)
+        assert stream.read(len(payload)) == payload
+    device_line = Path("/proc/thread-self/net/dev").read_text().split(f"{DEVICE}:")[1]
+    frame_count = int(device_line.split()[1])
+    counters = shaper.read_counters()
+    assert counters["packet_count"] > 1000
+    assert counters["packet_count"] > frame_count + 100
 
 
 def test_stalled_shaper_makes_the_run_invalid(shaper):
