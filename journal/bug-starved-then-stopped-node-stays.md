@@ -17,7 +17,7 @@ never heard it. An overloaded node now pings its monitors.
 count only if this node is delayed, or has measured a late answer within a minute (`OverloadTest.OverloadOfMostPeersDelaysNoEviction`).
 
 **Limit:** While most peers are overloaded and answers are late, a stopped node stays for up to 4 minutes: there it looks like a live one,
-and evicting those [collapsed the section](overload.md).
+and evicting those [collapsed the section](overload.md). A [later fix](bug-late-answers-keep-stopped-node.md) narrowed that.
 
 **Cost:** An overloaded node that is completely silent for about 40 s is evicted, and catches up afterwards.
 

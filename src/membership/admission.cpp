@@ -160,8 +160,10 @@ void Admission::record_dial(const NodeRecord& record, Duration duration, const R
   if (!result && !indicates_congestion(result.error(), duration)) return;
   // A first dial is compared with this node's shortest, but a relay adds two paths.
   const bool suspects_overload = view_.suspects_overload(record.id.get_prefix());
-  if (!record.is_relayed())
+  if (!record.is_relayed()) {
     view_.health.record_dial(record.endpoint.address, duration, suspects_overload);
+    if (result) view_.health.record_live_peer_dial(duration);
+  }
   const bool is_late = duration > 2 * (kMaxQueueingDelay + view_.health.get_path_delay());
   if (!result || (is_late && suspects_overload)) {
     pacer_.record_congestion(view_.get_time() - duration, view_.get_time());

@@ -71,8 +71,9 @@ Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outc
   }
   check->has_stalled = outcome != wire::DIAL_OUTCOME_DROPPED;
   check->is_excused = evidence.is_overloaded && check->has_stalled;
-  // The accepted connection shows that the peer is dialable, and the message that it runs.
-  if ((outcome == wire::DIAL_OUTCOME_STALLED || check->is_excused) && check->has_message) {
+  // The accepted connection shows that the peer is dialable, and a message or record that it runs.
+  if (((outcome == wire::DIAL_OUTCOME_STALLED || check->is_excused) && check->has_message) ||
+      (check->has_stalled && evidence.is_disputed)) {
     record_coverage<"failure_detector.stalled_but_alive">();
     return end_check(now);
   }
@@ -96,20 +97,25 @@ Verdict FailureDetector::judge_refusal(Checking& check, const Evidence& evidence
 Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
                                        const Evidence& evidence) const {
   const Duration duration = evidence.now - check.start_time;
-  const Duration grace_period = evidence.is_overload_isolated ? kReportDelay : kMaxGracePeriod;
+  const bool excuses_silence = evidence.has_slow_dials && !evidence.is_overload_isolated;
+  const Duration grace_period = excuses_silence ? kMaxGracePeriod : kReportDelay;
   if (check.is_excused && duration < grace_period) {
     record_coverage<"failure_detector.overload_grace">();
     // A routine probe may have used an open connection, on which a dead host looks the same.
     check.probe_time =
-        std::min(evidence.now + (probe.is_routine || evidence.is_overload_isolated ? 0s : duration),
+        std::min(evidence.now + (probe.is_routine || !excuses_silence ? 0s : duration),
                  check.start_time + kMaxGracePeriod);
     return Verdict::kNone;
   }
   // Without hedges, one stall in a burst of load would evict a peer that others reported wrongly.
-  if (check.has_stalled && !probe.is_repeated && evidence.hedge_delay >= kProbeTimeout)
+  if (check.has_stalled && !probe.is_repeated && evidence.hedge_delay >= kProbeTimeout &&
+      evidence.has_slow_dials)
     return Verdict::kNone;
   const bool was_online = evidence.contact_time > probe.start_time;
-  if (probe.is_decisive || (evidence.is_confirmed && was_online)) {
+  // At the onset of saturation no slow dial has ended yet, so overload requires a confirmation.
+  const bool awaits_confirmation = check.is_excused && !evidence.is_overload_isolated &&
+                                   !evidence.is_confirmed && duration < kMaxGracePeriod;
+  if ((probe.is_decisive && !awaits_confirmation) || (evidence.is_confirmed && was_online)) {
     if (!evidence.is_confirmed) record_coverage<"failure_detector.unconfirmed_eviction">();
     return Verdict::kEvict;
   }

@@ -22,6 +22,8 @@ class FailureDetector {
     Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
     // Only the peer's own announcement suggests overload, which does not explain its silence.
     bool is_overload_isolated = false;
+    bool has_slow_dials = true;  // See LocalHealth::has_slow_dials.
+    bool is_disputed = false;    // See Monitor::is_disputed.
   };
   struct Probe {
     TimePoint start_time;

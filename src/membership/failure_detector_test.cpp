@@ -70,6 +70,21 @@ TEST_F(FailureDetectorTest, OverloadExcusesOnlyAPeerWhoseHostAcceptsConnections)
   EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_DROPPED, 1ms), Verdict::kEvict);
 }
 
+TEST_F(FailureDetectorTest, OverloadWithoutSlowDialsDefersOnlyAnUnconfirmedEviction) {
+  evidence.is_overloaded = true;
+  evidence.has_slow_dials = false;
+  EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_STALLED, kReportDelay), Verdict::kReport);
+  EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_STALLED), Verdict::kEvict);
+  EXPECT_GE(get_elapsed_time(), kMaxGracePeriod);
+}
+
+TEST_F(FailureDetectorTest, DisputeExcusesAStallButNoClosedPort) {
+  evidence.is_confirmed = true;
+  evidence.is_disputed = true;
+  EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_UNANSWERED, 1ms), Verdict::kAlive);
+  EXPECT_EQ(run_probes(wire::DIAL_OUTCOME_DROPPED, 1ms), Verdict::kEvict);
+}
+
 TEST_F(FailureDetectorTest, OverloadedPeerGetsNoHedgeAndIsNoSuspect) {
   evidence.is_overloaded = true;
   for (int probe_index = 0; probe_index < 3; ++probe_index) {

@@ -41,9 +41,9 @@ void Gossip::report_failure(const NodeRecord& subject) {
   }
 }
 
-bool Gossip::is_confirmed(uint64_t id_prefix) const {
+bool Gossip::is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence) const {
   return std::ranges::count_if(reports_, [&, now = view_.get_time()](const Report& report) {
-           return report.accuses(id_prefix, now);
+           return report.accuses(id_prefix, now) && report.subject_sequence >= min_subject_sequence;
          }) >= kConfirmationCount;
 }
 
@@ -72,12 +72,28 @@ void Gossip::refute_reports(uint64_t id_prefix) {
   for (Report& report : reports_) report.is_refuted |= report.subject_id_prefix == id_prefix;
 }
 
+// An evicted peer that answers with the reported record has not restarted, so a partition can have
+// caused all reports. Resent to its other side, they would make that side probe its own nodes.
+void Gossip::handle_admission(const NodeRecord& peer) {
+  refute_reports(peer.id.get_prefix());
+  const bool is_report_false = std::ranges::any_of(reports_, [&](const Report& report) {
+    return report.subject_id_prefix == peer.id.get_prefix() &&
+           report.subject_sequence == peer.sequence;
+  });
+  if (!is_report_false) return;
+  for (Report& report : reports_) report.is_refuted |= !view_.find_peer(report.subject_id_prefix);
+}
+
 void Gossip::resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects) {
   wire::GossipRequest request;
   for (const Report& report : reports_) {
     if (report.accuses(report.subject_id_prefix, view_.get_time()) &&
-        (subjects == nullptr || subjects->contains(report.subject_id_prefix)))
+        (subjects == nullptr || subjects->contains(report.subject_id_prefix))) {
       *request.add_failure_reports() = report.envelope;
+      const RecordPtr subject = view_.find_peer(report.subject_id_prefix);
+      if (subject && subject->sequence > report.subject_sequence)
+        request.add_records(subject->encoded);
+    }
     const int count = request.failure_reports_size();
     if (count == kMaxBatchSize || (count > 0 && &report == &reports_.back()))
       scope_.spawn(send_request(receiver, std::exchange(request, {}).SerializeAsString()));
@@ -92,19 +108,21 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
                          request.records_size(), request.failure_reports_size(), kMaxBatchSize);
   }
   // A stranger must not be able to cause checks of reports, or to replay one or an evicted record.
-  const auto is_caller = [&](const RecordPtr& peer) { return peer->key == incoming.peer_key; };
-  const bool is_from_sibling = std::ranges::any_of(view_.table.get_siblings(), is_caller);
+  const auto siblings = view_.table.get_siblings();
+  const auto entry = std::ranges::find(siblings, incoming.peer_key, &NodeRecord::key);
+  const RecordPtr sibling = entry == siblings.end() ? nullptr : *entry;
   for (const std::string& encoded : request.records()) {
     // An honest sender has verified them all, so the first invalid one ends the signature checks.
     CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
-    if (is_from_sibling) {
+    if (sibling) {
       admission_.nominate_reached_node(std::move(record));
     } else {
       admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
     }
   }
-  if (is_from_sibling) {
+  if (sibling) {
     for (const wire::Signed& envelope : request.failure_reports()) receive_report(envelope);
+    dispute_reports(request, sibling);
   }
   co_return wire::GossipResponse();
 }
@@ -124,6 +142,26 @@ void Gossip::receive_report(const wire::Signed& envelope) {
   }
 }
 
+// The sender counts these reports even if this node does not know their reporters. Its connection
+// is open, while the other receivers of gossip may need handshakes that stall.
+void Gossip::dispute_reports(const wire::GossipRequest& request, const RecordPtr& sender) {
+  std::optional<uint64_t> reported_sequence;
+  for (const wire::Signed& envelope : request.failure_reports()) {
+    const auto message = parse_message<wire::FailureReport>(envelope.body());
+    if (message && message->subject_id_prefix() == view_.get_own_record()->id.get_prefix())
+      reported_sequence = std::max(reported_sequence.value_or(0), message->subject_sequence());
+  }
+  if (!reported_sequence) return;
+  if (const uint64_t sequence = view_.get_own_record()->sequence;
+      reported_sequence >= sequence && view_.get_time() >= next_dispute_time_) {
+    next_dispute_time_ = view_.get_time() + kProbeTimeout;
+    view_.own.exceed_sequence(sequence + 1);
+  }
+  wire::GossipRequest dispute;
+  dispute.add_records(view_.get_own_record()->encoded);
+  scope_.spawn(send_request(sender, dispute.SerializeAsString()));
+}
+
 Gossip::Report Gossip::decode_report(const wire::FailureReport& message,
                                      const PublicKey& reporter_key) const {
   const RecordPtr& own_record = view_.get_own_record();
@@ -141,19 +179,23 @@ Gossip::Report Gossip::decode_report(const wire::FailureReport& message,
 
 bool Gossip::is_needed(const Report& report) {
   const uint64_t subject = report.subject_id_prefix;
-  if ((is_confirmed(subject) && !report.is_from_relay) ||
+  const RecordPtr peer = view_.find_peer(subject);
+  // Reports that the peer has disputed must not suppress those about its current record.
+  const uint64_t min_sequence = peer ? std::min(peer->sequence, report.subject_sequence) : 0;
+  if ((is_confirmed(subject, min_sequence) && !report.is_from_relay) ||
       !view_.table.get_sibling_range().contains(subject)) {
     return false;
   }
-  if (const RecordPtr peer = view_.find_peer(subject); peer && is_confirmed_by_relays(*peer))
-    return false;
+  if (peer && is_confirmed_by_relays(*peer)) return false;
   remove_expired_reports();
   const auto expired = expired_sequences_.find(report.reporter_id_prefix);
   if (expired != expired_sequences_.end() && report.sequence <= expired->second) return false;
   int reporter_count = 0;
   for (const Report& known : reports_) {
     if (known.reporter_id_prefix != report.reporter_id_prefix) continue;
-    if (known.sequence == report.sequence || known.accuses(subject, view_.get_time())) return false;
+    if (known.sequence == report.sequence ||
+        (known.accuses(subject, view_.get_time()) && known.subject_sequence >= min_sequence))
+      return false;
     ++reporter_count;
   }
   return reporter_count < kMaxReportCountPerReporter;
@@ -164,7 +206,7 @@ void Gossip::add_report(const Report& report, wire::Signed envelope) {
   unsent_reports_.push_back(std::move(envelope));
   woken_.notify_all();
   const RecordPtr own_record = view_.get_own_record();
-  if (report.is_from_relay && report.subject_id_prefix == own_record->id.get_prefix() &&
+  if (report.subject_id_prefix == own_record->id.get_prefix() &&
       report.subject_sequence == own_record->sequence) {
     record_coverage<"gossip.report_refuted">();
     view_.own.exceed_sequence(own_record->sequence + 1);

@@ -19,14 +19,17 @@ class Gossip {
 
   void spread_record(RecordPtr record);
   void report_failure(const NodeRecord& subject);
-  // Returns whether two nodes have recently reported the node.
-  bool is_confirmed(uint64_t id_prefix) const;
+  // Returns whether two nodes have recently reported a record of the node with at least
+  // `min_subject_sequence`.
+  bool is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence = 0) const;
   // Returns whether the relays of the node, at least two and all that this node has not evicted,
-  // have recently reported this very record. A node that hears such a report refutes it with a new
+  // have recently reported this very record. A node that hears any report refutes it with a new
   // record, as in SWIM (DSN 2002).
   bool is_confirmed_by_relays(const NodeRecord& subject) const;
   void record_eviction(RecordPtr record);
   void refute_reports(uint64_t id_prefix);
+  // Refutes the reports about `peer`, and those that its return discredits.
+  void handle_admission(const NodeRecord& peer);
   // Sends the recent reports to a node that may have had no working monitor or route meanwhile.
   // With `subjects`, it sends only those about the nodes with these id prefixes.
   void resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects = nullptr);
@@ -51,6 +54,7 @@ class Gossip {
   Task<Result<wire::GossipResponse>> receive_gossip(const wire::GossipRequest& request,
                                                     IncomingRequest& incoming);
   void receive_report(const wire::Signed& envelope);
+  void dispute_reports(const wire::GossipRequest& request, const RecordPtr& sender);
   Report decode_report(const wire::FailureReport& message, const PublicKey& reporter_key) const;
   // Returns whether `report` is new, and within the limits for its subject and its reporter.
   bool is_needed(const Report& report);
@@ -65,6 +69,7 @@ class Gossip {
   // The highest sequence among each reporter's expired reports, so that none counts twice.
   boost::unordered_flat_map<uint64_t, uint64_t> expired_sequences_;
   uint64_t own_sequence_ = 0;
+  TimePoint next_dispute_time_;  // An unverified report causes no new record before it.
   // In a mass failure, a live reporter can be evicted because its relays have died.
   std::vector<RecordPtr> evicted_relayed_peers_;
   std::map<uint64_t, RecordPtr> unsent_records_;

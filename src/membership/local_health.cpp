@@ -10,6 +10,7 @@ namespace {
 constexpr int kMinLateDialCount = 5;
 // A dial and its first answer need about a dozen turns of the event loops at both ends.
 constexpr Duration kMaxLag = kMaxQueueingDelay / 12;
+constexpr Duration kSlowDialDuration = kProbeTimeout * 2 / 3;
 constexpr size_t kMaxPathCount = 8192;
 constexpr size_t kMaxConditionCount = 32;
 constexpr double kMinWindowSize = 2;
@@ -121,6 +122,10 @@ void LocalHealth::record_dial(const IpAddress& address, Duration duration,
     dial_window_size_ = std::min(dial_window_size_ + increase, kMaxWindowSize);
   }
   dial_slots_.set_capacity(static_cast<uint64_t>(dial_window_size_));
+}
+
+void LocalHealth::record_live_peer_dial(Duration duration) {
+  if (duration > kSlowDialDuration) slow_dial_expiry_time_ = loop_.get_time() + kMaxGracePeriod;
 }
 
 Duration LocalHealth::get_path_delay() const {

@@ -68,7 +68,7 @@ void Monitor::handle_report(uint64_t id_prefix) {
 }
 
 void Monitor::handle_admission(const RecordPtr& peer) {
-  gossip_.refute_reports(peer->id.get_prefix());
+  gossip_.handle_admission(*peer);
   if (is_subject(peer->id.get_prefix())) gossip_.resend_reports(peer);
 }
 
@@ -104,7 +104,9 @@ Task<> Monitor::ping_monitors_while_overloaded() {
   const uint64_t own_id_prefix = view_.get_own_record()->id.get_prefix();
   while (true) {
     co_await sleep_for(view_.context.loop, kProbeTimeout);
-    if (!view_.health.is_overloaded() || view_.health.is_overload_widespread()) continue;
+    if (!view_.health.is_overloaded() ||
+        (view_.health.is_overload_widespread() && view_.health.has_slow_dials()))
+      continue;
     std::set<uint64_t> monitors;
     const auto siblings = view_.table.get_index().get_id_prefixes(view_.table.get_sibling_range());
     for (size_t ring_index = 0; ring_index < kSubjectCount && !siblings.empty(); ++ring_index) {
@@ -240,12 +242,9 @@ PingOptions Monitor::choose_ping_options(const NodeRecord& record, bool is_routi
 
 Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const uint64_t id_prefix = record->id.get_prefix();
-  if (probe.is_repeated && view_.context.transport.is_connected(record->key)) {
-    scope_.spawn(ping_open_connection(record));
-  }
+  use_open_connection(record, probe);
   // Under overload, the dial of a new route can wait for longer than the old route works.
-  const RecordPtr moved = probe.is_routine ? nullptr : find_new_route(id_prefix);
-  const RecordPtr target = moved && moved->sequence > record->sequence ? moved : record;
+  const RecordPtr target = probe.is_routine ? record : find_newest_record(record);
   const PingOptions options = choose_ping_options(*record, probe.is_routine);
   const Result<> result = co_await pinger_.ping_node(target, options);
   wire::DialOutcome outcome =
@@ -270,22 +269,38 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   woken_.notify_all();
   FailureDetector& detector = detectors_.at(id_prefix);
   const bool was_suspect = detector.is_suspect();
+  if (!probe.is_routine && peer && find_newest_record(peer)->sequence > target->sequence)
+    detector.record_message();
   const auto verdict = detector.finish_probe(probe, outcome, get_evidence(id_prefix));
   if (detector.is_checking() && (is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED))
     view_.undialable_peers.record_failure(peer);
   has_new_suspects_ |= was_suspect != detector.is_suspect();
   if (verdict == FailureDetector::Verdict::kAlive) {
-    if (options.use_fresh_connection) {
-      view_.health.record_dial(record->endpoint.address, view_.get_time() - probe.start_time);
-    } else {
-      view_.health.record_ping(record->endpoint.address, view_.get_time() - probe.start_time);
-    }
+    record_probe_duration(*record, options, view_.get_time() - probe.start_time);
     gossip_.refute_reports(id_prefix);
     schedule_next_check(*peer, detector);
   } else if (verdict != FailureDetector::Verdict::kNone && view_.table.is_sibling(*peer)) {
-    gossip_.report_failure(*record);
+    gossip_.report_failure(*target);
   }
   if (verdict == FailureDetector::Verdict::kEvict) view_.evict_peer(peer, result.error().message);
+}
+
+void Monitor::use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe) {
+  if (!view_.context.transport.is_connected(record->key)) return;
+  if (probe.is_repeated) scope_.spawn(ping_open_connection(record));
+  // A live peer may be unable to receive the reports in any other way.
+  const std::set subjects{record->id.get_prefix()};
+  if (!is_disputed(record->id.get_prefix())) gossip_.resend_reports(record, &subjects);
+}
+
+void Monitor::record_probe_duration(const NodeRecord& record, const PingOptions& options,
+                                    Duration duration) {
+  if (!record.is_relayed()) view_.health.record_live_peer_dial(duration);
+  if (options.use_fresh_connection) {
+    view_.health.record_dial(record.endpoint.address, duration);
+  } else {
+    view_.health.record_ping(record.endpoint.address, duration);
+  }
 }
 
 // The answer tells an overloaded peer from a stopped one, and costs it no handshake.
@@ -305,6 +320,17 @@ void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& det
                           draw_delay(view_.context.random, interval / 8));
 }
 
+RecordPtr Monitor::find_newest_record(const RecordPtr& peer) const {
+  const RecordPtr moved = find_new_route(peer->id.get_prefix());
+  return moved && moved->sequence > peer->sequence ? moved : peer;
+}
+
+bool Monitor::is_disputed(uint64_t id_prefix) const {
+  const RecordPtr peer = view_.find_peer(id_prefix);
+  return peer && gossip_.is_confirmed(id_prefix) &&
+         !gossip_.is_confirmed(id_prefix, find_newest_record(peer)->sequence);
+}
+
 bool Monitor::is_suspect(uint64_t id_prefix) const {
   const auto entry = detectors_.find(id_prefix);
   return entry != detectors_.end() && entry->second.is_suspect();
@@ -316,10 +342,13 @@ FailureDetector::Evidence Monitor::get_evidence(uint64_t id_prefix) const {
   return {view_.get_time(),
           view_.health.get_contact_time(),
           is_confirmed,
-          is_confirmed ? view_.health.is_overload_widespread() : view_.suspects_overload(id_prefix),
+          is_confirmed ? view_.health.is_overload_widespread() && view_.health.has_slow_dials()
+                       : view_.suspects_overload(id_prefix),
           is_confirmed && view_.health.is_overload_shared() ? kProbeTimeout
                                                             : view_.health.get_hedge_delay(),
-          !view_.health.is_overload_widespread() && !view_.health.is_delayed()};
+          !view_.health.is_overload_widespread() && !view_.health.is_delayed(),
+          view_.health.has_slow_dials(),
+          is_disputed(id_prefix)};
 }
 
 }  // namespace larkspur::membership

@@ -42,9 +42,17 @@ class Monitor {
   TimePoint start_due_probes();
   PingOptions choose_ping_options(const NodeRecord& record, bool is_routine) const;
   Task<> run_probe(RecordPtr record, FailureDetector::Probe probe);
+  void use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe);
+  void record_probe_duration(const NodeRecord& record, const PingOptions& options,
+                             Duration duration);
   Task<> ping_open_connection(RecordPtr record);
   void schedule_next_check(const NodeRecord& record, FailureDetector& detector);
   FailureDetector::Evidence get_evidence(uint64_t id_prefix) const;
+  // Returns the peer's record or, if that is newer, one whose route awaits its dial.
+  RecordPtr find_newest_record(const RecordPtr& peer) const;
+  // Returns whether a failure is confirmed, but the peer has signed a record since those reports.
+  // That shows that it runs, though not that it is reachable.
+  bool is_disputed(uint64_t id_prefix) const;
   bool is_suspect(uint64_t id_prefix) const;
   // Returns the ring on which the peer is the subject, or the number of subjects.
   size_t find_ring_index(uint64_t id_prefix) const {

@@ -110,6 +110,11 @@ Task<bool> RelayLinks::replace_silent_relays() {
 }
 
 Task<> RelayLinks::renew_link(Link link, std::vector<Link>& slow_links) {
+  // A connection to a relay's new address would otherwise renew a route that names its old one.
+  if (RecordPtr peer = view_.find_peer(link.relay->id);
+      peer && !peer->is_relayed() && peer->sequence > link.relay->sequence) {
+    link.relay = std::move(peer);
+  }
   const Result<> result = co_await add_link(link.relay);
   if (result) co_return;
   const bool is_slow =

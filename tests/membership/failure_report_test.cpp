@@ -152,6 +152,55 @@ TEST_F(FailureReportTest, RelayedNodeRefutesTheFalseReportsOfItsRelays) {
   EXPECT_GT(subject.get_router().get_own_record()->sequence, record->sequence);
 }
 
+TEST_F(FailureReportTest, NodeWhoseHandshakesStallDisputesFalseReports) {
+  start_network(30);
+  // The connections of the start have closed by then.
+  world.run_for(5min);
+  const Member& subject = network.members[5];
+  const uint64_t sequence = subject.get_router().get_own_record()->sequence;
+  subject.host.firewall = sim::Firewall::kStall;
+  for (const size_t index : {2, 3})
+    send_false_report(world, network.members[index], subject, network.members[1], sequence);
+  world.run_for(1min);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
+TEST_F(FailureReportTest, DisputedReportDoesNotDelayTheEvictionOfANodeThatThenStops) {
+  start_network(40);
+  const Member& subject = network.members[5];
+  send_false_report(world, network.members[2], subject, network.members[1],
+                    subject.get_router().get_own_record()->sequence);
+  world.run_for(2s);
+  subject.host.loop.set_paused(true);
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(subject) == 0; }, 60s, 1s));
+}
+
+TEST_F(FailureReportTest, ReportsOfAPartitionDoNotReachTheOtherSideAfterItHeals) {
+  start_network(60);
+  const auto is_in_minority = [](const sim::Host& host) { return host.index % 4 == 1; };
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return is_in_minority(source) != is_in_minority(target);
+  });
+  world.run_for(70s);
+  std::set<uint64_t> reported_ids;
+  for (Member& member : network.members) {
+    member.running->interceptor = [&](const IncomingRequest& request) {
+      if (request.method != Rpc<wire::GossipRequest>::kMethod) return std::nullopt;
+      const auto gossip = parse_message<wire::GossipRequest>(request.body);
+      const uint64_t id_prefix = member.identity.id.get_prefix();
+      for (const wire::Signed& report : gossip->failure_reports()) {
+        if (parse_message<wire::FailureReport>(report.body())->subject_id_prefix() == id_prefix)
+          reported_ids.insert(id_prefix);
+      }
+      return std::nullopt;
+    };
+  }
+  world.get_network().set_partition({});
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  world.run_for(30s);
+  EXPECT_EQ(reported_ids.size(), 0);
+}
+
 TEST_F(FailureReportTest, RelayedNodeDialsAgainIfTheCallerIsClosingTheReusedConnection) {
   world.get_config().parameters.allows_relayed_nodes = true;
   start_network(14);

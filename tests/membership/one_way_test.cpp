@@ -79,7 +79,10 @@ TEST_P(OneWayTest, MemberThatCannotDialKnowsItUntilItCan) {
     EXPECT_FALSE(world.run_until(
         [&] { return is_admitted(member) || is_other_member_affected(member); }, 10min, 1s));
     world.get_network().set_dial_filter({});
-    EXPECT_TRUE(network.wait_until_converged(90s));
+    // Returning peers rank before their dials end, so convergence can precede the admission.
+    const TimePoint deadline = world.get_time() + 90s;
+    EXPECT_TRUE(world.run_until([&] { return is_admitted(member); }, 90s));
+    EXPECT_TRUE(network.wait_until_converged(deadline - world.get_time()));
     EXPECT_TRUE(is_admitted(member));
   }
 }

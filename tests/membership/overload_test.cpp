@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "rpc/routing_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -210,6 +211,66 @@ TEST_F(OverloadTest, OneFalseReportMakesOnlyTheMonitorsDialAStalledPeer) {
   EXPECT_LT(count_diallers(start_time), 20);
   world.run_for(50s);
   EXPECT_EQ(count_evictions(), 0);
+}
+
+// All nodes lack CPU time, so all announce overload and answer late. Every third is relayed.
+class LateAnswerTest : public RouterFixture {
+ protected:
+  void start_overloaded_network(Duration max_pause) {
+    max_pause_ = max_pause;
+    world.get_config().parameters.allows_relayed_nodes = true;
+    for (size_t index = 0; index < kNodeCount; ++index)
+      network.start_new_member(index % 3 == 2 ? sim::Firewall::kReject : sim::Firewall::kOpen);
+    ASSERT_TRUE(network.wait_until_converged(1min));
+    run_with_pauses(90s);
+  }
+
+  // Between two time slices of 50 ms, each host is paused for up to `max_pause_`.
+  void run_with_pauses(Duration duration) {
+    for (const TimePoint end_time = world.get_time() + duration; world.get_time() < end_time;) {
+      for (size_t index = 0; index < kNodeCount; ++index) {
+        const bool is_paused = world.get_time() < resume_times_.at(index);
+        network.members[index].host.loop.set_paused(is_paused);
+        if (is_paused) continue;
+        const double fraction = world.get_random().generate_fraction();
+        resume_times_.at(index) =
+            world.get_time() + from_seconds(fraction * to_seconds(max_pause_));
+      }
+      world.run_for(50ms);
+    }
+  }
+
+  // Returns the number of tables that list the member `duration` later.
+  size_t stop_member(size_t index, Duration duration) {
+    resume_times_.at(index) = TimePoint::max();
+    run_with_pauses(duration);
+    return network.count_holders(network.members[index]);
+  }
+
+  static constexpr size_t kNodeCount = 30;
+
+ private:
+  Duration max_pause_{};
+  std::array<TimePoint, kNodeCount> resume_times_{};
+};
+
+TEST_F(LateAnswerTest, StoppedPeersAreOutWithinOneMinute) {
+  start_overloaded_network(1s);
+  size_t running_count = kNodeCount;
+  for (const size_t index : {4, 5, 6, 8}) {
+    const uint64_t old_eviction_count = count_evictions();
+    EXPECT_EQ(stop_member(index, 60s), 0) << index;
+    EXPECT_EQ(count_evictions() - old_eviction_count, --running_count) << index;
+    RouterNetwork::power_off(network.members[index]);
+  }
+}
+
+TEST_F(LateAnswerTest, StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeOut) {
+  start_overloaded_network(6s);
+  run_with_pauses(3min);
+  EXPECT_EQ(count_evictions(), 0);
+  const size_t holder_count = stop_member(4, 60s);
+  EXPECT_KNOWN_BUG(holder_count == 0);
 }
 
 }  // namespace

@@ -252,6 +252,25 @@ TEST_F(RelayedNodeTest, RestartOfAllRelaysDoesNotEvictTheNode) {
   }
 }
 
+TEST_F(RelayedNodeTest, RouteFollowsARelayToItsNewAddress) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(network.wait_until_converged(30s));
+    Member& relay = *list_relays(member).back();
+    const Endpoint old_endpoint = sim::get_endpoint(relay.host);
+    relay.running.reset();
+    world.run_for(1s);
+    world.get_network().assign_new_address(relay.host);
+    relay.options.listen_endpoint = sim::get_endpoint(relay.host);
+    network.start_member(relay);
+    world.run_for(50s);
+    const RecordPtr record = get_record(member);
+    EXPECT_EQ(std::ranges::count(record->route.relays, old_endpoint, &RelayAddress::endpoint), 0)
+        << round;
+  }
+}
+
 TEST_F(RelayedNodeTest, DeadNodeIsEvictedWhileItsRelaysRestart) {
   start_network(14);
   Member& member = network.start_new_member(sim::Firewall::kReject);
