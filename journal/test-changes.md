@@ -397,3 +397,6 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | `test_replay_reverses_separate_deposit`, `test_import_before_replay_credits_twice` | The same verdicts. The early import is now refused, so a unit test covers the reversal |
 | `test_exhausted_limit_survives_a_crash_and_is_not_exceeded`, formerly `..._and_the_node_stays_a_member`; `TrafficMeterTest.ALimitThatIsSetLater*` | The old ones allowed traffic beyond `monthly_traffic_limit`, and the first required it. Both now allow no byte. The node must be evicted, and return with its chunks |
 | `test_limited_relays_stall_read`: 300 s instead of 400 | Stricter: the unfixed programs passed once with 400 s |
+| `P1.group` bounds each sample by its recorded start, instead of by one interval | Not yet reviewed. Its author holds it stricter for prompt samples; slow ones prove less |
+| The shaper coalesces the TCP segments of one tick, and the runner has a higher priority than the nodes | Not yet reviewed. Loss, queues and lateness still count single packets; receivers on fast links send fewer acknowledgments |
+| `OneWayTest.MemberThatCannotDialKnowsItUntilItCan` waits for the admission before the convergence, both within the same 90 s | Not yet reviewed. Changed after seed 1 failed: it converged after 3 s, by returning peers, and was admitted after 4 |
