@@ -24,6 +24,8 @@ std::filesystem::path get_user_data_directory();
 std::string get_system_id();
 // Returns whether the permission bits let every user read the file. Windows has no such bits.
 bool is_world_readable(const std::filesystem::path& path);
+// Returns whether the file belongs to the effective user. Always true on Windows.
+bool is_owned_by_user(const std::filesystem::path& path);
 // Keeps the machine from sleeping while idle, until the process ends. Has no effect on Linux.
 void prevent_idle_sleep();
 

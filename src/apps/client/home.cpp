@@ -176,8 +176,8 @@ Result<> Home::write_other_secrets(const RecoveryKit& kit) const {
   return {};
 }
 
-Result<> Home::write_secrets(const SecretLock& /*lock*/, const RecoveryKit& added,
-                             const NetworkConfig& network) const {
+Result<> Home::write_recovery_kit(const SecretLock& /*lock*/, const RecoveryKit& added,
+                                  const NetworkConfig& network) const {
   ASSIGN_OR_RETURN(RecoveryKit kit, collect_secrets(added.secret));
   kit.add_secrets(added);
   // collect_secrets ignores read errors and other accounts, which a file that is replaced must not.
@@ -187,10 +187,15 @@ Result<> Home::write_secrets(const SecretLock& /*lock*/, const RecoveryKit& adde
     if (existing) kit.add_secrets(*existing);
   }
   RETURN_IF_ERROR(write_other_secrets(kit));
-  RETURN_IF_ERROR(replace_secret_file(get_recovery_kit_path(), kit.to_text(network)));
-  RETURN_IF_ERROR(replace_secret_file(get_secret_path(), format_secret_file(kit.secret)));
+  return replace_secret_file(get_recovery_kit_path(), kit.to_text(network));
+}
+
+Result<> Home::write_secrets(const SecretLock& lock, const RecoveryKit& added,
+                             const NetworkConfig& network) const {
+  RETURN_IF_ERROR(write_recovery_kit(lock, added, network));
+  RETURN_IF_ERROR(replace_secret_file(get_secret_path(), format_secret_file(added.secret)));
   std::error_code ignored;
-  fs::remove(get_secret_path("other", kit.secret), ignored);
+  fs::remove(get_secret_path("other", added.secret), ignored);
   return {};
 }
 
@@ -202,14 +207,16 @@ Result<> Home::adopt_secret(const SecretLock& lock, const Secret& secret) const 
 Result<> Home::rewrite_recovery_kit() const {
   ASSIGN_OR_RETURN(const SecretLock lock, lock_secrets());
   ASSIGN_OR_RETURN(const Secret secret, read_secret());
-  return adopt_secret(lock, secret);
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  return write_recovery_kit(lock, {secret}, network);
 }
 
 Result<> Home::update_kit_network() const {
-  // Writing the kit would replace a symbolic link.
-  if (!has_regular_type(get_recovery_kit_path())) return {};
+  // Writing the kit would replace a symbolic link, and under `sudo` change its owner.
+  const fs::path path = get_recovery_kit_path();
+  if (!has_regular_type(path) || !platform::is_owned_by_user(path)) return {};
   ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
-  ASSIGN_OR_RETURN(const auto kit_network, read_recovery_kit_network(get_recovery_kit_path()));
+  ASSIGN_OR_RETURN(const auto kit_network, read_recovery_kit_network(path));
   if (kit_network.sequence >= network.sequence) return {};
   return rewrite_recovery_kit();
 }

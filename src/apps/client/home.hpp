@@ -74,6 +74,8 @@ class Home {
   Result<> rewrite_recovery_kit() const;
   // Gives each of `kit.other_secrets` a file of its own.
   Result<> write_other_secrets(const RecoveryKit& kit) const;
+  Result<> write_recovery_kit(const SecretLock& lock, const RecoveryKit& added,
+                              const NetworkConfig& network) const;
   // Adds the secrets of `added`, and makes `added.secret` the one that commands use.
   Result<> write_secrets(const SecretLock& lock, const RecoveryKit& added,
                          const NetworkConfig& network) const;

@@ -74,6 +74,8 @@ std::string get_system_id() {
 
 bool is_world_readable(const std::filesystem::path& /*path*/) { return false; }
 
+bool is_owned_by_user(const std::filesystem::path& /*path*/) { return true; }
+
 void prevent_idle_sleep() { SetThreadExecutionState(ES_CONTINUOUS | ES_SYSTEM_REQUIRED); }
 
 bool is_terminal(StandardStream stream) {
