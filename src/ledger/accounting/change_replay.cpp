@@ -13,6 +13,14 @@
 namespace larkspur::accounting {
 namespace {
 
+Result<> apply_entry_state(Connection& connection, const ReferencedTransfer& entry,
+                           const wire::TransferChange& change, int64_t unix_time_s) {
+  if (change.is_reversed())
+    return entry.is_reversed ? Result<>() : post_reversal(connection, entry, unix_time_s);
+  if (change.deficit() < 0) return {};
+  return mark_entry_recovered(connection, entry.journal_id, change.deficit());
+}
+
 // A change states all equal entries up to its own, so the order of the changes does not matter.
 Result<> replay_transfer(Connection& connection, const wire::TransferChange& change,
                          int64_t unix_time_s) {
@@ -35,9 +43,7 @@ Result<> replay_transfer(Connection& connection, const wire::TransferChange& cha
       const ReferencedTransfer& entry = entries[change.index()];
       if (same_rows.empty() && !change.alternative_reference().empty())
         RETURN_IF_ERROR(add_reference(connection, entry, change.alternative_reference()));
-      if (!change.is_reversed())
-        return mark_entry_recovered(connection, entry.journal_id, change.deficit());
-      return entry.is_reversed ? Result<>() : post_reversal(connection, entry, unix_time_s);
+      return apply_entry_state(connection, entry, change, unix_time_s);
     }
     if (!entries.empty() && !entries.back().is_reversed) {
       RETURN_IF_ERROR(post_reversal(connection, entries.back(), unix_time_s));
@@ -118,6 +124,10 @@ Result<> replay_registration(Connection& connection, const wire::RegistrationCha
                                   change.certificate_sequence(),
                                   change.invitation_prefix()};
   RETURN_IF_ERROR(recover_registrations(connection, {&registration, 1}, unix_time_s));
+  // The books may have recovered the node from its certificate, which has no installation id.
+  RETURN_IF_ERROR(connection.execute(
+      "UPDATE nodes SET installation_id = $1 WHERE node_id = $2 AND length(installation_id) = 0",
+      {sql::Blob{change.installation_id()}, id}));
   return recover_payout_account(connection, registration);
 }
 

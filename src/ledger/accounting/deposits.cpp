@@ -155,6 +155,7 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
     wire::Change change = make_change(earlier);
     change.mutable_transfer()->set_alternative_reference(alternative);
     change.mutable_transfer()->set_is_reversed(earlier.back().is_reversed);
+    change.mutable_transfer()->set_deficit(-1);
     RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   }
   wire::DepositOutcome outcome;

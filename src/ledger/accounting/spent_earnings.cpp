@@ -48,14 +48,19 @@ Result<int64_t> replay_unpaid_earnings(Connection& connection, const std::string
 }
 
 // Returns whether `posting`, a row of recompute_account, follows the reversal that it corrects.
+// A payment or transfer after a reversal has already counted the earnings that covered it as spent.
 Result<bool> is_correction(Connection& connection, const std::string& account,
                            const sql::Row& posting) {
   if (posting[0].get_text() != "deposit") return false;
-  ASSIGN_OR_RETURN(
-      const auto reversals,
-      connection.query_rows("SELECT reference, amount FROM journal WHERE debit_account = $1 "
-                            "AND kind <> 'payment' AND kind = 'reversal' AND id < $2",
-                            {account, posting[5]}));
+  constexpr std::string_view kQuery = R"(
+    SELECT reference, amount FROM journal AS reversal, books
+    WHERE debit_account = $1 AND kind <> 'payment' AND kind = 'reversal' AND id < $2 AND NOT EXISTS (
+      SELECT 1 FROM journal AS debit
+      WHERE debit.debit_account = $1 AND debit.id > reversal.id
+        AND debit.kind IN ('payment', 'transfer') AND CASE debit.reference
+          WHEN 'recovered' THEN debit.unix_time_s > reversal.unix_time_s OR reversal.id <= backup_journal_id
+          ELSE debit.id < $2 END))";
+  ASSIGN_OR_RETURN(const auto reversals, connection.query_rows(kQuery, {account, posting[5]}));
   const std::string key = compute_reference_key(posting[2].get_text());
   const Amount amount{posting[1].get_integer()};
   bool has_equal_reversal = false;
