@@ -395,6 +395,7 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | `fast-start`, a new simulation of the old start of `one-section`, without its storm | Its limit was raised from 5 to 15 minutes after a failure. The reviewer restored 5, and it is an expected failure |
 | The checkers' exemption after a partition, and the excuse for lost relays | Stricter. The reviewer shortened the excuse from 149 s to the former 120 s; nobody has checked that edit |
 | `test_replay_reverses_separate_deposit`, `test_import_before_replay_credits_twice` | The same verdicts. The early import is now refused, so a unit test covers the reversal |
+| `test_lost_rotation_empties_history`, `test_restore_orphans_unreplicated_rotation` also erase the nodes' change logs | The same assertions. The log now keeps a rotation, so the old fault no longer lost it; `test_restore_loses_rotation` covers that fault. Not yet checked by a second reader |
 | `test_exhausted_limit_survives_a_crash_and_is_not_exceeded`, formerly `..._and_the_node_stays_a_member`; `TrafficMeterTest.ALimitThatIsSetLater*` | The old ones allowed traffic beyond `monthly_traffic_limit`, and the first required it. Both now allow no byte. The node must be evicted, and return with its chunks |
 | `test_limited_relays_stall_read`: 300 s instead of 400 | Stricter: the unfixed programs passed once with 400 s |
 | `P1.group` bounds each sample by its recorded start, instead of by one interval | Not yet reviewed. Its author holds it stricter for prompt samples; slow ones prove less |

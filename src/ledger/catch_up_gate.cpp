@@ -70,7 +70,8 @@ bool may_have_changed_books(const IncomingRequest& request, const Message& respo
     return !payment || std::ranges::any_of(payment->results(), &wire::PaymentResult::is_charged);
   }
   if (request.method < kFirstAdminMethod)
-    return is_any_of<wire::RegisterNodeRequest>(request.method) || needs_witness(request);
+    return is_any_of<wire::RegisterNodeRequest, wire::ReportDepartureRequest>(request.method) ||
+           needs_witness(request);
   return !is_any_of<wire::ListInvitationsRequest, wire::ListNodesRequest, wire::ListAccountsRequest,
                     wire::ListPayoutItemsRequest, wire::PreviewPayoutRequest,
                     wire::CheckBooksRequest, wire::GetLedgerStatusRequest, wire::ListAtRiskRequest>(

@@ -361,6 +361,16 @@ TEST_F(DepartureTest, RestoreDoesNotWaitForDepartedNodes) {
   EXPECT_EQ(get_debit(), 500);
 }
 
+TEST_F(DepartureTest, ReportReachesWitnessesAndShrinksTheirQuorum) {
+  ledger.reset();
+  for (size_t index = 4; index < hosts.size(); ++index) hosts[index].kill_node();
+  world.run_for(10min);
+  serve_books(backup);
+  world.run_for(1min);
+  EXPECT_THAT(open_account(), succeeds());
+  EXPECT_THAT(call(administrator, make_import_request(), kLongCall), succeeds());
+}
+
 TEST_F(DepartureTest, RestoreWaitsForNodesThatHaveReturned) {
   for (sim::NodeHost& host : leavers) host.get_replicator().cancel_leaving();
   world.run_for(11min);

@@ -177,9 +177,9 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
   HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
   DepartureReporter departure(
-      loop,
-      {.is_handed_off = [&node] { return node.get_status().replication.is_safe_to_switch_off; },
-       .send_report = [&host] { return host.report_departure(); }});
+      loop, {.is_handed_off =
+                 [&node] { return node.get_status().replication.intact_handoff_age.has_value(); },
+             .send_report = [&host] { return host.report_departure(); }});
   StatusPages pages(context,
                     {config, node, *chunks, port_mapper, earnings, recorder, traffic, departure});
   StatusServer status_server(loop, pages);

@@ -207,6 +207,7 @@ Result<WitnessMap> list_witnesses(Connection& connection) {
   constexpr std::string_view kQuery = R"(
     SELECT node_id, state FROM witnesses WHERE NOT EXISTS (
       SELECT 1 FROM sanctions WHERE sanctions.node_id = witnesses.node_id AND kind = 0)
+      AND node_id NOT IN (SELECT node_id FROM nodes WHERE has_departed = 1)
     ORDER BY node_id)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
   WitnessMap witnesses;
