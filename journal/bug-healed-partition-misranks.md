@@ -30,3 +30,5 @@ Repeating each dial that load can explain had no effect.
 `liveness.healthy_peers` (3). The five come from samples that took up to a minute: for four, the checker dates a receipt after the chunk was saved,
 and for one it takes a syncing node for active. The checker is unchanged, and the other failures were not traced.
 In the simulation, a node of the minority still ranks wrongly until it hears of the healing, for up to 50 s on the slowest core.
+
+Later runs traced [the checks](bug-late-samples-fail-checks.md) and [the evictions](bug-partition-reports-evict-healthy-peers.md).

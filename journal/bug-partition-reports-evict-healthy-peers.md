@@ -18,3 +18,10 @@ Probers send the reports over their open connections, and get the record back on
 **Cost:** A false report causes one more record's gossip. Nodes of 0.2.0 dispute only their relays' reports, and still resend theirs.
 
 **Tests:** `FailureReportTest.ReportsOfAPartition…`, `NodeWhoseHandshakesStallDisputes…` and `DisputedReportDoesNotDelay…`; scenario `partitions`.
+
+| Run of `partitions` | Evictions of healthy peers | Result |
+|---|---|---|
+| Unfixed | 5 | failed |
+| A first version of the fix | 1, [from another bug](bug-route-names-old-relay-address.md) | invalid: 1.2% of the packets were late, with up to 36% steal time |
+| Both fixes | 0 | invalid: 3.8% late, with up to 57% steal time; no check failed |
+| The same programs | 0 | failed: [a node withdrew late](bug-saturated-node-withdraws-late.md) |

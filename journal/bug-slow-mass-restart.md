@@ -11,6 +11,7 @@
 | about 501a735 | 54 and 76 s | 52,000 | 1 of 252 wrong |
 | with the two changes below | 51 and 63 s | 47,000 | passed |
 | about 2211ec6 | 50 and 66 s | not counted | passed |
+| 1dede22, with a first version of [disputes](bug-partition-reports-evict-healthy-peers.md) | not read | not counted | passed |
 
 **Cause:** Not isolated. The cores are saturated throughout the recovery, and other load on the machine varied: in the two failed runs a dial of the initial start cost
 12% more CPU time too. The majority check is not the cause, since the worst run preceded it.

@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -51,6 +52,28 @@ TEST_F(PartitionTest, AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing)
   for (const Member& member : network.members)
     EXPECT_EQ(member.get_router().rank_nearest(0, kNodeCount, PositionSet::kActive).size(),
               kNodeCount);
+}
+
+TEST_F(PartitionTest, NodesOnASaturatedCoreWithdrawWithinTwoMinutesOnceTheirPortsClose) {
+  constexpr std::array<size_t, 4> kClosedIndexes = {4, 6, 10, 12};
+  world.get_config().parameters.allows_relayed_nodes = true;
+  for (size_t index = 0; index < 75; ++index)
+    network.start_new_member(index % 3 == 2 ? sim::Firewall::kReject : sim::Firewall::kOpen);
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  sim::Processor& core = world.add_processor({.handshake = 7ms, .message = 200us});
+  for (Member& member : network.members) member.host.loop.set_processor(core);
+  start_partition();
+  world.run_for(25s);
+  for (const size_t index : kClosedIndexes)
+    network.members[index].host.firewall = sim::Firewall::kDrop;
+  world.run_for(45s);
+  world.get_network().set_partition({});
+  world.run_for(75s);
+  const auto direct_count = std::ranges::count_if(kClosedIndexes, [&](size_t index) {
+    const RecordPtr record = network.members[index].get_router().get_own_record();
+    return record->has_positions() && !record->is_relayed();
+  });
+  EXPECT_KNOWN_BUG(direct_count == 0);
 }
 
 TEST_F(PartitionTest, ReplayedRecordOfADeadPeerRanksOnlyUntilItsDialFails) {
