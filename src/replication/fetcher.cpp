@@ -109,6 +109,13 @@ bool Fetcher::is_stalled() const {
          context_.get_time() - first_failure_time_ >= kTransferIdleTimeout;
 }
 
+bool Fetcher::has_overdue_member_copy() const {
+  const TimePoint limit_time = context_.get_time() - kForwardingDelay;
+  return queue_.has_need([&](const Need& need) {
+    return need.get_urgency() == Urgency::kRepair && need.queue_time <= limit_time;
+  });
+}
+
 bool Fetcher::start_link_test() {
   const TimePoint now = context_.get_time();
   if (failure_count_ == 0 || (urgent_failure_count_ == 0 && now < next_link_test_time_))

@@ -42,6 +42,8 @@ class Fetcher {
   bool is_failing() const;
   // Returns whether all recent transfers have failed. Unlike is_failing, it is only reported.
   bool is_stalled() const;
+  // Returns whether a chunk of which this node is a member has waited for longer than a forward.
+  bool has_overdue_member_copy() const;
 
  private:
   struct Transfer {

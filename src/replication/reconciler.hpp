@@ -24,6 +24,7 @@ class Reconciler {
     return catch_up_ && catch_up_->is_in_minority(*section_.get_view());
   }
   bool can_fetch() const { return !fetcher_.is_failing(); }
+  bool has_overdue_member_copy() const { return fetcher_.has_overdue_member_copy(); }
 
   void set_standby_enabled(bool is_enabled);
   bool is_standby_enabled() const { return is_standby_enabled_; }

@@ -186,7 +186,7 @@ wire::OfferAnswer RepairService::select_answer(const ChunkAddress& address, bool
 Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
     const wire::PushChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(request.address(), "address"));
-  CO_RETURN_IF_ERROR(check_holder(address));
+  CO_RETURN_IF_ERROR(check_holder(address, request.is_fresh()));
   CO_RETURN_IF_ERROR(access_.check_capacity());
   const auto on_verified = [&](const Payload& payload) {
     ++context_.counters.fetched_chunk_count;
@@ -199,7 +199,7 @@ Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(
 }
 
 // The table is used because the view follows it with a short delay.
-Result<> RepairService::check_holder(const ChunkAddress& address) const {
+Result<> RepairService::check_holder(const ChunkAddress& address, bool is_fresh_upload) const {
   const NetworkParameters& parameters = context_.get_parameters();
   for (const PositionSet set : {PositionSet::kActive, PositionSet::kActiveAndSyncing}) {
     const std::vector<RecordPtr> holders =
@@ -207,6 +207,8 @@ Result<> RepairService::check_holder(const ChunkAddress& address) const {
     const size_t rank =
         std::ranges::find(holders, context_.get_own_id(), &NodeRecord::id) - holders.begin();
     if (rank == holders.size()) continue;
+    if (rank >= parameters.group_size && is_fresh_upload && reconciler_.has_overdue_member_copy())
+      return make_busy_error("the node needs its link for its copies as a member");
     if (rank < parameters.group_size || reconciler_.is_standby_enabled()) return {};
     return make_error(ErrorCode::kDiskFull, "the node is too full for standby copies");
   }

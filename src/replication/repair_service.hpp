@@ -16,7 +16,7 @@ class RepairService {
 
   // Fails with kWrongGroup unless the table ranks this node as a holder of `address`, now or after
   // its catch-up, and with kDiskFull if it is a standby that takes no copies.
-  Result<> check_holder(const ChunkAddress& address) const;
+  Result<> check_holder(const ChunkAddress& address, bool is_fresh_upload = false) const;
 
  private:
   Task<Result<wire::CompareListsResponse>> handle_compare_lists(
