@@ -18,7 +18,7 @@ get a token each.
 Dropping the host name altogether would refuse the second of several containers that follow the guide, since
 the image has no machine id.
 
-**With a new machine id too,** the node still registered anew. The id now has a third part, a hash of the path, the `listen` setting and the IP address that the ledger sees,
+**With a new machine id too,** the node still registered anew. The id now has a third part, a hash of the payout account, the path, the `listen` setting and the IP address that the ledger sees,
 which a start must not repeat either. The path alone was rejected: it would refuse every second machine that shares a token and follows the example of `--help`.
-Machines behind one public address that share a token, a path and `listen` must now use `init`. A node that changes its machine id and its address at once equals a new machine in
+Machines behind one public address that share a token, an account, a path and `listen` must now use `init`. A node that changes its machine id and its address at once equals a new machine in
 all that the ledger can see; the `node_id` setting, which `init` writes, covers that.

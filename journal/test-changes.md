@@ -401,3 +401,10 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | `P1.group` bounds each sample by its recorded start, instead of by one interval | Not yet reviewed. Its author holds it stricter for prompt samples; slow ones prove less |
 | The shaper coalesces the TCP segments of one tick, and the runner has a higher priority than the nodes | Not yet reviewed. Loss, queues and lateness still count single packets; receivers on fast links send fewer acknowledgments |
 | `OneWayTest.MemberThatCannotDialKnowsItUntilItCan` waits for the admission before the convergence, both within the same 90 s | Not yet reviewed. Changed after seed 1 failed: it converged after 3 s, by returning peers, and was admitted after 4 |
+
+## Not yet reviewed: storage
+
+| Change | Effect |
+|---|---|
+| The `bandwidth*` scenarios list the missing replicas before live nodes without relays leave the groups | Stricter: the bound of `bandwidth-short-mixed` falls from 106 to 81 s. The old list had copies that are never due, so the run did not end |
+| The simulated store reports how many chunks have left it without a removal, as the real one does | `LeaveVerdict.IsWithdrawnForALossThat*` is unchanged and passes with it. Unread corruption is a new expected failure |

@@ -202,6 +202,12 @@ Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
   }));
   for (const int64_t id : lost_ids) record_sizes_.erase(static_cast<SegmentId>(id));
   if (database_.get_changed_row_count() > 0) RETURN_IF_ERROR(load_totals());
+  // A shortened segment must not look like a new one, whose end may be torn.
+  for (const int64_t id : lost_ids) {
+    if (!file_sizes.contains(static_cast<SegmentId>(id))) continue;
+    RETURN_IF_ERROR(database_.execute("INSERT INTO segments VALUES (?, 0, 0)", {id}));
+    retained_sizes[static_cast<SegmentId>(id)] = 0;
+  }
   return retained_sizes;
 }
 

@@ -35,7 +35,7 @@ void DamageAnalyzer::add_rejected_block(uint64_t offset, const Result<std::strin
 }
 
 bool DamageAnalyzer::is_unaccounted(uint64_t offset) const {
-  if (range_.indexed_size == 0 || !log_.is_complete()) return true;
+  if ((range_.indexed_size == 0 && !range_.is_new_segment) || !log_.is_complete()) return true;
   return offset >= range_.indexed_size && !may_be_torn(offset, range_.file_size);
 }
 

@@ -14,6 +14,7 @@ class DamageAnalyzer {
     uint64_t start_offset = 0;  // Of the scan.
     uint64_t indexed_size = 0;  // Before the scan.
     uint64_t file_size = 0;
+    bool is_new_segment = false;  // An intact index has no row for it at a start.
   };
 
   DamageAnalyzer(const SegmentDirectory& segments, const DamageLog& log, SegmentId id, Range range);

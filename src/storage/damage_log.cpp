@@ -67,10 +67,10 @@ std::optional<RecordLocation> DamageLog::find_record(SegmentId id, uint64_t offs
 }
 
 size_t DamageLog::count_missing_segments(const std::map<SegmentId, uint64_t>& file_sizes) const {
-  return std::ranges::count_if(segment_sizes_, [&](const auto& segment) {
-    const auto file = file_sizes.find(segment.first);
-    return file == file_sizes.end() || file->second < segment.second;
-  });
+  return (is_complete_ ? 0 : 1) + std::ranges::count_if(segment_sizes_, [&](const auto& segment) {
+           const auto file = file_sizes.find(segment.first);
+           return file == file_sizes.end() || file->second < segment.second;
+         });
 }
 
 bool DamageLog::insert_entry(const RecordLocation& location) {
@@ -84,14 +84,18 @@ Result<> DamageLog::write_pending_bytes() {
   RETURN_IF_ERROR(directory_.check_attached());
   ASSIGN_OR_RETURN(const File file, directory_.open_file(kFileName, FileAccess::kCreate));
   ASSIGN_OR_RETURN(const auto status, file.get_status());
-  const uint64_t size = status.size - status.size % kEntrySize;
+  const uint64_t size = pending_offset_.value_or(status.size - status.size % kEntrySize);
   Result<> result = file.write_at(size, pending_bytes_);
   if (result) result = sync_file_data(file);
   if (result && size == 0) result = sync_directory(directory_.get_path());
   if (result) {
     pending_bytes_.clear();
+    pending_offset_.reset();
   } else {
-    std::ignore = file.set_size(size);
+    // A hole needs no free block.
+    pending_offset_ = size;
+    if (file.set_size(size) && file.set_size(size + kEntrySize) && file.sync())
+      std::ignore = sync_directory(directory_.get_path());
   }
   return result;
 }

@@ -17,6 +17,7 @@ class DamageLog {
   explicit DamageLog(PinnedDirectory directory);
 
   // An entry that cannot be written stays in memory, and each later call writes it again.
+  // Until then the file ends with an invalid entry, so that the next process knows of the gap.
   void add_records(std::span<const RecordLocation> locations);
   // Returns an entry that stands for all records of a segment of `size` bytes.
   static RecordLocation make_segment_entry(SegmentId id, uint64_t size) { return {{}, id, size}; }
@@ -24,7 +25,8 @@ class DamageLog {
   std::optional<RecordLocation> find_record(SegmentId id, uint64_t offset) const;
   // Includes the chunks that are listed again.
   auto get_records() const { return std::views::values(records_); }
-  // Returns how many segment entries `file_sizes` lacks or lists as shorter.
+  // Returns how many segment entries `file_sizes` lacks or lists as shorter. An incomplete log
+  // counts as one, because no scan finds the records of a missing segment again.
   size_t count_missing_segments(const std::map<SegmentId, uint64_t>& file_sizes) const;
   // Returns false if the file was unreadable or had an entry with a wrong checksum.
   bool is_complete() const { return is_complete_; }
@@ -38,6 +40,7 @@ class DamageLog {
   std::map<std::pair<SegmentId, uint64_t>, RecordLocation> records_;
   std::map<SegmentId, uint64_t> segment_sizes_;
   std::string pending_bytes_;
+  std::optional<uint64_t> pending_offset_;  // Of a write that has failed.
   bool is_complete_ = true;
 };
 

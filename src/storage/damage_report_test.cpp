@@ -106,6 +106,15 @@ TEST_F(DamageReportTest, OmitsATornWrite) {
   expect_report({});
 }
 
+TEST_F(DamageReportTest, OmitsTheTornFirstWriteOfASegment) {
+  store.reset();
+  ASSERT_TRUE(write_file(options.directory / "00000000000000aa.segment",
+                         std::string(kBlockSize, 0) + std::string(kBlockSize, 'x'),
+                         Overwrite::kNo));
+  reopen_store();
+  expect_report({});
+}
+
 TEST_F(DamageReportTest, OmitsHolesThatACopyOrLargeBlocksHaveFilled) {
   ASSERT_TRUE(remove_chunk(first));
   overwrite_bytes(segment_path, 0, std::string(first.get_record_size(), 0));
@@ -142,7 +151,7 @@ TEST_F(DamageReportTest, IdentifiesRecordsByTheirPayloads) {
   }
 }
 
-TEST_F(DamageReportTest, IgnoresACorruptLogEntryAndScansForItsRecord) {
+TEST_F(DamageReportTest, HasACorruptLogEntryAndScansForItsRecord) {
   fill_block(first.get_record_size(), 0);
   ASSERT_FALSE(get_chunk(full));
   store.reset();
@@ -155,7 +164,7 @@ TEST_F(DamageReportTest, IgnoresACorruptLogEntryAndScansForItsRecord) {
   }
   ASSERT_EQ(damaged_file_count, 1);
   reopen_store();
-  expect_report({full.address});
+  expect_report({full.address}, 1);
 }
 
 TEST_F(DamageReportTest, OmitsAReadErrorOnlyBelowTheIndexedSize) {

@@ -137,6 +137,11 @@ Result<std::map<SegmentId, uint64_t>> retain_segments(
 Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments, DamageLog& log) {
   ASSIGN_OR_RETURN(const auto file_sizes, segments.list_segments());
   ASSIGN_OR_RETURN(auto indexed_sizes, retain_segments(index, file_sizes, log));
+  // These rows tell a rebuild, also an interrupted one, from the first write to a new segment.
+  if (indexed_sizes.empty()) {
+    for (const auto& [id, file_size] : file_sizes)
+      RETURN_IF_ERROR(index.add_records(id, indexed_sizes[id], {}));
+  }
   // The index lags behind the holes after a crash on a full disk, or if it is an older copy.
   std::map<SegmentId, std::map<uint64_t, uint64_t>> extents_by_segment;
   for (const auto& [id, indexed_size] : indexed_sizes) {
@@ -148,11 +153,13 @@ Result<> update_index(ChunkIndex& index, const SegmentDirectory& segments, Damag
     return extent == extents.end() || extent->second > location.offset;
   }));
   for (const auto& [id, file_size] : file_sizes) {
+    const bool is_new_segment = !indexed_sizes.contains(id);
     if (indexed_sizes[id] == file_size) continue;
     spdlog::info("indexing {} bytes of segment {:016x}", file_size - indexed_sizes[id],
                  std::to_underlying(id));
     RETURN_IF_ERROR(
-        SegmentIndexer(index, segments, log, id, {indexed_sizes[id], indexed_sizes[id], file_size})
+        SegmentIndexer(index, segments, log, id,
+                       {indexed_sizes[id], indexed_sizes[id], file_size, is_new_segment})
             .index_records());
   }
   return {};

@@ -27,7 +27,9 @@ std::string compute_installation_id(const NodeConfig& config) {
   const std::string machine_id = read_file("/etc/machine-id", kKiB).value_or("");
   const std::string host_name = read_file("/proc/sys/kernel/hostname", kKiB).value_or("");
   return compute_sha256({machine_id, path}).to_bytes().substr(0, Digest::kSize / 4) +
-         compute_sha256({config.listen.to_text(), path}).to_bytes().substr(0, Digest::kSize / 4) +
+         compute_sha256({config.payout_account->to_text(), config.listen.to_text(), path})
+             .to_bytes()
+             .substr(0, Digest::kSize / 4) +
          compute_sha256({machine_id, host_name, path}).to_bytes().substr(Digest::kSize / 2);
 }
 
