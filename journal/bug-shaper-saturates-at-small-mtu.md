@@ -9,6 +9,7 @@ shaper's `write`, so the shaper took 3.2 cores, the nodes as many, and the eight
 
 **Fix:** Consecutive segments of a flow that leave a link in the same tick of 0.5 ms are written as one frame, as with generic receive offload. Loss, queues and
 lateness still count single packets. The shaper then took 2.5 cores, 0.45% of the upload's packets were late, and the run was valid and passed with unchanged programs.
+A second run was valid too, but [missed the limit](bug-slow-downlinks-undecided.md) of 345 s: repair took 360 s for a bound of 280, against 315 for 240.
 
 **Cost:** Receivers on fast links send fewer acknowledgments. Steal time can still make any run invalid.
 
