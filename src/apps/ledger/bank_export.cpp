@@ -271,19 +271,19 @@ Result<BankExport> parse_bank_export(std::string_view text, const BankExportForm
     return make_error(ErrorCode::kInvalidArgument,
                       "--amounts-in currency needs a network that names a currency");
   }
-  std::vector<CsvRow> headings = table.preamble;
-  std::ranges::copy_if(table.rows, std::back_inserter(headings), [&](const CsvRow& row) {
-    return !has_transfer_details(row, table.header, columns.amount, columns.references) &&
-           find_accounts(row).empty();
-  });
+  std::vector<CsvRow> lines = table.preamble;
+  std::ranges::copy_if(table.rows, std::back_inserter(lines),
+                       [](const CsvRow& row) { return find_accounts(row).empty(); });
+  const SectionHeadings headings(table, lines, columns.amount, columns.references, currency,
+                                 format.accepted_cells);
   const TransferMarks marks(table, headings, columns.amount, columns.references, currency,
                             format.accepted_cells);
   const bool has_currency_column = marks.has_column(ColumnRole::kCurrency);
   const bool has_row_currencies = std::ranges::all_of(table.rows, [&](const CsvRow& row) {
     return marks.has_currency(row) || find_accounts(row).empty();
   });
-  RETURN_IF_ERROR(
-      check_export_currency(table, headings, columns.amount, has_row_currencies, currency));
+  RETURN_IF_ERROR(check_export_currency(table, headings.get_text_lines(), columns.amount,
+                                        has_row_currencies, currency));
   ASSIGN_OR_RETURN(const BareNumber bare_number,
                    format.bare_number
                        ? *format.bare_number

@@ -271,6 +271,168 @@ TEST(BankExportTest, OrdinaryOrAcceptedTitleHoldsNoRowBack) {
               ElementsAre("3 A1 500"));
 }
 
+struct LineCases {
+  std::string layout;  // An export whose last transfer is B1. "{}" stands for each of `lines`.
+  bool is_held_back;
+  std::vector<std::string> lines;
+};
+
+std::vector<LineCases> list_line_cases() {
+  const std::vector<std::string> transfers = {"07/01/2027,Rent paid,C1,3.00,",
+                                              "07/01/2027,Interest paid,,3.00,",
+                                              "07/01/2027,Book shop,,3.00,",
+                                              "07/01/2027,Invoice 12 settled,,,3.00",
+                                              "07/01/2027,Refund to Lee,C1,3.00,",
+                                              "07/01/2027,Tax return fee,,3.00,",
+                                              "07/01/2027,Return ticket Berlin,,3.00,",
+                                              "07/01/2027,Hosting USD 12.00,,3.00,",
+                                              "07/01/2027,Refund of balance to Lee,,3.00,",
+                                              "07/01/2027,Pending: Corner Shop,,3.00,",
+                                              "07/01/2027,Scheduled payment,C1,3.00,"};
+  return {
+      // Titles that may be headings.
+      {.layout = "{}\nDate,Description,Transaction ID,Amount\n2027-01-08,@,B1,7.00\n",
+       .is_held_back = true,
+       .lines = {"Pending",
+                 "Pending transactions",
+                 "Status,Pending",
+                 "Katevaraukset",
+                 "Katevaraukset 8.1.2027",
+                 "Nordea",
+                 "Pending transactions (not included in the balance)",
+                 "Vorgemerkte Umsätze (nicht im Saldo enthalten)",
+                 "Pending transactions are not included in the balance",
+                 "Pending transactions are not final",
+                 "Pending items are not included in available funds",
+                 "Booked: no",
+                 "Pending\nPosted date,01/01/2027",
+                 "Pending transactions,1",
+                 "Pending transactions,7.00",
+                 "Pending total,7.00\n",
+                 "Balance,9.00\nPending,7.00",
+                 "Pending\nGenerated on 8 Jan 2027",
+                 "Transactions including pending",
+                 "Booked and pending transactions",
+                 "Transactions in progress",
+                 "Opérations en attente",
+                 "Movimientos pendientes",
+                 "Offene Buchungen"}},
+      // Ordinary titles, with totals below the rows.
+      {.layout = "{}\nDate,Description,Transaction "
+                 "ID,Amount\n2027-01-08,@,B1,7.00\nTotal,,,7.00\nPending total,,,3.00\n",
+       .is_held_back = false,
+       .lines = {"From 01/01/2027 to 31/01/2027",
+                 "01.01.2027 bis 31.01.2027",
+                 "Du 01/01/2027 au 31/01/2027",
+                 "Generated on 8 Jan 2027",
+                 "Exported 2027-01-08",
+                 "Erstellt am 08.01.2027",
+                 "All amounts in EUR",
+                 "EUR",
+                 "IBAN DE89 3704 0044 0532 0130 00",
+                 "Buchungen",
+                 "Movimientos",
+                 "Liste des opérations",
+                 "Posted transactions",
+                 "Film Bank",
+                 "Owner: Anna Berg",
+                 "DE02120300000000202051,Return Films",
+                 "Kontoinhaber,Anna Rückert",
+                 "Account name,Reverse Angle Film Cooperative",
+                 "Pending amount,0.00",
+                 "Pending transactions are not included",
+                 "Pending items are not shown in this export.",
+                 "Vorgemerkte oder nicht gebuchte Posten sind nicht Bestandteil der Liste.",
+                 "Saldo,9.00,EUR\n\nNur gebuchte Umsätze. Vorgemerkte werden nicht aufgenommen.\n",
+                 "Kontostand,9.00\nSumme vorgemerkter Umsätze,-3.00\n",
+                 "Beginning balance as of 01/01/2027,,2.00\nTotal credits,,7.00"}},
+      // Headings between the rows.
+      {.layout = "Date,Description,Transaction ID,Amount\n{}\n2027-01-08,@,B1,7.00\n",
+       .is_held_back = true,
+       .lines = {"2027-01-08,Pending,,50.00", "Pending,2027-01-08,,50.00",
+                 "Pending transactions as of,08/01/2027,,50.00", "Pending,1,,50.00",
+                 "Pending transactions,,1,50.00", "Pending,2027-01-08,10:30,",
+                 "Pending,01-Jan-2027,08-Jan-2027,", "Pending transactions,as of 2027-01-06,,",
+                 "Not yet booked,,,", "Noch nicht gebuchte Umsätze,,,",
+                 "2027-01-08,Pending card payments,,-50.00",
+                 "2027-01-08,Pending at other institutions,,50.00",
+                 "Katevaraukset,2027-01-08,10:30,", "2027-01-08,Katevaraukset,Total,7.00",
+                 "Returned payments,,,", "Returned payments,8.1.2027,Total,7.00",
+                 "Pending,,,\n8.1.2027,Paid,12,", ",Pending,,"}},
+      {.layout = "id,text,amount\nA1,@,5.00\n{}\nB1,@,7.00\n",
+       .is_held_back = true,
+       .lines = {"Pending - not yet booked,,",
+                 "Pending (not included in balance),,",
+                 "Vorgemerkte Umsätze (nicht im Saldo enthalten),,",
+                 "Pending transactions for account no. 1234,,",
+                 "Not yet booked,Total,7.00",
+                 "In progress,Total,7.00",
+                 "Pending transactions (1),Total,7.00",
+                 "08.01.2027,Pending total,7.00",
+                 "Incoming transfers,Pending,",
+                 "Total,Pending,7.00",
+                 "Today,In progress,",
+                 "Today,Pending,",
+                 "Page 2 of 2,Pending transactions,",
+                 "Katevaraukset (1),,",
+                 "In progress as of 2027-01-08,,",
+                 "In progress,Total: 7.00,",
+                 "Katevaraukset,Total,7.00",
+                 "Katevaraukset,7.00,",
+                 "Katevaraukset (total 7.00),,",
+                 "Katevaraukset,not included in balance,",
+                 "Pending,Total,7.00\nBooked,Total,5.00"}},
+      // Ordinary lines between the rows.
+      {.layout = "Date,Description,Transaction ID,Amount\n{}\n2027-01-08,@,B1,7.00\n",
+       .is_held_back = false,
+       .lines = {"2027-01-01,Brought forward,,", "2027-01-04,Refund TotalEnergies,,20.00",
+                 "04JAN2027,Refund,,-20.00", "2027-01-04T10:00:00.123456Z,Refund,,-20.00",
+                 "Page 1 of 2,,,", "Monday 4 January 2027,,,", "No pending transactions,,,",
+                 "Pending,,,\nBooked,01-Jan-2027,08-Jan-2027,"}},
+      // The first of several sections.
+      {.layout = "{}\nid,text,amount\nB1,@,7.00\nYesterday,Booked\nid,text,amount\n",
+       .is_held_back = true,
+       .lines = {"Status,Pending", "Pending transactions,7.00", "Katevaraukset\n"}},
+      // A transfer neither starts nor ends a section.
+      {.layout = "Date,Description,ID,Paid out,Paid in\n{}\n8/1/27,@,B1,,7.00\n",
+       .is_held_back = false,
+       .lines = transfers},
+      {.layout = "Date,Description,ID,Paid out,Paid in\nPending,,,,\n{}\n8/1/27,@,B1,,7.00\n",
+       .is_held_back = true,
+       .lines = transfers},
+      {.layout = "Date,Status,Text,ID,Paid out,Paid in\n{}\n8/1/27,Posted,@,B1,,7.00\n",
+       .is_held_back = false,
+       .lines = {"7/1/27,Pending,Rent,C1,3.00,", "7/1/27,Pending,Transfer,,3.00,",
+                 "7/1/27,Pending,Gift,,,3.00"}},
+  };
+}
+
+TEST(BankExportTest, ClassifiesLinesThatAreNoDeposits) {
+  const std::regex advice("heading in row .* --accept '(.+)'");
+  for (const auto& [layout, is_held_back, lines] : list_line_cases()) {
+    for (const std::string& line : lines) {
+      const std::string text = fmt::format(fmt::runtime(layout), line);
+      const std::string outcome = describe_rows(text).back();
+      EXPECT_THAT(outcome, HasSubstr(is_held_back ? "heading in row" : "B1 700")) << text;
+      if (!is_held_back) continue;
+      std::smatch match;
+      std::regex_search(outcome, match, advice);
+      EXPECT_THAT(describe_rows(text, {.accepted_cells = {match.str(1)}}).back(),
+                  testing::EndsWith("B1 700"))
+          << text;
+    }
+  }
+}
+
+TEST(BankExportTest, AcceptedHeadingMatchesOtherDatesButNoOtherWords) {
+  const BankExportFormat format{.accepted_cells = {"Tulostettu 8 Jan 2027"}};
+  const std::string rows = "\nid,text,amount\nA1,@,5.00\n";
+  EXPECT_THAT(describe_rows("Tulostettu 9 Feb 2027" + rows, format), ElementsAre("3 A1 500"));
+  for (const char* title : {"Tulostettu 9 Feb 2027 katevaraukset", "Tulostettu 9 Feb 2027,Pending"})
+    EXPECT_THAT(describe_rows(title + rows, format), ElementsAre(HasSubstr("heading in row 1")))
+        << title;
+}
+
 // "Tila" means status, and this bank's code for a pending transfer is 2.
 TEST(BankExportTest, NumericCodeOfUnsettledTransferHoldsItBack) {
   const auto rows = describe_rows("id,text,amount,Tila\nA1,@,5.00,2\n");
