@@ -393,18 +393,37 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | The simulator's `bandwidth*` limit of 1.5 times the bound, and the daily checks of `nights-long` | Stricter than in 0.2.0 |
 | `Repair.AJoinerReportsItsBacklog*`, `Fetcher.AJoinerFinishesItsCatchUp*` | Looser on purpose: standby copies may follow the activation. Member copies and the deadline are still checked |
 | `fast-start`, a new simulation of the old start of `one-section`, without its storm | Its limit was raised from 5 to 15 minutes after a failure. The reviewer restored 5, and it is an expected failure |
-| The checkers' exemption after a partition, and the excuse for lost relays | Stricter. The reviewer shortened the excuse from 149 s to the former 120 s; nobody has checked that edit |
+| The checkers' exemption after a partition, and the excuse for lost relays | Stricter. The reviewer shortened the excuse from 149 s to the former 120 s |
 | `test_replay_reverses_separate_deposit`, `test_import_before_replay_credits_twice` | The same verdicts. The early import is now refused, so a unit test covers the reversal |
-| `test_lost_rotation_empties_history`, `test_restore_orphans_unreplicated_rotation` also erase the nodes' change logs | The same assertions. The log now keeps a rotation, so the old fault no longer lost it; `test_restore_loses_rotation` covers that fault. Not yet checked by a second reader |
+| `test_lost_rotation_empties_history`, `test_restore_orphans_unreplicated_rotation` also erase the nodes' change logs | The same assertions. The log now keeps a rotation, so the old fault no longer lost it; `test_restore_loses_rotation` covers that fault |
 | `test_exhausted_limit_survives_a_crash_and_is_not_exceeded`, formerly `..._and_the_node_stays_a_member`; `TrafficMeterTest.ALimitThatIsSetLater*` | The old ones allowed traffic beyond `monthly_traffic_limit`, and the first required it. Both now allow no byte. The node must be evicted, and return with its chunks |
 | `test_limited_relays_stall_read`: 300 s instead of 400 | Stricter: the unfixed programs passed once with 400 s |
-| `P1.group` bounds each sample by its recorded start, instead of by one interval | Not yet reviewed. Its author holds it stricter for prompt samples; slow ones prove less |
-| The shaper coalesces the TCP segments of one tick, and the runner has a higher priority than the nodes | Not yet reviewed. Loss, queues and lateness still count single packets; receivers on fast links send fewer acknowledgments |
-| `OneWayTest.MemberThatCannotDialKnowsItUntilItCan` waits for the admission before the convergence, both within the same 90 s | Not yet reviewed. Changed after seed 1 failed: it converged after 3 s, by returning peers, and was admitted after 4 |
+| `P1.group` bounds each sample by its recorded start, instead of by one interval | Its author holds it stricter for prompt samples; slow ones prove less |
+| The shaper coalesces the TCP segments of one tick, and the runner has a higher priority than the nodes | Loss, queues and lateness still count single packets; receivers on fast links send fewer acknowledgments |
+| `OneWayTest.MemberThatCannotDialKnowsItUntilItCan` waits for the admission before the convergence, both within the same 90 s | Changed after seed 1 failed: it converged after 3 s, by returning peers, and was admitted after 4 |
 
-## Not yet reviewed: storage
+## Storage
 
 | Change | Effect |
 |---|---|
 | The `bandwidth*` scenarios list the missing replicas before live nodes without relays leave the groups | Stricter: the bound of `bandwidth-short-mixed` falls from 106 to 81 s. The old list had copies that are never due, so the run did not end |
 | The simulated store reports how many chunks have left it without a removal, as the real one does | `LeaveVerdict.IsWithdrawnForALossThat*` is unchanged and passes with it. Unread corruption is a new expected failure |
+
+## Second reading of `1dede22` to `3825b90`
+
+By a developer (a model) who wrote none of the changes, from their diffs. Added cases, removed markers and moved set-up are omitted.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| `5506cb4`: samples record their start | Yes: a sample can outlast its interval | Sound. Arrival times are tighter for prompt samples. A new node refutes a rank only up to the next whole sample: slightly looser, and all that the record proves |
+| `5506cb4`: the runner's priority | Probably; that record is gone | The same limits, and the same priority for nodes and clients. It is unproved that the failures of `P5.silence` were the runner's |
+| `74db316`: coalesced segments | Yes: its runs were invalid, not failed | As strict: rate, queue and loss apply first, and a frame is as late as its earliest packet. CPU figures are not comparable with earlier ones |
+| `bandwidth*` lists missing replicas earlier | Yes: it awaited copies that are never due | The same factor, on a lower bound |
+| `MemberThatCannotDialKnowsItUntilItCan` | Yes: it assumed an order | As strict: both conditions within the same 90 s |
+| Two rotation tests erase the change logs | Their fault no longer lost the rotation | As strict |
+| `test_exhausted_limit_*`, `TrafficMeterTest` | Yes: they allowed traffic beyond the limit | Stricter on bytes. The node's membership is given up by the product, not by the test |
+| `test_limited_relays_stall_read`, `Source.ItsHandoffKeeps*` | No | Stricter |
+| The simulated store's count of losses; the simulated transport's progress | They follow the product | No assertion changed. The simulated count is immediate, so `IsWithdrawnForALossThat*` does not test how soon a real store notices |
+| `8b78e26`: the relay excuse | Yes: 149 s exceeded the former window | Stricter: the fault must lie within the sample's settling time |
+| `ad8a127`: a mutation's anchor | Yes: it no longer matched | The same mutation |
+| `1c22090`: `test_ranged_get_deadlocks` | Yes: it passed if every `get` failed | Stricter, though one success of 30 suffices |

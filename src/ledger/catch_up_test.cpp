@@ -378,6 +378,13 @@ TEST_F(DepartureTest, RestoreWaitsForNodesThatHaveReturned) {
   EXPECT_THAT(open_account(), fails_with(ErrorCode::kUnavailable));
 }
 
+TEST_F(DepartureTest, RestoreWaitsForNodesThatHaveReturnedSinceLastCensus) {
+  for (sim::NodeHost& host : leavers) host.get_replicator().cancel_leaving();
+  world.run_for(1min);
+  restore_without_leavers();
+  EXPECT_KNOWN_BUG(!open_account().has_value());
+}
+
 TEST_F(DepartureTest, RepeatedReportsCannotFillChangeLog) {
   EXPECT_THAT(call(payer, wire::ReportDepartureRequest()), fails_with(ErrorCode::kNotFound));
   for (int index = 0; index < 20; ++index) {

@@ -1,6 +1,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include "testing/support/known_bug.hpp"
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/transport_fixture.hpp"
 
@@ -92,6 +93,19 @@ TEST_F(ConnectionPoolTest, IdleTimeoutEndsOnlyACallWithoutProgress) {
   options.timeout = 50ms;
   EXPECT_THAT(call(client, server.destination, kHang, {}, options),
               fails_with(ErrorCode::kTimeout, "timed out"));
+}
+
+TEST_F(ConnectionPoolTest, IdleTimeoutEndsUnansweredCallOnBusyConnection) {
+  const Peer server = start_peer();
+  const Peer client = start_peer({.download_rate_limit = 300 * kKiB});
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
+  CallOptions options = make_options(2s);
+  options.is_idle_timeout = true;
+  const auto unanswered_call = start_call(client, server.destination, kHang, {}, options);
+  // The downloads take about three times `options.timeout`.
+  for (int index = 0; index < 2; ++index)
+    ASSERT_THAT(call(client, server.destination, kDownload), succeeds());
+  EXPECT_KNOWN_BUG(unanswered_call.is_done());
 }
 
 TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {

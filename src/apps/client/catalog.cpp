@@ -95,6 +95,32 @@ Task<Result<>> Catalog::replicate_key_records() {
   co_return {};
 }
 
+std::set<ChunkAddress> Catalog::list_missing_records() const {
+  std::set<ChunkAddress> addresses = log_.get_absent_addresses();
+  std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
+  return addresses;
+}
+
+Task<Result<size_t>> Catalog::accept_lost_records() {
+  const std::set<ChunkAddress> addresses = list_missing_records();
+  for (const ChunkAddress& address : addresses) {
+    const auto probe_record = [&] { return session_->get_client().probe_chunk(address); };
+    CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
+                        co_await session_->get_retry_policy().run_with_retries(probe_record));
+    if (!probe.holders.empty()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "catalog record {} is not lost, but on {}; repeat the command",
+                           address.to_hex(), format_count(probe.holders.size(), "node"));
+    }
+  }
+  const CipherKey catalog_key = session_->get_secret().derive_catalog_key();
+  for (const ChunkAddress& address : addresses)
+    CO_RETURN_IF_ERROR(co_await log_.append_record(encrypt_loss_record(catalog_key, address)));
+  CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+  CO_RETURN_IF_ERROR(co_await log_.replicate_appended_records());
+  co_return addresses.size();
+}
+
 Result<> Catalog::check_listing() const {
   if (!synchronization_) {
     const Error& error = synchronization_.error();
@@ -103,10 +129,12 @@ Result<> Catalog::check_listing() const {
         "uploads from other computers may be missing: the ledger's catalog was not read: {}",
         error.message);
   }
-  if (log_.get_absent_count() > 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "uploads may be missing: no node supplies {} of the catalog",
-                      format_count(log_.get_absent_count(), "record"));
+  if (const size_t missing_count = list_missing_records().size(); missing_count > 0) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "uploads may be missing: no node supplies {} of the catalog; run `larkspur repair --all` "
+        "on the account's other computers, and if this persists, add --accept-lost-records",
+        format_count(missing_count, "record"));
   }
   if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys() ||
       has_all_earlier_generations(*session_)) {

@@ -23,7 +23,7 @@ class Catalog {
   const CatalogIndex& get_index() const { return index_; }
   bool is_synchronized() const { return synchronization_.has_value(); }
   size_t get_unreadable_count() const {
-    return log_.get_absent_count() + index_.get_undecrypted_count();
+    return list_missing_records().size() + index_.get_undecrypted_count();
   }
   // Fails if the index may lack an upload.
   Result<> check_listing() const;
@@ -45,6 +45,9 @@ class Catalog {
   Task<Result<>> replicate_link(Link link);
   // Stores on the nodes again the records that lead to earlier catalog keys.
   Task<Result<>> replicate_key_records();
+  // Records for all homes that the missing records are lost, so that check_listing ignores them,
+  // and returns their count. Fails unless each member and standby answers that it has no copy.
+  Task<Result<size_t>> accept_lost_records();
 
  private:
   Catalog(Session& session, CatalogLog log)
@@ -55,6 +58,8 @@ class Catalog {
   // which every holder of the current secret reads them too.
   Task<Result<>> add_missing_keys();
   Task<Result<>> append_key_record(Secret other_secret);
+  // Returns the absent records whose loss the owner has not accepted.
+  std::set<ChunkAddress> list_missing_records() const;
   Task<Result<>> wait_for_lease(uint64_t lease_id);
   Task<Change> compute_modification(const std::string& link, const Modifier& modify) const;
   Result<wire::CatalogEntry> get_upload(const std::string& link) const;

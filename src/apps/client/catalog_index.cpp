@@ -78,6 +78,13 @@ std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secre
   return encrypt_catalog_entry(secret.derive_catalog_key(), entry);
 }
 
+std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address) {
+  wire::CatalogEntry entry;
+  entry.set_previous_catalog_key(catalog_key.to_bytes());
+  entry.set_lost_record_address(lost_address.to_bytes());
+  return encrypt_catalog_entry(catalog_key, entry);
+}
+
 bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record) {
   return RecordCipher(catalog_key).decrypt_record(record).has_value();
 }
@@ -136,6 +143,8 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
       }
       ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
       decrypted_addresses_.insert(address);
+      if (const auto lost_address = ChunkAddress::from_bytes(entry.lost_record_address()))
+        lost_addresses_.insert(*lost_address);
       if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
         key_record_addresses_.insert(address);
         if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);

@@ -13,6 +13,8 @@ namespace larkspur::client_app {
 std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry);
 // Returns the record through which `secret` leads to the catalog key of `earlier_secret`.
 std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret);
+// Returns the record which states that the owner has accepted the loss of record `lost_address`.
+std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address);
 bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record);
 // Returns `record`, followed by the other records of its entry if one of `catalog_keys` decrypts
 // it.
@@ -52,6 +54,9 @@ class CatalogIndex {
   const std::map<int64_t, Amount>& get_counted_charges() const { return counted_charges_; }
   const std::set<ChunkAddress>& get_decrypted_addresses() const { return decrypted_addresses_; }
   const std::set<ChunkAddress>& get_key_record_addresses() const { return key_record_addresses_; }
+  bool is_loss_accepted(const ChunkAddress& address) const {
+    return lost_addresses_.contains(address);
+  }
 
   // Returns the oldest upload first.
   std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
@@ -90,6 +95,7 @@ class CatalogIndex {
   std::map<int64_t, Amount> counted_charges_;
   std::set<ChunkAddress> decrypted_addresses_;
   std::set<ChunkAddress> key_record_addresses_;
+  std::set<ChunkAddress> lost_addresses_;
   std::map<ChunkAddress, std::string> undecrypted_records_;
   std::map<std::string, Item> items_;                        // By link.
   std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.

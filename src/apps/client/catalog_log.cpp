@@ -73,12 +73,12 @@ Result<> CatalogLog::read_home(Database& database) {
       "SELECT address, value, is_at_ledger FROM catalog_records", {}, [&](const Row& row) {
         const auto address = ChunkAddress::from_bytes(row.get_bytes(0));
         const bool is_intact = address && add_record(*address, std::string(row.get_bytes(1)));
-        if (row.get_integer(2) == 0) return;
-        if (is_intact) {
-          addresses_at_ledger_.insert(*address);
-        } else {
-          // Listing the whole log again replaces the home's damaged copy.
+        if (!is_intact) {
+          // Listing the whole log again replaces the home's damaged copy, or supplies an absent
+          // record that another home has since sent to the ledger.
           cursor_.Clear();
+        } else if (row.get_integer(2) != 0) {
+          addresses_at_ledger_.insert(*address);
         }
       });
 }

@@ -21,8 +21,8 @@ class CatalogLog {
   Records take_new_records() { return std::exchange(new_records_, {}); }
   // With these keys, a record whose group does not answer is stored as another variant.
   void set_catalog_keys(std::vector<CipherKey> keys) { catalog_keys_ = std::move(keys); }
-  // Returns the number of records of which only the address is known.
-  size_t get_absent_count() const { return absent_addresses_.size(); }
+  // Returns the records of which only the address is known.
+  const std::set<ChunkAddress>& get_absent_addresses() const { return absent_addresses_; }
 
   // Exchanges the records that the home or the ledger lacks, in one request if none does. With
   // `request_timeout`, it does not wait through an outage of the ledger.

@@ -202,11 +202,16 @@ class CommandLine : public CommandBuilder {
     CLI::App& repair = add_action(
         get_root(), "repair", "Store lost chunks again, and add parity to an upload that has none",
         "LINK", [this] {
-          return run(choose_check_access(), run_repair, verify_.link, verify_.checks_all);
+          return run(choose_check_access(), run_repair, verify_.link, verify_.checks_all,
+                     accepts_lost_records_);
         });
     repair.add_option("LINK", verify_.link, kLinkDescription);
     repair.add_flag("--all", verify_.checks_all,
                     "Repair every upload of the catalog, in place of LINK");
+    repair
+        .add_flag("--accept-lost-records", accepts_lost_records_,
+                  "Continue without the catalog records that no node has")
+        ->needs("--all");
     add_spending_options(repair);
     add_transfer_options(repair);
 
@@ -280,6 +285,7 @@ class CommandLine : public CommandBuilder {
   std::string new_name_;
   GetOptions get_;
   VerifyOptions verify_;
+  bool accepts_lost_records_ = false;
   uint64_t offset_ = 0;
   std::optional<uint64_t> length_;
 };

@@ -91,8 +91,21 @@ Task<Result<>> repair_references(Session& session, Catalog& catalog,
                        format_count(missing.size() - restored.size(), "chunk"));
 }
 
-Task<Result<>> repair_catalog(Session& session) {
+void report_lost_records(size_t lost_count, CommandOutput& output) {
+  output.json["lost_record_count"] = lost_count;
+  if (lost_count == 0) return;
+  output.text += fmt::format(
+      "Accepted the loss of {} of the catalog. Uploads may be unlisted, and a name may lead to an "
+      "earlier link of its project; `put` those sources again.\n",
+      format_count(lost_count, "record"));
+}
+
+Task<Result<>> repair_catalog(Session& session, bool accepts_lost_records) {
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
+  if (accepts_lost_records) {
+    CO_ASSIGN_OR_RETURN(const size_t lost_count, co_await catalog.accept_lost_records());
+    report_lost_records(lost_count, session.get_report().get_output());
+  }
   const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
   const std::vector<std::string> names = list_unique_names(uploads);
   Report& report = session.get_report();
@@ -123,12 +136,13 @@ Task<Result<>> repair_catalog(Session& session) {
 
 }  // namespace
 
-Task<Result<>> run_repair(Session& session, std::optional<std::string> link, bool repairs_all) {
+Task<Result<>> run_repair(Session& session, std::optional<std::string> link, bool repairs_all,
+                          bool accepts_lost_records) {
   if (link.has_value() == repairs_all) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "repair requires either LINK or --all; see --help");
   }
-  if (repairs_all) co_return co_await repair_catalog(session);
+  if (repairs_all) co_return co_await repair_catalog(session, accepts_lost_records);
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(session, *link));
   co_return co_await repair_upload(session, location, session.get_report().get_output());
 }

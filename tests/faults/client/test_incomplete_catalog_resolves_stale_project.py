@@ -12,6 +12,12 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_clips
 from harness.formats import corrupt_all_copies, execute_sql
 
+ACCEPT_COMMAND = ("repair", "--all", "--accept-lost-records")
+
+
+def list_names(client, *arguments):
+    return sorted(entry["name"] for entry in client.run_command("ls", *arguments)["entries"])
+
 
 @pytest.fixture
 def homes(stack, directory):
@@ -52,8 +58,8 @@ def test_put_forks_project(homes, directory):
     )
 
 
-@pytest.mark.slow
-def test_missing_record_fails_names(stack, directory):
+def lose_newest_records(stack, directory):
+    """Afterwards, only the home `laptop` has the records that add card B to the project."""
     network = start_network(stack, directory, 5)
     laptop = network.create_client("laptop", BALANCE)
     cards = [write_clips(directory / name, "clip.mov") for name in "ABC"]
@@ -64,6 +70,12 @@ def test_missing_record_fails_names(stack, directory):
     network.run_command("reconcile", "--no-payouts")
     rows = execute_sql(laptop.home / "state.sqlite", "SELECT address FROM catalog_records")
     corrupt_all_copies(network.directory, [address for (address,) in rows])
+    return network, laptop, cards, link
+
+
+@pytest.mark.slow
+def test_missing_record_fails_names(stack, directory):
+    network, laptop, cards, link = lose_newest_records(stack, directory)
     editor, recovery = network.recover_client("editor", network.copy_recovery_kit(laptop))
     for command in (
         ("get", "Film", directory / "copy"),
@@ -76,3 +88,42 @@ def test_missing_record_fails_names(stack, directory):
     assert recovery.output["upload_count"] is None
     editor.run_command("get", link, directory / "copy")
     assert editor.run_command("put", cards[2], "--verify")["safe_to_erase"]
+
+
+@pytest.mark.slow
+def test_accepted_loss_unblocks_names(stack, directory):
+    network, laptop, cards, _ = lose_newest_records(stack, directory)
+    kit_path = network.copy_recovery_kit(laptop)
+    editor, _ = network.recover_client("editor", kit_path)
+    outcome = editor.try_command("repair", "--all")
+    assert "--accept-lost-records" in outcome.output["error"]["message"]
+    assert editor.run_command(*ACCEPT_COMMAND)["lost_record_count"] == 1
+    editor.run_command("put", cards[2], "--into", "Film")
+    other, recovery = network.recover_client("other", kit_path)
+    assert recovery.output["upload_count"] == 1
+    other.run_command("rename", "Film", "Renamed")
+    # A record that returns after its loss was accepted counts again.
+    laptop.run_command("repair", "--all")
+    assert list_names(editor) == ["Film", "Renamed"]
+    assert list_names(laptop, "Film") == ["A", "B"]
+    assert list_names(laptop, "Renamed") == ["A", "C"]
+
+
+@pytest.mark.slow
+def test_loss_is_not_accepted_during_outage(stack, directory):
+    network, laptop, _, _ = lose_newest_records(stack, directory)
+    editor, _ = network.recover_client("editor", network.copy_recovery_kit(laptop))
+    network.stop_nodes(range(5))
+    outcome = editor.try_command(*ACCEPT_COMMAND, "--retry-for", "3s")
+    assert outcome.exit_status == 75, describe_outcome(outcome)
+    network.start_nodes(range(5))
+    assert editor.try_command("ls", "Film").get_error_code() == "unavailable"
+
+
+def test_record_from_other_home_unblocks_names(stack, directory):
+    network, laptop, _, _ = lose_newest_records(stack, directory)
+    editor, _ = network.recover_client("editor", network.copy_recovery_kit(laptop))
+    # With a cursor that the restored log lacks, `ls` sends the record, but only to the ledger.
+    execute_sql(laptop.home / "state.sqlite", "UPDATE catalog_cursor SET sequence = 1000")
+    laptop.run_command("ls")
+    assert list_names(editor, "Film") == ["A", "B"]

@@ -5,9 +5,11 @@ In the control, the recovery starts from the newest kit.
 
 import shutil
 
+import pytest
+
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
-from harness.footage import write_random_file
+from harness.footage import write_clips, write_random_file
 
 
 def rotate_with_treasurer(network, client):
@@ -63,4 +65,22 @@ def test_disabled_kit_replaces_valid_secret(stack, directory):
     assert_no_bug(
         outcomes["ls"].exit_status != 0 or outcomes["recovery"].exit_status != 0,
         "; ".join(f"{name}: {describe_outcome(outcome)}" for name, outcome in outcomes.items()),
+    )
+
+
+@pytest.mark.known_bug
+def test_undecrypted_record_resolves_stale_project(stack, directory):
+    network = start_network(stack, directory, 5)
+    desktop = network.create_client("desktop", BALANCE)
+    first_kit = shutil.copy(desktop.home / "recovery-kit.txt", directory / "first-kit")
+    desktop.run_command("put", write_clips(directory / "A", "clip.mov"), "--into", "Film")
+    desktop.run_command("key", "rotate")
+    desktop.run_command("put", write_clips(directory / "B", "clip.mov"), "--into", "Film")
+    laptop, _ = network.recover_client("laptop", desktop.kit_copy_path if IS_CONTROL else first_kit)
+    rotate_with_treasurer(network, laptop)
+    outcome = laptop.try_command("get", "Film", directory / "copy")
+    names = sorted(path.name for path in (directory / "copy").glob("*"))
+    assert_no_bug(
+        outcome.exit_status == 0 and names != ["A", "B"],
+        f"get succeeded with {names}: {outcome.stderr!r}",
     )
