@@ -94,8 +94,8 @@ bool CatalogLog::add_record(const ChunkAddress& address, const std::string& valu
 }
 
 Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) {
+  requested_addresses_.clear();
   CO_RETURN_IF_ERROR(co_await exchange_records({}, request_timeout));
-  co_await fetch_absent_records();
 
   std::vector<wire::SyncCatalogRequest> requests;
   for (const auto& [address, value] : records_) {
@@ -118,6 +118,7 @@ Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) 
 Task<> CatalogLog::fetch_absent_records() {
   TaskScope fetches(session_->get_loop());
   for (const ChunkAddress& address : std::set(absent_addresses_)) {
+    if (!requested_addresses_.insert(address).second) continue;
     co_await fetches.wait_until_fewer_than(kMaxConcurrentFetchCount);
     fetches.spawn(fetch_absent_record(address));
   }
@@ -240,6 +241,7 @@ Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
     has_more = page.has_more();
     CO_RETURN_IF_ERROR(co_await apply_page(std::move(page)));
   }
+  co_await fetch_absent_records();
   co_return *std::move(first_page);
 }
 

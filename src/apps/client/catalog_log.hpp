@@ -67,6 +67,8 @@ class CatalogLog {
   Records records_;
   Records new_records_;
   std::set<ChunkAddress> absent_addresses_;
+  // The absent records that the nodes were asked for since the last `synchronize` began.
+  std::set<ChunkAddress> requested_addresses_;
   std::set<ChunkAddress> addresses_at_ledger_;   // Of the records that the ledger has intact.
   std::set<ChunkAddress> replicated_addresses_;  // For which this home has seen receipts.
   std::map<ChunkAddress, wire::Signed> unused_proofs_;

@@ -16,7 +16,8 @@ ACCEPT_COMMAND = ("repair", "--all", "--accept-lost-records")
 
 
 def list_names(client, *arguments):
-    return sorted(entry["name"] for entry in client.run_command("ls", *arguments)["entries"])
+    key = "path" if arguments else "name"
+    return sorted(entry[key] for entry in client.run_command("ls", *arguments)["entries"])
 
 
 @pytest.fixture
