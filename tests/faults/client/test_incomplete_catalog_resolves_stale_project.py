@@ -106,8 +106,8 @@ def test_accepted_loss_unblocks_names(stack, directory):
     # A record that returns after its loss was accepted counts again.
     laptop.run_command("repair", "--all")
     assert list_names(editor) == ["Film", "Renamed"]
-    assert list_names(laptop, "Film") == ["A", "B"]
-    assert list_names(laptop, "Renamed") == ["A", "C"]
+    assert list_names(laptop, "Film") == ["A", "A/clip.mov", "B", "B/clip.mov"]
+    assert list_names(laptop, "Renamed") == ["A", "A/clip.mov", "C", "C/clip.mov"]
 
 
 @pytest.mark.slow
@@ -127,4 +127,4 @@ def test_record_from_other_home_unblocks_names(stack, directory):
     # With a cursor that the restored log lacks, `ls` sends the record, but only to the ledger.
     execute_sql(laptop.home / "state.sqlite", "UPDATE catalog_cursor SET sequence = 1000")
     laptop.run_command("ls")
-    assert list_names(editor, "Film") == ["A", "B"]
+    assert list_names(editor, "Film") == ["A", "A/clip.mov", "B", "B/clip.mov"]
