@@ -427,3 +427,12 @@ By a developer (a model) who wrote none of the changes, from their diffs. Added 
 | `8b78e26`: the relay excuse | Yes: 149 s exceeded the former window | Stricter: the fault must lie within the sample's settling time |
 | `ad8a127`: a mutation's anchor | Yes: it no longer matched | The same mutation |
 | `1c22090`: `test_ranged_get_deadlocks` | Yes: it passed if every `get` failed | Stricter, though one success of 30 suffices |
+
+## Not yet reviewed: skipped under Wine only
+
+| Test | Reason |
+|---|---|
+| `test_ordinary_card_is_safe_to_erase_and_returns_identical`, exFAT and NTFS | Wine's `CreateFileW` truncates a new name to 255 bytes of UTF-8, also in a standalone C program on an exFAT drive where Linux stores 255 characters. The ext4 case still runs |
+| `test_update_adds_files_below_a_bind_mount`, `test_sparse_file_fits_a_smaller_drive` | wineserver opens files outside the test's mount namespace: Wine's own `cmd /c copy` also bypasses a bind mount |
+| `test_listed_symbolic_link_is_judged_by_its_target` | Wine's `GetFileAttributesW` reports a symbolic link as a regular file. The verdict is still denied, but names the link instead of its target |
+| `test_refused_names_are_escaped_also_on_a_second_drive` | Its source has `:` and `?` in names, which Wine refuses to open, so the setup's `put` fails with `source_unreadable` |
