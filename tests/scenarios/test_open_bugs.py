@@ -22,9 +22,12 @@ SIMULATION_TIMEOUT_S = 4 * 3600
     "scenario",
     [
         "absent-holders",
+        "disk-faults",
+        "forwarder-failures",
         "overload --set parameters.relayed_nodes='off'",
         "overload-churn",
         "partitions",
+        "resumed-uploads",
         "slow-downlinks",
     ],
 )
