@@ -1,4 +1,4 @@
-# On saturated cores, a node whose port had closed withdrew late (open)
+# On saturated cores, a node whose port had closed withdrew late (partly fixed)
 
 **Found by:** a developer (a model), with the scenario `partitions`.
 
@@ -11,4 +11,25 @@ Servers behind the partition or without CPU time leave rounds inconclusive. Unde
 **Attempt:** A member whose last pass is over 50 s old ran its attempts concurrently and skipped the wait. Of 16 simulated cases, 2 instead of 10 then took over 120 s,
 and the slowest 133 s instead of 220. It was not kept: it adds dials under overload, was not run in a mass start, and would not have applied to the real case.
 
-**Tests:** `PartitionTest.NodesOnASaturatedCoreWithdraw…`, an expected failure; scenario `partitions`.
+**A second cause:** The real node was on the majority side, and partitions were in force for 105 of its 130 s. Rounds prefer witnesses without recent
+contact, which include those behind a partition, and so does every retry. A trace of the simulated section shows consecutive rounds with no report from 6 servers,
+also on a node that announces no overload. That fits the real case, but is an inference: the real log has no lines about rounds.
+
+**Fix:** After an inconclusive round, or a failed one under overload, a dialable node asks its 6 most recent contacts, connected ones first, at intervals of 1 s.
+Their pass is inconclusive, because a stateful NAT admits them. Under overload, further rounds skip the wait only once a server has reported a dropped or refused dial.
+Withdrawal still takes two rounds of three reports. In 16 simulated cases per row, no node with an open port withdrew:
+
+| CPU time per handshake | Over 120 s, before | After | Slowest, before | After |
+|---|---|---|---|---|
+| no CPU limit | 0 | 0 | 73 s | 60 s |
+| 4 ms | 6 | 0 | 144 s | 119 s |
+| 7 ms | 13 | 3 | 169 s | 135 s |
+| 10 ms | 15 | 5 | 199 s or more | 192 s |
+
+**Cost:** Under overload, an inconclusive round is followed by up to 6 more dial-back requests.
+
+**Still open:** A delayed witness reports its timeout as inconclusive, so no round fails while all are delayed, as after the healing. Skipping the wait without any report
+gave 0, 0, 0 and 9 late cases. It was not kept, because healthy nodes would check continuously under overload. `partitions` has not been run with the fix.
+
+**Tests:** `PartitionTest.NodesOnASaturatedCoreWithdraw…` fails without the fix, and now also checks the nodes with open ports.
+`PartitionTest.NodesWithdraw…AllWitnessesAreDelayed` is an expected failure. Scenario `partitions`.

@@ -19,4 +19,24 @@ slow nodes' uplinks are full, because they still serve others.
 **Fix:** None. Declining to serve before the first own transfer has ended was rejected on paper: the two or three chunks that a slow node
 admits at once already fill its uplink for 30 to 50 s. [repair-on-slow-links.md](repair-on-slow-links.md) has the earlier attempts.
 
+**Breakdown of two later runs,** for a slow node with a large backlog, from the shaper's and the node's counters. 1 MiB takes 5.6 s:
+
+| | Passed, 315 s | Failed, 360 s |
+|---|---|---|
+| Stored chunks (43 and 49 MiB) | 240 s | 274 s |
+| Idle downlink in the first 10 s (detection) | 3 s | 5 s |
+| Idle downlink while the uplink is full (the next 155 and 125 s) | 31 s | 43 s |
+| Received by the node but not stored: messages and any aborted transfers | 18 s | 17 s |
+| On the link but not counted by the node, such as packet headers | 14 s | 14 s |
+| Duplicate chunks | 0 s | 0 s |
+| Idle later, mostly in the last inventory interval | 9 s | 7 s |
+
+The counters do not separate standby copies. Once the uplink has drained, the downlink is 99% used, so the product's largest share is that a slow node serves others.
+In the failed run it had counted 6 MiB as sent 5 s after the kills, when 0.1 MiB had passed its link. It had served 9 MiB, or 150 s of its uplink,
+by the time its first fetch ended, before which `check_spare_link` cannot decline. So the payload pool's limit does not bound the bytes in socket buffers. Probably the
+congestion windows date from the fast link, which the scenario replaces 10 s before the kills. Untried: holding a repair read's permit until the peer has acknowledged
+the payload. That changes the transport, and needs the test bed.
+
+`bandwidth-short-mixed` has [another cause](bug-short-repair-misses-its-limit.md): it sends exactly the missing bytes, and the most endangered chunks get their first copy after 50 s.
+
 **Tests:** `tests/scenarios/test_open_bugs.py`.

@@ -17,6 +17,10 @@ constexpr int kMaxUnprovenRoundCount = 4;
 // A caller shortens the delay after an inconclusive check by at most this factor.
 constexpr int kMaxCallerSpeedup = 10;
 
+bool has_accepted_dial(const RoundResult& result) {
+  return result.has_stalled_dial || result.failure == wire::DIAL_OUTCOME_UNANSWERED;
+}
+
 std::string describe_failure(const RoundResult& result, bool is_stateful, const Endpoint& checked,
                              uint16_t listen_port) {
   const std::string dialled = result.observed_address.is_unspecified()
@@ -137,6 +141,7 @@ Task<> SelfCheck::run_checks() {
   while (true) {
     const TimePoint start_time = view_.get_time();
     const int old_unproven_count = unproven_round_count_;
+    const bool used_recent_contacts = needs_recent_contacts_;
     const RoundReport report = co_await run_round();
     check_time_ = view_.get_time();
     const bool is_inconclusive = report.outcome == wire::DIAL_OUTCOME_INCONCLUSIVE;
@@ -153,7 +158,9 @@ Task<> SelfCheck::run_checks() {
       delay = std::min(delay, kRedialDelay);
     }
     if (is_inconclusive && state_.is_dialable() && view_.health.is_overloaded()) {
-      delay = kSelfCheckInterval;
+      // Without a reported failure, overload permits only one additional round.
+      if (!needs_recent_contacts_ || (used_recent_contacts && !has_failure_report_))
+        delay = kSelfCheckInterval;
     } else if (is_inconclusive && state_.is_undialable() && !view_.health.is_overloaded()) {
       // A round among dead contacts can take a minute, which counts toward the delay.
       delay = std::max<Duration>(delay - (check_time_ - start_time), 0s);
@@ -190,6 +197,9 @@ Task<RoundReport> SelfCheck::run_round() {
   size_t failure_limit = get_failure_limit(plan);
   const Endpoint endpoint = get_checked_endpoint();
   RoundResult result = co_await run_plan(plan, failure_limit);
+  update_retry_state(result, failure_limit);
+  // A stateful NAT admits a recent contact, so its pass is inconclusive.
+  if (result.dialled_address && plan.has_recent_contacts) co_return report;
   if (result.dialled_address && plan.needs_neighbor_round())
     co_await run_neighbor_round(plan, failure_limit, result, report);
   has_earlier_process_ |=
@@ -211,6 +221,15 @@ Task<RoundReport> SelfCheck::run_round() {
     if (!is_dialable_after(report)) add_failed_witnesses(result.failed_witnesses);
   }
   co_return report;
+}
+
+void SelfCheck::update_retry_state(const RoundResult& result, size_t failure_limit) {
+  if (result.dialled_address || !state_.is_dialable()) {
+    needs_recent_contacts_ = has_failure_report_ = false;
+  } else {
+    needs_recent_contacts_ |= result.failure_count < failure_limit || view_.health.is_overloaded();
+    has_failure_report_ |= result.failure_count > 0 && !has_accepted_dial(result);
+  }
 }
 
 // A neighbor's pass says nothing about a perimeter firewall, but its dropped dial refutes a pass.
@@ -270,8 +289,7 @@ Task<std::optional<RoundResult>> SelfCheck::recheck_failed_witnesses(Endpoint en
   if (failed_witnesses_.size() > 1) {
     RoundResult result = co_await rounds_.run_round(plan_round_with(failed_witnesses_), endpoint,
                                                     failed_witnesses_.size());
-    if (!result.dialled_address && result.failure_count > 1 && !result.has_stalled_dial &&
-        result.failure != wire::DIAL_OUTCOME_UNANSWERED) {
+    if (!result.dialled_address && result.failure_count > 1 && !has_accepted_dial(result)) {
       co_return result;
     }
   }
@@ -286,6 +304,10 @@ bool SelfCheck::prefers_v4() const {
 
 Task<RoundPlan> SelfCheck::prepare_plan() {
   const bool uses_v4 = prefers_v4();
+  if (needs_recent_contacts_ && state_.is_dialable()) {
+    RoundPlan plan = plan_recent_contact_round(view_, seeds_, uses_v4);
+    if (plan.is_full()) co_return plan;
+  }
   if (state_.choose_witnesses() == WitnessChoice::kContacted && inconclusive_count_ == 0) {
     co_return plan_contacted_round(view_, seeds_, uses_v4);
   }

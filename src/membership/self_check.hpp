@@ -46,6 +46,7 @@ class SelfCheck {
  private:
   Task<> run_checks();
   Task<RoundReport> run_round();
+  void update_retry_state(const RoundResult& result, size_t failure_limit);
   // Checks the pass in `result` with neighbors. If they refute it, the arguments describe their
   // round.
   Task<> run_neighbor_round(RoundPlan& plan, size_t& failure_limit, RoundResult& result,
@@ -79,7 +80,10 @@ class SelfCheck {
   bool is_running_ = false;
   bool has_earlier_process_ = false;  // Whether one is known to have run at this endpoint.
   bool has_fetched_contacts_ = false;
-  int unproven_round_count_ = 0;  // Since the last failure.
+  // Both describe the rounds of a dialable node since its last nonce arrived.
+  bool needs_recent_contacts_ = false;  // One was inconclusive, or failed under overload.
+  bool has_failure_report_ = false;     // A server reported a dropped or refused dial.
+  int unproven_round_count_ = 0;        // Since the last failure.
   std::optional<Endpoint> confirmed_endpoint_;
   RoundResult last_failure_;
   std::string reason_;

@@ -93,6 +93,21 @@ RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, boo
   return plan;
 }
 
+RoundPlan plan_recent_contact_round(const LocalView& view, const SeedList& seeds, bool uses_v4) {
+  RoundPlan plan;
+  std::vector<Option> options = list_options(view, seeds, uses_v4, false, plan);
+  std::ranges::sort(options, std::greater(), [&](const Option& option) {
+    return std::tuple(view.context.transport.is_connected(option.record->key), option.contact_time,
+                      seeds.get_witness_rank(*option.record));
+  });
+  for (const Option& option : options) {
+    if (option.contact_time != kNever && plan.attempts.size() < kMaxAttemptCount)
+      plan.attempts.push_back({option.record, nullptr});
+  }
+  plan.has_recent_contacts = true;
+  return plan;
+}
+
 RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses) {
   RoundPlan plan;
   for (const RecordPtr& witness : witnesses) plan.attempts.push_back({witness, nullptr});
@@ -150,7 +165,9 @@ Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
   attempts.reserve(round.plan.attempts.size());
   for (const RoundAttempt& attempt : round.plan.attempts) attempts.push_back(run_attempt(attempt));
   // Under overload, or if one report suffices, an attempt waits for the previous dial's timeout.
-  const bool is_sequential = failure_limit == 1 || view_.health.is_overloaded();
+  // Recent contacts are exempt from the first rule, because a round has already been inconclusive.
+  const bool is_sequential =
+      failure_limit == 1 || (view_.health.is_overloaded() && !round.plan.has_recent_contacts);
   const Duration hedge_delay = kSeedHedgeDelay + (is_sequential ? kWitnessDialTimeout : 0s);
   std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
   round.result.is_proven |= round.evidence.has_proof(true);

@@ -25,6 +25,8 @@ struct RoundPlan {
   bool has_unknown_contacts = false;
   // Whether usable neighbors, which are the nodes in this node's subnet, were excluded.
   bool omits_neighbors = false;
+  // Whether the servers were chosen for their recent contact, so that only a failure is evidence.
+  bool has_recent_contacts = false;
 
   // Returns whether there are as many attempts as a round allows, each with a server of its own.
   bool is_full() const;
@@ -38,6 +40,9 @@ RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4,
                      bool uses_neighbors = false);
 // Asks contacted nodes, the least recently contacted first, to dial this node themselves.
 RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
+// Asks the most recently contacted nodes, connected ones first. The two plans above prefer nodes
+// without recent contact, which during a partition are the unreachable ones.
+RoundPlan plan_recent_contact_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
 
 // Asks each of `witnesses` to dial this node itself.
 RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses);

@@ -19,6 +19,36 @@ class PartitionTest : public RouterFixture {
     return std::ranges::count(observer.get_router().rank_nearest(0, 16, PositionSet::kActive),
                               node.identity.id, &NodeRecord::id) > 0;
   }
+
+  static bool is_direct(const Member& member) {
+    const RecordPtr record = member.get_router().get_own_record();
+    return record->has_positions() && !record->is_relayed();
+  }
+
+  // Closes 4 ports during a partition of 75 nodes on one core. Returns how many of those nodes are
+  // still direct 120 s later, and expects that all nodes with open ports are.
+  int64_t count_late_withdrawals(Duration handshake_time) {
+    constexpr std::array<size_t, 4> kClosedIndexes = {4, 6, 10, 12};
+    world.get_config().parameters.allows_relayed_nodes = true;
+    for (size_t index = 0; index < 75; ++index)
+      network.start_new_member(index % 3 == 2 ? sim::Firewall::kReject : sim::Firewall::kOpen);
+    EXPECT_TRUE(network.wait_until_converged(1min));
+    sim::Processor& core = world.add_processor({.handshake = handshake_time, .message = 200us});
+    for (Member& member : network.members) member.host.loop.set_processor(core);
+    start_partition();
+    world.run_for(25s);
+    for (const size_t index : kClosedIndexes)
+      network.members[index].host.firewall = sim::Firewall::kDrop;
+    world.run_for(45s);
+    world.get_network().set_partition({});
+    world.run_for(75s);
+    for (const Member& member : network.members) {
+      if (member.host.firewall == sim::Firewall::kOpen)
+        EXPECT_TRUE(is_direct(member)) << member.host.index;
+    }
+    return std::ranges::count_if(kClosedIndexes,
+                                 [&](size_t index) { return is_direct(network.members[index]); });
+  }
 };
 
 TEST_F(PartitionTest, RankingsAreExactBeforeBusyNodesHaveDialledTheOtherSide) {
@@ -55,25 +85,11 @@ TEST_F(PartitionTest, AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing)
 }
 
 TEST_F(PartitionTest, NodesOnASaturatedCoreWithdrawWithinTwoMinutesOnceTheirPortsClose) {
-  constexpr std::array<size_t, 4> kClosedIndexes = {4, 6, 10, 12};
-  world.get_config().parameters.allows_relayed_nodes = true;
-  for (size_t index = 0; index < 75; ++index)
-    network.start_new_member(index % 3 == 2 ? sim::Firewall::kReject : sim::Firewall::kOpen);
-  ASSERT_TRUE(network.wait_until_converged(1min));
-  sim::Processor& core = world.add_processor({.handshake = 7ms, .message = 200us});
-  for (Member& member : network.members) member.host.loop.set_processor(core);
-  start_partition();
-  world.run_for(25s);
-  for (const size_t index : kClosedIndexes)
-    network.members[index].host.firewall = sim::Firewall::kDrop;
-  world.run_for(45s);
-  world.get_network().set_partition({});
-  world.run_for(75s);
-  const auto direct_count = std::ranges::count_if(kClosedIndexes, [&](size_t index) {
-    const RecordPtr record = network.members[index].get_router().get_own_record();
-    return record->has_positions() && !record->is_relayed();
-  });
-  EXPECT_KNOWN_BUG(direct_count == 0);
+  EXPECT_EQ(count_late_withdrawals(7ms), 0);
+}
+
+TEST_F(PartitionTest, NodesWithdrawWithinTwoMinutesAlthoughAllWitnessesAreDelayed) {
+  EXPECT_KNOWN_BUG(count_late_withdrawals(10ms) == 0);
 }
 
 TEST_F(PartitionTest, ReplayedRecordOfADeadPeerRanksOnlyUntilItsDialFails) {
