@@ -11,3 +11,5 @@ chunk by 359 s, and created its catalog entry at 369 s. The likely work in betwe
 
 **The other failed checks:** The cores were 99.8% busy. The stream had saved 629 of 700 MiB, and ran at 5.5 MB/s, when the run ended
 (`P5.endings`, `P5.success`). The P3 checks had undecided cases and no violation. 0.2.0 was not run on two cores for comparison.
+
+**Test:** `resumed-uploads`, in `tests/scenarios/test_open_bugs.py`, had the same symptom on four cores, for 11.1 s.
