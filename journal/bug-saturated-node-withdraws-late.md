@@ -29,7 +29,8 @@ Withdrawal still takes two rounds of three reports. In 16 simulated cases per ro
 **Cost:** Under overload, an inconclusive round is followed by up to 6 more dial-back requests.
 
 **Still open:** A delayed witness reports its timeout as inconclusive, so no round fails while all are delayed, as after the healing. Skipping the wait without any report
-gave 0, 0, 0 and 9 late cases. It was not kept, because healthy nodes would check continuously under overload. `partitions` has not been run with the fix.
+gave 0, 0, 0 and 9 late cases. It was not kept, because healthy nodes would check continuously under overload. With the fix, `partitions` on 8 cores had no late withdrawal and no misplaced copy, but failed the same check in the other direction:
+a relayed node whose port had opened reported `direct` only at the poll 123 s later. That run has no debug log, so the cause is unknown, and no fix was tried.
 
 **Tests:** `PartitionTest.NodesOnASaturatedCoreWithdraw…` fails without the fix, and now also checks the nodes with open ports.
 `PartitionTest.NodesWithdraw…AllWitnessesAreDelayed` is an expected failure. Scenario `partitions`.
