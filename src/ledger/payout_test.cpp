@@ -247,6 +247,37 @@ TEST_F(PayoutTest, CorrectedDepositLeavesEarningsPayable) {
   EXPECT_EQ(export_payout("first").payout().total_amount(), 1000);
 }
 
+TEST_F(PayoutTest, RestoreBeforeCorrectedDepositLeavesEarningsPayable) {
+  run_epoch({100});
+  spend_wrong_deposit(600);
+  serve_without_nodes(copy_database(*database));
+  ASSERT_THAT(finish_restore(""), succeeds());
+  ASSERT_THAT(deposit(get_account(0), 700, "wrong"), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 1000);
+}
+
+TEST_F(PayoutTest, DepositAfterRestoreDoesNotReplaceEarningsThatCoveredReversal) {
+  run_epoch({100});
+  spend_wrong_deposit(600);
+  serve_without_nodes(copy_database(*database));
+  ASSERT_THAT(finish_restore(""), succeeds());
+  ASSERT_THAT(deposit(get_account(0), 9000, "unrelated"), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 400);
+}
+
+TEST_F(PayoutTest, CorrectionDuringRestoreDoesNotReplaceEarningsSpentBeforeReversal) {
+  run_epoch({100});
+  ASSERT_THAT(deposit(get_account(0), 600, "wrong"), succeeds());
+  serve_without_nodes(copy_database(*database));
+  ASSERT_THAT(transfer_to_payer(900, "gift"), succeeds());
+  wire::ReverseDepositRequest reversal;
+  reversal.set_reference("wrong");
+  ASSERT_THAT(call(administrator, reversal), succeeds());
+  ASSERT_THAT(deposit(get_account(0), 9000, "wrong"), succeeds());
+  ASSERT_THAT(finish_restore(""), succeeds());
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
+}
+
 TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatCoveredReversal) {
   run_epoch({100});
   spend_wrong_deposit(600);

@@ -107,17 +107,22 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
   };
 
   for (const sql::Row& row : rows) add_amount(row, -1);
+  // The part of the deficit that a payment or transfer has made final. A reversal's is provisional.
+  int64_t final_deficit = 0;
   for (const sql::Row& row : rows) {
     const std::string& kind = row[0].get_text();
     if (const int64_t deficit = row[3].get_integer(); deficit >= 0) {
       if (row[1].get_integer() > 0) cover_deficit(deficit);
     } else if (kind == "transfer" || kind == "deposit") {
       ASSIGN_OR_RETURN(const bool corrects_deposit, is_correction(connection, account, row));
-      if (!corrects_deposit) cover_deficit(net_earnings - balance);
+      cover_deficit(corrects_deposit ? final_deficit : net_earnings - balance);
     }
     add_amount(row, 1);
+    const bool is_spending = kind == "payment" || (kind == "transfer" && row[1].get_integer() < 0);
+    const int64_t deficit = net_earnings - balance;
+    final_deficit = is_spending ? deficit : std::min(final_deficit, deficit);
   }
-  cover_deficit(net_earnings - balance);
+  cover_deficit(final_deficit);
   return set_unpaid_earnings(connection, account, net_earnings - spent_amount);
 }
 
