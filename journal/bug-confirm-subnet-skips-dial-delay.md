@@ -9,3 +9,5 @@
 **Fix:** Only a relay that the admitted record of the caller names dials at once.
 
 **Tests:** `RelayedNodeTest.StrangerCannotMakeTheSectionDialAtOnce`.
+
+The test fails without the fix: 30 nodes answer at once instead of fewer than 8.

@@ -14,3 +14,5 @@ members and clients; Patroni's API and PostgreSQL serve only TLS.
 a restore.
 
 **Tests:** `test_etcd_accepts_strangers.py` in `tests/faults`.
+
+The test fails if etcd requires no certificate, and separately if PostgreSQL allows plaintext.

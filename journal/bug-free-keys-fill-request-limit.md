@@ -13,3 +13,5 @@ Past that too, each subnet has four small requests.
 32 colluding nodes can still delay transfers, as the threat model says.
 
 **Tests:** `ListenerTest.ServesAnotherSubnetWhileManyKeysFillTheRequestLimit`.
+
+The test fails without the reserve and the four small requests.

@@ -12,3 +12,5 @@ fewest. An unresponsive node gets the lowest rate of the candidates. A claimed r
 counts up to 8 times the next highest one.
 
 **Tests:** `tests/faults/payments/test_full_node_is_always_the_coordinator.py`.
+
+`CoordinatorPoolTest.AClaimedRateCountsUpToEightTimesTheNextHighest` fails without the bound on a claimed rate.

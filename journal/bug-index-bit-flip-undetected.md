@@ -14,3 +14,5 @@ scrubber finds the others. Each put and removal updates one more row.
 
 **Tests.** `CorruptionTest.NoFlippedBit*`, `IndexDamagedWhileOpen*` and `IndexOfVersion2*` in `src/storage/corruption_test.cpp`;
 `tests/faults/storage/test_index_bit_flip_undetected.py`.
+
+`IndexDamagedWhileOpen*` fails without the rebuild at run time.

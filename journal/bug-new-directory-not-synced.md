@@ -11,3 +11,5 @@
 **Cost.** One `fsync` for each call.
 
 **Tests.** `test_start_syncs_the_names_of_existing_directories` in `tests/system/test_node_operation.py`.
+
+The test fails without the sync of the parent.

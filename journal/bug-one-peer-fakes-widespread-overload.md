@@ -9,3 +9,7 @@
 **Fix:** It counts admitted peers, each once, and needs at least three.
 
 **Tests:** `OverloadTest.FalseOverloadOfOnePeerDelaysNoEviction`.
+
+That test still passes if messages are counted again, probably because the node must now also measure a delay itself.
+`LocalHealthTest.WidespreadOverloadRequiresThreeDistinctPeers` then fails. The restriction to admitted peers was not
+disabled.

@@ -11,3 +11,5 @@ key".
 of `check_invariant` in the node and the ledger found none that data of a peer reaches.
 
 **Tests:** `test_lack_of_memory_violates_no_invariant` in `tests/system/test_node_host.py`.
+
+The test fails without the allocator, with "invariant violated".

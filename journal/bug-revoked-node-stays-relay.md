@@ -12,3 +12,7 @@ replace them.
 
 **Tests:** `tests/faults/membership/test_revoked_node_stays_relay.py`,
 `RelayedNodeTest.RevokedRelaysAreReplacedAndNoLongerCalled`.
+
+**Still open:** `PeerTransport::try_relays` calls a revoked relay that an old record names.
+`RelayedNodeTest.RevokedRelayOfAnOldRecordIsNotCalled` is expected to fail. No fix was attempted: callers know revoked
+nodes by id and relays by key, so it probably needs a change of a signed format.

@@ -11,3 +11,5 @@
 **Cost:** Such a drive needs the mount option `umask=077`.
 
 **Tests:** `test_init_refuses_drive_without_private_files` in `tests/system/test_client_account.py`.
+
+The test fails without the check: `init` succeeds.

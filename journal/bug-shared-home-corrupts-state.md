@@ -10,3 +10,5 @@
 system's file is locked. This was not run on NFS.
 
 **Tests:** `StateDatabaseTest.OnlyOneComputerAtATimeUsesTheDatabase`.
+
+The test fails if the other system's lock is ignored.

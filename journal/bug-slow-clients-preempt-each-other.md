@@ -9,3 +9,5 @@
 **Fix:** The oldest slow payloads, up to half of the used memory, are never preempted.
 
 **Tests:** `PayloadPoolTest.PreemptionSparesTheOldestSlowPayloads`.
+
+The test fails without the fix: the oldest payload is preempted.

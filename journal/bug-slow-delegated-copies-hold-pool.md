@@ -12,3 +12,5 @@ them itself.
 **Cost:** An abandoned copy is sent again.
 
 **Tests:** `NodeTest.SlowDelegatedCopiesLeaveThePoolToOthers`.
+
+The test fails without the limit: the copies hold 11 MiB instead of at most 5.

@@ -13,3 +13,5 @@ refusal, and every 30 s while refusals continue.
 connections.
 
 **Tests:** `LedgerTest.StrangersInAnyNumberOfSubnetsLeaveSlotsToAnAccountWithFunds`.
+
+The test fails without the reserved slots.

@@ -241,6 +241,34 @@ TEST_F(RelayedNodeTest, RevokedRelaysAreReplacedAndNoLongerCalled) {
   EXPECT_EQ(request_count, 0);
 }
 
+TEST_F(RelayedNodeTest, RevokedRelayOfAnOldRecordIsNotCalled) {
+  RevokingLedger ledger(world);
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const RecordPtr old_record = get_record(member);
+  const std::vector<Member*> revoked = list_relays(member);
+  for (const Member* relay : revoked) ledger.revoke_node(relay->identity.id);
+  world.run_for(3min);
+  const Member& caller = *list_relays(member).at(0);
+  size_t request_count = 0;
+  for (const Member* relay : revoked) {
+    ASSERT_NE(relay, &caller);
+    ASSERT_EQ(
+        std::ranges::count(caller.get_router().list_peers(), relay->identity.id, &NodeRecord::id),
+        0);
+    relay->running->interceptor = [&](const IncomingRequest& request) {
+      if (request.peer_key == caller.identity.key_pair.public_key) ++request_count;
+      return std::nullopt;
+    };
+  }
+  world.run_for(1min);
+  ASSERT_EQ(request_count, 0);
+  std::ignore = world.run_task(call_rpc(caller.get_router().get_context().transport,
+                                        get_destination(*old_record), wire::ListSectionRequest()));
+  EXPECT_KNOWN_BUG(request_count == 0);
+}
+
 TEST_F(RelayedNodeTest, RestartOfAllRelaysDoesNotEvictTheNode) {
   start_network(14);
   const Member& member = network.start_new_member(sim::Firewall::kReject);

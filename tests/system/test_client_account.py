@@ -205,6 +205,6 @@ def test_init_refuses_drive_without_private_files(devnet, tmp_path):
         try:
             outcome = init_home(devnet, Path(mount_point) / "home")
         finally:
-            subprocess.run(["fusermount3", "-u", mount_point], check=True)
+            subprocess.run(["fusermount3", "-uz", mount_point], check=True)
     assert outcome.get_error_code() == "permission_denied"
     assert not list((tmp_path / "home").iterdir())
