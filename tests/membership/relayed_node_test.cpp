@@ -244,7 +244,7 @@ TEST_F(RelayedNodeTest, RevokedRelaysAreReplacedAndNoLongerCalled) {
 TEST_F(RelayedNodeTest, RevokedRelayOfAnOldRecordIsNotCalled) {
   RevokingLedger ledger(world);
   start_network(14);
-  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  Member& member = network.start_new_member(sim::Firewall::kReject);
   ASSERT_TRUE(network.wait_until_converged(30s));
   const RecordPtr old_record = get_record(member);
   const std::vector<Member*> revoked = list_relays(member);
@@ -262,6 +262,8 @@ TEST_F(RelayedNodeTest, RevokedRelayOfAnOldRecordIsNotCalled) {
       return std::nullopt;
     };
   }
+  // Otherwise `caller`, a current relay of `member`, would use its direct connection.
+  member.running.reset();
   world.run_for(1min);
   ASSERT_EQ(request_count, 0);
   std::ignore = world.run_task(call_rpc(caller.get_router().get_context().transport,
