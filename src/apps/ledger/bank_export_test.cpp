@@ -433,6 +433,91 @@ TEST(BankExportTest, AcceptedHeadingMatchesOtherDatesButNoOtherWords) {
         << title;
 }
 
+// Returns whether a transfer below `lines` is credited. "#" in `lines` stands for the header.
+bool is_credited_below(const std::string& lines) {
+  const std::string text =
+      std::regex_replace(lines, std::regex("#"), "Date,Description,Transaction ID,Amount");
+  const std::string outcome = describe_rows(text + "\n2027-01-08,@,B1,7.00\n").back();
+  EXPECT_THAT(outcome, testing::AnyOf(HasSubstr("B1 700"), HasSubstr("heading in row")));
+  return outcome.ends_with("B1 700");
+}
+
+TEST(BankExportTest, UnknownHeadingBesideAmountOrInLaterColumnHoldsRowsBack) {
+  for (const char* lines : {"#\nKatevaraukset,,,7.00", "#\n,Katevaraukset,,",
+                            "#\n2027-01-07,@,A1,5.00\n\n,Katevaraukset,,"}) {
+    EXPECT_FALSE(is_credited_below(lines)) << lines;
+  }
+}
+
+TEST(BankExportTest, OutgoingHeadingHoldsRowsBack) {
+  for (const char* lines : {"#\nOutgoing transfers", "#\nDebits", "#\nMoney out", "#\nPaid out",
+                            "Debits\n#", "#\nDebits\nBooked", "#\nDebits in EUR",
+                            "#\nPayments not received", "#\nFunds not available"}) {
+    EXPECT_FALSE(is_credited_below(lines)) << lines;
+  }
+}
+
+TEST(BankExportTest, PendingHeadingWithNegativeTotalOrInFilterHoldsRowsBack) {
+  for (const char* lines : {"#\nNot yet booked,,,-12.00", "#\nAwaiting settlement,,,-12.00",
+                            "Filter,Pending only\n#", "Transaction status,Not yet booked\n#"}) {
+    EXPECT_FALSE(is_credited_below(lines)) << lines;
+  }
+}
+
+TEST(BankExportTest, OnlyCompletedHeadingEndsPendingSection) {
+  for (const char* lines :
+       {"#\nPending\nPaid in", "#\nPending\nCredits",
+        "#\nPending\n2027-01-08,Shop,C1,-3.00\n,Card payment successful,,",
+        "Pending\nCleared funds: 1234.00\n#", "Pending\nBooked until,2027-01-07\n#",
+        "Pending only. Booked transactions are not included.\n#",
+        "Pending transactions (fees are not included)\n#"}) {
+    EXPECT_FALSE(is_credited_below(lines)) << lines;
+  }
+}
+
+TEST(BankExportTest, SummaryNoticeOrIncomingHeadingHoldsNoRowBack) {
+  for (const char* lines :
+       {"#\nDebits\n2027-01-07,Rent,C1,-3.00\nCredits", "#\nPaid out\nPaid in",
+        "Money in and out\n#", "Money in,7.00\nMoney out,3.00\n#", "Debits: 3\n#",
+        "#\nTotal debits,,,3.00", "#\n2027-01-07,Direct debit,,-3.00\n,Direct debit,,",
+        "#\nAnfangssaldo,,,9.00", "#\nPending\n,Booked,,",
+        "Transactions pending are not included in this report.\n#"}) {
+    EXPECT_TRUE(is_credited_below(lines)) << lines;
+  }
+}
+
+TEST(BankExportTest, AmbiguousHeadingWithDateAndAmountHoldsRowsBack) {
+  EXPECT_KNOWN_BUG(!is_credited_below("#\n2027-01-08,Katevaraukset,,7.00"));
+}
+
+TEST(BankExportTest, AmbiguousHeadingWithNegativeAmountHoldsRowsBack) {
+  EXPECT_KNOWN_BUG(!is_credited_below("#\nKatevaraukset,,,-7.00"));
+}
+
+TEST(BankExportTest, AmbiguousHeadingBelowDescriptionHoldsRowsBack) {
+  EXPECT_KNOWN_BUG(!is_credited_below("#\n2027-01-07,@,A1,5.00\n,Katevaraukset,,"));
+}
+
+TEST(BankExportTest, AmbiguousHeadingAmongTitlesHoldsRowsBack) {
+  EXPECT_KNOWN_BUG(!is_credited_below("Katevaraukset\nOwner,Anna Berg\n\n#"));
+}
+
+TEST(BankExportTest, AmbiguousHeadingWithZeroTotalHoldsRowsBack) {
+  EXPECT_KNOWN_BUG(!is_credited_below("#\nPending,,,0.00\n2027-01-08,Shop,C1,-7.00"));
+}
+
+TEST(BankExportTest, AmbiguousHeadingOfReturnsHoldsRowsBack) {
+  EXPECT_KNOWN_BUG(!is_credited_below("#\n2027-01-08,Returned payments,,7.00"));
+}
+
+TEST(BankExportTest, StatusWordInAccountNameHoldsNoRowBack) {
+  EXPECT_KNOWN_BUG(is_credited_below("Account: Work in Progress Films\n\n#"));
+}
+
+TEST(BankExportTest, StatusWordInTransferWithoutIdHoldsNoRowBack) {
+  EXPECT_KNOWN_BUG(is_credited_below("#\n2027-01-07,Offene Rechnung 17,,20.00"));
+}
+
 // "Tila" means status, and this bank's code for a pending transfer is 2.
 TEST(BankExportTest, NumericCodeOfUnsettledTransferHoldsItBack) {
   const auto rows = describe_rows("id,text,amount,Tila\nA1,@,5.00,2\n");

@@ -28,7 +28,7 @@ constexpr std::string_view kLabelWords =
     "for the "
     "amount amounts out debit debits outgoing card item items all and to through until date range "
     "alter neuer aktueller vom zum bis per den buchungen ancien nouveau du au liste des "
-    "opérations movimientos movimenti del dal al van tot";
+    "opérations movimientos movimenti del dal al van tot yet noch only nur";
 // A title with one of these describes the document, the bank or the account.
 constexpr std::string_view kTitleWords =
     "statement* export* activity history transaction* account* period *bank* *kasse *konto* "
@@ -73,6 +73,10 @@ bool states_unsettled(const std::string& text, bool may_be_transfer) {
     if (has_digits(word)) negation_index.reset();
     if (is_listed(word, kNegationWords)) negation_index = index;
     if (negation_index && is_listed(word, kCompletedWords)) return true;
+    if (index > 0 && is_listed(words[index - 1], "not yet") &&
+        is_listed(word, "received available") && !may_be_transfer &&
+        has_listed_word(text, "payments transfers funds"))
+      return true;
     if (negation_index && index - *negation_index <= kMaxNegationDistance) continue;
     if (is_listed(word, kPendingHeadingWords) || is_listed(word, kPendingWords) ||
         (!may_be_transfer && is_listed(word, kUnsettledWords)))
@@ -87,8 +91,14 @@ bool is_exclusion_notice(const std::string& text) {
   static const std::regex kExclusion(
       R"( (are|is|sind|werden) (\S+ ){0,3}(not|nicht) )"
       R"((included|shown|listed|enthalten|aufgenommen|bestandteil))"
-      R"((?! in (?!th(e|is) (export|file|list|download|statement))))");
-  return std::regex_search(fold_case(text), kExclusion) && !has_listed_word(text, kTotalWords);
+      R"((?! in (?!(the|this|your) (export|file|list|download|statement|report))))");
+  const std::string folded_text = fold_case(text);
+  std::smatch match;
+  if (!std::regex_search(folded_text, match, kExclusion)) return false;
+  // The subject of the matching clause must be the unsettled transfers.
+  const std::string prefix = match.prefix();
+  return states_unsettled(prefix.substr(prefix.find_last_of(".;(") + 1) + match.str(), false) &&
+         !has_listed_word(text, kTotalWords);
 }
 
 bool is_next_to_balance(size_t row_number, std::span<const CsvRow> rows) {
@@ -113,6 +123,7 @@ struct SectionHeadings::Line {
   bool has_integer = false;  // A count, a short id or a whole amount.
   bool has_total_cell = false;
   bool is_outgoing = false;
+  bool is_continuation = false;  // It starts in a later column, and may continue the previous row.
 
   bool may_be_transfer() const {
     return has_date_or_count && has_amount && (is_outgoing || !has_total_cell);
@@ -127,6 +138,10 @@ SectionHeadings::SectionHeadings(const CsvTable& table, std::span<const CsvRow> 
   for (const CsvRow& row : lines) {
     if (row.number > table.header.number && has_bank_id(row, reference_indexes)) continue;
     Line line = parse_line(row, table.header, amount_index);
+    line.is_continuation =
+        row.get_cell(0).empty() &&
+        (row.number < table.header.number ||
+         std::ranges::binary_search(table.rows, row.number - 1, {}, &CsvRow::number));
     if (!line.has_transfer_amount) text_lines_.push_back(row);
     // A section whose total is 0 has no rows.
     if (!line.texts.empty() && line.has_amount == line.has_nonzero_amount)
@@ -147,20 +162,29 @@ SectionHeadings::SectionHeadings(const CsvTable& table, std::span<const CsvRow> 
         !headings_.empty() && headings_.rbegin()->second.status == Status::kUnsettled;
     if (heading && (heading->status != Status::kUnknown || !is_in_unsettled_section))
       headings_.emplace(line.row->number, *heading);
+    if (const auto direction = classify_direction(line, is_title))
+      direction_headings_.emplace(line.row->number, *direction);
   }
 }
 
 Result<> SectionHeadings::check_row(size_t row_number, bool is_marked_completed) const {
-  const auto next = headings_.upper_bound(row_number);
-  if (next == headings_.begin()) return {};
+  RETURN_IF_ERROR(check_section(direction_headings_, row_number, is_marked_completed));
+  return check_section(headings_, row_number, is_marked_completed);
+}
+
+Result<> SectionHeadings::check_section(const std::map<size_t, Heading>& headings,
+                                        size_t row_number, bool is_marked_completed) {
+  const auto next = headings.upper_bound(row_number);
+  if (next == headings.begin()) return {};
   const auto& [heading_number, heading] = *std::prev(next);
   if (heading.status == Status::kCompleted ||
       (heading.status == Status::kUnknown && is_marked_completed))
     return {};
-  return make_error(ErrorCode::kCorruptData,
-                    "the heading in row {} may mark it as not completed; if the rows below such a "
-                    "line are always completed, pass --accept '{}'",
-                    heading_number, remove_dates_and_numbers(heading.text));
+  return make_error(
+      ErrorCode::kCorruptData,
+      "the heading in row {} may mark it as not completed or as outgoing; if the rows "
+      "below such a line are always completed and incoming, pass --accept '{}'",
+      heading_number, remove_dates_and_numbers(heading.text));
 }
 
 SectionHeadings::Line SectionHeadings::parse_line(const CsvRow& row, const CsvRow& header,
@@ -221,17 +245,39 @@ std::optional<SectionHeadings::Heading> SectionHeadings::classify_line(const Lin
   if (has_only_known_words(label) || is_accepted(label)) {
     // A booked total can be a summary above mixed rows, and "Posted date" labels a period.
     if (line.has_amount || line.has_integer || names_total ||
-        has_listed_word(label, "date amount") || !has_listed_word(label, kCompletedWords))
+        (line.is_continuation && has_listed_word(label, "payment transfer")) ||
+        (label.contains(": ") && has_digits(label)) ||
+        has_listed_word(label, "date amount in out until through bis") ||
+        !has_listed_word(label, kCompletedWords))
       return std::nullopt;
     return Heading{Status::kCompleted};
   }
-  // A line with an amount is a transfer or a balance, unless it is like "Reserved; Total; 7.00".
-  // Text that starts in a later column continues a description.
+  // A line with an amount is a transfer or a balance, unless it is like "Reserved; Total; 7.00"
+  // or "Reserved; 7.00".
+  const bool is_labeled_amount = line.cell_count == 2 && !line.is_outgoing;
   const bool is_heading = line.has_transfer_amount
-                              ? !names_total && line.has_total_cell
+                              ? !names_total && (line.has_total_cell || is_labeled_amount)
                               : line.texts.size() <= 2 && !line.may_be_transfer();
-  if (!is_heading || line.row->cells.front().empty()) return std::nullopt;
+  if (!is_heading || line.is_continuation || (line.has_amount && line.row->cells.front().empty()))
+    return std::nullopt;
   return Heading{Status::kUnknown, label};
+}
+
+// Returns kUnsettled for a heading such as "Debits", and kCompleted for one such as "Credits".
+std::optional<SectionHeadings::Heading> SectionHeadings::classify_direction(const Line& line,
+                                                                            bool is_title) const {
+  const std::string& label = line.texts.front();
+  const bool is_summary = has_listed_word(label, kTotalWords) ||
+                          (is_title && (line.cell_count > 1 || label.contains(": ")));
+  if (is_summary || line.may_be_transfer() || line.is_outgoing || line.is_continuation ||
+      !has_only_known_words(label) || has_listed_word(label, kNegationWords))
+    return std::nullopt;
+  const bool is_outgoing =
+      has_listed_word(label, "out debit debits outgoing") && !has_listed_word(label, "and account");
+  if (is_outgoing && !is_accepted(label)) return Heading{Status::kUnsettled, label};
+  if (has_listed_word(label, "in incoming credit* deposit* received *eingänge *gutschr*"))
+    return Heading{Status::kCompleted};
+  return std::nullopt;
 }
 
 // A status among unknown words may be part of a name: in a later cell, as in "Account; Return
@@ -240,7 +286,10 @@ std::optional<std::string> SectionHeadings::find_unsettled_text(const Line& line
   const auto is_known = std::bind_front(&SectionHeadings::has_only_known_words, this);
   for (const std::string& text : line.texts) {
     if (!states_unsettled(text, line.may_be_transfer()) || is_accepted(text)) continue;
-    if ((text == line.texts.front() && !line.is_outgoing) ||
+    // The total of a pending section can be negative.
+    const bool is_outgoing_transfer =
+        line.is_outgoing && (line.may_be_transfer() || !states_unsettled(text, true));
+    if ((text == line.texts.front() && !is_outgoing_transfer) ||
         (line.may_be_transfer() ? std::ranges::all_of(line.texts, is_known) : is_known(text)))
       return text;
   }
