@@ -211,7 +211,7 @@ def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_pa
     assert [upload["state"] for upload in list_uploads()] == ["saved"]
 
 
-@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz"])
+@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz"])
 def test_archived_catalog_books_and_network_file_keep_their_meaning(
     network, client, expected, tmp_path
 ):
@@ -233,7 +233,7 @@ def test_archived_catalog_books_and_network_file_keep_their_meaning(
     assert result["paid_chunk_count"] < result["chunk_count"]
 
 
-@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz"])
+@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz"])
 def test_archived_parity_and_mirror_rebuild_lost_chunks(network, client, expected, tmp_path):
     link = expected["shared_link"]
     manifest_address = base64.urlsafe_b64decode(link.removeprefix("lark2"))[:32]
