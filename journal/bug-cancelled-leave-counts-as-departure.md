@@ -1,4 +1,4 @@
-# A node counts as departed after `leave --cancel` (open)
+# A node counts as departed after `leave --cancel`
 
 **Found by:** a developer (a model), by reading.
 
@@ -6,9 +6,14 @@
 
 **Cause:** A node reports its departure, but only a census notices its return.
 
-**Open:** No fix was tried. The node would have to report its return before it signs receipts, also across a restart and an outage of the ledger.
+**Fix:** A node that may have reported a departure reports its return within a second of the cancellation, and retries until the ledger answers.
+After a restart, the intent file shows that it may have.
 
-**Test:** `DepartureTest.RestoreWaitsForNodesThatHaveReturnedSinceLastCensus`, expected to fail.
+**Cost:** A node that has ever cancelled a `leave` sends one report at each start.
+
+**Limit:** Receipts do not wait for the report, so the bug remains while the node cannot reach the ledger.
+
+**Tests:** `tests/faults/operators/test_cancelled_leave_counts_as_departure.py`, `DepartureReporterTest.ReportsReturn*`, `DepartureTest.*SinceLastCensus`.
 
 Three related limits are no bugs, and the administrator's guide gives the next step for each:
 

@@ -1,4 +1,4 @@
-# `reverse --amount` waits for the ledger's first census (open)
+# `reverse --amount` waits for the ledger's first census
 
 **Found by** an independent tester (a model), ledger.
 
@@ -7,6 +7,6 @@ It is a regression of the [refusal on a ledger of 0.2.0](bug-previous-release-ig
 
 **Cause.** `check_conditional_reversal_supported` probes the ledger's release with `CountLiveNodes`, which waits for the census.
 
-**Fix.** None was tried. A request field could make that method answer at once.
+**Fix.** The probe sets `is_version_probe`, which the ledger answers at once.
 
 **Test.** `tests/faults/operators/test_checked_reversal_waits_for_census.py`.

@@ -380,9 +380,13 @@ TEST_F(DepartureTest, RestoreWaitsForNodesThatHaveReturned) {
 
 TEST_F(DepartureTest, RestoreWaitsForNodesThatHaveReturnedSinceLastCensus) {
   for (sim::NodeHost& host : leavers) host.get_replicator().cancel_leaving();
+  wire::ReportDepartureRequest request;
+  request.set_has_returned(true);
+  for (const sim::NodeHost& host : leavers)
+    ASSERT_THAT(call(host.identity.key_pair.public_key, request), succeeds());
   world.run_for(1min);
   restore_without_leavers();
-  EXPECT_KNOWN_BUG(!open_account().has_value());
+  EXPECT_THAT(open_account(), fails_with(ErrorCode::kUnavailable));
 }
 
 TEST_F(DepartureTest, RepeatedReportsCannotFillChangeLog) {

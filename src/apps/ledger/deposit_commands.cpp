@@ -162,7 +162,7 @@ Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOption
 // A ledger of 0.2.0 ignores the account and amount of a reversal. It also lacks CountLiveNodes.
 Result<> check_conditional_reversal_supported(AdminClient& client) {
   wire::CountLiveNodesRequest probe;
-  probe.set_range_prefix_length(kMaxSectionDepth);
+  probe.set_is_version_probe(true);
   const auto response = client.call(probe);
   if (response) return {};
   if (response.error().code != ErrorCode::kUnsupportedVersion)

@@ -6,11 +6,16 @@ namespace {
 // With the wait for the earnings, shorter than the timeout of a status request.
 constexpr Duration kMaxWaitDuration = 2s;
 constexpr Duration kCheckInterval = 1min;
+constexpr Duration kReturnCheckInterval = 1s;
 
 }  // namespace
 
-DepartureReporter::DepartureReporter(EventLoop& loop, Hooks hooks)
-    : hooks_(std::move(hooks)), check_requested_(loop), attempt_ended_(loop), tasks_(loop) {
+DepartureReporter::DepartureReporter(EventLoop& loop, Hooks hooks, bool may_be_departed)
+    : hooks_(std::move(hooks)),
+      may_be_departed_(may_be_departed),
+      check_requested_(loop),
+      attempt_ended_(loop),
+      tasks_(loop) {
   tasks_.spawn(send_reports());
 }
 
@@ -27,12 +32,17 @@ Task<> DepartureReporter::send_reports() {
   while (true) {
     if (!hooks_.is_handed_off()) {
       state_ = State::kUnsent;
+      if (may_be_departed_ && !hooks_.is_leaving())
+        may_be_departed_ = !co_await hooks_.send_return();
     } else if (state_ != State::kSent) {
+      // A request that fails may still have been recorded.
+      may_be_departed_ = true;
       const Result<> result = co_await hooks_.send_report();
       state_ = result ? State::kSent : State::kFailed;
       attempt_ended_.notify_all();
     }
-    co_await check_requested_.wait_for(kCheckInterval);
+    const bool awaits_return = may_be_departed_ && state_ != State::kFailed;
+    co_await check_requested_.wait_for(awaits_return ? kReturnCheckInterval : kCheckInterval);
   }
 }
 

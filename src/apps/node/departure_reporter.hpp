@@ -7,15 +7,19 @@
 
 namespace larkspur::node_app {
 
-// Tells the ledger when the node has handed off all its chunks, so that no restore waits for it.
+// Tells the ledger when the node has handed off all its chunks, so that no restore waits for it,
+// and when it has stopped leaving after that.
 class DepartureReporter {
  public:
   struct Hooks {
     std::function<bool()> is_handed_off;
     std::function<Task<Result<>>()> send_report;
+    std::function<bool()> is_leaving;
+    std::function<Task<Result<>>()> send_return;
   };
 
-  DepartureReporter(EventLoop& loop, Hooks hooks);
+  // `may_be_departed` is true if an earlier process may have reported a departure.
+  DepartureReporter(EventLoop& loop, Hooks hooks, bool may_be_departed);
 
   // Call before the verdict is shown, after which the operator may stop the node. It waits briefly
   // for the first attempt at a report that is due, so `leave` also works without the ledger.
@@ -27,6 +31,7 @@ class DepartureReporter {
   Task<> send_reports();
 
   Hooks hooks_;
+  bool may_be_departed_;  // In the ledger's books.
   State state_ = State::kUnsent;
   Condition check_requested_;
   Condition attempt_ended_;

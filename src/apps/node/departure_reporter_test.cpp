@@ -9,10 +9,10 @@ namespace {
 
 class DepartureReporterTest : public testing::Test {
  protected:
-  Task<Result<>> send_report() {
+  Task<Result<>> send_report(int& count) {
     co_await sleep_for(loop, is_ledger_up ? 100ms : 5s);
     if (!is_ledger_up) co_return make_error(ErrorCode::kLedgerUnavailable, "down");
-    ++report_count;
+    ++count;
     co_return {};
   }
 
@@ -26,9 +26,35 @@ class DepartureReporterTest : public testing::Test {
   bool is_ledger_up = true;
   bool is_handed_off = false;
   int report_count = 0;
-  DepartureReporter reporter{loop,
-                             {[this] { return is_handed_off; }, [this] { return send_report(); }}};
+  bool is_leaving = false;
+  int return_count = 0;
+  DepartureReporter::Hooks hooks{
+      [this] { return is_handed_off; }, [this] { return send_report(report_count); },
+      [this] { return is_leaving; }, [this] { return send_report(return_count); }};
+  DepartureReporter reporter{loop, hooks, /*may_be_departed=*/false};
 };
+
+TEST_F(DepartureReporterTest, ReportsReturnOnceAfterCancellation) {
+  is_handed_off = is_leaving = true;
+  loop.run_for(2min);
+  is_handed_off = false;
+  loop.run_for(2min);
+  EXPECT_EQ(return_count, 0);
+  is_leaving = false;
+  loop.run_for(2s);
+  EXPECT_EQ(return_count, 1);
+  loop.run_for(1h);
+  EXPECT_EQ(return_count, 1);
+}
+
+TEST_F(DepartureReporterTest, ReportsReturnAfterRestartAndLedgerOutage) {
+  is_ledger_up = false;
+  const auto restarted = std::make_unique<DepartureReporter>(loop, hooks, /*may_be_departed=*/true);
+  loop.run_for(1h);
+  is_ledger_up = true;
+  loop.run_for(10s);
+  EXPECT_EQ(return_count, 1);
+}
 
 TEST_F(DepartureReporterTest, ReportsEachDepartureOnceBeforeItsVerdict) {
   for (int expected_count = 1; expected_count <= 2; ++expected_count) {

@@ -131,8 +131,10 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
                      .is_revoked = response.is_revoked()};
 }
 
-Task<Result<>> NodeHost::report_departure() {
-  CO_RETURN_IF_ERROR(co_await ledger_.call(wire::ReportDepartureRequest(), kDepartureTimeout));
+Task<Result<>> NodeHost::report_departure(bool has_returned) {
+  wire::ReportDepartureRequest request;
+  request.set_has_returned(has_returned);
+  CO_RETURN_IF_ERROR(co_await ledger_.call(request, kDepartureTimeout));
   co_return {};
 }
 

@@ -32,7 +32,7 @@ class NodeHost {
   // Fails if the registered node is revoked, or the payout_account setting is not its account.
   Task<Result<>> check_registration();
   Task<Result<Earnings>> fetch_earnings();
-  Task<Result<>> report_departure();
+  Task<Result<>> report_departure(bool has_returned);
 
   // Measures and saves the uplink, unless it is known or has no effect on the node's positions.
   // It always replaces an unreadable measurement.

@@ -176,10 +176,15 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
                          make_port_mapper_hooks(node));
   EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
   HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
+  const auto intent = read_file(config.data_directory / kIntentFileName, kKiB);
   DepartureReporter departure(
-      loop, {.is_handed_off =
-                 [&node] { return node.get_status().replication.intact_handoff_age.has_value(); },
-             .send_report = [&host] { return host.report_departure(); }});
+      loop,
+      {.is_handed_off =
+           [&node] { return node.get_status().replication.intact_handoff_age.has_value(); },
+       .send_report = [&host] { return host.report_departure(/*has_returned=*/false); },
+       .is_leaving = [&node] { return node.get_status().replication.is_leaving; },
+       .send_return = [&host] { return host.report_departure(/*has_returned=*/true); }},
+      /*may_be_departed=*/intent == kStayIntent || intent == kLeaveIntent);
   StatusPages pages(context,
                     {config, node, *chunks, port_mapper, earnings, recorder, traffic, departure});
   StatusServer status_server(loop, pages);

@@ -14,7 +14,6 @@ from harness.footage import write_random_file
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_checked_reversal_waits_for_census(stack, directory, paused_count=12):
     network = start_network(stack, directory, 12)
     client = network.create_client("client", BALANCE)
