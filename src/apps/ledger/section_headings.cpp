@@ -157,14 +157,18 @@ SectionHeadings::SectionHeadings(const CsvTable& table, std::span<const CsvRow> 
       });
   for (const Line& line : candidates) {
     const bool is_title = !has_sections && line.row->number < table.header.number;
-    const auto heading = is_title ? classify_title(line, table) : classify_line(line);
-    const bool is_in_unsettled_section =
-        !headings_.empty() && headings_.rbegin()->second.status == Status::kUnsettled;
-    if (heading && (heading->status != Status::kUnknown || !is_in_unsettled_section))
-      headings_.emplace(line.row->number, *heading);
-    if (const auto direction = classify_direction(line, is_title))
-      direction_headings_.emplace(line.row->number, *direction);
+    add_headings(line, table, is_title);
   }
+}
+
+void SectionHeadings::add_headings(const Line& line, const CsvTable& table, bool is_title) {
+  const auto heading = is_title ? classify_title(line, table) : classify_line(line);
+  const bool is_in_unsettled_section =
+      !headings_.empty() && headings_.rbegin()->second.status == Status::kUnsettled;
+  if (heading && (heading->status != Status::kUnknown || !is_in_unsettled_section))
+    headings_.emplace(line.row->number, *heading);
+  if (const auto direction = classify_direction(line, is_title))
+    direction_headings_.emplace(line.row->number, *direction);
 }
 
 Result<> SectionHeadings::check_row(size_t row_number, bool is_marked_completed) const {

@@ -36,6 +36,7 @@ class SectionHeadings {
 
   static Result<> check_section(const std::map<size_t, Heading>& headings, size_t row_number,
                                 bool is_marked_completed);
+  void add_headings(const Line& line, const CsvTable& table, bool is_title);
   Line parse_line(const CsvRow& row, const CsvRow& header, size_t amount_index) const;
   std::optional<Heading> classify_title(const Line& line, const CsvTable& table) const;
   std::optional<Heading> classify_line(const Line& line) const;
