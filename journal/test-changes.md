@@ -436,3 +436,8 @@ By a developer (a model) who wrote none of the changes, from their diffs. Added 
 | `test_update_adds_files_below_a_bind_mount`, `test_sparse_file_fits_a_smaller_drive` | wineserver opens files outside the test's mount namespace: Wine's own `cmd /c copy` also bypasses a bind mount |
 | `test_listed_symbolic_link_is_judged_by_its_target` | Wine's `GetFileAttributesW` reports a symbolic link as a regular file. The verdict is still denied, but names the link instead of its target |
 | `test_refused_names_are_escaped_also_on_a_second_drive` | Its source has `:` and `?` in names, which Wine refuses to open, so the setup's `put` fails with `source_unreadable` |
+
+## Returned nodes
+
+`DepartureTest.RestoreWaitsForNodesThatHaveReturnedSinceLastCensus` now sends the report of the return itself, as its fixture does for the departure:
+simulated nodes have no `DepartureReporter`. `test_cancelled_leave_counts_as_departure` covers the real node.
