@@ -9,3 +9,5 @@
 **Fix.** It refuses root for a destination inside that directory.
 
 **Tests.** `tests/faults/operators/test_backup_as_root_blocks_later_backups.py`.
+
+`check --offline` does not refuse root. After a complete run it leaves no file of root (`test_offline_check_as_root.py`).

@@ -11,3 +11,5 @@ became the whole block after 3 s, so the wrong text was copied.
 differ.
 
 **Tests.** `tests/system/test_node_dashboard.py`.
+
+**Mutation check:** The tests of the selection and the banner fail with the earlier `dashboard.js`.

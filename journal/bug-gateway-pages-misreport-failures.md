@@ -19,3 +19,5 @@ possibility.
 **Cost.** A listing parses its blocks twice.
 
 **Tests.** `tests/system/test_gateway_advice.py`.
+
+**Mutation check:** Seen to fail without the fix: `test_link_of_a_later_version*`. The other tests have no result.

@@ -11,3 +11,5 @@
 **Cost.** An idle node syncs 4 KiB every 20 s.
 
 **Tests.** `FailingDisk.OneWhoseSyncsHangWithdrawsWithinAMinuteWithoutAnyUpload`.
+
+**Mutation check:** The test fails without the idle probe.

@@ -11,3 +11,5 @@
 **Cost.** On a large network, scripts must raise `--max-duration` or accept that status.
 
 **Tests.** `test_at_risk_names_payer_of_footage_that_outage_endangers`.
+
+**Mutation check:** The test fails without the error.

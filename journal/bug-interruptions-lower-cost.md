@@ -14,3 +14,5 @@ sent.
 **Cost:** Each transfer waits for one group commit.
 
 **Tests:** `StateDatabaseTest.UnansweredChargeCountsOnceAfterSeveralInterruptions`.
+
+**Mutation check:** The test fails if `record_transfer` does not count an unanswered charge.

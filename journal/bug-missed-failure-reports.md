@@ -11,3 +11,5 @@ minutes, and a restarting node, which omits everybody, used that up.
 checked again if another peer or a newer record makes it, or if that peer has listed the node since.
 
 **Tests:** `FailureReportTest.NodesThatMissedTheReportsGetThemAgain`. The test bed runs were not repeated.
+
+**Mutation check:** The test fails if `resend_missed_reports` sends nothing.

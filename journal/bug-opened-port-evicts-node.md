@@ -10,3 +10,5 @@ probe that learned of the new route counted as a refusal too.
 **Fix:** The node keeps its reservations for 3 minutes, and a probe that learns of a new route dials it.
 
 **Tests:** `RelayedNodeTest.OldRouteWorksForMinutesAfterThePortOpens`. The run with 600 nodes was not repeated.
+
+**Mutation check:** The test fails if the reservations are not kept.

@@ -12,3 +12,5 @@ honest payments during churn. Before a process's first census, each chunk costs 
 prices if a signer is not among them. A payment whose lookup fails then gets `busy`.
 
 **Tests.** `UndercutTest.NodesBeyondGroupCannotUndercutItsPrice`.
+
+**Mutation check:** Both cases of the test fail without `check_group_price`.

@@ -17,3 +17,5 @@ chunk within the 10 minutes of a call, but could send a small one. The kernel st
 
 **Still open:** A flood from many subnets exceeds `upload_limit`, by 12 KiB/s for each; `ListenerTest.PingsOfManySubnetsStayWithinTheUploadLimit`
 shows it. A listener sends its certificate before it knows the dialler, so a strict limit must also refuse probes, and a flood of 64 KiB/s would evict the node.
+
+**Mutation check:** `PingsOfManySubnetsMoveNoBytesAtRateZero` fails if a rate of 0 becomes 1 KiB/s.

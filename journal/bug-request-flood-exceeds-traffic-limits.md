@@ -14,3 +14,5 @@ and bodies. Beyond that its requests get `busy`, and its new or flooding connect
 limit, each flooding subnet adds 4 KiB/s, and no program can stop the packets that others send to it.
 
 **Tests:** `ListenerTest.RequestFloodStaysWithinTheUploadLimit`.
+
+**Mutation check:** The test fails if `RequestThrottle` admits everything.

@@ -17,3 +17,5 @@ Fetching by an incomplete view would misplace copies.
 **Cost:** If a member fails meanwhile, the joiner takes its rank without the copy, as any substitute does.
 
 **Tests:** `SlowJoiner.IsActiveWithinTwoMinutesIfItsMemberCopiesTakeLess`.
+
+**Mutation check:** The test fails without `kStandbyCopyTimeout`.

@@ -15,3 +15,5 @@ Refusing the pushes of member copies too was slower in three of four seeds (fixe
 **Cost:** During a node's repair, standby copies that an upload has missed arrive later.
 
 **Tests:** `SlowMember.RefusesStandbyPushes*`, which checks the reason, since a full payload pool refuses too. `SlowMember.HasItsMemberCopiesWithinTenMinutes` is an expected failure.
+
+**Mutation check:** `RefusesStandbyPushes*` fails without the refusal, but only by its message: the payload pool is full at that time.

@@ -11,3 +11,5 @@
 **Cost:** If a relay is outside the section, all siblings probe a dead node.
 
 **Tests:** `RelayedNodeTest.ReportsOfTwoRelaysDoNotEvictANodeThatTheThirdReaches`.
+
+**Mutation check:** The test fails if two reports suffice.

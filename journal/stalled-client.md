@@ -30,3 +30,5 @@ blocked, if any, is not known.
 Moving each call to a worker would not cover a page fault or the next such call. Instead a thread prints
 the last state, with the reason, whenever the main thread is 3 s late. Nothing helps if the whole process
 gets no CPU time.
+
+`test_progress_continues_while_a_file_of_the_home_blocks` fails if that thread prints nothing. The runs without free memory were not repeated.

@@ -159,8 +159,9 @@ class RowReader {
         // A list of account, amount and reference has nothing else to tell two transfers apart.
         has_unique_references_(
             column_count_ == 3 ||
-            std::ranges::count(columns_.references,
-                               header.find_column(kUniqueIdColumns).value_or(column_count_)) > 0) {}
+            // The key omits separators, so different cells of several columns can have one key.
+            (columns_.references.size() == 1 &&
+             header.find_column(kUniqueIdColumns) == columns_.references.front())) {}
 
   void read_row(const CsvRow& row, BankExport& result) {
     const auto accounts = find_accounts(row);
