@@ -95,6 +95,20 @@ Task<Result<>> Catalog::replicate_key_records() {
   co_return {};
 }
 
+Task<Result<>> Catalog::replicate_all_records() {
+  log_.clear_replicated_addresses();
+  const Result<> result = co_await log_.replicate_backlog(index_.get_decrypted_addresses());
+  if (result) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "a catalog record was not stored again: {}",
+                       result.error().message);
+}
+
+Task<Result<>> Catalog::fetch_missing_records() {
+  if (list_missing_records().empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await log_.synchronize());
+  co_return index_.add_records(log_.take_new_records());
+}
+
 std::set<ChunkAddress> Catalog::list_missing_records() const {
   std::set<ChunkAddress> addresses = log_.get_absent_addresses();
   std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
@@ -178,15 +192,20 @@ Task<Result<>> Catalog::apply_paid_change(std::function<Task<Change>()> compute_
 }
 
 Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_change) {
+  CO_RETURN_IF_ERROR(co_await fetch_missing_records());
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
     if (!entry) co_return {};
-    entry->set_revision(index_.get_last_revision() + 1);
+    // Each absent record may have used a revision, and must not override `entry` if it returns.
+    entry->set_revision(index_.get_last_revision() + log_.get_absent_addresses().size() + 1);
+    const std::string link = entry->link();
     CO_ASSIGN_OR_RETURN(const bool is_appended,
                         co_await log_.append_if_current(encrypt_catalog_entry(
                             session_->get_secret().derive_catalog_key(), std::move(*entry))));
     CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
-    if (is_appended) co_return {};
+    if (!is_appended) continue;
+    written_links_.insert(link);
+    co_return {};
   }
   co_return make_error(ErrorCode::kBusy, "other computers changed the catalog {} times in a row",
                        kMaxConflictCount);
@@ -228,6 +247,15 @@ Task<Result<>> Catalog::replicate_link(Link link) {
         result.error().message);
   }
   co_return {};
+}
+
+Task<Result<>> Catalog::confirm_link(Link link) {
+  // The revision of a written entry exceeds those of the missing records.
+  if (written_links_.contains(link.to_text())) co_return co_await replicate_link(link);
+  CO_RETURN_IF_ERROR(co_await fetch_missing_records());
+  CO_RETURN_IF_ERROR(co_await replicate_link(link));
+  if (list_missing_records().empty()) co_return {};
+  co_return check_listing();
 }
 
 Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {

@@ -43,6 +43,11 @@ class Catalog {
   // Returns once the recovery key leads to the listed `link` even if the home is lost and the
   // ledger is restored from an older backup.
   Task<Result<>> replicate_link(Link link);
+  // replicate_link that also fails if a missing record may have forgotten the upload.
+  Task<Result<>> confirm_link(Link link);
+  // Sends every decrypted record to the ledger and the nodes again, including superseded ones. It
+  // does not wait through an outage.
+  Task<Result<>> replicate_all_records();
   // Stores on the nodes again the records that lead to earlier catalog keys.
   Task<Result<>> replicate_key_records();
   // Records for all homes that the missing records are lost, so that check_listing ignores them,
@@ -60,6 +65,8 @@ class Catalog {
   Task<Result<>> append_key_record(Secret other_secret);
   // Returns the absent records whose loss the owner has not accepted.
   std::set<ChunkAddress> list_missing_records() const;
+  // Requests the missing records again, because their holders may have returned.
+  Task<Result<>> fetch_missing_records();
   Task<Result<>> wait_for_lease(uint64_t lease_id);
   Task<Change> compute_modification(const std::string& link, const Modifier& modify) const;
   Result<wire::CatalogEntry> get_upload(const std::string& link) const;
@@ -69,6 +76,7 @@ class Catalog {
   CatalogIndex index_;
   Result<> synchronization_;
   Result<> replication_;
+  std::set<std::string> written_links_;  // Of the entries that apply_change has appended.
 };
 
 }  // namespace larkspur::client_app

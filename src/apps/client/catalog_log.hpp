@@ -40,6 +40,8 @@ class CatalogLog {
   // Stores on nodes those of the known `addresses` that this home has not stored yet. It does not
   // wait through an outage.
   Task<Result<>> replicate_backlog(std::set<ChunkAddress> addresses);
+  // Makes replicate_backlog also store the records for which this home has seen receipts.
+  void clear_replicated_addresses() { replicated_addresses_.clear(); }
   // Takes the catalog's lease, unless another writer has it, and reads the new records.
   Task<Result<bool>> try_acquire_lease(uint64_t lease_id);
   // Renews or releases the lease. If that fails, it expires.

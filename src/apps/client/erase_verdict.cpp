@@ -204,7 +204,7 @@ EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location
 Task<Result<>> EraseVerdict::check_source(CommandOutput& output) {
   Result<> result = co_await check_upload(session_, prober_, location_, source_, options_, output);
   if (result && !options_.trusts_cache) result = check_uncached(source_);
-  if (result) result = co_await catalog_.replicate_link(location_.link);
+  if (result) result = co_await catalog_.confirm_link(location_.link);
   if (result) result = co_await source_.check_unchanged(session_.get_loop());
   co_await publish_verdict(session_, catalog_, location_, source_, result.has_value());
   if (!result) co_return result;

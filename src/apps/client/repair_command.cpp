@@ -129,8 +129,10 @@ Task<Result<>> repair_catalog(Session& session, bool accepts_lost_records) {
   report.get_output().json["paid_amount"] = session.get_client().get_statistics().paid_amount.value;
   add_failures(report.get_output(), "failure", failures);
   const Result<> key_records = co_await catalog.replicate_key_records();
+  const Result<> all_records = co_await catalog.replicate_all_records();
   CO_RETURN_IF_ERROR(check_no_failures(failures, "upload", "repaired"));
   CO_RETURN_IF_ERROR(key_records);
+  CO_RETURN_IF_ERROR(all_records);
   co_return catalog.check_complete();
 }
 
