@@ -11,3 +11,4 @@
 **Cost:** The first batch of an empty store still looks like a rebuild, and then needs `--ignore-damaged`.
 
 **Tests:** `DamageReportTest.OmitsTheTornFirstWriteOfASegment`; `test_torn_first_write_blocks_leave.py` (`slow`).
+`DamageReportTest.OmitsTheTornFirstWriteOfAnEmptyStore` shows the cost, and is expected to fail.

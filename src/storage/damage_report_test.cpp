@@ -5,6 +5,7 @@
 #include "platform/server_file.hpp"
 #include "storage/damage_analyzer.hpp"
 #include "storage/store_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::storage {
 namespace {
@@ -113,6 +114,34 @@ TEST_F(DamageReportTest, OmitsTheTornFirstWriteOfASegment) {
                          Overwrite::kNo));
   reopen_store();
   expect_report({});
+}
+
+TEST_F(DamageReportTest, OmitsTheTornFirstWriteOfAnEmptyStore) {
+  store.reset();
+  options.directory = directory.get_path() / "empty";
+  reopen_store();
+  expect_report({});
+  store.reset();
+  ASSERT_TRUE(write_file(options.directory / segment_path.filename(),
+                         std::string(kBlockSize, 0) + std::string(kBlockSize, 'x'),
+                         Overwrite::kNo));
+  reopen_store();
+  EXPECT_KNOWN_BUG(store->get_usage().unreadable_segment_count == 0 &&
+                   loop.run_task(store->list_corrupt_chunks()).value().empty());
+}
+
+TEST_F(DamageReportTest, HasAMissingSegmentAfterTheLogCouldNotBeOpened) {
+  // A directory at the path of the log makes each open fail.
+  const fs::path log_path = options.directory / "damaged-records";
+  ASSERT_TRUE(fs::create_directory(log_path));
+  fs::remove(segment_path);
+  ASSERT_TRUE(loop.run_task(store->refresh_index()));
+  ASSERT_EQ(loop.run_task(store->list_corrupt_chunks()).value().size(), 3);
+  store.reset();
+  fs::remove(log_path);
+  reopen_store();
+  EXPECT_KNOWN_BUG(store->get_usage().unreadable_segment_count > 0 ||
+                   loop.run_task(store->list_corrupt_chunks()).value().size() == 3);
 }
 
 TEST_F(DamageReportTest, OmitsHolesThatACopyOrLargeBlocksHaveFilled) {
