@@ -11,7 +11,7 @@ bool has_passed_self_check(const ReportedStatus& status) {
 }
 
 Finding check_reachability(const ReportedStatus& status) {
-  if (status.monthly_traffic_bytes >= status.monthly_traffic_limit.value_or(UINT64_MAX))
+  if (is_traffic_exhausted(status))
     return {"reachability", Verdict::kFailed, std::string(kTrafficExhaustedMessage)};
   if (status.has_one_way_admission) return {"reachability", Verdict::kFailed, status.state_reason};
   if (is_reachable(status) && status.relay_count > 0) {
@@ -129,6 +129,10 @@ bool is_reachable(const ReportedStatus& status) {
   return has_passed_self_check(status) && status.peer_count != 0;
 }
 
+bool is_traffic_exhausted(const ReportedStatus& status) {
+  return status.monthly_traffic_bytes >= status.monthly_traffic_limit.value_or(UINT64_MAX);
+}
+
 bool has_positions(const ReportedStatus& status) {
   return status.position_count + status.syncing_position_count != 0;
 }
@@ -137,10 +141,12 @@ std::vector<Finding> assess_health(const ReportedStatus& status) {
   std::vector<Finding> findings = {
       {"process", Verdict::kOk, "running for " + format_duration(status.uptime)},
       check_reachability(status)};
-  if (is_reachable(status)) findings.push_back(check_state(status));
+  // The omitted checks would attribute the effects of the exhausted limit to other causes.
+  const bool is_online = !is_traffic_exhausted(status);
+  if (is_online && is_reachable(status)) findings.push_back(check_state(status));
   findings.push_back(check_disk(status));
   findings.push_back(check_traffic(status));
-  findings.push_back(check_ledger(status));
+  if (is_online || status.earnings) findings.push_back(check_ledger(status));
   return findings;
 }
 

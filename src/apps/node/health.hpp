@@ -22,6 +22,8 @@ struct Finding {
 
 // Returns whether the node has passed its self-check and still has contact with another node.
 bool is_reachable(const ReportedStatus& status);
+// Returns whether the node is offline because it has reached monthly_traffic_limit.
+bool is_traffic_exhausted(const ReportedStatus& status);
 // Returns whether any position is active or catching up.
 bool has_positions(const ReportedStatus& status);
 

@@ -46,6 +46,14 @@ TEST_F(HealthTest, ANodeWhoseCatchUpHasStalledFails) {
   EXPECT_THAT(list_problems(), ElementsAre("state failed"));
 }
 
+TEST_F(HealthTest, ExhaustedTrafficLimitIsNotAttributedToConnectionOrLedger) {
+  status.monthly_traffic_limit = status.monthly_traffic_bytes = 100;
+  status.syncing_position_count = 16;
+  status.is_fetching_stalled = true;
+  status.earnings.reset();
+  EXPECT_THAT(list_problems(), ElementsAre("reachability failed"));
+}
+
 TEST_F(HealthTest, ANodeWithOneWayAdmissionFails) {
   status.has_one_way_admission = true;
   EXPECT_THAT(list_problems(), ElementsAre("reachability failed"));

@@ -5,6 +5,7 @@
 #include "apps/node/data_directory.hpp"
 #include "apps/node/health.hpp"
 #include "apps/node/status_client.hpp"
+#include "apps/node/traffic_meter.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::node_app {
@@ -26,8 +27,9 @@ Result<> write_intent(const std::filesystem::path& path, std::string_view intent
 }
 
 std::string describe_state(const ReportedStatus& status) {
-  return std::string(get_state_name(status.state)) +
-         (status.state_reason.empty() ? "" : ": " + status.state_reason);
+  const std::string reason =
+      is_traffic_exhausted(status) ? std::string(kTrafficExhaustedMessage) : status.state_reason;
+  return std::string(get_state_name(status.state)) + (reason.empty() ? "" : ": " + reason);
 }
 
 std::string describe_earnings(const ReportedStatus& status) {
@@ -120,12 +122,14 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
     ASSIGN_OR_RETURN(const ReportedStatus status,
                      client.wait_for_status(std::min(remaining, kProgressInterval), is_done));
     if (is_done(status)) return CommandOutput{status.json, describe_leave_result(status)};
-    const std::string state = status.is_safe_to_switch_off
+    // An offline node obtains no proofs. A cancellation needs none.
+    const bool is_offline = !options.is_cancellation && is_traffic_exhausted(status);
+    const std::string state = status.is_safe_to_switch_off && !is_offline
                                   ? "leaving: checking the other holders again"
                                   : describe_state(status);
     blocked_duration =
         status.json.value("is_leave_blocked", false) ? blocked_duration + kProgressInterval : 0s;
-    const bool is_blocked = blocked_duration >= kMaxBlockedDuration;
+    const bool is_blocked = blocked_duration >= kMaxBlockedDuration || is_offline;
     if (is_blocked || remaining <= kProgressInterval) {
       return CommandOutput{status.json, "",
                            Error{is_blocked ? ErrorCode::kUnavailable : ErrorCode::kTimeout,
