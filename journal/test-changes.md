@@ -428,7 +428,12 @@ By a developer (a model) who wrote none of the changes, from their diffs. Added 
 | `ad8a127`: a mutation's anchor | Yes: it no longer matched | The same mutation |
 | `1c22090`: `test_ranged_get_deadlocks` | Yes: it passed if every `get` failed | Stricter, though one success of 30 suffices |
 
-## Not yet reviewed: skipped under Wine only
+## Skipped under Wine only
+
+A developer (a model) who wrote none of the seven skips accepts them all; the Linux runs are unchanged. Wine's own `cmd`
+truncated a name of 300 bytes to 255, wrote past a bind mount, and listed a symbolic link as a file. It did open a name
+with `:`, so the last reason is inexact, but Windows allows no such name. The Windows client was not run for this review.
+Its handling of long names on exFAT and NTFS, of sparse files on a small drive and of listed links lacks these tests.
 
 | Test | Reason |
 |---|---|
@@ -441,3 +446,8 @@ By a developer (a model) who wrote none of the changes, from their diffs. Added 
 
 `DepartureTest.RestoreWaitsForNodesThatHaveReturnedSinceLastCensus` now sends the report of the return itself, as its fixture does for the departure:
 simulated nodes have no `DepartureReporter`. `test_cancelled_leave_counts_as_departure` covers the real node.
+
+## Not yet reviewed: a lazy unmount
+
+`test_init_refuses_drive_without_private_files` now unmounts lazily. With its fix disabled, the unmount failed in
+2 of 2 runs, so the test ended before its assertions and left the mount. The assertions are unchanged.
