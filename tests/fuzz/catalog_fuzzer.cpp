@@ -3,14 +3,12 @@
 
 #include <ranges>
 
-#include "apps/client/catalog_index.hpp"
 #include "fuzz_target.hpp"
+#include "home/catalog_index.hpp"
 #include "protocol/signing.hpp"
 
 namespace larkspur::fuzz {
 namespace {
-
-using namespace client_app;
 
 constexpr std::string_view kSeparator = "<record>";
 

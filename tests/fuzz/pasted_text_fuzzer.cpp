@@ -1,16 +1,14 @@
 // What users paste: links, recovery kits, payment codes, proxy URLs and rates.
 
-#include "apps/client/pasted_text.hpp"
-#include "apps/client/proxy_option.hpp"
-#include "apps/client/secret.hpp"
 #include "core/unicode.hpp"
 #include "core/units.hpp"
 #include "fuzz_target.hpp"
+#include "home/pasted_text.hpp"
+#include "home/secret.hpp"
 #include "protocol/payment_code.hpp"
+#include "session/proxy_option.hpp"
 
 namespace larkspur::fuzz {
-
-using namespace client_app;
 
 std::vector<std::string> generate_seeds() {
   return {"<" + Link().to_text() + "/Sc\u00e8ne.mov>",

@@ -1,6 +1,5 @@
 larkspur_add_module(client_app
-  PUBLIC larkspur_archive larkspur_cli larkspur_client larkspur_gateway
-         larkspur_mhl larkspur_sqlite larkspur_transport)
+  PUBLIC larkspur_cli larkspur_gateway larkspur_upload larkspur_verify)
 larkspur_add_program(larkspur client_app)
 
 if(LINUX)

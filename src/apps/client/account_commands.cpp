@@ -3,14 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "apps/client/key_rotation.hpp"
-#include "apps/client/location.hpp"
-#include "apps/client/path_output.hpp"
-#include "apps/client/secret_status.hpp"
-#include "apps/client/state_owner.hpp"
-#include "apps/client/upload_log.hpp"
 #include "archive/chunk_list.hpp"
+#include "catalog/location.hpp"
 #include "core/units.hpp"
+#include "home/state_owner.hpp"
+#include "home/upload_log.hpp"
 #include "protocol/payment_code.hpp"
+#include "session/path_output.hpp"
+#include "session/secret_status.hpp"
 
 namespace larkspur::client_app {
 namespace {

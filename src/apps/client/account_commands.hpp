@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "apps/client/session.hpp"
+#include "session/session.hpp"
 
 // The commands that show what an account and its home hold.
 namespace larkspur::client_app {

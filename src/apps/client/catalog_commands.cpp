@@ -1,10 +1,10 @@
 #include "apps/client/catalog_commands.hpp"
 
-#include "apps/client/location.hpp"
-#include "apps/client/path_output.hpp"
-#include "apps/client/upload_log.hpp"
-#include "apps/client/verdict_log.hpp"
+#include "catalog/location.hpp"
 #include "core/units.hpp"
+#include "home/upload_log.hpp"
+#include "session/path_output.hpp"
+#include "verify/verdict_log.hpp"
 
 namespace larkspur::client_app {
 namespace {

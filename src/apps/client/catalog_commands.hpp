@@ -2,8 +2,8 @@
 
 #include <string>
 
-#include "apps/client/catalog_index.hpp"
-#include "apps/client/session.hpp"
+#include "home/catalog_index.hpp"
+#include "session/session.hpp"
 
 // The commands that list and edit the catalog. Each `upload` is a name or a link.
 namespace larkspur::client_app {

@@ -9,12 +9,12 @@
 #include "apps/client/gateway_command.hpp"
 #include "apps/client/get.hpp"
 #include "apps/client/key_rotation.hpp"
-#include "apps/client/location.hpp"
 #include "apps/client/mount_command.hpp"
 #include "apps/client/put_command.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
 #include "apps/client/verify.hpp"
+#include "catalog/location.hpp"
 
 namespace larkspur::client_app {
 namespace {

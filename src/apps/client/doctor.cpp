@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "apps/client/connectivity.hpp"
 #include "core/utf8.hpp"
+#include "session/connectivity.hpp"
 #include "transport/proxy.hpp"
 
 namespace larkspur::client_app {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/client/session.hpp"
+#include "session/session.hpp"
 
 namespace larkspur::client_app {
 

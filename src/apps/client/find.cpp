@@ -2,11 +2,11 @@
 
 #include <ranges>
 
-#include "apps/client/catalog.hpp"
-#include "apps/client/path_output.hpp"
 #include "archive/path_patterns.hpp"
+#include "catalog/catalog.hpp"
 #include "core/unicode.hpp"
 #include "core/units.hpp"
+#include "session/path_output.hpp"
 
 namespace larkspur::client_app {
 namespace {

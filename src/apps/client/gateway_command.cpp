@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "apps/client/connectivity_monitor.hpp"
-#include "apps/client/pasted_text.hpp"
 #include "gateway/request_handler.hpp"
+#include "home/pasted_text.hpp"
+#include "session/connectivity_monitor.hpp"
 
 namespace larkspur::client_app {
 

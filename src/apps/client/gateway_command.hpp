@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "apps/client/session.hpp"
+#include "session/session.hpp"
 
 namespace larkspur::client_app {
 

@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "apps/client/location.hpp"
-#include "apps/client/path_output.hpp"
 #include "archive/output_name.hpp"
 #include "archive/restore.hpp"
+#include "catalog/location.hpp"
 #include "core/units.hpp"
 #include "mhl/generation_writer.hpp"
+#include "session/path_output.hpp"
 
 namespace larkspur::client_app {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "apps/client/catalog.hpp"
-#include "apps/client/record_storage.hpp"
-#include "apps/client/secret_status.hpp"
+#include "catalog/catalog.hpp"
+#include "catalog/record_storage.hpp"
 #include "core/async.hpp"
+#include "session/secret_status.hpp"
 
 namespace larkspur::client_app {
 namespace {

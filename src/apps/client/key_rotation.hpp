@@ -1,7 +1,7 @@
 #pragma once
 
 #include "apps/client/runner.hpp"
-#include "apps/client/session.hpp"
+#include "session/session.hpp"
 
 namespace larkspur::client_app {
 

@@ -1,7 +1,7 @@
 #include "apps/client/command_line.hpp"
 #include "apps/client/linux_commands.hpp"
-#include "apps/client/pasted_text.hpp"
-#include "apps/client/proxy_option.hpp"
+#include "home/pasted_text.hpp"
+#include "session/proxy_option.hpp"
 
 int main(int argument_count, char** arguments) {
   larkspur::Program program("larkspur", "Saves footage on a Larkspur network and fetches it again");
@@ -9,7 +9,6 @@ int main(int argument_count, char** arguments) {
   larkspur::client_app::add_commands(program);
   larkspur::client_app::add_linux_commands(program);
   return program.run(argument_count, arguments, [](std::string_view argument) {
-    return larkspur::client_app::may_disclose_key(argument) ||
-           larkspur::client_app::has_proxy_password(argument);
+    return larkspur::may_disclose_key(argument) || larkspur::has_proxy_password(argument);
   });
 }

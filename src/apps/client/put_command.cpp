@@ -2,13 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "apps/client/erase_verdict.hpp"
-#include "apps/client/path_output.hpp"
-#include "apps/client/project_replay.hpp"
 #include "apps/client/put_report.hpp"
 #include "archive/graft.hpp"
 #include "core/scope_exit.hpp"
 #include "core/utf8.hpp"
+#include "session/path_output.hpp"
+#include "upload/project_replay.hpp"
+#include "verify/erase_verdict.hpp"
 
 namespace larkspur::client_app {
 namespace {

@@ -1,7 +1,7 @@
 #include "apps/client/put_report.hpp"
 
-#include "apps/client/erase_verdict.hpp"
-#include "apps/client/path_output.hpp"
+#include "session/path_output.hpp"
+#include "verify/erase_verdict.hpp"
 
 namespace larkspur::client_app {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "apps/client/put_command.hpp"
-#include "apps/client/source_upload.hpp"
+#include "upload/source_upload.hpp"
 
 namespace larkspur::client_app {
 

@@ -4,10 +4,10 @@
 
 #include <array>
 
-#include "apps/client/location.hpp"
-#include "apps/client/path_output.hpp"
 #include "archive/range_reader.hpp"
+#include "catalog/location.hpp"
 #include "core/units.hpp"
+#include "session/path_output.hpp"
 
 namespace larkspur::client_app {
 namespace {

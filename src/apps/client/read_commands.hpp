@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "apps/client/session.hpp"
+#include "session/session.hpp"
 
 // The commands that need only a link. Each `link` is an argument of resolve_location.
 namespace larkspur::client_app {

@@ -1,13 +1,13 @@
 #include "apps/client/repair_command.hpp"
 
-#include "apps/client/earlier_links.hpp"
-#include "apps/client/location.hpp"
-#include "apps/client/path_output.hpp"
-#include "apps/client/source_upload.hpp"
-#include "apps/client/tree_probe.hpp"
-#include "apps/client/verdict_log.hpp"
 #include "archive/repair.hpp"
+#include "catalog/location.hpp"
 #include "core/units.hpp"
+#include "session/path_output.hpp"
+#include "upload/source_upload.hpp"
+#include "verify/earlier_links.hpp"
+#include "verify/tree_probe.hpp"
+#include "verify/verdict_log.hpp"
 
 namespace larkspur::client_app {
 namespace {

@@ -4,10 +4,10 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "apps/client/connectivity_monitor.hpp"
 #include "core/async.hpp"
 #include "platform/directory.hpp"
 #include "platform/process.hpp"
+#include "session/connectivity_monitor.hpp"
 
 namespace larkspur::client_app {
 namespace {

@@ -1,12 +1,12 @@
 #include "apps/client/verify.hpp"
 
-#include "apps/client/earlier_links.hpp"
-#include "apps/client/erase_verdict.hpp"
-#include "apps/client/location.hpp"
-#include "apps/client/path_output.hpp"
-#include "apps/client/verdict_log.hpp"
-#include "apps/client/verification_report.hpp"
+#include "catalog/location.hpp"
 #include "core/units.hpp"
+#include "session/path_output.hpp"
+#include "verify/earlier_links.hpp"
+#include "verify/erase_verdict.hpp"
+#include "verify/verdict_log.hpp"
+#include "verify/verification_report.hpp"
 
 namespace larkspur::client_app {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "apps/client/session.hpp"
+#include "session/session.hpp"
 
 namespace larkspur::client_app {
 

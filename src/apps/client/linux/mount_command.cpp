@@ -1,8 +1,8 @@
 #include "apps/client/mount_command.hpp"
 
-#include "apps/client/connectivity_monitor.hpp"
-#include "apps/client/location.hpp"
+#include "catalog/location.hpp"
 #include "mount/mount.hpp"
+#include "session/connectivity_monitor.hpp"
 
 namespace larkspur::client_app {
 namespace {

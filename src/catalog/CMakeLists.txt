@@ -1,0 +1,1 @@
+larkspur_add_module(catalog PUBLIC larkspur_session)

@@ -1,0 +1,274 @@
+#include "catalog/catalog_log.hpp"
+
+#include "catalog/record_storage.hpp"
+#include "home/catalog_index.hpp"
+
+namespace larkspur {
+namespace {
+
+using sqlite::Blob;
+using sqlite::Database;
+using sqlite::Row;
+
+constexpr Duration kRecordFetchTimeout = 8s;
+constexpr size_t kMaxConcurrentFetchCount = 64;
+constexpr Duration kBacklogStoreTimeout = 15s;
+// Each needs a request to the ledger, which admits 64 of one key.
+constexpr size_t kBacklogBatchSize = 16;
+
+// An empty `value` keeps the stored one.
+Result<> write_record(Database& database, const ChunkAddress& address, std::string_view value,
+                      bool is_at_ledger) {
+  return database.execute(
+      "INSERT INTO catalog_records VALUES (?1, coalesce(?2, x''), ?3) ON CONFLICT DO UPDATE"
+      " SET value = iif(length(?2) > 0, ?2, value), is_at_ledger = ?3",
+      {address, Blob{value}, is_at_ledger});
+}
+
+void submit_record(StateDatabase& state, const std::string& value, bool is_at_ledger) {
+  state.submit_mutation([value, is_at_ledger](Database& database) {
+    return write_record(database, compute_chunk_address(value), value, is_at_ledger);
+  });
+}
+
+// The catalog entries of a home of version 1 are valid records, but SQL cannot compute addresses.
+Result<> migrate_entries(Database& database) {
+  std::vector<std::string> values;
+  RETURN_IF_ERROR(
+      database.for_each_row("SELECT value FROM account_entries WHERE collection = 0", {},
+                            [&](const Row& row) { values.emplace_back(row.get_bytes(0)); }));
+  if (values.empty()) return {};
+  return database.run_transaction([&]() -> Result<> {
+    for (const std::string& value : values) {
+      RETURN_IF_ERROR(write_record(database, compute_chunk_address(value), value, false));
+    }
+    return database.execute("DELETE FROM account_entries WHERE collection = 0");
+  });
+}
+
+}  // namespace
+
+Task<Result<CatalogLog>> CatalogLog::load(Session& session) {
+  return session.get_state().run_query(
+      [log = CatalogLog(session)](Database& database) mutable -> Result<CatalogLog> {
+        RETURN_IF_ERROR(migrate_entries(database));
+        RETURN_IF_ERROR(log.read_home(database));
+        return std::move(log);
+      });
+}
+
+Result<> CatalogLog::read_home(Database& database) {
+  // The cursor is read first, so that it covers no record that another process adds meanwhile.
+  RETURN_IF_ERROR(
+      database.for_each_row("SELECT sequence, digest FROM catalog_cursor", {}, [&](const Row& row) {
+        cursor_.set_sequence(row.get_integer(0));
+        cursor_.set_digest(std::string(row.get_bytes(1)));
+      }));
+  RETURN_IF_ERROR(
+      database.for_each_row("SELECT address FROM replicated_records", {}, [&](const Row& row) {
+        if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0)))
+          replicated_addresses_.insert(*address);
+      }));
+  return database.for_each_row(
+      "SELECT address, value, is_at_ledger FROM catalog_records", {}, [&](const Row& row) {
+        const auto address = ChunkAddress::from_bytes(row.get_bytes(0));
+        const bool is_intact = address && add_record(*address, std::string(row.get_bytes(1)));
+        if (!is_intact) {
+          // Listing the whole log again replaces the home's damaged copy, or supplies an absent
+          // record that another home has since sent to the ledger.
+          cursor_.Clear();
+        } else if (row.get_integer(2) != 0) {
+          addresses_at_ledger_.insert(*address);
+        }
+      });
+}
+
+bool CatalogLog::add_record(const ChunkAddress& address, const std::string& value) {
+  if (compute_chunk_address(value) != address) {
+    if (!records_.contains(address)) absent_addresses_.insert(address);
+    return false;
+  }
+  absent_addresses_.erase(address);
+  if (records_.emplace(address, value).second) new_records_.emplace(address, value);
+  return true;
+}
+
+Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) {
+  requested_addresses_.clear();
+  CO_RETURN_IF_ERROR(co_await exchange_records({}, request_timeout));
+
+  std::vector<wire::SyncCatalogRequest> requests;
+  for (const auto& [address, value] : records_) {
+    if (addresses_at_ledger_.contains(address)) continue;
+    if (requests.empty() || requests.back().values_size() == kMaxCatalogBatchSize)
+      requests.emplace_back();
+    requests.back().add_values(value);
+  }
+  for (const wire::SyncCatalogRequest& request : requests) {
+    CO_RETURN_IF_ERROR(co_await exchange_records(request, request_timeout));
+    // The ledger does not list again a record of which it had the address.
+    for (const std::string& value : request.values()) {
+      addresses_at_ledger_.insert(compute_chunk_address(value));
+      submit_record(session_->get_state(), value, true);
+    }
+  }
+  co_return {};
+}
+
+Task<> CatalogLog::fetch_absent_records() {
+  TaskScope fetches(session_->get_loop());
+  for (const ChunkAddress& address : std::set(absent_addresses_)) {
+    if (!requested_addresses_.insert(address).second) continue;
+    co_await fetches.wait_until_fewer_than(kMaxConcurrentFetchCount);
+    fetches.spawn(fetch_absent_record(address));
+  }
+  co_await fetches.wait_for_all();
+}
+
+Task<> CatalogLog::fetch_absent_record(ChunkAddress address) {
+  const auto chunk = co_await run_with_timeout(session_->get_loop(), kRecordFetchTimeout,
+                                               session_->get_client().fetch_chunk(address));
+  if (!chunk) co_return;
+  const std::string value(chunk->get_bytes());
+  add_record(address, value);
+  submit_record(session_->get_state(), value, false);
+}
+
+Task<Result<bool>> CatalogLog::append_if_current(std::string value) {
+  wire::SyncCatalogRequest request;
+  request.add_values(value);
+  request.set_is_conditional(true);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  if (!response.has_proof()) co_return false;
+  unused_proofs_[compute_chunk_address(value)] = response.proof();
+  co_return true;
+}
+
+Task<Result<>> CatalogLog::append_record(std::string value) {
+  wire::SyncCatalogRequest request;
+  request.add_values(value);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  unused_proofs_[compute_chunk_address(value)] = response.proof();
+  co_return {};
+}
+
+Task<Result<>> CatalogLog::replicate_record(ChunkAddress address) {
+  if (!unused_proofs_.contains(address))
+    CO_RETURN_IF_ERROR(co_await append_record(records_.at(address)));
+  wire::Signed proof = std::move(unused_proofs_.extract(address).mapped());
+  co_return co_await store_record(address, std::move(proof));
+}
+
+Task<Result<>> CatalogLog::replicate_appended_records() {
+  while (!unused_proofs_.empty())
+    CO_RETURN_IF_ERROR(co_await replicate_record(unused_proofs_.begin()->first));
+  co_return {};
+}
+
+Task<Result<>> CatalogLog::store_record(ChunkAddress address, wire::Signed proof) {
+  CO_RETURN_IF_ERROR(co_await store_record_on_nodes(
+      *session_, list_record_variants(catalog_keys_, records_.at(address)), std::move(proof),
+      std::bind_front(&CatalogLog::fetch_proof, this)));
+  replicated_addresses_.insert(address);
+  // If this write is lost, a later command stores the record again.
+  session_->get_state().submit_mutation([address](Database& database) {
+    return database.execute("INSERT OR IGNORE INTO replicated_records VALUES (?)", {address});
+  });
+  co_return {};
+}
+
+Task<Result<wire::Signed>> CatalogLog::fetch_proof(std::string value) {
+  // Several of these run at once, so none advances the cursor.
+  wire::SyncCatalogRequest request;
+  *request.mutable_after() = cursor_;
+  request.add_values(std::move(value));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await session_->call_ledger(request));
+  co_return response.proof();
+}
+
+Task<Result<>> CatalogLog::store_backlog_record(ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await fetch_proof(records_.at(address)));
+  co_return co_await store_record(address, std::move(proof));
+}
+
+Task<Result<>> CatalogLog::replicate_backlog(std::set<ChunkAddress> addresses) {
+  std::erase_if(addresses, [&](const ChunkAddress& address) {
+    return replicated_addresses_.contains(address);
+  });
+  EventLoop& loop = session_->get_loop();
+  Result<> outcome;
+  for (bool has_progress = true; has_progress && !addresses.empty();) {
+    std::vector<Task<Result<>>> stores;
+    while (!addresses.empty() && stores.size() < kBacklogBatchSize) {
+      const ChunkAddress address = addresses.extract(addresses.begin()).value();
+      stores.push_back(run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(address)));
+    }
+    has_progress = false;
+    for (const Result<>& result : co_await gather(loop, std::move(stores))) {
+      has_progress |= result.has_value();
+      if (outcome) outcome = result;
+    }
+  }
+  co_return outcome;
+}
+
+Task<Result<bool>> CatalogLog::try_acquire_lease(uint64_t lease_id) {
+  wire::SyncCatalogRequest request;
+  request.set_lease_id(lease_id);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  co_return !response.is_lease_refused();
+}
+
+Task<> CatalogLog::update_lease(uint64_t lease_id, bool releases_lease) const {
+  wire::SyncCatalogRequest request;
+  *request.mutable_after() = cursor_;
+  request.set_lease_id(lease_id);
+  request.set_releases_lease(releases_lease);
+  std::ignore = co_await run_with_timeout(session_->get_loop(), kCatalogLeaseDuration / 3,
+                                          session_->call_ledger(request));
+}
+
+Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
+    wire::SyncCatalogRequest request, std::optional<Duration> request_timeout) {
+  std::optional<wire::SyncCatalogResponse> first_page;
+  for (bool has_more = true; has_more; request.Clear()) {
+    *request.mutable_after() = cursor_;
+    auto call = session_->call_ledger(request);
+    if (request_timeout)
+      call = run_with_timeout(session_->get_loop(), *request_timeout, std::move(call));
+    CO_ASSIGN_OR_RETURN(wire::SyncCatalogResponse page, co_await call);
+    if (!first_page) first_page = page;
+    has_more = page.has_more();
+    CO_RETURN_IF_ERROR(co_await apply_page(std::move(page)));
+  }
+  co_await fetch_absent_records();
+  co_return *std::move(first_page);
+}
+
+Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {
+  if (page.is_reset() && !addresses_at_ledger_.empty()) {
+    addresses_at_ledger_.clear();
+  } else if (page.last().digest() == cursor_.digest()) {
+    co_return {};
+  }
+  Records received;
+  for (const wire::CatalogRecord& record : page.records()) {
+    CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(record.address(), "address"));
+    const bool is_intact = add_record(address, record.value());
+    if (is_intact) addresses_at_ledger_.insert(address);
+    received[address] = is_intact ? record.value() : "";
+  }
+  cursor_ = page.last();
+  auto write = [received = std::move(received), is_reset = page.is_reset(),
+                cursor = cursor_](Database& database) -> Result<> {
+    if (is_reset) RETURN_IF_ERROR(database.execute("UPDATE catalog_records SET is_at_ledger = 0"));
+    for (const auto& [address, value] : received) {
+      RETURN_IF_ERROR(write_record(database, address, value, !value.empty()));
+    }
+    return database.execute("UPDATE catalog_cursor SET sequence = ?, digest = ?",
+                            {cursor.sequence(), Blob{cursor.digest()}});
+  };
+  co_return co_await session_->get_state().submit_mutation(std::move(write)).wait_for_result();
+}
+
+}  // namespace larkspur

@@ -1,0 +1,69 @@
+#include "catalog/location.hpp"
+
+#include "archive/pasted_path.hpp"
+#include "home/pasted_text.hpp"
+
+namespace larkspur {
+namespace {
+
+// A longer word may be a damaged link, whose key no message may quote.
+constexpr size_t kMaxQuotedWordLength = 40;
+
+std::string_view get_first_component(std::string_view text) {
+  return text.substr(0, text.find('/'));
+}
+
+bool resembles_link(std::string_view text) {
+  const std::string_view word = get_first_component(text);
+  return text.contains("://") || (word.size() > kMaxQuotedWordLength && word.contains("lark"));
+}
+
+Task<Result<LinkPath>> resolve_link(Session& session, std::string text) {
+  CO_ASSIGN_OR_RETURN(const LinkPath trimmed, parse_pasted_link(text));
+  CO_ASSIGN_OR_RETURN(LinkPath untrimmed, parse_untrimmed_link(text));
+  co_return co_await trim_absent_path(session.get_reader(), std::move(untrimmed),
+                                      trimmed.path.size());
+}
+
+}  // namespace
+
+Access choose_access(const SessionOptions& options, std::string_view text) {
+  const auto home = Home::locate(options.home);
+  return !parse_pasted_link(text) && home && home->has_secret() ? Access::kAccount
+                                                                : Access::kReader;
+}
+
+Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
+  auto location = parse_pasted_link(text);
+  if (location || !session.has_account()) co_return co_await resolve_link(session, text);
+  const Result<Catalog> catalog = co_await Catalog::open_synchronized(session);
+  if (catalog) co_return co_await resolve_location(session, *catalog, text);
+  if (resembles_link(text)) co_return location;
+  Error error = catalog.error();
+  if (error.code == ErrorCode::kLedgerUnavailable)
+    error.message += "; a name needs the ledger, but a link that `larkspur ls` lists does not";
+  co_return std::unexpected(std::move(error));
+}
+
+Task<Result<LinkPath>> resolve_location(Session& session, const Catalog& catalog,
+                                        std::string text) {
+  auto location = parse_pasted_link(text);
+  if (location) co_return co_await resolve_link(session, text);
+  const std::string_view name = get_first_component(text);
+  auto match = catalog.get_index().find_name(name);
+  if (match && !match->has_value() && resembles_link(text)) co_return location;
+  // A missing record can be the cause of an ambiguous name, so its error takes precedence.
+  CO_RETURN_IF_ERROR(catalog.check_listing());
+  CO_ASSIGN_OR_RETURN(const auto upload, std::move(match));
+  if (upload) co_return LinkPath::from_text(upload->link() + text.substr(name.size()));
+  co_return make_error(ErrorCode::kInvalidLink,
+                       "'{}' is neither a link nor a name that `larkspur ls` lists",
+                       name.substr(0, kMaxQuotedWordLength));
+}
+
+Task<Result<Entry>> open_location(Session& session, std::string text) {
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(session, std::move(text)));
+  co_return co_await session.get_reader().open_entry(std::move(location));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "session/session.hpp"
+
+namespace larkspur {
+
+// Makes the ledger add a record to the catalog, and returns its proof.
+using RecordAppender = std::function<Task<Result<wire::Signed>>(std::string value)>;
+
+// Stores the first of `variants` on its group, under the `proof` that the ledger signed for it. If
+// that group does not answer while that of another variant does, it appends and stores that one.
+Task<Result<>> store_record_on_nodes(Session& session, std::vector<std::string> variants,
+                                     wire::Signed proof, RecordAppender append_record);
+
+}  // namespace larkspur

@@ -1,0 +1,273 @@
+#include "home/catalog_index.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "core/hash.hpp"
+#include "core/unicode.hpp"
+#include "core/units.hpp"
+#include "protocol/signing.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr uint32_t kFormatVersion = 2;
+constexpr uint32_t kRecordVariantCount = 8;
+constexpr size_t kUploadIdLength = 8;
+constexpr size_t kMaxSuggestionCount = 5;
+
+// The tag authenticates the plaintext and selects its key, as in SIV mode.
+class RecordCipher {
+ public:
+  explicit RecordCipher(const CipherKey& catalog_key)
+      : tag_key_(derive_key(catalog_key, "tag")), cipher_key_(derive_key(catalog_key, "cipher")) {}
+
+  std::string encrypt_record(std::string plaintext) const {
+    const std::string tag = derive_key(tag_key_, plaintext).to_bytes();
+    apply_keystream(derive_key(cipher_key_, tag), plaintext, plaintext.data());
+    return tag + plaintext;
+  }
+
+  std::optional<std::string> decrypt_record(std::string_view record) const {
+    const std::string_view tag = record.substr(0, CipherKey::kSize);
+    std::string plaintext(record.substr(tag.size()));
+    apply_keystream(derive_key(cipher_key_, tag), plaintext, plaintext.data());
+    if (derive_key(tag_key_, plaintext).get_view() != tag) return std::nullopt;
+    return plaintext;
+  }
+
+ private:
+  CipherKey tag_key_;
+  CipherKey cipher_key_;
+};
+
+Result<wire::CatalogEntry> parse_entry(std::string_view plaintext) {
+  ASSIGN_OR_RETURN(auto entry, parse_message<wire::CatalogEntry>(plaintext));
+  if (entry.format_version() <= kFormatVersion) return entry;
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "a catalog entry has version {}, but this program reads version {}",
+                    entry.format_version(), kFormatVersion);
+}
+
+std::unexpected<Error> make_ambiguity_error(std::string_view name,
+                                            std::span<const wire::CatalogEntry> matches) {
+  std::vector<std::string> suggestions;
+  for (const wire::CatalogEntry& entry :
+       matches.last(std::min(matches.size(), kMaxSuggestionCount))) {
+    suggestions.push_back(fmt::format("'{}@{}' ({}, {})", entry.name(), compute_upload_id(entry),
+                                      format_local_time(entry.unix_time_s()),
+                                      format_size(entry.size())));
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the name '{}' is ambiguous: {} uploads have it; use one that `larkspur ls` "
+                    "shows, such as {}",
+                    name, matches.size(), fmt::join(suggestions, ", "));
+}
+
+}  // namespace
+
+std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry) {
+  entry.set_format_version(kFormatVersion);
+  return RecordCipher(catalog_key).encrypt_record(entry.SerializeAsString());
+}
+
+std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret) {
+  wire::CatalogEntry entry;
+  entry.set_previous_catalog_key(earlier_secret.derive_catalog_key().to_bytes());
+  return encrypt_catalog_entry(secret.derive_catalog_key(), entry);
+}
+
+std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address) {
+  wire::CatalogEntry entry;
+  entry.set_previous_catalog_key(catalog_key.to_bytes());
+  entry.set_lost_record_address(lost_address.to_bytes());
+  return encrypt_catalog_entry(catalog_key, entry);
+}
+
+bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record) {
+  return RecordCipher(catalog_key).decrypt_record(record).has_value();
+}
+
+std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
+                                              const std::string& record) {
+  std::vector<std::string> variants{record};
+  for (const CipherKey& key : catalog_keys) {
+    const RecordCipher cipher(key);
+    const auto plaintext = cipher.decrypt_record(record);
+    wire::CatalogEntry entry;
+    if (!plaintext || !entry.ParseFromString(*plaintext)) continue;
+    while (variants.size() < kRecordVariantCount) {
+      entry.set_variant((entry.variant() + 1) % kRecordVariantCount);
+      variants.push_back(cipher.encrypt_record(entry.SerializeAsString()));
+    }
+  }
+  return variants;
+}
+
+std::string compute_upload_id(const wire::CatalogEntry& entry) {
+  return compute_sha256({entry.link()}).to_hex().substr(0, kUploadIdLength);
+}
+
+bool has_upload_id(std::string_view name) {
+  const std::string_view id = name.substr(name.rfind('@') + 1);
+  return name.contains('@') && id.size() == kUploadIdLength && decode_hex(id);
+}
+
+std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads) {
+  std::map<std::string_view, size_t> name_counts;
+  for (const wire::CatalogEntry& entry : uploads) ++name_counts[entry.name()];
+  std::vector<std::string> names;
+  for (const wire::CatalogEntry& entry : uploads) {
+    names.push_back(entry.name());
+    if (name_counts[entry.name()] > 1) names.back() += "@" + compute_upload_id(entry);
+  }
+  return names;
+}
+
+CatalogIndex::CatalogIndex(const Secret& secret)
+    : generation_(secret.get_generation()), catalog_keys_{secret.derive_catalog_key()} {
+  if (secret.rotated_key) catalog_keys_.push_back(Secret{secret.key}.derive_catalog_key());
+}
+
+Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) {
+  undecrypted_records_.merge(records);
+  // The record of a rotation adds the previous key while the keys are being tried.
+  for (size_t key_index = 0; key_index < catalog_keys_.size(); ++key_index) {
+    const RecordCipher cipher(catalog_keys_[key_index]);
+    for (auto& [address, record] : std::exchange(undecrypted_records_, {})) {
+      const auto plaintext = cipher.decrypt_record(record);
+      if (!plaintext || (key_index > 0 && !parse_entry(*plaintext))) {
+        undecrypted_records_.emplace(address, std::move(record));
+        continue;
+      }
+      ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
+      decrypted_addresses_.insert(address);
+      if (const auto lost_address = ChunkAddress::from_bytes(entry.lost_record_address()))
+        lost_addresses_.insert(*lost_address);
+      if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
+        key_record_addresses_.insert(address);
+        if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
+      } else {
+        add_entry(address, std::move(entry));
+      }
+    }
+  }
+  return {};
+}
+
+Result<bool> CatalogIndex::add_missing_key(const CipherKey& key) {
+  const auto is_decrypted = [&](const auto& item) { return can_decrypt_record(key, item.second); };
+  if (std::ranges::count(catalog_keys_, key) > 0 ||
+      std::ranges::none_of(undecrypted_records_, is_decrypted)) {
+    return false;
+  }
+  catalog_keys_.push_back(key);
+  RETURN_IF_ERROR(add_records({}));
+  return true;
+}
+
+void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  entry.clear_variant();
+  last_revision_ = std::max(last_revision_, entry.revision());
+  wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
+  if (entry.revision() < first_entry.revision()) first_entry = entry;
+  if (!entry.replaced_link().empty()) {
+    auto& successor = successors_[entry.replaced_link()];
+    successor = std::max(successor, {entry.revision(), entry.link()});
+    entry.clear_replaced_link();
+  }
+  if (entry.has_charge()) {
+    Amount& amount = counted_charges_[entry.charge().token()];
+    amount = std::max(amount, Amount{entry.charge().amount()});
+    entry.clear_charge();
+  }
+  if (entry.verdict().result() == "safe_to_erase") {
+    verified_links_[entry.verdict().path()].insert(entry.link());
+  }
+  Item& item = items_[entry.link()];
+  if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
+    item = {address, std::move(entry)};
+  }
+}
+
+const wire::CatalogEntry* CatalogIndex::find_successor(const wire::CatalogEntry& entry) const {
+  const auto found = successors_.find(entry.link());
+  if (found == successors_.end()) return nullptr;
+  const auto& [revision, link] = found->second;
+  return revision > entry.revision() ? &items_.at(link).entry : nullptr;
+}
+
+std::vector<wire::CatalogEntry> CatalogIndex::list_uploads(UploadState state) const {
+  std::vector<wire::CatalogEntry> uploads;
+  for (const auto& [link, item] : items_) {
+    auto item_state = item.entry.is_forgotten() ? UploadState::kForgotten : UploadState::kListed;
+    if (find_successor(item.entry) != nullptr) item_state = UploadState::kReplaced;
+    if (item_state == state) uploads.push_back(item.entry);
+  }
+  std::ranges::sort(uploads, {}, [](const wire::CatalogEntry& entry) {
+    return std::tuple(entry.unix_time_s(), std::string_view(entry.name()),
+                      std::string_view(entry.link()));
+  });
+  return uploads;
+}
+
+std::optional<wire::CatalogEntry> CatalogIndex::find_entry(const std::string& link) const {
+  const auto found = items_.find(link);
+  return found == items_.end() ? std::nullopt : std::optional(found->second.entry);
+}
+
+std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& link) const {
+  const auto found = items_.find(link);
+  if (found == items_.end()) return std::nullopt;
+  const wire::CatalogEntry* entry = &found->second.entry;
+  while (const wire::CatalogEntry* successor = find_successor(*entry)) entry = successor;
+  if (entry->is_forgotten()) return std::nullopt;
+  return *entry;
+}
+
+bool CatalogIndex::was_safe_to_erase(const std::string& link, const std::string& path) const {
+  std::set later_links{link};
+  auto next = successors_.find(link);
+  while (next != successors_.end() && later_links.insert(next->second.second).second)
+    next = successors_.find(next->second.second);
+  for (const auto& [directory, verified_links] : verified_links_) {
+    if (!directory.empty() && !path.starts_with(directory + "/")) continue;
+    for (const std::string& verified_link : verified_links) {
+      if (later_links.contains(verified_link)) return true;
+    }
+  }
+  const auto upload = find_link(link);
+  const auto links = verified_links_.find(path);
+  return upload && links != verified_links_.end() &&
+         std::ranges::any_of(links->second, [&](const std::string& verified_link) {
+           const auto successor = find_link(verified_link);
+           return successor && successor->link() == upload->link();
+         });
+}
+
+Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_view name) const {
+  const std::string folded_name = fold_case(clean_pasted_text(name));
+  std::vector<wire::CatalogEntry> matches = list_uploads();
+  const bool has_exact_match =
+      std::ranges::find(matches, name, &wire::CatalogEntry::name) != matches.end();
+  // Each addition gives a project a new link, but a repeated command has the ID of an earlier one.
+  const std::string id =
+      folded_name.contains('@') ? folded_name.substr(folded_name.rfind('@') + 1) : "";
+  std::set<std::string> identified_links;
+  for (const auto& [link, item] : items_) {
+    if (id.empty() || compute_upload_id(item.entry) != id) continue;
+    if (const auto upload = find_link(link)) identified_links.insert(upload->link());
+  }
+  std::erase_if(matches, [&](const wire::CatalogEntry& entry) {
+    if (has_exact_match) return entry.name() != name;
+    const std::string candidate = fold_case(clean_pasted_text(entry.name()));
+    return folded_name != candidate &&
+           (folded_name != candidate + "@" + id || !identified_links.contains(entry.link()));
+  });
+  if (matches.size() > 1) return make_ambiguity_error(name, matches);
+  if (matches.empty()) return std::nullopt;
+  return matches.front();
+}
+
+}  // namespace larkspur

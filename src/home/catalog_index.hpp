@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "home/secret.hpp"
+#include "wire/home.pb.h"
+
+namespace larkspur {
+
+// Returns the record of `entry`, which depends only on the arguments.
+std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry);
+// Returns the record through which `secret` leads to the catalog key of `earlier_secret`.
+std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret);
+// Returns the record which states that the owner has accepted the loss of record `lost_address`.
+std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address);
+bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record);
+// Returns `record`, followed by the other records of its entry if one of `catalog_keys` decrypts
+// it.
+std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
+                                              const std::string& record);
+
+// Returns the ID in "NAME@ID", which tells apart uploads of one name and does not reveal the link.
+std::string compute_upload_id(const wire::CatalogEntry& entry);
+// Returns whether `name` has the form "NAME@ID".
+bool has_upload_id(std::string_view name);
+// Returns "NAME" for each of `uploads`, or "NAME@ID" if several have that name.
+std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads);
+
+// Each link of a catalog is in exactly one state, so that no record can hide a link.
+enum class UploadState { kListed, kForgotten, kReplaced };
+
+// The uploads that a set of catalog records describes, whatever the order of their arrival. For
+// each link, the entry with the highest revision counts.
+class CatalogIndex {
+ public:
+  explicit CatalogIndex(const Secret& secret);
+
+  // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
+  // a record under the current key, so that the holder of a replaced one cannot block the catalog.
+  Result<> add_records(std::map<ChunkAddress, std::string> records);
+  // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
+  Result<bool> add_missing_key(const CipherKey& key);
+  size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
+  const std::vector<CipherKey>& get_catalog_keys() const { return catalog_keys_; }
+  uint64_t get_last_revision() const { return last_revision_; }
+  // Returns whether the secret was rotated, and all its earlier keys are known. A record that does
+  // not decrypt was then written under none of the owner's secrets, but by a thief.
+  bool has_all_replaced_keys() const {
+    return generation_ > 0 && std::ssize(catalog_keys_) > generation_;
+  }
+  // Returns, by the token of a wire::UploadCharge, how much of it the entries' costs include.
+  const std::map<int64_t, Amount>& get_counted_charges() const { return counted_charges_; }
+  const std::set<ChunkAddress>& get_decrypted_addresses() const { return decrypted_addresses_; }
+  const std::set<ChunkAddress>& get_key_record_addresses() const { return key_record_addresses_; }
+  bool is_loss_accepted(const ChunkAddress& address) const {
+    return lost_addresses_.contains(address);
+  }
+
+  // Returns the oldest upload first.
+  std::vector<wire::CatalogEntry> list_uploads(UploadState state = UploadState::kListed) const;
+  // Returns the earliest entry of each link, with its `replaced_link` and its name at that time.
+  const std::map<std::string, wire::CatalogEntry>& get_first_entries() const {
+    return first_entries_;
+  }
+  // Returns the upload that has exactly `link`, in any state.
+  std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
+  // Returns the listed upload that has `link` or has replaced it.
+  std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
+  // Returns whether any link of the listed upload of `link` has had that verdict for exactly
+  // `path`, or `link` or one of its successors has had it for a directory above `path`.
+  bool was_safe_to_erase(const std::string& link, const std::string& path) const;
+  // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
+  // and what pasting changes. ID may be that of an earlier link. Fails with kInvalidArgument if
+  // several uploads match.
+  Result<std::optional<wire::CatalogEntry>> find_name(std::string_view name) const;
+  // Returns the address of the record that counts for the known `link`.
+  const ChunkAddress& get_record_address(const std::string& link) const {
+    return items_.at(link).address;
+  }
+
+ private:
+  struct Item {
+    ChunkAddress address;
+    wire::CatalogEntry entry;
+  };
+
+  void add_entry(const ChunkAddress& address, wire::CatalogEntry entry);
+  // Returns the entry that has replaced `entry`, or null.
+  const wire::CatalogEntry* find_successor(const wire::CatalogEntry& entry) const;
+
+  int generation_;
+  std::vector<CipherKey> catalog_keys_;
+  std::map<int64_t, Amount> counted_charges_;
+  std::set<ChunkAddress> decrypted_addresses_;
+  std::set<ChunkAddress> key_record_addresses_;
+  std::set<ChunkAddress> lost_addresses_;
+  std::map<ChunkAddress, std::string> undecrypted_records_;
+  std::map<std::string, Item> items_;                        // By link.
+  std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.
+  // By replaced link: the revision and the link of the replacement.
+  std::map<std::string, std::pair<uint64_t, std::string>> successors_;
+  std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
+  uint64_t last_revision_ = 0;
+};
+
+}  // namespace larkspur

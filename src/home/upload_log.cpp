@@ -1,0 +1,339 @@
+#include "home/upload_log.hpp"
+
+#include <set>
+
+#include "core/file.hpp"
+#include "core/random.hpp"
+#include "home/evidence_dictionary.hpp"
+
+namespace larkspur {
+namespace {
+
+using sqlite::Blob;
+using sqlite::Database;
+using sqlite::Row;
+
+// An uninterrupted upload also relies on receipts that are hours old. Older ones are collected
+// again, so that a chunk that the network has lost since is stored instead of reported as saved.
+constexpr Duration kMaxReceiptAge = 24h;
+
+Result<std::string> encode_statements(Database& database, const ChunkAddress& address,
+                                      const std::vector<NodeStatement>& statements) {
+  wire::StoredStatements message;
+  std::set<std::string> words;
+  for (const NodeStatement& statement : statements) {
+    ASSIGN_OR_RETURN(const auto envelope, extract_certificate(*statement.signer));
+    ASSIGN_OR_RETURN(const auto certificate, parse_message<wire::Certificate>(envelope.body()));
+    wire::StoredStatement& stored = *message.add_statements();
+    stored.set_public_key(certificate.public_key());
+    stored.set_salt(certificate.salt());
+    stored.set_price(statement.price.value);
+    *stored.mutable_envelope() = statement.envelope;
+    words.insert({certificate.public_key(), certificate.salt(), statement.signer->id.to_bytes()});
+  }
+  return compress_evidence(database, address, message.SerializeAsString(), words);
+}
+
+bool decode_statements(Database& database, const ChunkAddress& address, std::string_view stored,
+                       wire::StoredStatements& statements) {
+  const Result<std::string> bytes = expand_evidence(database, address, stored);
+  return bytes && statements.ParseFromString(*bytes);
+}
+
+Result<> add_paid_amount(Database& database, int64_t upload_id, Amount amount) {
+  return database.execute(
+      "UPDATE unfinished_uploads SET paid_amount = paid_amount + ? WHERE id = ?",
+      {amount.value, upload_id});
+}
+
+std::string decode_source(std::string_view stored) {
+  return std::string(stored.substr(0, stored.find('\0')));
+}
+
+Result<> remove_upload(Database& database, int64_t upload_id) {
+  RETURN_IF_ERROR(database.execute("DELETE FROM unfinished_uploads WHERE id = ?", {upload_id}));
+  RETURN_IF_ERROR(database.execute("DELETE FROM upload_chunks WHERE upload_id = ?", {upload_id}));
+  return database.execute("DELETE FROM prepaid_chunks WHERE upload_id = ?", {upload_id});
+}
+
+}  // namespace
+
+// What the mutations of one run share.
+struct UploadLog::Run {
+  // Returns the id of the upload's row. Another process may have finished or merged the previous
+  // one.
+  Result<int64_t> ensure_row(Database& database) const {
+    ASSIGN_OR_RETURN(auto id, database.query_integer(
+                                  "SELECT id FROM unfinished_uploads WHERE source = ? AND size = ?",
+                                  {Blob{upload.source}, upload.size}));
+    if (id) return *id;
+    ASSIGN_OR_RETURN(
+        id, database.query_integer(
+                "INSERT INTO unfinished_uploads (source, name, unix_time_s, size, token)"
+                " VALUES (?, ?, ?, ?, random()) RETURNING id",
+                {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size}));
+    return *id;
+  }
+
+  // Returns the id of the upload's row.
+  Result<int64_t> add_chunk(Database& database, const ChunkAddress& address) const {
+    ASSIGN_OR_RETURN(const int64_t id, ensure_row(database));
+    RETURN_IF_ERROR(
+        database.execute("INSERT OR IGNORE INTO upload_chunks VALUES (?, ?)", {id, address}));
+    return id;
+  }
+
+  // Returns whether this upload can have all the content of an attempt with another size and path:
+  // a stream, a part of this source, or a path that was renamed.
+  bool can_contain_source(const std::string& source) const {
+    return source == "-" ||
+           (std::filesystem::path(source).is_absolute() &&
+            (source.starts_with((std::filesystem::path(upload.source) / "").string()) ||
+             is_absent(source)));
+  }
+
+  // Returns the id of the upload's row.
+  Result<int64_t> merge_attempts(Database& database,
+                                 std::map<int64_t, Amount> counted_charges) const {
+    ASSIGN_OR_RETURN(const int64_t id, ensure_row(database));
+    for (const auto& [other_id, chunk_count] : similar_chunk_counts) {
+      std::optional<Amount> amount;
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT paid_amount, token, source = ?4 OR size = ?6, source"
+          " FROM unfinished_uploads WHERE id = ?2"
+          " AND ?3 = (SELECT count(*) FROM upload_chunks WHERE upload_id = ?2)"
+          " AND (source = ?4 AND (?5 OR ?3 = 0) OR size = 0 AND ?3 = 0 OR ?3 BETWEEN 1 AND 2 *"
+          "  (SELECT count(*) FROM upload_chunks AS own JOIN upload_chunks AS other"
+          "   USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2))",
+          {id, other_id, chunk_count, Blob{upload.source}, is_file, upload.size},
+          [&](const Row& row) {
+            if (row.get_integer(2) == 0 && !can_contain_source(decode_source(row.get_bytes(3))))
+              return;
+            amount = Amount{row.get_integer(0)} - counted_charges[row.get_integer(1)];
+          }));
+      if (!amount) continue;
+      RETURN_IF_ERROR(add_paid_amount(database, id, *amount));
+      RETURN_IF_ERROR(remove_upload(database, other_id));
+    }
+    return id;
+  }
+
+  // A stream's source has a zero byte and a random suffix, which make its row unique.
+  UnfinishedUpload upload;
+  bool is_file = false;
+  // By id, for the other uploads of the same path or of at most this size: their chunk count when
+  // this run began.
+  std::map<int64_t, int64_t> similar_chunk_counts{};
+};
+
+Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload,
+                                                bool is_file) {
+  if (upload.source == "-") upload.source += '\0' + SystemRandom().generate_bytes(8);
+  co_await state.wait_for_commits();
+  co_return co_await state.run_query(
+      [log = UploadLog(state), upload, is_file](Database& database) mutable {
+        return database.run_transaction([&]() -> Result<UploadLog> {
+          const auto run = std::make_shared<Run>(upload, is_file);
+          log.run_ = run;
+          ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+          RETURN_IF_ERROR(database.execute("UPDATE unfinished_uploads SET name = ? WHERE id = ?",
+                                           {Blob{upload.name}, id}));
+          RETURN_IF_ERROR(database.for_each_row(
+              "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
+              " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size <= ?)",
+              {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
+                run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
+              }));
+          RETURN_IF_ERROR(database.for_each_row(
+              "SELECT address, price FROM saved_chunks JOIN unfinished_uploads ON id = upload_id"
+              " WHERE id = ? AND abs(unix_time_s - ?) < ?",
+              {id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
+                if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
+                  log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
+                }
+              }));
+          return std::move(log);
+        });
+      });
+}
+
+std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) const {
+  const auto chunk = earlier_chunks_.find(address);
+  if (chunk == earlier_chunks_.end()) return std::nullopt;
+  return chunk->second;
+}
+
+void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool is_charged) const {
+  auto insert = [run = run_, address, price, is_charged](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
+    // payer_id is null while no upload has the charge, and 0 if the chunk was saved before.
+    int64_t payer_id = 0;
+    Amount old_price;
+    RETURN_IF_ERROR(database.for_each_row(
+        "INSERT INTO prepaid_chunks VALUES (?1, ?2, ?3, (SELECT 0 FROM saved_chunks WHERE "
+        "address = ?1))"
+        " ON CONFLICT DO UPDATE SET upload_id = ?2 RETURNING coalesce(payer_id, 0), price",
+        {address, id, price.value}, [&](const Row& row) {
+          payer_id = row.get_integer(0);
+          old_price = {row.get_integer(1)};
+        }));
+    if (!is_charged && price == old_price) return {};
+    // A concurrent upload of the same chunk may have taken this charge for its own. The price
+    // differs if a restored ledger has lost the earlier charge.
+    RETURN_IF_ERROR(add_paid_amount(database, payer_id, Amount() - old_price));
+    RETURN_IF_ERROR(add_paid_amount(database, is_charged ? id : payer_id, price));
+    return database.execute(
+        "UPDATE prepaid_chunks SET payer_id = iif(?, ?, payer_id), price = ? WHERE address = ?",
+        {is_charged, id, price.value, address});
+  };
+  state_->submit_mutation(std::move(insert));
+}
+
+Task<Result<std::vector<std::string>>> UploadLog::list_unanswered_batches(
+    const ChunkAddress& address) const {
+  const auto ids = std::make_shared<std::vector<std::string>>();
+  // As a mutation, it follows the record of the payment.
+  auto select = [address, ids](Database& database) {
+    return database.for_each_row(
+        "SELECT batch_id FROM unanswered_payments JOIN prepaid_chunks USING (address)"
+        " WHERE address = ? AND payer_id IS NULL",
+        {address}, [&](const Row& row) { ids->emplace_back(row.get_bytes(0)); });
+  };
+  CO_RETURN_IF_ERROR(co_await state_->submit_mutation(std::move(select)).wait_for_result());
+  co_return std::move(*ids);
+}
+
+Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
+  auto update = [run = run_, address](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+    ASSIGN_OR_RETURN(const auto price,
+                     database.query_integer("UPDATE prepaid_chunks SET payer_id = ? WHERE address "
+                                            "= ? AND payer_id IS NULL AND address IN (SELECT "
+                                            "address FROM unanswered_payments) RETURNING price",
+                                            {id, address}));
+    if (!price) return {};
+    return add_paid_amount(database, id, {*price});
+  };
+  return state_->submit_mutation(std::move(update)).wait_for_result();
+}
+
+Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t size,
+                                             SavedChunk chunk) const {
+  auto insert = [run = run_, address, size,
+                 chunk = std::move(chunk)](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const std::string quotes, encode_statements(database, address, chunk.quotes));
+    ASSIGN_OR_RETURN(const std::string receipts,
+                     encode_statements(database, address, chunk.receipts));
+    ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
+    // Only the run that paid has the quotes, so a later run must not erase them.
+    RETURN_IF_ERROR(database.execute(
+        "INSERT INTO saved_chunks VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
+        " upload_id = excluded.upload_id, receipts = excluded.receipts,"
+        " quotes = iif(length(quotes) = 0, excluded.quotes, quotes)",
+        {address, id, size, chunk.price.value, Blob{chunk.proof.SerializeAsString()}, Blob{quotes},
+         Blob{receipts}}));
+    RETURN_IF_ERROR(
+        database.execute("DELETE FROM unanswered_payments WHERE address = ?", {address}));
+    return database.execute("DELETE FROM prepaid_chunks WHERE address = ?", {address});
+  };
+  return state_->submit_mutation(std::move(insert)).wait_for_result();
+}
+
+Task<Result<wire::UploadCharge>> UploadLog::collect_charge(
+    std::map<int64_t, Amount> counted_charges) const {
+  const auto charge = std::make_shared<wire::UploadCharge>();
+  auto collect = [run = run_, charge,
+                  counted_charges = std::move(counted_charges)](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->merge_attempts(database, counted_charges));
+    return database.for_each_row("SELECT token, paid_amount FROM unfinished_uploads WHERE id = ?",
+                                 {id}, [&](const Row& row) {
+                                   charge->set_token(row.get_integer(0));
+                                   charge->set_amount(row.get_integer(1));
+                                 });
+  };
+  CO_RETURN_IF_ERROR(co_await state_->submit_mutation(std::move(collect)).wait_for_result());
+  co_return *charge;
+}
+
+Task<Result<>> UploadLog::finish_upload() const {
+  auto remove = [run = run_](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->merge_attempts(database, {}));
+    return remove_upload(database, id);
+  };
+  return state_->submit_mutation(remove).wait_for_result();
+}
+
+SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_id,
+                                        std::vector<ChunkAddress> addresses, bool is_answered) {
+  return state.submit_mutation([batch_id = std::move(batch_id), addresses = std::move(addresses),
+                                is_answered](Database& database) -> Result<> {
+    for (const ChunkAddress& address : addresses) {
+      RETURN_IF_ERROR(database.execute(
+          is_answered ? "DELETE FROM unanswered_payments WHERE address = ? AND batch_id = ?"
+                      : "INSERT INTO unanswered_payments VALUES (?, ?)",
+          {address, Blob{batch_id}}));
+    }
+    return {};
+  });
+}
+
+Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state) {
+  return state.run_query([](Database& database) -> Result<std::vector<UnfinishedUpload>> {
+    std::vector<UnfinishedUpload> uploads;
+    RETURN_IF_ERROR(database.for_each_row(
+        "SELECT source, name, unix_time_s, size,"
+        " (SELECT sum(size) FROM saved_chunks WHERE upload_id = id), paid_amount,"
+        " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id)"
+        " FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0 ORDER BY id",
+        {}, [&](const Row& row) {
+          uploads.push_back({.source = decode_source(row.get_bytes(0)),
+                             .name = std::string(row.get_bytes(1)),
+                             .unix_time_s = row.get_integer(2),
+                             .size = static_cast<uint64_t>(row.get_integer(3)),
+                             .saved_size = static_cast<uint64_t>(row.get_integer(4)),
+                             .paid_amount = {row.get_integer(5)},
+                             .prepaid_amount = {row.get_integer(6)}});
+        }));
+    return uploads;
+  });
+}
+
+Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source) {
+  return state.run_query([source](Database& database) {
+    return database.run_transaction([&]() -> Result<bool> {
+      std::vector<int64_t> ids;
+      RETURN_IF_ERROR(database.for_each_row("SELECT source, id FROM unfinished_uploads", {},
+                                            [&](const Row& row) {
+                                              if (decode_source(row.get_bytes(0)) == source)
+                                                ids.push_back(row.get_integer(1));
+                                            }));
+      for (const int64_t id : ids) RETURN_IF_ERROR(remove_upload(database, id));
+      return !ids.empty();
+    });
+  });
+}
+
+Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
+                                                       std::vector<ChunkAddress> addresses) {
+  return state.run_query([addresses](Database& database) -> Result<std::vector<ChunkEvidence>> {
+    std::vector<ChunkEvidence> chunks;
+    bool is_intact = true;
+    for (const ChunkAddress& address : addresses) {
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT price, proof, quotes, receipts FROM saved_chunks WHERE address = ?", {address},
+          [&](const Row& row) {
+            ChunkEvidence& chunk = chunks.emplace_back(address, Amount{row.get_integer(0)});
+            is_intact = chunk.proof.ParseFromString(std::string(row.get_bytes(1))) &&
+                        decode_statements(database, address, row.get_bytes(2), chunk.quotes) &&
+                        decode_statements(database, address, row.get_bytes(3), chunk.receipts);
+          }));
+      if (!is_intact) {
+        return make_error(ErrorCode::kCorruptData, "the stored receipts of chunk {} are malformed",
+                          address.to_hex());
+      }
+    }
+    return chunks;
+  });
+}
+
+}  // namespace larkspur

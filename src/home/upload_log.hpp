@@ -1,0 +1,85 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/types.hpp"
+#include "home/state_database.hpp"
+#include "wire/home.pb.h"
+
+// The home's record of unfinished uploads, payments and receipts.
+namespace larkspur {
+
+inline constexpr std::string_view kRepairSourcePrefix = "repair ";
+
+struct UnfinishedUpload {
+  std::string source;  // An absolute path, "-", or kRepairSourcePrefix and a quoted name.
+  std::string name;
+  int64_t unix_time_s = 0;
+  uint64_t size = 0;
+  uint64_t saved_size = 0;
+  Amount paid_amount;
+  Amount prepaid_amount;  // For the chunks that are paid but not saved.
+};
+
+// Records one upload. An unfinished upload with the same source path and size is continued; the
+// size tells apart the cards that are mounted on one path. Each stream is a new upload.
+class UploadLog {
+ public:
+  // With `is_file`, it replaces the idle uploads of its path, whatever their content.
+  static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload,
+                                              bool is_file = false);
+
+  // Returns the price of a chunk that an earlier run of this upload saved, unless the first run
+  // began more than a day ago.
+  std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
+
+  void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
+  // Returns once the chunk's payment is durable. If the home has no charge for it, returns the ids
+  // of its unanswered payment requests.
+  Task<Result<std::vector<std::string>>> list_unanswered_batches(const ChunkAddress& address) const;
+  // Adds the charge that one of those requests has made.
+  Task<Result<>> record_transfer(const ChunkAddress& address) const;
+  Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
+                                    SavedChunk chunk) const;
+  // Both first merge into this upload its earlier attempts from another path or before a file
+  // changed: the unfinished uploads of the same size or path, or that it can contain, that have
+  // been idle since this run began, and at least half of whose chunks it has.
+  //
+  // Returns what this upload has paid in all its runs. `counted_charges` is from the CatalogIndex.
+  Task<Result<wire::UploadCharge>> collect_charge(std::map<int64_t, Amount> counted_charges) const;
+  Task<Result<>> finish_upload() const;
+
+ private:
+  struct Run;
+
+  explicit UploadLog(StateDatabase& state) : state_(&state) {}
+
+  StateDatabase* state_;
+  std::shared_ptr<const Run> run_;
+  std::map<ChunkAddress, Amount> earlier_chunks_;
+};
+
+// Adds the payment request for `addresses` to the unanswered ones, or removes it from them.
+SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_id,
+                                        std::vector<ChunkAddress> addresses, bool is_answered);
+
+Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
+// Returns whether the home had an unfinished upload of `source`.
+Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source);
+
+struct ChunkEvidence {
+  ChunkAddress address;
+  Amount price;
+  wire::Signed proof;
+  wire::StoredStatements quotes;
+  wire::StoredStatements receipts;
+};
+
+// Omits the addresses for which this home has no receipts.
+Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
+                                                       std::vector<ChunkAddress> addresses);
+
+}  // namespace larkspur

@@ -1,0 +1,1 @@
+larkspur_add_module(session PUBLIC larkspur_cli larkspur_home larkspur_transport PRIVATE larkspur_http)

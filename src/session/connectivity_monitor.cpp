@@ -1,0 +1,72 @@
+#include "session/connectivity_monitor.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/utf8.hpp"
+#include "session/connectivity.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kStallDuration = 3s;
+constexpr Duration kCheckInterval = 30s;
+
+bool may_be_caused_by_connectivity(ErrorCode code) {
+  using enum ErrorCode;
+  return code == kLedgerUnavailable || code == kNetworkUnreachable || code == kUnavailable ||
+         code == kTimeout || code == kConnectionFailed;
+}
+
+struct Diagnosis {
+  TimePoint time;
+  std::optional<std::string> cause;
+};
+
+Task<Diagnosis> diagnose_session(Session& session) {
+  const Connectivity connectivity = co_await check_connectivity(
+      session.get_loop(), session.get_network(), session.make_probe_options());
+  co_return Diagnosis{session.get_loop().get_time(), connectivity.failure_cause};
+}
+
+// Keeps `diagnosis` current while the command is stalled, and absent while it makes progress.
+Task<> watch_progress(Session& session, std::optional<Diagnosis>& diagnosis) {
+  EventLoop& loop = session.get_loop();
+  Progress& progress = session.get_progress();
+  while (true) {
+    const uint64_t previous_step_count = progress.get_step_count();
+    co_await sleep_for(loop, kStallDuration);
+    if (progress.get_step_count() != previous_step_count || !progress.is_delayed()) {
+      diagnosis.reset();
+    } else if (!diagnosis || loop.get_time() - diagnosis->time >= kCheckInterval) {
+      diagnosis = co_await diagnose_session(session);
+    }
+    progress.set_delay_cause(diagnosis ? diagnosis->cause : std::nullopt);
+  }
+}
+
+}  // namespace
+
+Task<> log_delay_causes(Session& session) {
+  while (true) {
+    co_await sleep_for(session.get_loop(), kStallDuration);
+    if (!session.get_client().get_delay_reason()) continue;
+    const Diagnosis diagnosis = co_await diagnose_session(session);
+    if (diagnosis.cause) spdlog::warn("reads are delayed: {}", escape_text(*diagnosis.cause));
+    co_await sleep_for(session.get_loop(), kCheckInterval);
+  }
+}
+
+Task<Result<>> run_with_diagnosis(Session& session, Task<Result<>> command) {
+  std::optional<Diagnosis> diagnosis;
+  TaskScope watcher(session.get_loop());
+  watcher.spawn(watch_progress(session, diagnosis));
+  Result<> result = co_await command;
+  watcher.cancel_all();
+  if (result || !may_be_caused_by_connectivity(result.error().code)) co_return result;
+  if (!diagnosis) diagnosis = co_await diagnose_session(session);
+  if (!diagnosis->cause) co_return result;
+  co_return make_error(result.error().code, "{}. As a result, {}", *diagnosis->cause,
+                       result.error().message);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,35 @@
+#include "session/path_output.hpp"
+
+#include "core/bytes.hpp"
+#include "core/units.hpp"
+
+namespace larkspur {
+
+void set_name_member(Json& object, const std::string& key, std::string_view bytes) {
+  object[key] = bytes;
+  if (!is_utf8(bytes)) object[key + "_hex"] = encode_hex(bytes);
+}
+
+void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures) {
+  Json items = Json::array();
+  for (const auto& [relative_path, error] : failures.listed) {
+    const std::string path = relative_path.empty() ? "." : relative_path;
+    Json item;
+    set_name_member(item, "path", path);
+    item.update(format_error(error));
+    items.push_back(std::move(item));
+    output.text += escape_text(path + ": " + error.message) + "\n";
+  }
+  output.json[noun + "s"] = std::move(items);
+  output.json[noun + "_count"] = failures.count;
+}
+
+Result<> check_no_failures(const FailureList& failures, std::string_view noun,
+                           std::string_view participle) {
+  if (failures.count == 0) return {};
+  const Error& first = failures.listed.front().error;
+  return make_error(first.code, "{} could not be {}, the first because: {}",
+                    format_count(failures.count, noun), participle, first.message);
+}
+
+}  // namespace larkspur

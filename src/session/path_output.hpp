@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "apps/cli/command_output.hpp"
+#include "archive/failure_list.hpp"
+#include "core/utf8.hpp"
+
+// Paths in the output of commands.
+namespace larkspur {
+
+// Sets `key` of `object`. If `bytes` is not UTF-8, also sets "<key>_hex" to the exact bytes.
+void set_name_member(Json& object, const std::string& key, std::string_view bytes);
+
+// Adds the members "<noun>s" and "<noun>_count", and one line of text per listed failure.
+void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures);
+
+// Fails with, for example, "2 <noun>s could not be <participle>" and the first failure.
+Result<> check_no_failures(const FailureList& failures, std::string_view noun,
+                           std::string_view participle);
+
+}  // namespace larkspur

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+
+#include "apps/cli/command_output.hpp"
+#include "session/progress.hpp"
+
+namespace larkspur {
+
+// Blocks. If the reader has gone, as in `larkspur ls | head`, the process ends by SIGPIPE.
+Result<> write_standard_output(std::string_view bytes);
+
+// The stdout of a command. One list is printed as it is produced, because it can have millions of
+// items; the other members follow when the command ends, also if it fails.
+class Report {
+ public:
+  Report(bool is_json, Progress& progress) : is_json_(is_json), progress_(progress) {}
+
+  CommandOutput& get_output() { return output_; }
+
+  void begin_list(const std::string& key);
+  // An empty `line` prints nothing without --json.
+  void add_item(const Json& item, const std::string& line);
+
+  // Prints the rest, and returns the exit status.
+  int finish(const Result<>& result);
+
+ private:
+  // Writes nothing after a failure, so that the output has no gap.
+  void write_output(const std::string& text);
+
+  Result<> write_result_;
+  bool is_json_;
+  Progress& progress_;
+  CommandOutput output_;
+  bool has_list_ = false;
+  bool has_item_ = false;
+};
+
+}  // namespace larkspur

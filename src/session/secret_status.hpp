@@ -1,0 +1,20 @@
+#pragma once
+
+#include "session/session.hpp"
+
+// Only the ledger decides which of a home's secrets is current. No request here changes the books.
+namespace larkspur {
+
+enum class SecretStatus {
+  kCurrent,
+  kReplaced,
+  kUnknown,  // The ledger has not received the rotation to this secret, or has lost it.
+};
+
+Task<Result<SecretStatus>> fetch_secret_status(Session& session, Secret secret);
+
+// Makes `home` use the one of its secrets that the ledger accepts. Returns false if there is none.
+// `session` keeps its secret.
+Task<Result<bool>> adopt_current_secret(Session& session, const Home& home, const SecretLock& lock);
+
+}  // namespace larkspur

@@ -1,0 +1,1 @@
+larkspur_add_module(upload PUBLIC larkspur_catalog)

@@ -1,0 +1,205 @@
+#include "upload/upload_destination.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "archive/graft.hpp"
+#include "core/unicode.hpp"
+#include "session/path_output.hpp"
+
+namespace larkspur {
+namespace {
+
+Task<Result<GraftPoint>> open_project(Session& session, const wire::CatalogEntry& project,
+                                      std::string path) {
+  std::optional<Link> link;
+  if (!project.link().empty()) {
+    CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
+  }
+  co_return co_await GraftPoint::open(session.get_reader(), link, project.name(), std::move(path));
+}
+
+// Returns whether `name` is "NAME@ID" with the NAME or the ID of an upload. Any other name of that
+// form, such as "Shoot@20270108", is an ordinary one.
+bool is_partial_match(const CatalogIndex& index, std::string_view name) {
+  if (!has_upload_id(name)) return false;
+  const size_t separator_index = name.rfind('@');
+  const auto named = index.find_name(name.substr(0, separator_index));
+  if (!named || named->has_value()) return true;
+  const std::string id = fold_case(name.substr(separator_index + 1));
+  return std::ranges::any_of(
+      std::array{UploadState::kListed, UploadState::kForgotten, UploadState::kReplaced},
+      [&](UploadState state) {
+        return std::ranges::count(index.list_uploads(state), id, compute_upload_id) > 0;
+      });
+}
+
+}  // namespace
+
+UploadDestination::UploadDestination(Session& session, Catalog& catalog,
+                                     const std::optional<std::string>& project_path,
+                                     bool renames_upload)
+    : session_(session), catalog_(catalog), renames_upload_(renames_upload) {
+  if (!project_path) return;
+  project_name_ = project_path->substr(0, project_path->find('/'));
+  directory_path_ = project_path->substr(project_name_->size());
+}
+
+Result<wire::CatalogEntry> UploadDestination::find_project() {
+  // A missing record may have a later link of the project, which an addition would fork.
+  RETURN_IF_ERROR(catalog_.check_listing());
+  const CatalogIndex& index = catalog_.get_index();
+  // Once found, the project is followed by its link: its name or its ID may change during the run.
+  const auto link = Link::from_text(*project_name_);
+  if (link) project_link_ = link->to_text();
+  std::optional<wire::CatalogEntry> project = index.find_link(project_link_);
+  if (!project && link)
+    return make_error(ErrorCode::kNotFound, "the link of --into is not in this account's catalog");
+  if (!project) {
+    ASSIGN_OR_RETURN(project, index.find_name(*project_name_));
+  }
+  if (!project && is_partial_match(index, *project_name_)) {
+    return make_error(ErrorCode::kNotFound, "no upload has the name and ID '{}'; see `larkspur ls`",
+                      *project_name_);
+  }
+  if (!project) project.emplace().set_name(*project_name_);
+  project_link_ = project->link();
+  return *project;
+}
+
+Task<Result<>> UploadDestination::check_project() {
+  if (!project_name_) co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
+  CO_RETURN_IF_ERROR(co_await open_project(session_, project, directory_path_));
+  if (project.link().empty()) {
+    // The name may be mistyped, or another computer may have renamed the project.
+    session_.get_progress().clear_line();
+    spdlog::info("'{}' is not in the catalog, so it will be a NEW project",
+                 escape_text(project.name()));
+  }
+  co_return {};
+}
+
+Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) {
+  if (source.replaced_link) return replace_upload(source);
+  return project_name_ ? add_to_project(source) : add_upload(source);
+}
+
+Task<Result<wire::UploadCharge>> UploadDestination::collect_charge(
+    const SavedSource& source) const {
+  return source.log.collect_charge(catalog_.get_index().get_counted_charges());
+}
+
+Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
+                                     const wire::UploadCharge& charge) const {
+  const auto& counted_charges = catalog_.get_index().get_counted_charges();
+  const auto counted = counted_charges.find(charge.token());
+  const Amount amount =
+      Amount{charge.amount()} - (counted == counted_charges.end() ? Amount() : counted->second);
+  if (amount <= Amount()) return {};
+  entry.set_cost(entry.cost() + amount.value);
+  *entry.mutable_charge() = charge;
+  return amount;
+}
+
+Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
+                                                              const wire::UploadCharge& charge) {
+  const std::string link = source.link.to_text();
+  std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
+  const bool needs_name = !entry || (renames_upload_ && entry->name() != source.name);
+  if (!needs_name && entry->link() != link) co_return std::nullopt;
+  if (!entry || entry->link() != link) {
+    entry.emplace().set_link(link);
+    entry->set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+    entry->set_size(source.size);
+    entry->set_chunk_count(source.chunk_count);
+  }
+  if (needs_name) entry->set_name(source.name);
+  // Two homes that save one source at the same time may both count a chunk that one has paid for.
+  const int64_t max_cost = std::max({source.total_price.value, entry->cost(), charge.amount()});
+  if (add_charge(*entry, charge) == Amount() && !needs_name) co_return std::nullopt;
+  entry->set_cost(std::min(entry->cost(), max_cost));
+  co_return entry;
+}
+
+Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  CO_RETURN_IF_ERROR(
+      co_await catalog_.apply_change([&] { return compute_upload_entry(source, charge); }));
+  co_return LinkPath{source.link, ""};
+}
+
+Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& source) {
+  const std::string old_link = source.replaced_link->to_text();
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  const auto replace_link = [&](wire::CatalogEntry& entry) -> Result<> {
+    if (entry.link() != old_link) {
+      return make_error(ErrorCode::kBusy, "another command has just given '{}' a new link",
+                        entry.name());
+    }
+    add_charge(entry, charge);
+    // A repeated `put` of the same files has the same new link, and a link has only one entry.
+    if (const auto other = catalog_.get_index().find_link(source.link.to_text());
+        other && other->link() != old_link) {
+      if (other->name() != entry.name() || other->link() != source.link.to_text()) return {};
+      entry.set_cost(entry.cost() + other->cost());
+    }
+    entry.set_replaced_link(old_link);
+    entry.set_link(source.link.to_text());
+    // `source` does not count the chunks of the files that already had parity.
+    entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(old_link, replace_link));
+  co_return LinkPath{source.link, ""};
+}
+
+Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource& source,
+                                                               const Entry& root,
+                                                               LinkPath& location) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
+  if (source.is_verified == false &&
+      catalog_.get_index().was_safe_to_erase(source.copy_location.link.to_text(),
+                                             source.copy_location.path)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
+  }
+  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(session_, project, directory_path_));
+  const auto write_project = [&] {
+    return source.is_verified ? point.label_entry(source.context, root, *source.is_verified)
+                              : point.add_entry(source.context, root);
+  };
+  CO_ASSIGN_OR_RETURN(location, co_await write_project());
+  // A link has only one entry, so it must not be that of another project with the same cards. The
+  // chunks of such a link are already paid.
+  for (int64_t offset = 0;; ++offset) {
+    const auto other = catalog_.get_index().find_link(location.link.to_text());
+    if (!other || other->link() == project.link()) break;
+    point.set_root_time({other->unix_time_s() + offset});
+    CO_ASSIGN_OR_RETURN(location, co_await write_project());
+  }
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  const Amount paid_amount = add_charge(project, charge);
+  if (location.link.to_text() == project.link()) {
+    co_return paid_amount == Amount() ? std::nullopt : std::optional(project);
+  }
+  project.set_replaced_link(project.link());
+  project.set_link(location.link.to_text());
+  project.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+  project.set_size(project.size() + source.size);
+  project.set_chunk_count(project.chunk_count() + source.chunk_count);
+  // A verdict on the whole project does not cover the new source, but its damage remains.
+  if (project.verdict().path().empty() && project.verdict().result() != "damaged")
+    project.clear_verdict();
+  co_return project;
+}
+
+Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
+  CO_ASSIGN_OR_RETURN(Entry root, co_await session_.get_reader().open_entry({source.link, ""}));
+  root.metadata.name = source.name;
+  LinkPath location;
+  CO_RETURN_IF_ERROR(co_await catalog_.apply_paid_change(
+      [&] { return compute_project_entry(source, root, location); }));
+  project_link_ = location.link.to_text();
+  co_return location;
+}
+
+}  // namespace larkspur

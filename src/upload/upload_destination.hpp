@@ -1,0 +1,62 @@
+#pragma once
+
+#include "archive/writer.hpp"
+#include "catalog/catalog.hpp"
+#include "home/upload_log.hpp"
+
+namespace larkspur {
+
+// A source all of whose chunks are saved.
+struct SavedSource {
+  Link link;
+  std::string name;
+  uint64_t size = 0;
+  uint64_t chunk_count = 0;
+  Amount total_price;  // Of its chunks, whichever upload paid for them.
+  const UploadLog& log;
+  WriteContext context;               // Saves further chunks as a part of the same upload.
+  std::optional<Link> replaced_link;  // Of the listed upload from which the source was read.
+  // If present, the project has the source already; see GraftPoint::label_entry.
+  std::optional<bool> is_verified{};
+  LinkPath copy_location{};  // With `is_verified`: the copy that was compared.
+};
+
+// Where `put` lists a source: under its own name in the catalog, or in a directory of a project.
+class UploadDestination {
+ public:
+  // `project_path` is "NAME[/PATH]". With `renames_upload`, a listed source gets its new name.
+  UploadDestination(Session& session, Catalog& catalog,
+                    const std::optional<std::string>& project_path, bool renames_upload);
+
+  Catalog& get_catalog() const { return catalog_; }
+  // Returns how many chunks add_source usually stores: a project's directories and their mirror.
+  uint64_t estimate_chunk_count() const { return project_name_ ? 2 : 0; }
+  // Fails if add_source would refuse the project's path, so that nothing is paid first.
+  Task<Result<>> check_project();
+  // Returns the listed link and the path of `source` in it.
+  Task<Result<LinkPath>> add_source(const SavedSource& source);
+
+ private:
+  // The entry of a project that does not exist yet has only a name.
+  Result<wire::CatalogEntry> find_project();
+  Task<Result<LinkPath>> add_upload(const SavedSource& source);
+  Task<Result<LinkPath>> replace_upload(const SavedSource& source);
+  Task<Result<LinkPath>> add_to_project(const SavedSource& source);
+  Task<Catalog::Change> compute_upload_entry(const SavedSource& source,
+                                             const wire::UploadCharge& charge);
+  Task<Result<wire::UploadCharge>> collect_charge(const SavedSource& source) const;
+  // Adds to the cost of `entry` the part of `charge` that no entry has yet, and returns that part.
+  Amount add_charge(wire::CatalogEntry& entry, const wire::UploadCharge& charge) const;
+  // Stores the project with `root` in it, and sets `location` to that of `root`.
+  Task<Catalog::Change> compute_project_entry(const SavedSource& source, const Entry& root,
+                                              LinkPath& location);
+
+  Session& session_;
+  Catalog& catalog_;
+  std::optional<std::string> project_name_;
+  std::string project_link_;
+  std::string directory_path_;
+  bool renames_upload_;
+};
+
+}  // namespace larkspur

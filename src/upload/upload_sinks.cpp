@@ -1,0 +1,139 @@
+#include "upload/upload_sinks.hpp"
+
+#include "session/account_entries.hpp"
+
+namespace larkspur {
+namespace {
+
+// The first byte of the value of an abandoned address's entry.
+constexpr uint8_t kFormatVersion = 1;
+
+}  // namespace
+
+Task<Result<VariantPolicy>> load_variant_policy(Session& session) {
+  CO_ASSIGN_OR_RETURN(AccountEntries entries,
+                      co_await synchronize_entries(session, wire::COLLECTION_VARIANTS));
+  // A newer entry may select another variant, and ignoring it would pay for its chunk again.
+  for (const auto& [key, value] : entries) {
+    if (const auto version = static_cast<uint8_t>(value[0]); version > kFormatVersion) {
+      co_return make_error(ErrorCode::kUnsupportedVersion,
+                           "the account's list of variants has version {}, but this program reads "
+                           "version {}",
+                           version, kFormatVersion);
+    }
+  }
+  const CipherKey key = session.get_secret().derive_variant_key();
+  VariantPolicy policy{.tag_key = derive_key(key, "payment tags")};
+  if (entries.empty()) co_return policy;
+  policy.is_abandoned = [key, abandoned = std::make_shared<AccountEntries>(std::move(entries))](
+                            const ChunkAddress& address) {
+    return abandoned->contains(derive_key(key, address.get_view()).to_bytes());
+  };
+  co_return policy;
+}
+
+SavingSink::SavingSink(Session& session, const VariantPolicy& variants, const UploadLog& log)
+    : session_(session),
+      variants_(variants),
+      log_(log),
+      input_(session.get_client().announce_input()) {
+  session.set_payment_observer(std::bind_front(&SavingSink::record_payment, this));
+}
+
+Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
+                                                     ReferenceCallback on_paid) {
+  if (const auto saved = saved_references_.find(address); saved != saved_references_.end()) {
+    co_return saved->second;
+  }
+  const auto [running, is_first] = running_saves_.try_emplace(address, session_.get_loop());
+  const SharedResult<ChunkReference> result = running->second;
+  if (!is_first) co_return co_await result.wait_for_result();
+  const auto reference = co_await save_chunk(address, std::move(chunk), std::move(on_paid));
+  if (reference) saved_references_.emplace(address, *reference);
+  running_saves_.erase(address);
+  result.set_result(reference);
+  co_return reference;
+}
+
+Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payload chunk,
+                                                    ReferenceCallback on_paid) {
+  std::optional<ChunkReference> published;
+  const SaveOptions options{
+      .variants = variants_,
+      .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &log_),
+      .on_final_address =
+          [&](const ChunkReference& reference, Amount price) {
+            // The payment observer has not seen a proof that came from the nodes.
+            if (!prepaid_chunks_.contains(reference.address))
+              record_payment(reference.address, price, false);
+            if (!published) on_paid(published.emplace(reference));
+          },
+      .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
+  CO_ASSIGN_OR_RETURN(SavedChunk saved,
+                      co_await session_.get_retry_policy().run_with_retries(
+                          [&] { return session_.get_client().save_chunk(address, chunk, options); },
+                          ErrorCode::kNoAgreement));
+  const ChunkReference reference = saved.reference;
+  if (published != reference) {
+    co_return make_error(ErrorCode::kInternal,
+                         "chunk {} was saved under another address than the manifest names",
+                         address.to_hex());
+  }
+  const Amount price = saved.price;
+  if (!saved.receipts.empty()) {
+    if (!saved.is_sent) CO_RETURN_IF_ERROR(co_await settle_charge(reference.address));
+    CO_RETURN_IF_ERROR(
+        co_await log_.record_saved_chunk(reference.address, chunk.get_size(), std::move(saved)));
+  }
+  prepaid_chunks_.erase(reference.address);
+  cost_ += price;
+  co_return reference;
+}
+
+Task<Result<>> SavingSink::settle_charge(ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(const auto batch_ids, co_await log_.list_unanswered_batches(address));
+  for (const std::string& batch_id : batch_ids) {
+    // Without quotes, it pays nothing.
+    wire::PayRequest request;
+    request.set_batch_id(batch_id);
+    request.add_chunks()->set_address(address.to_bytes());
+    const Semaphore::Permit slot = co_await query_slots_.acquire();
+    CO_ASSIGN_OR_RETURN(const auto response, co_await session_.call_ledger(request));
+    if (std::ranges::any_of(response.results(), &wire::PaymentResult::is_charged))
+      co_return co_await log_.record_transfer(address);
+  }
+  co_return {};
+}
+
+void SavingSink::record_payment(const ChunkAddress& address, Amount price, bool is_charged) {
+  if (!is_charged && log_.find_saved_chunk(address)) return;
+  prepaid_chunks_[address] = price;
+  log_.record_payment(address, price, is_charged);
+}
+
+Amount SavingSink::get_prepaid_amount() const {
+  Amount sum;
+  for (const auto& [address, price] : prepaid_chunks_) sum += price;
+  return sum;
+}
+
+Task<Result<ChunkReference>> CountingSink::store_chunk(ChunkAddress address, Payload chunk,
+                                                       ReferenceCallback /*on_paid*/) {
+  const auto [entry, is_first] = results_.try_emplace(address, session_.get_loop());
+  const SharedResult<ChunkReference> result = entry->second;
+  if (is_first) result.set_result(co_await count_chunk(address, std::move(chunk)));
+  co_return co_await result.wait_for_result();
+}
+
+Task<Result<ChunkReference>> CountingSink::count_chunk(ChunkAddress address, Payload chunk) {
+  CO_ASSIGN_OR_RETURN(const PaymentStatus status,
+                      co_await session_.get_retry_policy().run_with_retries([&] {
+                        return session_.get_client().find_payment(address, chunk, variants_);
+                      }));
+  if (!status.is_paid) ++unpaid_count_;
+  if (unpaid_count_ <= max_unpaid_count_) co_return status.reference;
+  co_return make_error(ErrorCode::kInsufficientFunds, "more than {} chunks are unpaid",
+                       max_unpaid_count_);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,1 @@
+larkspur_add_module(verify PUBLIC larkspur_catalog larkspur_mhl)

@@ -1,0 +1,152 @@
+#include "verify/chunk_prober.hpp"
+
+#include <algorithm>
+
+namespace larkspur {
+namespace {
+
+// On 20,000 nodes, each call to a node then carries three challenges.
+constexpr size_t kMaxConcurrentProbeCount = 8192;
+// Each probe makes the holders read the chunk, so a long wait probes less often.
+constexpr Duration kMinSettleInterval = 1s;
+constexpr Duration kMaxSettleInterval = 30s;
+constexpr int kWaitedTimePerInterval = 8;
+// More doubtful chunks than this are an outage, which is worth a wait rather than their rebuilding.
+constexpr size_t kMaxDoubtfulCount = 1024;
+
+Json format_node_ids(const std::vector<NodeId>& ids) {
+  Json array = Json::array();
+  for (const NodeId& id : ids) array.push_back(id.to_hex());
+  return array;
+}
+
+// A standby's copy counts as much as a member's, so that one bad node cannot deny a verdict.
+size_t count_ranked_holders(const ChunkProbe& probe) {
+  return std::ranges::count_if(probe.holders, [&](const NodeId& holder) {
+    return std::ranges::count(probe.group, holder) + std::ranges::count(probe.standbys, holder) > 0;
+  });
+}
+
+}  // namespace
+
+ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_duration)
+    : session_(session),
+      should_list_(should_list),
+      settle_deadline_(session.get_loop().get_time() + settle_duration),
+      probes_(session.get_loop()) {}
+
+Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
+  if (error_ || !results_.try_emplace(address).second) co_return;
+  std::optional<ChunkChallenge> challenge;
+  if (const auto unused = unused_challenges_.extract(address)) challenge = unused.mapped();
+  if (chunk && has_second_round_) {
+    const ChunkChallenge second = co_await session_.get_client().prepare_challenge(*chunk);
+    unused_challenges_[address] = second;
+  }
+  if (chunk) challenge = co_await session_.get_client().prepare_challenge(*std::move(chunk));
+  co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
+  probes_.spawn(run_probe(address, challenge));
+}
+
+void ChunkProber::start_second_round(Duration settle_duration) {
+  settle_deadline_ = session_.get_loop().get_time() + settle_duration;
+  results_.clear();
+  summary_ = {};
+}
+
+Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
+  co_await probes_.wait_for_all();
+  if (error_) co_return std::unexpected(*error_);
+  co_return summary_;
+}
+
+std::optional<ChunkCopies> ChunkProber::find_result(const ChunkAddress& address) const {
+  const auto result = results_.find(address);
+  return result == results_.end() ? std::nullopt : result->second;
+}
+
+std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
+  std::set<ChunkAddress> missing = std::exchange(doubtful_addresses_, {});
+  for (const auto& [address, copies] : results_) {
+    if (copies && copies->count == 0) missing.insert(address);
+  }
+  for (const ChunkAddress& address : missing) results_.erase(address);
+  summary_.chunk_count -= std::exchange(summary_.missing_count, 0);
+  return missing;
+}
+
+Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
+    ChunkAddress address, std::optional<ChunkChallenge> challenge) {
+  Result<ChunkProbe> probe = co_await session_.get_client().probe_chunk(address, challenge);
+  if (probe) co_return *std::move(probe);
+  const ErrorCode code = probe.error().code;
+  if (!collects_doubtful_ || !is_temporary(code) || code == ErrorCode::kLedgerUnavailable ||
+      code == ErrorCode::kNetworkUnreachable || doubtful_addresses_.size() >= kMaxDoubtfulCount) {
+    co_return std::unexpected(probe.error());
+  }
+  doubtful_addresses_.insert(address);
+  co_return std::nullopt;
+}
+
+Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge) {
+  EventLoop& loop = session_.get_loop();
+  const TimePoint start_time = loop.get_time();
+  while (!error_) {
+    const auto probe = co_await session_.get_retry_policy().run_with_retries(
+        [&] { return try_probe(address, challenge); });
+    if (!probe) {
+      error_ = probe.error();
+      failed_address_ = address;
+    } else if (!*probe) {
+      co_return;
+    } else if (is_replicated(**probe) || loop.get_time() >= settle_deadline_) {
+      add_result(address, **probe);
+      co_return;
+    } else {
+      co_await wait_for_replication(start_time);
+    }
+  }
+}
+
+Task<> ChunkProber::wait_for_replication(TimePoint first_probe_time) {
+  EventLoop& loop = session_.get_loop();
+  ++waiting_count_;
+  session_.get_progress().set_delay_reason(
+      Error{ErrorCode::kUnderReplicated, "some chunks have too few proved copies"});
+  co_await sleep_for(loop, std::clamp((loop.get_time() - first_probe_time) / kWaitedTimePerInterval,
+                                      kMinSettleInterval, kMaxSettleInterval));
+  if (--waiting_count_ == 0) session_.get_progress().set_delay_reason(std::nullopt);
+}
+
+bool ChunkProber::is_replicated(const ChunkProbe& probe) const {
+  return count_ranked_holders(probe) >= session_.get_network().parameters.group_size;
+}
+
+void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
+  results_[address] = {probe.holders.size(), is_replicated(probe)};
+  ++summary_.chunk_count;
+  if (has_progress_) session_.get_progress().add_completed(1);
+  std::string line;
+  if (probe.holders.empty()) {
+    ++summary_.missing_count;
+    line = fmt::format("chunk {}: MISSING", address.to_hex());
+  } else if (!is_replicated(probe)) {
+    ++summary_.under_replicated_count;
+    line = fmt::format("chunk {}: on {} members and standbys instead of {}, {} copies in all",
+                       address.to_hex(), count_ranked_holders(probe),
+                       session_.get_network().parameters.group_size, probe.holders.size());
+  }
+  for (const RepairBacklog& backlog : probe.backlogs) {
+    summary_.repair_backlog_bytes = std::max(summary_.repair_backlog_bytes, backlog.byte_count);
+    summary_.repair_duration =
+        std::max(summary_.repair_duration, backlog.estimated_duration.value_or(0s));
+  }
+  if (!should_list_) return;
+  session_.get_report().add_item({{"address", address.to_hex()},
+                                  {"group", format_node_ids(probe.group)},
+                                  {"standbys", format_node_ids(probe.standbys)},
+                                  {"holders", format_node_ids(probe.holders)}},
+                                 line);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,236 @@
+#include "verify/erase_verdict.hpp"
+
+#include <ranges>
+
+#include "archive/compare.hpp"
+#include "core/units.hpp"
+#include "mhl/tree_hasher.hpp"
+#include "session/path_output.hpp"
+#include "verify/tree_probe.hpp"
+#include "verify/verdict_log.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr size_t kMaxDescribedOmissionCount = 20;
+
+Task<Result<>> compare_source(Session& session, ChunkProber& prober, mhl::TreeHasher& hasher,
+                              LinkPath location, const SourceSnapshot& source,
+                              CommandOutput& output) {
+  CO_RETURN_IF_ERROR(co_await hasher.read_histories());
+  CO_ASSIGN_OR_RETURN(Entry root, co_await session.get_reader().open_entry(std::move(location)));
+  session.get_progress().start_phase("comparing", source.get_size());
+  // The source reproduces most chunks, so their probes need no download.
+  CO_ASSIGN_OR_RETURN(FailureList differences,
+                      co_await compare_tree(session.get_reader(), std::move(root), source,
+                                            session.get_progress().get_callback(),
+                                            std::bind_front(&ChunkProber::start_probe, &prober),
+                                            std::bind_front(&mhl::TreeHasher::add_piece, &hasher)));
+  if (!hasher.get_histories().empty()) {
+    const uint64_t match_count = hasher.compare_files(differences);
+    hasher.add_absent_files(differences);
+    output.json["mhl_verified_count"] = match_count;
+    output.text +=
+        fmt::format("The ASC MHL history confirms {}.\n", format_count(match_count, "file"));
+  }
+  add_failures(output, "difference", differences);
+  if (differences.count == 0) co_return {};
+  const PathFailure& first = differences.listed.front();
+  co_return make_error(
+      ErrorCode::kSourceChanged, "the source differs in {}; '{}' {}",
+      format_count(differences.count, "path"),
+      (first.path.empty() ? source.get_root() : source.get_root() / first.path).string(),
+      first.error.message);
+}
+
+Result<> check_replicated(const Session& session, const TreeProbe& probe) {
+  RETURN_IF_ERROR(probe.check_complete());
+  if (probe.chunks.under_replicated_count == 0) return {};
+  return make_error(ErrorCode::kUnderReplicated,
+                    "fewer than {} holders proved possession of {}; verify again later",
+                    session.get_network().parameters.group_size,
+                    format_count(probe.chunks.under_replicated_count, "chunk"));
+}
+
+Task<Result<>> check_upload(Session& session, ChunkProber& prober, LinkPath& location,
+                            const SourceSnapshot& source,
+                            const EraseVerdict::Options& verdict_options, CommandOutput& output) {
+  CO_RETURN_IF_ERROR(check_self_contained(source));
+  mhl::TreeHasher hasher(session.get_loop(), source);
+  const Result<> comparison =
+      co_await compare_source(session, prober, hasher, location, source, output);
+  if (verdict_options.on_compared && output.json.contains("difference_count")) {
+    location = co_await verdict_options.on_compared(comparison.has_value());
+  }
+  // Once the source has denied the verdict, no further chunk is probed: each would be downloaded.
+  TreeProbeOptions options;
+  if (!comparison && !is_temporary(comparison.error().code)) options.sample_size = 0;
+  const Result<TreeProbe> probe = co_await probe_tree(session, prober, location, options);
+  if (probe) report_probe(*probe, output);
+  CO_RETURN_IF_ERROR(comparison);
+  if (!probe) co_return std::unexpected(probe.error());
+
+  FileHashes hashes;
+  for (const ProbedFile& file : probe->files) {
+    const auto hashed = hasher.get_files().find(file.path);
+    if (hashed != hasher.get_files().end())
+      hashes[file.fingerprint] = hashed->second.hashes.at(mhl::HashFormat::kXxh64);
+  }
+  record_file_hashes(session.get_state(), std::move(hashes));
+
+  co_return check_replicated(session, *probe);
+}
+
+Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location,
+                       const SourceSnapshot& source, bool is_safe) {
+  return record_verdict(session, catalog, location, is_safe ? "safe_to_erase" : "not_safe_to_erase",
+                        is_safe ? source.get_omissions().size() : 0);
+}
+
+// Returns nullopt for an omission that does not deny the verdict.
+std::optional<std::string_view> find_remedy(OmissionReason reason) {
+  switch (reason) {
+    case OmissionReason::kExternalLink:
+      return "save its target as a source, and --exclude the link";
+    case OmissionReason::kEmptyMountPoint:
+      return "mount its card, or --exclude it";
+    case OmissionReason::kRepeatedName:
+      return "the file system may be damaged, so recover the other entry, or --exclude the name";
+    case OmissionReason::kReparsePoint:
+      return "save it from Windows, or --exclude it";
+    case OmissionReason::kHome:
+      return "keep the recovery kit elsewhere, and --exclude the home";
+    case OmissionReason::kExcluded:
+    case OmissionReason::kSpecialFile:
+    case OmissionReason::kSystemDirectory:
+      return std::nullopt;
+  }
+  std::unreachable();
+}
+
+// Adds all `paths` under `key`, and the line "The NOUN 'PATH' PREDICATE." for the first ones.
+void report_paths(const std::vector<std::string>& paths, const char* key, std::string_view noun,
+                  std::string_view predicate, CommandOutput& output) {
+  Json& items = output.json[key] = Json::array();
+  for (const std::string& path : paths) set_name_member(items.emplace_back(), "path", path);
+  for (const std::string& path : paths | std::views::take(kMaxDescribedOmissionCount)) {
+    output.text += fmt::format("The {} '{}' {}.\n", noun, escape_text(path), predicate);
+  }
+  if (paths.size() > kMaxDescribedOmissionCount) {
+    output.text += fmt::format("The same holds for {} more, which --json lists.\n",
+                               paths.size() - kMaxDescribedOmissionCount);
+  }
+}
+
+}  // namespace
+
+Task<Result<SourceSnapshot>> scan_source_tree(Session& session, std::string path,
+                                              std::vector<std::string> excluded) {
+  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
+  co_return co_await SourceSnapshot::scan_tree(session.get_loop(), path, PathPatterns(excluded),
+                                               get_parent_directory(home.get_state_path()));
+}
+
+Result<> check_uncached(const SourceSnapshot& source) {
+  const auto& path = source.get_findings().cached_path;
+  if (!path) return {};
+  return make_error(
+      ErrorCode::kSourceUnreadable,
+      "cannot read '{}' from its device: a file server or driver in between has a cache "
+      "that cannot be bypassed; verify the drive where it is mounted directly, or "
+      "accept that cache with --trust-cache",
+      *path);
+}
+
+Result<> check_self_contained(const SourceSnapshot& source) {
+  for (const Omission& omission : source.get_omissions()) {
+    if (const auto remedy = find_remedy(omission.reason)) {
+      return make_error(ErrorCode::kSourceUnreadable, "in '{}', {}; {}", source.get_root().string(),
+                        describe_omission(omission), *remedy);
+    }
+  }
+  const bool is_single_file = source.get_entry_count() == source.get_file_count();
+  if (source.has_user_data() || is_single_file) return {};
+  return make_error(ErrorCode::kSourceUnreadable,
+                    "'{}' has no data to save ({}); check that the card is mounted",
+                    source.get_root().string(), describe_source(source));
+}
+
+std::string describe_source(const SourceSnapshot& source) {
+  const size_t omission_count = source.get_omissions().size();
+  return fmt::format(
+      "{}, {}{}", format_count(source.get_file_count(), "file"), format_size(source.get_size()),
+      omission_count == 0 ? "" : ", WITHOUT " + format_count(omission_count, "skipped path"));
+}
+
+void report_source(const SourceSnapshot& source, CommandOutput& output) {
+  output.json["file_count"] = source.get_file_count();
+  Json& items = output.json["skipped"] = Json::array();
+  // The text has room for the largest omissions only.
+  std::vector<Omission> omissions = source.get_omissions();
+  std::ranges::sort(omissions, [](const Omission& left, const Omission& right) {
+    return std::tie(right.size, left.path) < std::tie(left.size, right.path);
+  });
+  for (const Omission& omission : omissions) {
+    Json& item = items.emplace_back();
+    set_name_member(item, "path", omission.path);
+    item.update({{"reason", get_omission_name(omission.reason)},
+                 {"file_count", omission.file_count},
+                 {"bytes", omission.size}});
+    if (items.size() <= kMaxDescribedOmissionCount)
+      output.text += "Skipped: " + escape_text(describe_omission(omission)) + "\n";
+  }
+  if (items.size() > kMaxDescribedOmissionCount) {
+    output.text += fmt::format("Skipped: {} more, which --json lists\n",
+                               items.size() - kMaxDescribedOmissionCount);
+  }
+  // Nothing tells these from the mount point of an absent card, or from a link into one.
+  const SourceFindings& findings = source.get_findings();
+  report_paths(findings.empty_directories, "empty_directories", "directory", "is empty", output);
+  report_paths(findings.dangling_links, "dangling_links", "symbolic link", "has no target", output);
+}
+
+EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location,
+                           const SourceSnapshot& source, Options options)
+    : session_(session),
+      catalog_(catalog),
+      location_(std::move(location)),
+      source_(source),
+      options_(std::move(options)),
+      prober_(session, options_.lists_chunks, options_.settle_duration) {
+  if (options_.is_reported_later) prober_.enable_second_round();
+}
+
+Task<Result<>> EraseVerdict::check_source(CommandOutput& output) {
+  Result<> result = co_await check_upload(session_, prober_, location_, source_, options_, output);
+  if (result && !options_.trusts_cache) result = check_uncached(source_);
+  if (result) result = co_await catalog_.confirm_link(location_.link);
+  if (result) result = co_await source_.check_unchanged(session_.get_loop());
+  co_await publish_verdict(session_, catalog_, location_, source_, result.has_value());
+  if (!result) co_return result;
+  // This comes last, because a camera or another program may have written to the source meanwhile.
+  co_return co_await confirm_unchanged();
+}
+
+Task<Result<>> EraseVerdict::confirm_holders(CommandOutput& output) {
+  prober_.start_second_round(options_.settle_duration);
+  const Result<TreeProbe> probe = co_await probe_tree(session_, prober_, location_);
+  if (probe) output.json.update(format_counts(probe->chunks));
+  const Result<> result =
+      probe ? check_replicated(session_, *probe) : std::unexpected(probe.error());
+  if (!result) co_await publish_verdict(session_, catalog_, location_, source_, false);
+  co_return result;
+}
+
+Task<Result<>> EraseVerdict::confirm_unchanged() {
+  const Result<> result = co_await source_.check_unchanged(session_.get_loop());
+  if (!result) co_await publish_verdict(session_, catalog_, location_, source_, false);
+  co_return result;
+}
+
+std::string format_verdict_line(bool is_safe, const SourceSnapshot& source) {
+  return fmt::format("{}: '{}' ({})\n", is_safe ? "SAFE TO ERASE" : "NOT SAFE TO ERASE",
+                     escape_text(source.get_root().string()), describe_source(source));
+}
+
+}  // namespace larkspur

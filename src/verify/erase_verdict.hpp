@@ -1,0 +1,62 @@
+#pragma once
+
+#include "archive/source.hpp"
+#include "catalog/catalog.hpp"
+#include "verify/chunk_prober.hpp"
+
+// Whether a source may be erased because an upload has all of it.
+namespace larkspur {
+
+// Omits the home, which the command itself changes.
+Task<Result<SourceSnapshot>> scan_source_tree(Session& session, std::string path,
+                                              std::vector<std::string> excluded);
+
+// Fails if a read of `source` may come from a cache instead of its device.
+Result<> check_uncached(const SourceSnapshot& source);
+
+// Fails if no upload can make `source` safe to erase, because the footage is probably elsewhere:
+// the directory has no data, or has an omission that may hide some and that the user has not asked
+// for.
+Result<> check_self_contained(const SourceSnapshot& source);
+
+// Returns, for example, "312 files, 61.0 GiB".
+std::string describe_source(const SourceSnapshot& source);
+// Adds the number of files, and the paths that no upload of `source` contains.
+void report_source(const SourceSnapshot& source, CommandOutput& output);
+
+// The verdict on one source. Each step records it in the catalog. The arguments must outlive it.
+class EraseVerdict {
+ public:
+  struct Options {
+    bool trusts_cache = false;
+    // See ChunkProber.
+    bool lists_chunks = false;
+    Duration settle_duration{};
+    // Prepares for confirm_holders.
+    bool is_reported_later = false;
+    // Runs once the whole source is compared, and returns the location that the verdict is about.
+    std::function<Task<LinkPath>(bool is_equal)> on_compared{};
+  };
+
+  EraseVerdict(Session& session, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
+               Options options);
+
+  // Rereads the source, and fails unless it is safe to erase. Adds the evidence to `output`.
+  Task<Result<>> check_source(CommandOutput& output);
+  // These two renew a verdict of check_source that has aged: they challenge all holders again, and
+  // scan the source again.
+  Task<Result<>> confirm_holders(CommandOutput& output);
+  Task<Result<>> confirm_unchanged();
+
+ private:
+  Session& session_;
+  Catalog& catalog_;
+  LinkPath location_;
+  const SourceSnapshot& source_;
+  Options options_;
+  ChunkProber prober_;
+};
+
+std::string format_verdict_line(bool is_safe, const SourceSnapshot& source);
+
+}  // namespace larkspur

@@ -1,0 +1,207 @@
+#include "verify/tree_probe.hpp"
+
+#include <random>
+
+#include "archive/chunk_list.hpp"
+#include "core/units.hpp"
+#include "session/path_output.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr int kMaxListingCount = 5;
+constexpr size_t kMaxNamedFileCount = 20;  // In the message of an error.
+
+Digest compute_fingerprint(const std::vector<Slice>& pieces) {
+  std::string ranges;
+  for (const Slice& piece : pieces) {
+    ranges += piece.chunk.address.to_bytes() + encode_big_endian(piece.offset) +
+              encode_big_endian(piece.length);
+  }
+  return compute_sha256({ranges});
+}
+
+void count_results(const ChunkProber& prober, const std::vector<ChunkAddress>& addresses,
+                   ChunkCounts& counts) {
+  counts.chunk_count = addresses.size();
+  for (const ChunkAddress& address : addresses) {
+    const std::optional<ChunkCopies> copies = prober.find_result(address);
+    if (!copies) continue;
+    counts += {.checked_count = 1, .min_copy_count = copies->count};
+    if (!copies->is_replicated)
+      ++(copies->count == 0 ? counts.missing_count : counts.under_replicated_count);
+  }
+}
+
+// Returns whether the holders prove a manifest chunk that could not be fetched a moment ago.
+Task<Result<bool>> has_returned_chunk(ChunkProber& prober, const ChunkList& list) {
+  for (const ChunkAddress& address : list.unfetched_addresses)
+    co_await prober.start_probe(address, {});
+  CO_RETURN_IF_ERROR(co_await prober.wait_for_summary());
+  co_return std::ranges::any_of(list.unfetched_addresses, [&](const ChunkAddress& address) {
+    const std::optional<ChunkCopies> copies = prober.find_result(address);
+    return copies && copies->count > 0;
+  });
+}
+
+// For a probe that has failed: names the files of its undecided chunk, and those known to be
+// damaged.
+std::string describe_affected_files(const ChunkProber& prober, const std::vector<ProbedFile>& files,
+                                    const std::vector<std::vector<ChunkAddress>>& file_addresses) {
+  std::string text;
+  for (size_t index = 0, named_count = 0; index < files.size() && named_count < kMaxNamedFileCount;
+       ++index) {
+    ChunkCounts counts = files[index].chunks;
+    count_results(prober, file_addresses[index], counts);
+    if (counts.is_damaged() ||
+        std::ranges::binary_search(file_addresses[index], prober.get_failed_address())) {
+      text += fmt::format("; '{}' {}", files[index].get_shown_path(),
+                          counts.is_damaged() ? "is DAMAGED" : "was not checked");
+      ++named_count;
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+ChunkCounts& ChunkCounts::operator+=(const ChunkCounts& other) {
+  chunk_count += other.chunk_count;
+  checked_count += other.checked_count;
+  under_replicated_count += other.under_replicated_count;
+  missing_count += other.missing_count;
+  if (other.min_copy_count)
+    min_copy_count = std::min(*other.min_copy_count, min_copy_count.value_or(SIZE_MAX));
+  is_complete = is_complete && other.is_complete;
+  return *this;
+}
+
+std::string_view ChunkCounts::get_result() const {
+  if (is_damaged()) return "damaged";
+  if (under_replicated_count > 0) return "under_replicated";
+  return checked_count > 0 || chunk_count == 0 ? "intact" : "not_checked";
+}
+
+Result<> TreeProbe::check_complete() const {
+  if (manifest_error) {
+    return make_error(
+        manifest_error->code,
+        "a part of the manifest is missing, so the chunks below it were not checked: {}",
+        manifest_error->message);
+  }
+  if (chunks.missing_count == 0) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "no node proved possession of {} of {}; `larkspur repair` rebuilds lost chunks from parity",
+      chunks.missing_count, format_count(chunks.checked_count, "chunk"));
+}
+
+Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPath location,
+                                   TreeProbeOptions options) {
+  TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};
+  std::vector<std::vector<ChunkAddress>> file_addresses;
+  const auto add_file = [&](const TreeEntry& item, const std::vector<Slice>& pieces) {
+    std::set<ChunkAddress> addresses;
+    uint64_t listed_size = 0;
+    for (const Slice& piece : pieces) {
+      addresses.insert(piece.chunk.address);
+      listed_size += piece.length;
+      if (!piece.stripe) probe.has_parity = false;
+    }
+    const uint64_t size = item.entry.get_totals().size;
+    probe.files.push_back({item.path,
+                           item.entry.metadata.name,
+                           size,
+                           compute_fingerprint(pieces),
+                           {.is_complete = listed_size == size}});
+    file_addresses.emplace_back(addresses.begin(), addresses.end());
+  };
+  // A failed fetch may be an outage. Only the holders' answers show that the manifest is damaged.
+  ChunkList list;
+  for (int listing_count = 1;; ++listing_count) {
+    CO_ASSIGN_OR_RETURN(list,
+                        co_await list_chunks(session.get_loop(), session, location, add_file));
+    if (!list.manifest_error) break;
+    if (options.shows_progress) session.get_progress().start_phase("probing");
+    CO_ASSIGN_OR_RETURN(const bool has_returned, co_await has_returned_chunk(prober, list));
+    if (!has_returned) break;
+    if (listing_count == kMaxListingCount) co_return std::unexpected(*list.manifest_error);
+    probe.files.clear();
+    file_addresses.clear();
+  }
+
+  std::vector<ChunkAddress> sample;
+  std::ranges::sample(list.addresses, std::back_inserter(sample),
+                      static_cast<int64_t>(options.sample_size.value_or(list.addresses.size())),
+                      std::mt19937_64(std::random_device()()));
+  if (options.shows_progress) {
+    session.get_progress().start_phase("probing", sample.size(), ProgressUnit::kChunks);
+    session.get_progress().add_completed(prober.get_summary().chunk_count);
+    prober.enable_progress();
+  }
+  for (const ChunkAddress& address : sample) co_await prober.start_probe(address, {});
+  Result<ProbeSummary> summary = co_await prober.wait_for_summary();
+  if (!summary)
+    summary.error().message += describe_affected_files(prober, probe.files, file_addresses);
+  CO_ASSIGN_OR_RETURN(probe.summary, summary);
+
+  probe.manifest_error = list.manifest_error;
+  probe.chunks.is_complete = !list.manifest_error;
+  count_results(prober, list.addresses, probe.chunks);
+  for (size_t index = 0; index < probe.files.size(); ++index) {
+    count_results(prober, file_addresses[index], probe.files[index].chunks);
+  }
+  co_return probe;
+}
+
+Json format_counts(const ChunkCounts& counts) {
+  return {{"result", counts.get_result()},
+          {"chunk_count", counts.chunk_count},
+          {"checked_chunk_count", counts.checked_count},
+          {"under_replicated_count", counts.under_replicated_count},
+          {"missing_count", counts.missing_count},
+          {"min_copy_count", counts.min_copy_count ? Json(*counts.min_copy_count) : Json()}};
+}
+
+Json format_file(const ProbedFile& file) {
+  Json item;
+  set_name_member(item, "path", file.get_shown_path());
+  item["bytes"] = file.size;
+  item.update(format_counts(file.chunks));
+  return item;
+}
+
+std::string describe_damaged_files(const TreeProbe& probe, const std::string& path_prefix) {
+  std::string text;
+  for (const ProbedFile& file : probe.files) {
+    if (!file.chunks.is_damaged()) continue;
+    text +=
+        fmt::format("DAMAGED: '{}' lacks {}\n", escape_text(path_prefix + file.get_shown_path()),
+                    file.chunks.is_complete ? format_count(file.chunks.missing_count, "chunk")
+                                            : "a part of its manifest");
+  }
+  return text;
+}
+
+std::string describe_counts(const ChunkCounts& counts) {
+  const std::string sample =
+      counts.checked_count < counts.chunk_count ? fmt::format("{} of ", counts.checked_count) : "";
+  return fmt::format("Checked {}{}: {} under-replicated, {} missing.\n", sample,
+                     format_count(counts.chunk_count, "chunk"), counts.under_replicated_count,
+                     counts.missing_count);
+}
+
+void report_probe(const TreeProbe& probe, CommandOutput& output) {
+  const ProbeSummary& summary = probe.summary;
+  output.json.update(format_counts(probe.chunks));
+  output.json.update({{"repair_backlog_bytes", summary.repair_backlog_bytes},
+                      {"repair_estimate_s", to_seconds(summary.repair_duration)}});
+  output.text += describe_damaged_files(probe, "") + describe_counts(probe.chunks);
+  if (summary.under_replicated_count > 0 && summary.repair_duration > 0s) {
+    output.text += fmt::format("The busiest holder has {} left to repair, in about {}.\n",
+                               format_size(summary.repair_backlog_bytes),
+                               format_duration(summary.repair_duration));
+  }
+}
+
+}  // namespace larkspur

@@ -1,0 +1,178 @@
+#include "verify/verdict_log.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "archive/same_content.hpp"
+#include "core/async.hpp"
+#include "protocol/signing.hpp"
+
+namespace larkspur {
+namespace {
+
+// A verdict is part of a catalog record, whose size is limited.
+constexpr size_t kMaxPathSize = 512;
+// A verdict does not depend on its own record, so a silent ledger must not delay it for long.
+constexpr Duration kVerdictRecordTimeout = 10s;
+
+bool is_good(const wire::Verdict& verdict) {
+  return verdict.result() == "intact" || verdict.result() == "safe_to_erase";
+}
+
+std::string find_common_path(std::string_view left, std::string_view right) {
+  std::vector<std::string> names = split_path(left);
+  const std::vector<std::string> other_names = split_path(right);
+  names.erase(std::ranges::mismatch(names, other_names).in1, names.end());
+  return fmt::to_string(fmt::join(names, "/"));
+}
+
+// Returns false if `previous` stays in place of `verdict`.
+bool merge_verdict(const wire::Verdict& previous, wire::Verdict& verdict, bool is_sampled) {
+  if (previous.result() != "damaged") {
+    return !is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous);
+  }
+  const std::string common_path = find_common_path(previous.path(), verdict.path());
+  if (verdict.result() == "damaged") {
+    verdict.set_path(common_path);
+    return true;
+  }
+  return !is_sampled && verdict.result() != "not_safe_to_erase" &&
+         split_path(common_path) == split_path(verdict.path());
+}
+
+// Returns the latest verdict of the catalog or of this home that applies to `upload`.
+Task<Result<wire::Verdict>> find_verdict(Session& session, const CatalogIndex& index,
+                                         const wire::CatalogEntry& upload) {
+  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(session.get_state()));
+  wire::Verdict latest = upload.verdict();
+  for (const auto& [link, verdict] : verdicts) {
+    const auto successor = index.find_link(link);
+    if (!successor || successor->link() != upload.link()) continue;
+    if (link == upload.link() ? verdict.unix_time_s() >= latest.unix_time_s()
+                              : !is_good(verdict) && verdict.unix_time_s() > latest.unix_time_s()) {
+      latest = verdict;
+    }
+  }
+  co_return latest;
+}
+
+// Also true if the path now leads to another copy of a card, or to none.
+Task<Result<bool>> has_grown(Session& session, const LinkPath& location,
+                             const wire::CatalogEntry& upload) {
+  CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
+  if (link == location.link) co_return false;
+  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await session.get_reader().open_entry(location));
+  const Result<Entry> later = co_await session.get_reader().open_entry({link, location.path});
+  if (!later && later.error().code == ErrorCode::kNotFound) co_return true;
+  if (!later) co_return std::unexpected(later.error());
+  CO_ASSIGN_OR_RETURN(const bool is_same,
+                      co_await has_same_content(session.get_reader(), earlier, *later));
+  co_return !is_same;
+}
+
+void store_verdict(Session& session, const std::string& link, const wire::Verdict& verdict) {
+  session.get_state().submit_mutation(
+      [link, bytes = verdict.SerializeAsString()](sqlite::Database& database) {
+        return database.execute("INSERT OR REPLACE INTO verdicts VALUES (?, ?)",
+                                {link, sqlite::Blob{bytes}});
+      });
+}
+
+Task<Result<>> apply_verdict(Session& session, Catalog& catalog, LinkPath location,
+                             wire::Verdict verdict, bool is_sampled) {
+  const auto upload = catalog.get_index().find_link(location.link.to_text());
+  if (!upload) co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::Verdict previous,
+                      co_await find_verdict(session, catalog.get_index(), *upload));
+  if (is_good(verdict) || verdict.result() == "under_replicated") {
+    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await has_grown(session, location, *upload));
+    if (is_outdated) co_return {};
+  }
+  if (!merge_verdict(previous, verdict, is_sampled)) co_return {};
+  // The later time decides, also between computers whose clocks differ.
+  const bool is_same = verdict.result() == previous.result() && verdict.path() == previous.path();
+  verdict.set_unix_time_s(std::max(to_unix_seconds(session.get_loop().get_unix_time()),
+                                   previous.unix_time_s() + (is_same ? 0 : 1)));
+  store_verdict(session, upload->link(), verdict);
+  const bool concerns_damage =
+      verdict.result() == "damaged" || upload->verdict().result() == "damaged";
+  if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
+  // A new entry for a link that a missing record has replaced would list that link again.
+  if (catalog.get_unreadable_count() > 0) CO_RETURN_IF_ERROR(catalog.check_listing());
+  const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
+    if (entry.link() != upload->link() && is_good(verdict)) {
+      return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());
+    }
+    *entry.mutable_verdict() = verdict;
+    return {};
+  };
+  co_return co_await catalog.modify_upload(upload->link(), set_verdict);
+}
+
+}  // namespace
+
+Task<> record_verdict(Session& session, Catalog& catalog, LinkPath location, std::string result,
+                      uint64_t skipped_count, bool is_sampled) {
+  wire::Verdict verdict;
+  verdict.set_result(result);
+  verdict.set_skipped_count(skipped_count);
+  verdict.set_path(location.path.substr(0, kMaxPathSize));
+  const Result<> outcome = co_await run_with_timeout(
+      session.get_loop(), kVerdictRecordTimeout,
+      apply_verdict(session, catalog, std::move(location), std::move(verdict), is_sampled));
+  if (!outcome)
+    spdlog::warn("`ls` on other computers will not show this verdict: {}", outcome.error().message);
+}
+
+Task<> record_probe_verdict(Session& session, Catalog& catalog, LinkPath location,
+                            const ChunkCounts& chunks) {
+  return record_verdict(session, catalog, std::move(location), std::string(chunks.get_result()), 0,
+                        chunks.checked_count < chunks.chunk_count);
+}
+
+Task<> record_probe_verdict(Session& session, LinkPath location, ChunkCounts chunks) {
+  if (!session.has_account()) co_return;
+  Result<Catalog> catalog = co_await Catalog::open_for_listing(session);
+  if (catalog)
+    co_return co_await record_probe_verdict(session, *catalog, std::move(location), chunks);
+  spdlog::warn("`ls` will not show this verdict: {}", catalog.error().message);
+}
+
+Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state) {
+  return state.run_query(
+      [](sqlite::Database& database) -> Result<std::map<std::string, wire::Verdict>> {
+        std::map<std::string, wire::Verdict> verdicts;
+        RETURN_IF_ERROR(database.for_each_row(
+            "SELECT link, verdict FROM verdicts", {}, [&](const sqlite::Row& row) {
+              if (auto verdict = parse_message<wire::Verdict>(row.get_bytes(1))) {
+                verdicts.emplace(row.get_bytes(0), std::move(*verdict));
+              }
+            }));
+        return verdicts;
+      });
+}
+
+void record_file_hashes(StateDatabase& state, FileHashes hashes) {
+  state.submit_mutation([hashes = std::move(hashes)](sqlite::Database& database) -> Result<> {
+    for (const auto& [fingerprint, hash] : hashes) {
+      RETURN_IF_ERROR(database.execute("INSERT OR REPLACE INTO file_hashes VALUES (?, ?)",
+                                       {fingerprint, hash}));
+    }
+    return {};
+  });
+}
+
+Task<Result<FileHashes>> read_file_hashes(StateDatabase& state, std::vector<Digest> fingerprints) {
+  return state.run_query(
+      [fingerprints = std::move(fingerprints)](sqlite::Database& database) -> Result<FileHashes> {
+        FileHashes hashes;
+        for (const Digest& fingerprint : fingerprints) {
+          RETURN_IF_ERROR(database.for_each_row(
+              "SELECT xxh64 FROM file_hashes WHERE fingerprint = ?", {fingerprint},
+              [&](const sqlite::Row& row) { hashes[fingerprint] = row.get_bytes(0); }));
+        }
+        return hashes;
+      });
+}
+
+}  // namespace larkspur

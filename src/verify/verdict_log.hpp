@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "catalog/catalog.hpp"
+#include "core/hash.hpp"
+#include "verify/tree_probe.hpp"
+#include "wire/home.pb.h"
+
+// What the home keeps of the verifications that it has run.
+namespace larkspur {
+
+// Sets the verdict that `ls` shows for the upload of `location`, if it is listed. A good `result`
+// counts only if that part has not grown since its link. "damaged" stays until a result that is not
+// sampled covers its path, and like a verdict on a source it is also recorded in the catalog.
+Task<> record_verdict(Session& session, Catalog& catalog, LinkPath location, std::string result,
+                      uint64_t skipped_count = 0, bool is_sampled = false);
+Task<> record_probe_verdict(Session& session, Catalog& catalog, LinkPath location,
+                            const ChunkCounts& chunks);
+// As above, if the session has an account.
+Task<> record_probe_verdict(Session& session, LinkPath location, ChunkCounts chunks);
+// By link.
+Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state);
+
+// The XXH64 hashes of files that were compared with their sources, by ProbedFile::fingerprint.
+using FileHashes = std::map<Digest, std::string>;
+
+void record_file_hashes(StateDatabase& state, FileHashes hashes);
+// Omits the unknown fingerprints.
+Task<Result<FileHashes>> read_file_hashes(StateDatabase& state, std::vector<Digest> fingerprints);
+
+}  // namespace larkspur
