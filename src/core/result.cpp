@@ -59,6 +59,7 @@ constexpr std::array kErrors = {
     ErrorInfo{ErrorCode::kInvalidRecoveryKey, "invalid_recovery_key", false},
     ErrorInfo{ErrorCode::kUnderReplicated, "under_replicated", true},
     ErrorInfo{ErrorCode::kResourceExhausted, "resource_exhausted", false},
+    ErrorInfo{ErrorCode::kNotChecked, "not_checked", false},
 };
 static_assert(std::ranges::all_of(kErrors, [](const ErrorInfo& info) {
   return &info == &kErrors[std::to_underlying(info.code)];

@@ -57,6 +57,7 @@ enum class ErrorCode : uint16_t {
   kInvalidRecoveryKey = 40,
   kUnderReplicated = 41,
   kResourceExhausted = 42,
+  kNotChecked = 43,
 };
 
 // Returns the snake_case name that `--json` prints.
