@@ -1,0 +1,1 @@
+larkspur_add_module(ledger_log PUBLIC larkspur_rpc)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/task.hpp"
+#include "ledger_log/entry.hpp"
+
+namespace larkspur::ledger_log {
+
+// One copy of the whole log, inside one transaction: a replica's, or the outbox in the ledger's
+// database. Its methods may block.
+class LogTable {
+ public:
+  virtual ~LogTable() = default;
+
+  // A replica's promised term, or the last term that a process on this database has won; at first
+  // 0. A ledger transaction may add an entry of its own only while the last entry has this term.
+  virtual Result<Term> get_term() = 0;
+  virtual Result<> set_term(Term term) = 0;
+
+  // Both return LogEntry() if there is none.
+  virtual Result<LogEntry> find_last_entry(Index max_index) = 0;
+  virtual Result<LogEntry> find_last_control_entry() = 0;
+  // Returns the next entries in order: at least one if there is any, and no further one that would
+  // take the sum of their encoded sizes above `max_size`. It may return fewer.
+  virtual Result<std::vector<LogEntry>> read_entries(Index after_index, size_t max_size) = 0;
+
+  // Stores `entry`, whose index is above all others. The outbox also replays it. If it skips an
+  // index, payments have expired that this copy never had.
+  virtual Result<> append_entry(const LogEntry& entry) = 0;
+  // Removes the entries above `index`, which were never committed. The outbox also undoes them.
+  virtual Result<> truncate_after(Index index) = 0;
+  // Removes up to `max_count` kExpiring entries whose time is below `unix_time_s`, without undoing
+  // them, and returns their number.
+  virtual Result<size_t> remove_expired(int64_t unix_time_s, size_t max_count) = 0;
+};
+
+enum class LogAccess { kRead, kWrite };
+
+class LogStore {
+ public:
+  using Body = std::function<Result<>(LogTable&)>;
+
+  virtual ~LogStore() = default;
+
+  // Calls `body` on any thread, possibly more than once, on a consistent snapshot. Writes are
+  // serialized, durable if it succeeds, and rolled back otherwise. `body` owns all that it uses,
+  // since it may still run after the Task is cancelled.
+  virtual Task<Result<>> run_transaction(LogAccess access, Body body) = 0;
+};
+
+// Runs `function` as LogStore::run_transaction does, and returns its Result, which is not void.
+template <typename Function, typename Output = std::invoke_result_t<Function&, LogTable&>>
+Task<Output> query_store(LogStore& store, LogAccess access, Function function) {
+  const auto value = std::make_shared<typename Output::value_type>();
+  CO_RETURN_IF_ERROR(co_await store.run_transaction(
+      access, [value, function = std::move(function)](LogTable& table) -> Result<> {
+        ASSIGN_OR_RETURN(*value, function(table));
+        return {};
+      }));
+  co_return std::move(*value);
+}
+
+}  // namespace larkspur::ledger_log
