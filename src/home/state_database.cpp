@@ -57,10 +57,14 @@ constexpr std::string_view kVersion3 = R"(
     address BLOB, batch_id BLOB, PRIMARY KEY (address, batch_id)) WITHOUT ROWID;
 )";
 
+constexpr std::string_view kVersion4 = R"(
+  ALTER TABLE unfinished_uploads ADD COLUMN options BLOB;
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

@@ -60,6 +60,10 @@ Result<> remove_upload(Database& database, int64_t upload_id) {
 
 // What the mutations of one run share.
 struct UploadLog::Run {
+  std::string encode_options() const {
+    return upload.options.value_or(wire::UploadOptions()).SerializeAsString();
+  }
+
   // Returns the id of the upload's row. Another process may have finished or merged the previous
   // one.
   Result<int64_t> ensure_row(Database& database) const {
@@ -69,9 +73,10 @@ struct UploadLog::Run {
     if (id) return *id;
     ASSIGN_OR_RETURN(
         id, database.query_integer(
-                "INSERT INTO unfinished_uploads (source, name, unix_time_s, size, token)"
-                " VALUES (?, ?, ?, ?, random()) RETURNING id",
-                {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size}));
+                "INSERT INTO unfinished_uploads (source, name, unix_time_s, size, token, options)"
+                " VALUES (?, ?, ?, ?, random(), coalesce(?, x'')) RETURNING id",
+                {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size,
+                 Blob{encode_options()}}));
     return *id;
   }
 
@@ -136,8 +141,9 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Unfinished
           const auto run = std::make_shared<Run>(upload, is_file);
           log.run_ = run;
           ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
-          RETURN_IF_ERROR(database.execute("UPDATE unfinished_uploads SET name = ? WHERE id = ?",
-                                           {Blob{upload.name}, id}));
+          RETURN_IF_ERROR(database.execute(
+              "UPDATE unfinished_uploads SET name = ?, options = coalesce(?, x'') WHERE id = ?",
+              {Blob{upload.name}, Blob{run->encode_options()}, id}));
           RETURN_IF_ERROR(database.for_each_row(
               "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
               " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size <= ?)",
@@ -283,7 +289,7 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
     RETURN_IF_ERROR(database.for_each_row(
         "SELECT source, name, unix_time_s, size,"
         " (SELECT sum(size) FROM saved_chunks WHERE upload_id = id), paid_amount,"
-        " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id)"
+        " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id), options NOT NULL, options"
         " FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0 ORDER BY id",
         {}, [&](const Row& row) {
           uploads.push_back({.source = decode_source(row.get_bytes(0)),
@@ -293,6 +299,8 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
                              .saved_size = static_cast<uint64_t>(row.get_integer(4)),
                              .paid_amount = {row.get_integer(5)},
                              .prepaid_amount = {row.get_integer(6)}});
+          auto options = parse_message<wire::UploadOptions>(row.get_bytes(8));
+          if (options && row.get_integer(7) != 0) uploads.back().options = *std::move(options);
         }));
     return uploads;
   });

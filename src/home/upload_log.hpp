@@ -22,6 +22,8 @@ struct UnfinishedUpload {
   uint64_t saved_size = 0;
   Amount paid_amount;
   Amount prepaid_amount;  // For the chunks that are paid but not saved.
+  // Absent if a home of version 3 or earlier has recorded the upload.
+  std::optional<wire::UploadOptions> options{};
 };
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the

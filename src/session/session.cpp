@@ -90,9 +90,9 @@ Result<> Session::connect() {
                             *ledger_, network_, network_path_, secret_.has_value());
 
   const Currency& currency = network_.parameters.currency;
-  ASSIGN_OR_RETURN(const auto max_price, parse_limit("--max-price", options_.max_price, currency));
+  ASSIGN_OR_RETURN(max_price_, parse_limit("--max-price", options_.max_price, currency));
   ASSIGN_OR_RETURN(max_total_, parse_limit("--max-total", options_.max_total, currency));
-  ClientOptions options{.max_price = max_price, .max_total = max_total_};
+  ClientOptions options{.max_price = max_price_, .max_total = max_total_};
   options.max_memory_bytes = platform::get_physical_memory_bytes() / 4;
   options.max_transfer_count =
       TransportLimits::make_for_client(options_.nat_entry_count).max_outbound_connection_count * 7 /

@@ -49,6 +49,7 @@ class Session final : public ChunkSource {
   std::string format_amount(Amount amount) const {
     return larkspur::format_amount(amount, network_.parameters.currency);
   }
+  std::optional<Amount> get_max_price() const { return max_price_; }
   std::optional<Amount> get_max_total() const { return max_total_; }
   Client& get_client() { return *client_; }
   ArchiveReader& get_reader() { return *reader_; }
@@ -147,6 +148,7 @@ class Session final : public ChunkSource {
   AsioLoop& loop_;
   SessionOptions options_;
   NetworkConfig network_;
+  std::optional<Amount> max_price_;
   std::optional<Amount> max_total_;
   TimePoint start_time_;
   std::optional<Task<int>> deferred_signal_;

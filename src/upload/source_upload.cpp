@@ -115,7 +115,8 @@ class Upload {
         {.source = source_.path,
          .name = source_.name,
          .unix_time_s = to_unix_seconds(session_.get_loop().get_unix_time()),
-         .size = source_.get_size()},
+         .size = source_.get_size(),
+         .options = source_.options},
         source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
             source_.snapshot->get_file_count() == 1);
   }

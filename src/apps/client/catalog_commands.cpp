@@ -1,5 +1,6 @@
 #include "apps/client/catalog_commands.hpp"
 
+#include "apps/client/resume_hint.hpp"
 #include "catalog/location.hpp"
 #include "core/units.hpp"
 #include "home/upload_log.hpp"
@@ -71,11 +72,13 @@ void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
                {"saved_bytes", upload.saved_size},
                {"cost", upload.paid_amount.value},
                {"prepaid_amount", upload.prepaid_amount.value}});
+  // JSON would change any other bytes, and a changed pattern excludes nothing.
+  const auto arguments = list_resume_arguments(upload);
+  item["resume_arguments"] =
+      arguments && std::ranges::all_of(*arguments, is_utf8) ? Json(*arguments) : Json();
   const std::string detail =
       fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, {}", format_size(upload.saved_size),
-                  session.format_amount(upload.prepaid_amount),
-                  upload.source.starts_with(kRepairSourcePrefix) ? upload.source
-                                                                 : "put '" + upload.source + "'");
+                  session.format_amount(upload.prepaid_amount), format_resume_hint(upload));
   session.get_report().add_item(
       item, format_upload_line(upload.unix_time_s, upload.size,
                                session.format_amount(upload.paid_amount), upload.name, detail));

@@ -42,6 +42,19 @@ bool is_input_regular_file() {
   return status && status->type == platform::FileType::kRegular;
 }
 
+wire::UploadOptions encode_options(const Session& session, const PutOptions& options) {
+  wire::UploadOptions message;
+  message.set_name(options.name);
+  message.set_project_path(options.project_path.value_or(""));
+  message.mutable_excluded()->Assign(options.excluded.begin(), options.excluded.end());
+  message.set_should_verify(options.should_verify);
+  message.set_trusts_cache(options.trusts_cache);
+  if (options.stream_size) message.set_stream_size(*options.stream_size);
+  if (const auto limit = session.get_max_price()) message.set_max_price(limit->value);
+  if (const auto limit = session.get_max_total()) message.set_max_total(limit->value);
+  return message;
+}
+
 class PutCommand {
  public:
   PutCommand(Session& session, const PutOptions& options) : session_(session), options_(options) {
@@ -82,6 +95,7 @@ class PutCommand {
     Source& source = job.source = {.path = job.argument,
                                    .name = options_.name.empty() ? "stdin" : options_.name};
     source.stream_size = options_.stream_size;
+    source.options = encode_options(session_, options_);
     if (job.argument == "-") co_return {};
     CO_ASSIGN_OR_RETURN(source.snapshot,
                         co_await scan_source_tree(session_, job.argument, options_.excluded));

@@ -1,0 +1,67 @@
+#include "apps/client/resume_hint.hpp"
+
+#include "core/utf8.hpp"
+
+namespace larkspur::client_app {
+namespace {
+
+// escape_text leaves the result unchanged, so that a printed pattern matches the same names.
+std::string quote_argument(std::string_view argument) {
+  const bool needs_escapes = escape_text(argument) != argument;
+  std::string text = needs_escapes ? "$'" : "'";
+  for (const char character : argument) {
+    if (character == '\'') {
+      text += needs_escapes ? R"(\')" : R"('\'')";
+    } else {
+      text.append(character == '\\' && needs_escapes ? 2 : 1, character);
+    }
+  }
+  return escape_text(text) + "'";
+}
+
+struct Option {
+  std::string_view flag;
+  std::optional<std::string> value{};
+};
+
+std::vector<Option> list_options(const wire::UploadOptions& stored) {
+  std::vector<Option> options;
+  if (!stored.name().empty()) options.push_back({"--name", stored.name()});
+  if (!stored.project_path().empty()) options.push_back({"--into", stored.project_path()});
+  for (const std::string& pattern : stored.excluded()) options.push_back({"--exclude", pattern});
+  if (stored.should_verify()) options.push_back({"--verify"});
+  if (stored.trusts_cache()) options.push_back({"--trust-cache"});
+  if (stored.has_stream_size()) options.push_back({"--size", std::to_string(stored.stream_size())});
+  if (stored.has_max_price())
+    options.push_back({"--max-price", std::to_string(stored.max_price())});
+  if (stored.has_max_total())
+    options.push_back({"--max-total", std::to_string(stored.max_total())});
+  return options;
+}
+
+}  // namespace
+
+std::optional<std::vector<std::string>> list_resume_arguments(const UnfinishedUpload& upload) {
+  if (!upload.options || upload.source.starts_with(kRepairSourcePrefix)) return std::nullopt;
+  std::vector<std::string> arguments{"put", upload.source};
+  for (const auto& [flag, value] : list_options(*upload.options)) {
+    arguments.emplace_back(flag);
+    if (value) arguments.push_back(*value);
+  }
+  return arguments;
+}
+
+std::string format_resume_hint(const UnfinishedUpload& upload) {
+  if (upload.source.starts_with(kRepairSourcePrefix)) return upload.source;
+  if (!upload.options) {
+    return fmt::format("repeat the command for {} with all its options, which were not recorded",
+                       quote_argument(upload.source));
+  }
+  std::string text = "put " + quote_argument(upload.source);
+  for (const auto& [flag, value] : list_options(*upload.options)) {
+    text += fmt::format(" {}{}", flag, value ? " " + quote_argument(*value) : "");
+  }
+  return text;
+}
+
+}  // namespace larkspur::client_app

@@ -1,0 +1,64 @@
+"""The command that `ls` suggests for an unfinished upload has the options of that upload."""
+
+import os
+import shlex
+import subprocess
+
+from harness.formats import execute_sql
+from harness.programs import wait_until
+
+PRIVATE_NAMES = ("private.mov", "-it's $HOME.mov", "two\nlines's.mov")
+
+
+def interrupt_upload(client, card, *options):
+    """Returns the entry of `ls` for the upload."""
+    command = client.build_command("put", card, *options, "--bwlimit", "100K")
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
+        try:
+            wait_until(lambda: client.run_command("ls")["entries"], 30, "the upload has begun")
+        finally:
+            process.kill()
+    [entry] = client.run_command("ls")["entries"]
+    assert entry["state"] == "unfinished"
+    return entry
+
+
+def read_hint(client):
+    listing = subprocess.run(client.build_command("ls"), capture_output=True, text=True, check=True)
+    return listing.stdout.partition("to resume, ")[2].strip()
+
+
+def write_card(card):
+    card.mkdir()
+    for name in ("clip.mov", *PRIVATE_NAMES):
+        (card / name).write_bytes(os.urandom(3 << 20))
+    return card
+
+
+def test_hint_keeps_exclusions_and_project(client, tmp_path):
+    card = write_card(tmp_path / "Ann's card")
+    options = ["--name", "A001", "--into", "Film/Day09"]
+    for name in PRIVATE_NAMES:
+        options += ["--exclude", name]
+    options += ["--verify", "--max-total", "100000"]
+    entry = interrupt_upload(client, card, *options)
+    script = f"{shlex.join(map(str, client.build_command()))} {read_hint(client)}"
+    resumed = subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=True)
+    assert "SAFE TO ERASE" in resumed.stdout
+    paths = [item["path"] for item in client.run_command("ls", "Film/Day09")["entries"]]
+    assert paths == ["A001", "A001/clip.mov"]
+    assert [item["state"] for item in client.run_command("ls")["entries"]] == ["saved"]
+    assert entry["resume_arguments"] == ["put", str(card), *options]
+
+
+def test_unknown_options_give_no_command(client, tmp_path):
+    interrupt_upload(client, write_card(tmp_path / "card"), "--exclude", "private.mov")
+    execute_sql(client.home / "state.sqlite", "UPDATE unfinished_uploads SET options = NULL")
+    assert client.run_command("ls")["entries"][0]["resume_arguments"] is None
+    assert read_hint(client).startswith("repeat the command")
+
+
+def test_upload_without_options_has_plain_hint(client, tmp_path):
+    card = write_card(tmp_path / "card")
+    interrupt_upload(client, card)
+    assert read_hint(client) == f"put '{card}'"
