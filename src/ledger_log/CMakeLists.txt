@@ -1,1 +1,1 @@
-larkspur_add_module(ledger_log PUBLIC larkspur_rpc)
+larkspur_add_module(ledger_log PUBLIC larkspur_rpc larkspur_storage TEST larkspur_world)

@@ -50,15 +50,21 @@ class LogStore {
   virtual Task<Result<>> run_transaction(LogAccess access, Body body) = 0;
 };
 
+// Returns a body that stores the value of the Result of `function` in `output`.
+template <typename Function, typename Value>
+LogStore::Body bind_output(Function function, std::shared_ptr<Value> output) {
+  return [output = std::move(output), function = std::move(function)](LogTable& table) -> Result<> {
+    ASSIGN_OR_RETURN(*output, function(table));
+    return {};
+  };
+}
+
 // Runs `function` as LogStore::run_transaction does, and returns its Result, which is not void.
 template <typename Function, typename Output = std::invoke_result_t<Function&, LogTable&>>
 Task<Output> query_store(LogStore& store, LogAccess access, Function function) {
   const auto value = std::make_shared<typename Output::value_type>();
-  CO_RETURN_IF_ERROR(co_await store.run_transaction(
-      access, [value, function = std::move(function)](LogTable& table) -> Result<> {
-        ASSIGN_OR_RETURN(*value, function(table));
-        return {};
-      }));
+  CO_RETURN_IF_ERROR(
+      co_await store.run_transaction(access, bind_output(std::move(function), value)));
   co_return std::move(*value);
 }
 

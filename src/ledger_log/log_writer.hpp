@@ -56,6 +56,8 @@ class LogWriter {
             LogStore& outbox, WriterOptions options);
   ~LogWriter();
 
+  // Waits until the state is not kRecovering, and returns it.
+  Task<Result<WriterState>> wait_for_recovery(Duration timeout);
   // Waits until the outbox has every committed entry and accepts new ones. No round trip.
   Task<Result<>> wait_until_writable(Duration timeout);
   // Waits until a majority has the log up to `position`, which a finished transaction has written
@@ -75,6 +77,7 @@ class LogWriter {
   // `replicas` must answer. The control entry has `is_forced`.
   Task<Result<>> force_replicas(ReplicaSet replicas, Duration timeout);
 
+  WriterState get_state() const;
   WriterStatus get_status() const;
 
  private:

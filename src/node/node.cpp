@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include "ledger_log/replica_service.hpp"
 #include "node/attestation_service.hpp"
 #include "node/checkpoint_service.hpp"
 #include "node/chunk_service.hpp"
@@ -10,7 +11,7 @@ namespace larkspur {
 
 struct Node::Components {
   Components(NetworkContext network_context, NodeIdentity node_identity, ChunkStore& chunk_store,
-             StateStore& state_store, const NodeOptions& options)
+             StateStore& state_store, ledger_log::LogStore& log_store, const NodeOptions& options)
       : identity(std::move(node_identity)),
         router(network_context, identity, state_store, server, options.routing),
         replicator(router.get_context(), router, chunk_store, state_store, server,
@@ -22,6 +23,7 @@ struct Node::Components {
             router.get_context(), router, replicator.get_store(), state_store,
             [this] { return replicator.get_price(); }, server),
         checkpoint_service(router.get_context(), state_store, server),
+        log_replica(network_context, network_context.network.ledger_key, log_store, server),
         network_file_gossip(router.get_context(), router, options.on_network_update, server) {}
 
   NodeIdentity identity;
@@ -36,13 +38,14 @@ struct Node::Components {
   node::ChunkService chunk_service{context, attester, server};
   node::InspectionService inspection_service;
   node::CheckpointService checkpoint_service;
+  ledger_log::ReplicaService log_replica;
   node::NetworkFileGossip network_file_gossip;
 };
 
 Node::Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,
-           StateStore& state_store, NodeOptions options)
+           StateStore& state_store, ledger_log::LogStore& log_store, NodeOptions options)
     : components_(std::make_unique<Components>(context, std::move(identity), chunk_store,
-                                               state_store, options)) {
+                                               state_store, log_store, options)) {
   components_->router.set_transit_reserver(
       std::bind_front(&Replicator::reserve_transit, &components_->replicator));
   context.transport.set_handler(&components_->server);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "ledger_log/log_store.hpp"
 #include "membership/router.hpp"
 #include "node/node_status.hpp"
 #include "node/replicator.hpp"
@@ -24,9 +25,9 @@ struct NodeOptions {
 // the handler of `context.transport`, whose key is that of `identity`.
 class Node {
  public:
-  // `chunk_store` and `state_store` must outlive the Node.
+  // The stores must outlive the Node.
   Node(NetworkContext context, NodeIdentity identity, ChunkStore& chunk_store,
-       StateStore& state_store, NodeOptions options);
+       StateStore& state_store, ledger_log::LogStore& log_store, NodeOptions options);
   ~Node();
 
   NodeStatus get_status();

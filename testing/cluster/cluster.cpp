@@ -44,7 +44,7 @@ void NodeHost::start_node() {
   kill_node();
   process_ = std::make_unique<WrappedProcess>(world_, host, identity, kListenPort, wrapper);
   SimulatedStore& store = process_->process.store;
-  node_ = std::make_unique<Node>(process_->context, identity, store, store, options);
+  node_ = std::make_unique<Node>(process_->context, identity, store, store, store, options);
 }
 
 void NodeHost::kill_node() {

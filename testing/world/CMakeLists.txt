@@ -1,1 +1,1 @@
-larkspur_add_module(world PUBLIC larkspur_rpc PRIVATE Threads::Threads)
+larkspur_add_module(world PUBLIC larkspur_rpc larkspur_ledger_log PRIVATE Threads::Threads)

@@ -146,6 +146,11 @@ Task<Result<>> SimulatedStore::save_value(std::string name, std::string value) {
   });
 }
 
+Task<Result<>> SimulatedStore::run_transaction(ledger_log::LogAccess /*access*/, Body body) {
+  return sync_write(
+      [this, body = std::move(body)] { return disk_.content.ledger_log.run_transaction(body); });
+}
+
 Task<Result<>> SimulatedStore::sync_write(Write write) {
   const auto pending = std::make_shared<PendingWrite>(std::move(write), std::nullopt);
   pending_writes_.push_back(pending);

@@ -8,6 +8,7 @@
 #include "core/task_scope.hpp"
 #include "protocol/chunk_store.hpp"
 #include "protocol/state_store.hpp"
+#include "testing/world/memory_log.hpp"
 
 namespace larkspur::sim {
 
@@ -22,6 +23,7 @@ struct DiskContent {
   };
   std::map<ChunkAddress, Replica> replicas;
   std::map<std::string, std::string> values;
+  MemoryLog ledger_log{};
 };
 
 struct Disk {
@@ -43,9 +45,9 @@ struct Disk {
   uint64_t proof_read_count = 0;
 };
 
-// Both stores of one process. A write becomes durable when its sync completes; destroying this
+// The stores of one process. A write becomes durable when its sync completes; destroying this
 // object is a power loss, which keeps a random half of the writes in progress.
-class SimulatedStore final : public ChunkStore, public StateStore {
+class SimulatedStore final : public ChunkStore, public StateStore, public ledger_log::LogStore {
  public:
   SimulatedStore(EventLoop& loop, Random& random, Disk& disk);
   ~SimulatedStore() override;
@@ -68,6 +70,8 @@ class SimulatedStore final : public ChunkStore, public StateStore {
 
   Task<Result<std::string>> load_value(std::string name) override;
   Task<Result<>> save_value(std::string name, std::string value) override;
+
+  Task<Result<>> run_transaction(ledger_log::LogAccess access, Body body) override;
 
  private:
   using Write = absl::AnyInvocable<Result<>()>;

@@ -14,6 +14,7 @@
 #include "core/async.hpp"
 #include "core/page_arena.hpp"
 #include "core/units.hpp"
+#include "ledger_log/sqlite_log_store.hpp"
 #include "node/node.hpp"
 #include "platform/server_process.hpp"
 #include "storage/segment_store.hpp"
@@ -164,8 +165,9 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   RecordVerifier records({get_ed25519_scheme(), network}, network.parameters, kRecordCacheSize);
   const NetworkContext context{host.get_environment(), network, host.get_transport(), records};
   const auto decorated = decorate_transport ? decorate_transport(context, identity) : nullptr;
+  ledger_log::SqliteLogStore log_store(loop, host.get_directory());
   Node node({context, network, decorated ? *decorated : context.transport, records}, identity,
-            *chunks, state, options);
+            *chunks, state, log_store, options);
   spdlog::info("node {} listens on {} with {} positions and {} chunks", identity.id.to_hex(),
                options.routing.listen_endpoint.to_text(), options.replication.position_count,
                chunks->get_usage().chunk_count);

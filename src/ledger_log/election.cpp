@@ -1,0 +1,268 @@
+#include "ledger_log/election.hpp"
+
+#include "core/async.hpp"
+#include "ledger_log/quorum.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+constexpr Duration kSeedTimeout = 3s;
+constexpr size_t kMaxFirstSetSize = 5;
+// The replicas that a forced set leaves behind may have promised terms that it has not seen.
+constexpr Term kForcedTermStep = 1000;
+
+Tally count_votes(const ReplicaSet& members, const std::vector<Vote>& votes) {
+  Tally tally(members.size());
+  for (const Vote& vote : votes) {
+    if (has_replica(members, vote.replica.key)) tally.add_member(vote.state);
+  }
+  return tally;
+}
+
+size_t count_members(const ReplicaSet& members, const std::vector<Vote>& votes) {
+  return std::ranges::count_if(
+      votes, [&](const Vote& vote) { return has_replica(members, vote.replica.key); });
+}
+
+void insert_replica(ReplicaSet& replicas, const Replica& replica) {
+  if (!has_replica(replicas, replica.key)) replicas.push_back(replica);
+}
+
+ReplicaSet merge_sets(ReplicaSet first, const ReplicaSet& second) {
+  for (const Replica& replica : second) insert_replica(first, replica);
+  return first;
+}
+
+ReplicaSet list_voters(const std::vector<Vote>& votes) {
+  ReplicaSet voters;
+  for (const Vote& vote : votes) voters.push_back(vote.replica);
+  return voters;
+}
+
+Voters list_incarnations(const std::vector<Vote>& votes) {
+  Voters voters;
+  for (const Vote& vote : votes) voters[vote.replica.key] = vote.state.incarnation();
+  return voters;
+}
+
+Term get_max_term(Term term, const std::vector<Vote>& votes) {
+  for (const Vote& vote : votes) term = std::max(term, vote.log.term);
+  return term;
+}
+
+std::unexpected<Error> make_quorum_error() {
+  return make_error(ErrorCode::kUnavailable, "too few log replicas answer");
+}
+
+}  // namespace
+
+Task<Result<WonTerm>> Elector::win_term() {
+  CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas({}));
+  const ReplicaSet members = replicas_;
+  if (members.empty()) co_return co_await create_first_set(std::move(poll));
+  const auto has_other_writer = [this](const Vote& vote) {
+    return vote.log.term > own_term_ &&
+           std::cmp_less(vote.state.writer_idle_ms(), kTakeoverTimeout / 1ms);
+  };
+  if (has_written_ && std::ranges::any_of(poll.votes, has_other_writer)) {
+    set_state(WriterState::kFenced);
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a ledger process on another copy of the database has started later and "
+                         "is running; stop one of the two");
+  }
+  const Goal is_quorum = [&](const Votes& votes) {
+    return count_votes(members, votes).is_quorum();
+  };
+  if (!is_quorum(poll.votes)) {
+    set_state(WriterState::kNoQuorum);
+    co_return make_quorum_error();
+  }
+  set_state(WriterState::kRecovering);
+
+  ReplicaSet targets = members;
+  if (poll.newest.holder) insert_replica(targets, *poll.newest.holder);
+  const Term term = get_max_term(poll.max_term, poll.votes) + 1;
+  CO_ASSIGN_OR_RETURN(Votes votes,
+                      co_await collect_promises(targets, term, is_quorum, needs_all_votes_));
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  needs_all_votes_ = true;
+  CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
+  if (source.log.control.replicas != members)
+    co_return make_error(ErrorCode::kUnavailable, "the replica set has changed in the election");
+  needs_all_votes_ = false;
+
+  // The first term's entry may not have reached any replica, but its promise has.
+  const bool is_unused = source.log.control.is_first_term &&
+                         source.log.last.index == source.log.control.term_start_index &&
+                         std::ranges::all_of(poll.votes, [&](const Vote& vote) {
+                           return vote.log.term > 0 || !has_replica(members, vote.replica.key);
+                         });
+  const bool has_empty_majority = count_votes(members, votes).has_empty_majority();
+  const Control control{.replicas = members,
+                        .is_forced = has_empty_majority && !is_unused,
+                        .is_first_term = has_empty_majority && is_unused};
+  co_return co_await finish_election(std::move(source), term, control, std::move(votes));
+}
+
+Task<Result<WonTerm>> Elector::change_set(Term term, ReplicaSet current, ReplicaSet replicas) {
+  const Goal goal = [&](const Votes& votes) {
+    return count_votes(current, votes).is_quorum() &&
+           count_members(replicas, votes) >= get_majority(replicas.size());
+  };
+  const ReplicaSet targets = merge_sets(current, replicas);
+  const Filter can_promise = [term](const Vote& vote, bool) { return vote.log.term <= term; };
+  if (!goal(co_await run_round(targets, 0, can_promise, goal))) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a majority of both the current and the new replica set must answer");
+  }
+  // With no term between the two, no other change of the set can be in progress.
+  CO_ASSIGN_OR_RETURN(Votes votes, co_await collect_promises(targets, term + 1, goal, false));
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
+  co_return co_await finish_election(std::move(source), term + 1, {.replicas = replicas},
+                                     std::move(votes));
+}
+
+Task<Result<WonTerm>> Elector::force_set(ReplicaSet replicas) {
+  CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas(replicas));
+  co_return co_await install_set(std::move(poll), kForcedTermStep,
+                                 {.replicas = std::move(replicas), .is_forced = true});
+}
+
+void Elector::record_term(const LogSummary& outbox) {
+  own_term_ = std::max(own_term_, outbox.term);
+  replicas_ = outbox.control.replicas;
+  has_written_ = true;
+  set_state(WriterState::kRecovering);
+}
+
+Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  Poll poll{{outbox, std::nullopt}, {}, std::max(outbox.term, own_term_), {}};
+  const Filter is_plausible = [&](const Vote& vote, bool) {
+    return is_plausible_term(vote.log.term, std::max(poll.max_term, vote.log.last.term));
+  };
+  const Goal is_decided = [&, waits_for_all =
+                                  !additional.empty() || needs_all_votes_](const Votes& votes) {
+    return !waits_for_all && count_votes(replicas_, votes).is_quorum();
+  };
+  // Each further iteration has found a higher term, or is the one that adds the seeds.
+  for (bool has_seeds = false;;) {
+    replicas_ = poll.newest.log.control.replicas;
+    if (!replicas_.empty() && state_ == WriterState::kNoReplicaSet)
+      set_state(WriterState::kRecovering);
+    poll.votes = co_await run_round(merge_sets(replicas_, additional), 0, is_plausible, is_decided);
+    LogCopy newest = list_newest_copies(outbox, poll.votes).front();
+    if (newest.log.last.term > poll.newest.log.last.term) {
+      poll.newest = std::move(newest);
+      poll.max_term = std::max(poll.max_term, poll.newest.log.term);
+      if (poll.newest.log.control.replicas != replicas_) continue;
+    }
+    if (has_seeds || count_votes(replicas_, poll.votes).is_quorum()) co_return poll;
+    has_seeds = true;
+    poll.seeds = co_await identify_seeds();
+    const size_t target_count = merge_sets(replicas_, additional).size();
+    for (const Result<Replica>& seed : poll.seeds) {
+      if (seed) insert_replica(additional, *seed);
+    }
+    if (merge_sets(replicas_, additional).size() == target_count) co_return poll;
+  }
+}
+
+Task<std::vector<Result<Replica>>> Elector::identify_seeds() {
+  std::vector<Task<Result<Replica>>> calls;
+  for (HostPort& host : context_.options.list_seed_hosts())
+    calls.push_back(context_.client.identify_replica(std::move(host), kSeedTimeout));
+  return gather(context_.loop, std::move(calls));
+}
+
+Task<Result<WonTerm>> Elector::create_first_set(Poll poll) {
+  set_state(WriterState::kNoReplicaSet);
+  if (poll.seeds.empty()) co_return make_error(ErrorCode::kUnavailable, "no log replica is named");
+  // An even number tolerates no more failures than the odd one below it.
+  const auto round_down_to_odd = [](size_t count) { return (count - 1) | 1; };
+  poll.seeds.resize(round_down_to_odd(std::min(poll.seeds.size(), kMaxFirstSetSize)));
+  ReplicaSet replicas;
+  for (const Result<Replica>& seed : poll.seeds) {
+    if (!seed) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the first {} log replicas must all run, but {}", poll.seeds.size(),
+                           seed.error().message);
+    }
+    insert_replica(replicas, *seed);
+  }
+  replicas.resize(round_down_to_odd(replicas.size()));
+  co_return co_await install_set(std::move(poll), 1,
+                                 {.replicas = std::move(replicas), .is_first_term = true});
+}
+
+Task<Result<WonTerm>> Elector::install_set(Poll poll, Term term_step, Control control) {
+  const Goal has_all = [&](const Votes& votes) {
+    return count_members(control.replicas, votes) == control.replicas.size();
+  };
+  if (!has_all(poll.votes))
+    co_return make_error(ErrorCode::kUnavailable, "all replicas of a new set must answer");
+  const Term term = get_max_term(poll.max_term, poll.votes) + term_step;
+  CO_ASSIGN_OR_RETURN(Votes votes,
+                      co_await collect_promises(list_voters(poll.votes), term, has_all, true));
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  LogCopy source = list_newest_copies(outbox, votes).front();
+  if (control.is_first_term && source.log.last.term > 0)
+    co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
+  source = (co_await choose_copy(context_, outbox, votes)).value_or(source);
+  co_return co_await finish_election(std::move(source), term, control, std::move(votes));
+}
+
+// A replica can promise, restart with an old disk, and be admitted in an earlier term before the
+// others have promised. The second round excludes that.
+Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term term, Goal goal,
+                                                       bool waits_for_all) {
+  own_term_ = std::max(own_term_, term);
+  const Goal is_decided = [&](const Votes& votes) { return !waits_for_all && goal(votes); };
+  const Votes promises = co_await run_round(
+      std::move(targets), term, [](const Vote&, bool is_granted) { return is_granted; },
+      is_decided);
+  if (!goal(promises))
+    co_return make_error(ErrorCode::kUnavailable, "too few replicas have promised term {}", term);
+  const Voters incarnations = list_incarnations(promises);
+  const Filter has_kept_promise = [&](const Vote& vote, bool) {
+    return vote.log.term == term && vote.state.incarnation() == incarnations.at(vote.replica.key);
+  };
+  Votes votes = co_await run_round(list_voters(promises), term, has_kept_promise, is_decided);
+  if (!goal(votes)) co_return make_quorum_error();
+  co_return votes;
+}
+
+Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter filter, Goal goal) {
+  Votes votes;
+  size_t pending_count = targets.size();
+  Condition answered(context_.loop);
+  wire::PromiseLogTermRequest request;
+  request.set_term(term);
+  const auto request_vote = [&](Replica replica) -> Task<> {
+    if (const auto response = co_await context_.client.call(replica, request)) {
+      auto vote = Vote::from_response(context_.codec, std::move(replica), *response);
+      if (vote && filter(*vote, response->is_granted())) votes.push_back(*std::move(vote));
+    }
+    --pending_count;
+    answered.notify_all();
+  };
+  TaskScope calls(context_.loop);
+  for (const Replica& replica : targets) calls.spawn(request_vote(replica));
+  while (pending_count > 0 && !goal(votes)) co_await answered.wait();
+  calls.cancel_all();
+  co_return votes;
+}
+
+Task<Result<WonTerm>> Elector::finish_election(LogCopy source, Term term, Control control,
+                                               Votes votes) {
+  CO_ASSIGN_OR_RETURN(LogSummary outbox,
+                      co_await start_term(context_, std::move(source), term, std::move(control)));
+  co_return WonTerm{std::move(outbox), list_incarnations(votes)};
+}
+
+void Elector::set_state(WriterState state) {
+  if (std::exchange(state_, state) != state) context_.progress.notify_all();
+}
+
+}  // namespace larkspur::ledger_log

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "ledger_log/commit_tracker.hpp"
+#include "ledger_log/recovery.hpp"
+
+namespace larkspur::ledger_log {
+
+struct WonTerm {
+  LogSummary outbox;
+  Voters voters;
+};
+
+// Wins terms for one process, one attempt at a time. An attempt polls the replicas, collects their
+// promises, confirms those, and starts the term in the outbox.
+class Elector {
+ public:
+  explicit Elector(WriterContext& context) : context_(context) {}
+
+  // Continues the newest log with its set, or creates the first set. Once the process has had a
+  // term, it yields to a running writer of a higher one.
+  Task<Result<WonTerm>> win_term();
+  // The first entry of `term` must be committed, and `replicas` differ from its set by one member.
+  Task<Result<WonTerm>> change_set(Term term, ReplicaSet current, ReplicaSet replicas);
+  Task<Result<WonTerm>> force_set(ReplicaSet replicas);
+
+  // Reports that the process writes in the term of `outbox`.
+  void record_term(const LogSummary& outbox);
+
+  // As of the running or the last attempt. The state is never kWriting.
+  WriterState get_state() const { return state_; }
+  const ReplicaSet& get_replicas() const { return replicas_; }
+
+ private:
+  using Votes = std::vector<Vote>;
+  using Goal = std::function<bool(const Votes&)>;
+  using Filter = std::function<bool(const Vote&, bool is_granted)>;
+
+  struct Poll {
+    LogCopy newest;
+    Votes votes;
+    Term max_term = 0;  // Of the outbox, the newest log and this process.
+    std::vector<Result<Replica>> seeds;
+  };
+
+  // Follows the sets in the replicas' logs to the newest one. With `additional` replicas it also
+  // asks those, and waits for all.
+  Task<Result<Poll>> poll_replicas(ReplicaSet additional);
+  Task<std::vector<Result<Replica>>> identify_seeds();
+  Task<Result<WonTerm>> create_first_set(Poll poll);
+  // Needs the promises of all of `control.replicas`, and takes those of the other polled replicas.
+  Task<Result<WonTerm>> install_set(Poll poll, Term term_step, Control control);
+  // Returns the votes of replicas that have all had the promise of `term` at the same time.
+  Task<Result<Votes>> collect_promises(ReplicaSet targets, Term term, Goal goal,
+                                       bool waits_for_all);
+  // Sends `term` to `targets`, until all have answered or the votes that pass `filter` meet `goal`.
+  Task<Votes> run_round(ReplicaSet targets, Term term, Filter filter, Goal goal);
+  Task<Result<WonTerm>> finish_election(LogCopy source, Term term, Control control, Votes votes);
+  void set_state(WriterState state);
+
+  WriterContext& context_;
+  WriterState state_ = WriterState::kRecovering;
+  ReplicaSet replicas_;
+  Term own_term_ = 0;  // The highest one that this process has requested or written in.
+  bool has_written_ = false;
+  bool needs_all_votes_ = false;  // The first quorum of the last attempt did not decide the log.
+};
+
+}  // namespace larkspur::ledger_log

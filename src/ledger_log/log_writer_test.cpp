@@ -1,0 +1,365 @@
+#include "core/async.hpp"
+#include "ledger_log/log_fixture.hpp"
+#include "ledger_log/log_prefix.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+constexpr Duration kTimeout = TestWriter::kTimeout;
+constexpr Duration kExpiredAge = kRetentionPeriod + 1h;
+
+class LogWriterTest : public testing::Test {
+ protected:
+  explicit LogWriterTest(size_t replica_count = 3) : replicas(world, replica_count) {
+    spdlog::set_level(spdlog::level::err);
+  }
+
+  std::unique_ptr<TestWriter> start_writer(sim::Host& writer_host) {
+    return std::make_unique<TestWriter>(world, writer_host, replicas.get_addresses());
+  }
+  Result<LogPosition> commit_entry(TestWriter& process, EntryKind kind = EntryKind::kExpiring,
+                                   Duration age = 0s) {
+    return world.run_task(process.commit_entry(world.get_random().generate_bytes(50), kind, age));
+  }
+  LogPosition commit_entry() { return commit_entry(*first).value(); }
+  Duration measure_commit() {
+    const TimePoint start_time = world.get_time();
+    commit_entry();
+    return world.get_time() - start_time;
+  }
+  void restart_with_log(size_t index, sim::MemoryLog log) {
+    replicas[index].kill_replica();
+    replicas[index].get_log() = std::move(log);
+    replicas[index].start_replica();
+  }
+  // Drops all packets between `writer_host` and the replicas with `indexes`.
+  void cut_links(const sim::Host& writer_host, const std::vector<size_t>& indexes) {
+    std::set<std::pair<size_t, size_t>> pairs;
+    for (const size_t index : indexes)
+      pairs.insert(std::minmax(writer_host.index, replicas[index].host.index));
+    world.get_network().set_partition([pairs](const sim::Host& source, const sim::Host& target) {
+      return pairs.contains(std::minmax(source.index, target.index));
+    });
+  }
+  bool has_forced_entry() const {
+    return std::ranges::any_of(get_outbox(host).get_entries(), [&](const auto& item) {
+      return first->codec.open_control(item.second).value_or(Control()).is_forced;
+    });
+  }
+  void expect_equal_logs() {
+    world.run_for(15s);
+    for (const sim::LogReplica& replica : replicas) {
+      EXPECT_TRUE(replica.is_admitted());
+      EXPECT_TRUE(replica.get_log().get_entries() == get_outbox(host).get_entries());
+    }
+  }
+
+  sim::World world{{}};
+  sim::LogReplicas replicas;
+  sim::Host& host = world.add_host();
+  sim::Host& other_host = world.add_host();
+  std::unique_ptr<TestWriter> first = start_writer(host);
+};
+
+class FiveReplicasTest : public LogWriterTest {
+ protected:
+  FiveReplicasTest() : LogWriterTest(5) {}
+};
+
+TEST_F(LogWriterTest, CreatesFirstSetOnceAllSeedsAnswer) {
+  replicas[2].kill_replica();
+  EXPECT_EQ(world.run_task(first->writer.wait_for_recovery(kTimeout)), WriterState::kNoReplicaSet);
+  const LogPosition invitation = world.run_task(first->append_entry("invitation")).value();
+  EXPECT_TRUE(commit_entry(*first).error().message.contains(replicas.get_addresses()[2].to_text()));
+  replicas[2].start_replica();
+  EXPECT_TRUE(world.run_task(first->writer.wait_for_commit(invitation, kTimeout)));
+  EXPECT_FALSE(has_forced_entry());
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, KilledPausedOrSlowReplicaDelaysNoCommit) {
+  commit_entry();
+  const auto expect_fast_commits = [&] {
+    for (int index = 0; index < 500; ++index) ASSERT_LT(measure_commit(), 60ms);
+  };
+  replicas[0].kill_replica();
+  expect_fast_commits();
+  replicas[0].start_replica();
+  expect_fast_commits();
+  replicas[1].host.loop.set_paused(true);
+  expect_fast_commits();
+  replicas[1].host.loop.set_paused(false);
+  expect_fast_commits();
+  replicas[2].host.link.latency = 1600ms;
+  expect_fast_commits();
+  first = nullptr;
+  first = start_writer(host);
+  EXPECT_LT(measure_commit(), 1s);
+}
+
+TEST_F(LogWriterTest, ConcurrentCommitsTakeOneRoundTrip) {
+  constexpr Duration kRoundTrip = 200ms;
+  for (sim::LogReplica& replica : replicas)
+    replica.host.link.latency = kRoundTrip / 2 - host.link.latency;
+  commit_entry();
+  const auto commit_after = [&](Duration delay) -> Task<Duration> {
+    co_await sleep_for(host.loop, delay);
+    const TimePoint start_time = host.loop.get_time();
+    EXPECT_TRUE(co_await first->commit_entry("payment"));
+    co_return host.loop.get_time() - start_time;
+  };
+  std::vector<Task<Duration>> commits;
+  for (Duration delay = 0s; delay < 3s; delay += Duration(1s) / 1260)
+    commits.push_back(commit_after(delay));
+  EXPECT_LT(std::ranges::max(world.run_task(gather(host.loop, std::move(commits)))),
+            kRoundTrip + 50ms);
+}
+
+TEST_F(LogWriterTest, ErrorWithoutMajorityNamesTheReplicas) {
+  commit_entry();
+  replicas[0].kill_replica();
+  replicas[2].host.loop.set_paused(true);
+  const Error error = commit_entry(*first).error();
+  EXPECT_EQ(error.code, ErrorCode::kUnavailable);
+  for (size_t index = 0; index < 3; ++index)
+    EXPECT_EQ(error.message.contains(replicas.get_addresses()[index].to_text()), index != 1);
+  EXPECT_EQ(first->writer.get_state(), WriterState::kNoQuorum);
+  replicas[2].host.loop.set_paused(false);
+  EXPECT_TRUE(commit_entry(*first));
+}
+
+TEST_F(LogWriterTest, ProcessesOnOneDatabaseShareTheTerm) {
+  commit_entry();
+  const auto second = start_writer(host);
+  const Term term = commit_entry(*second).value().term;
+  EXPECT_LT(measure_commit(), 1s);
+  world.run_for(1min);
+  EXPECT_EQ(commit_entry().term, term);
+  EXPECT_EQ(commit_entry(*second).value().term, term);
+}
+
+TEST_F(LogWriterTest, CopyIsFencedUntilTheLaterOneStops) {
+  commit_entry();
+  get_outbox(other_host) = get_outbox(host);
+  const LogPosition before = commit_entry();
+  auto copy = start_writer(other_host);
+  const LogPosition after = commit_entry(*copy).value();
+  EXPECT_EQ(has_position(get_outbox(other_host), before), true);
+  const LogPosition unconfirmed = world.run_task(first->append_entry("unconfirmed")).value();
+  EXPECT_FALSE(world.run_task(first->writer.confirm_read(before, kTimeout)));
+  EXPECT_TRUE(commit_entry(*first).error().message.contains("another copy"));
+  EXPECT_EQ(first->writer.get_state(), WriterState::kFenced);
+
+  copy = nullptr;
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(get_outbox(host), after), true);
+  EXPECT_EQ(has_position(get_outbox(host), unconfirmed), false);
+  EXPECT_FALSE(world.run_task(first->writer.wait_for_commit(unconfirmed, kTimeout)));
+}
+
+TEST_F(LogWriterTest, RollbackUnderRunningProcessIsReplayed) {
+  const LogPosition old_position = commit_entry();
+  const sim::MemoryLog snapshot = get_outbox(host);
+  const LogPosition lost = commit_entry();
+  get_outbox(host) = snapshot;
+  EXPECT_FALSE(world.run_task(first->writer.confirm_read(old_position, kTimeout)));
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(get_outbox(host), lost), true);
+}
+
+TEST_F(LogWriterTest, TwoHistoriesOfOneTermWaitForTheDecidingReplica) {
+  commit_entry();
+  world.run_for(1s);
+  const sim::MemoryLog snapshot = get_outbox(host);
+  cut_links(host, {0});
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  // Replica 0 has a longer history, which a process sent before the database went back.
+  replicas[0].get_log() = snapshot;
+  const EntryCodec codec(world.get_ledger_key_pair().seed);
+  for (int index = 0; index < 3; ++index) {
+    const LogEntry last = replicas[0].get_log().find_last_entry(kMaxIndex).value();
+    ASSERT_TRUE(replicas[0].get_log().append_entry(
+        codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "lost")));
+  }
+  get_outbox(host) = snapshot;
+  cut_links(host, {2});
+  first = start_writer(host);
+  EXPECT_TRUE(commit_entry(*first).error().message.contains("two histories"));
+  cut_links(host, {});
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, OldDiskFormsNoMajorityWithLaggingReplica) {
+  commit_entry();
+  world.run_for(1s);
+  const sim::MemoryLog snapshot = get_outbox(host);
+  cut_links(host, {2});
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  get_outbox(host) = snapshot;
+  restart_with_log(0, snapshot);
+  cut_links(host, {1});
+  first = start_writer(host);
+  EXPECT_FALSE(commit_entry(*first));
+  cut_links(host, {});
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, RestartOfAllReplicasNeedsNoAdministrator) {
+  const LogPosition committed = commit_entry();
+  for (sim::LogReplica& replica : replicas) replica.start_replica();
+  EXPECT_LT(measure_commit(), 3s);
+  first = nullptr;
+  get_outbox(host) = {};
+  for (sim::LogReplica& replica : replicas) replica.start_replica();
+  restart_with_log(1, {});
+  first = start_writer(host);
+  EXPECT_LT(measure_commit(), 3s);
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  EXPECT_FALSE(has_forced_entry());
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, EmptyMajorityCountsAsForced) {
+  commit_entry();
+  restart_with_log(0, {});
+  restart_with_log(1, {});
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_TRUE(has_forced_entry());
+  expect_equal_logs();
+}
+
+TEST_F(FiveReplicasTest, RestartedReplicasNeedOneMoreThanMajority) {
+  commit_entry();
+  world.run_for(1s);
+  for (sim::LogReplica& replica : replicas) replica.kill_replica();
+  for (size_t index = 0; index < 3; ++index) replicas[index].start_replica();
+  EXPECT_FALSE(commit_entry(*first));
+  replicas[3].start_replica();
+  EXPECT_TRUE(commit_entry(*first));
+}
+
+TEST_F(LogWriterTest, EmptyReplicaCopiesLogBeyondTheWritersCache) {
+  for (int index = 0; index < 40; ++index)
+    ASSERT_TRUE(world.run_task(first->commit_entry(std::string(kMaxPlaintextSize, 'x'))));
+  restart_with_log(0, {});
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, ExpiresOnlyOldPaymentsAndReplaysAcrossTheGap) {
+  const LogPosition old_payment = commit_entry(*first, EntryKind::kExpiring, kExpiredAge).value();
+  const sim::MemoryLog backup = get_outbox(host);
+  replicas[0].kill_replica();
+  const LogPosition old_change = commit_entry(*first, EntryKind::kPermanent, kExpiredAge).value();
+  const LogPosition expired = commit_entry(*first, EntryKind::kExpiring, kExpiredAge).value();
+  const LogPosition recent = commit_entry(*first, EntryKind::kExpiring, 30 * 24h).value();
+  commit_entry();
+  world.run_for(11min);
+  for (sim::MemoryLog* log : {&get_outbox(host), &replicas[1].get_log()}) {
+    EXPECT_EQ(has_position(*log, old_payment), false);
+    EXPECT_EQ(has_position(*log, expired), false);
+  }
+  first = nullptr;
+  get_outbox(host) = backup;
+  first = start_writer(host);
+  replicas[0].start_replica();
+  world.run_for(10s);
+  EXPECT_TRUE(replicas[0].is_admitted());
+  // The backup's own payment is not undone.
+  EXPECT_EQ(has_position(get_outbox(host), old_payment), true);
+  for (sim::MemoryLog* log : {&get_outbox(host), &replicas[0].get_log()}) {
+    EXPECT_EQ(has_position(*log, old_change), true);
+    EXPECT_EQ(has_position(*log, recent), true);
+  }
+}
+
+TEST_F(LogWriterTest, OldBackupFollowsReplacementOfAllReplicas) {
+  commit_entry();
+  const sim::MemoryLog backup = get_outbox(host);
+  const sim::LogReplicas successors(world);
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(
+        world.run_task(first->writer.add_replica(successors[index].get_replica(), kTimeout)));
+    ASSERT_TRUE(world.run_task(first->writer.remove_replica(replicas[index].key, kTimeout)));
+  }
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  get_outbox(host) = backup;
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  for (sim::LogReplica& replica : replicas) replica.kill_replica();
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_FALSE(has_forced_entry());
+}
+
+TEST_F(LogWriterTest, ReplacesDeadReplicaButKeepsTheMajority) {
+  commit_entry();
+  replicas[0].kill_replica();
+  EXPECT_FALSE(world.run_task(first->writer.remove_replica(replicas[1].key, kTimeout)));
+  EXPECT_LT(measure_commit(), 1s);
+  const sim::LogReplica successor(world);
+  EXPECT_TRUE(world.run_task(first->writer.add_replica(successor.get_replica(), kTimeout)));
+  EXPECT_TRUE(world.run_task(first->writer.remove_replica(replicas[0].key, kTimeout)));
+  replicas[1].kill_replica();
+  EXPECT_LT(measure_commit(), 1s);
+}
+
+TEST_F(LogWriterTest, ForcedSetContinuesTheSurvivorsLog) {
+  commit_entry();
+  const sim::MemoryLog backup = get_outbox(host);
+  const LogPosition committed = commit_entry();
+  world.run_for(1s);
+  first = nullptr;
+  get_outbox(host) = backup;
+  replicas[0].kill_replica();
+  replicas[1].host.is_online = false;
+  first = start_writer(host);
+  EXPECT_FALSE(commit_entry(*first));
+  const sim::LogReplica successor(world);
+  EXPECT_FALSE(world.run_task(first->writer.force_replicas({replicas[0].get_replica()}, kTimeout)));
+  EXPECT_TRUE(world.run_task(first->writer.force_replicas({successor.get_replica()}, kTimeout)));
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(successor.get_log(), committed), true);
+  EXPECT_TRUE(has_forced_entry());
+}
+
+TEST_F(LogWriterTest, FindsMovedReplicaByKey) {
+  commit_entry();
+  world.get_network().assign_new_address(replicas[0].host);
+  first->moved_replica = Destination{sim::get_endpoint(replicas[0].host), replicas[0].key};
+  world.run_for(30s);
+  replicas[1].kill_replica();
+  EXPECT_LT(measure_commit(), 1s);
+}
+
+TEST_F(LogWriterTest, ReplicaWithImplausibleTermStopsNothing) {
+  const Term term = commit_entry().term;
+  ASSERT_TRUE(replicas[0].get_log().set_term(kMaxTerm));
+  world.run_for(10s);
+  EXPECT_EQ(commit_entry().term, term);
+  first = nullptr;
+  first = start_writer(host);
+  EXPECT_EQ(commit_entry().term, term + 1);
+}
+
+TEST_F(LogWriterTest, ReplicaAnswersOnlyTheLedger) {
+  sim::Process client(world, other_host, world.generate_key_pair().public_key);
+  const auto expect_refusal = [&](const auto& request) {
+    const Destination destination{sim::get_endpoint(replicas[0].host), replicas[0].key};
+    EXPECT_EQ(world.run_task(call_rpc(client.transport, destination, request)).error().code,
+              ErrorCode::kPermissionDenied);
+  };
+  expect_refusal(wire::PromiseLogTermRequest());
+  expect_refusal(wire::AppendLogRequest());
+  expect_refusal(wire::ReadLogRequest());
+  expect_refusal(wire::GetLogPrefixRequest());
+}
+
+}  // namespace
+}  // namespace larkspur::ledger_log

@@ -1,0 +1,9 @@
+#include "ledger_log/log_model.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+TEST(LogModelTest, KeepsConfirmedEntriesUnderRandomFaults) { run_log_model(0, 30); }
+
+}  // namespace
+}  // namespace larkspur::ledger_log

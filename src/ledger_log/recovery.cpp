@@ -1,0 +1,203 @@
+#include "ledger_log/recovery.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/coverage_probe.hpp"
+#include "ledger_log/quorum.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+std::unexpected<Error> make_superseded_error(Term term) {
+  return make_error(ErrorCode::kUnavailable, "the database has changed during recovery in term {}",
+                    term);
+}
+
+Task<Result<wire::LogPrefix>> fetch_prefix(WriterContext& context, const LogCopy& copy,
+                                           Index index) {
+  if (index == copy.log.last.index) co_return make_prefix(copy.log.last);
+  const PrefixReader reader = copy.holder ? context.client.make_prefix_reader(*copy.holder)
+                                          : context.make_outbox_prefix_reader();
+  co_return co_await reader(index);
+}
+
+Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
+                                   const LogCopy& second) {
+  return find_common_index([&](Index index) { return fetch_prefix(context, first, index); },
+                           [&](Index index) { return fetch_prefix(context, second, index); },
+                           std::min(first.log.last.index, second.log.last.index));
+}
+
+// Returns an identifier of the first entry of `vote` that `copy` lacks, or an empty one.
+Task<Result<std::string>> find_branch(WriterContext& context, const LogCopy& copy,
+                                      const Vote& vote) {
+  if (vote.log.last.term < copy.log.last.term) co_return std::string();
+  const LogCopy other{vote.log, vote.replica};
+  CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, copy, other));
+  if (common_index == vote.log.last.index) co_return std::string();
+  CO_ASSIGN_OR_RETURN(const auto prefix, co_await fetch_prefix(context, other, common_index + 1));
+  co_return prefix.SerializeAsString();
+}
+
+Task<Result<bool>> has_committed_entries(WriterContext& context, const LogCopy& copy,
+                                         const std::vector<Vote>& votes) {
+  const ReplicaSet& members = copy.log.control.replicas;
+  std::vector<std::pair<const Vote*, std::string>> branches;
+  for (const Vote& vote : votes) {
+    if (!has_replica(members, vote.replica.key)) continue;
+    CO_ASSIGN_OR_RETURN(std::string branch, co_await find_branch(context, copy, vote));
+    branches.emplace_back(&vote, std::move(branch));
+  }
+  for (const auto& [holder, branch] : branches) {
+    if (branch.empty()) continue;
+    record_coverage<"ledger_log.two_histories_in_one_term">();
+    Tally others(members.size());
+    for (const auto& [vote, other_branch] : branches) {
+      if (other_branch != branch) others.add_member(vote->state);
+    }
+    if (!others.excludes_commit()) co_return false;
+  }
+  co_return true;
+}
+
+Task<Result<std::vector<LogEntry>>> fetch_entries(WriterContext& context, Replica holder, Term term,
+                                                  Index after_index) {
+  wire::ReadLogRequest request;
+  request.set_term(term);
+  request.set_after_index(after_index);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await context.client.call(holder, request));
+  std::vector<LogEntry> entries;
+  for (const std::string& bytes : response.entries()) {
+    CO_ASSIGN_OR_RETURN(entries.emplace_back(), LogEntry::from_bytes(bytes));
+    CO_RETURN_IF_ERROR(context.codec.open_entry(entries.back()));
+  }
+  if (!entries.empty()) co_return entries;
+  co_return make_error(ErrorCode::kUnavailable, "{} has left term {}", holder.address.to_text(),
+                       term);
+}
+
+// Refuses the ledger's own entries from now on, and returns the last entry.
+Result<LogEntry> lock_outbox(LogTable& table, Term term) {
+  ASSIGN_OR_RETURN(const Term stored_term, table.get_term());
+  ASSIGN_OR_RETURN(LogEntry last, table.find_last_entry(kMaxIndex));
+  if (stored_term > term || last.term >= term) return make_superseded_error(term);
+  if (stored_term < term) RETURN_IF_ERROR(table.set_term(term));
+  return last;
+}
+
+Result<> replace_suffix(LogTable& table, Term term, const wire::LogPrefix& prefix,
+                        const std::vector<LogEntry>& entries) {
+  ASSIGN_OR_RETURN(LogEntry last, lock_outbox(table, term));
+  ASSIGN_OR_RETURN(const bool is_continuation, has_prefix(table, prefix));
+  if (!is_continuation) return make_superseded_error(term);
+  if (last.index > prefix.index()) {
+    RETURN_IF_ERROR(table.truncate_after(prefix.index()));
+    ASSIGN_OR_RETURN(last, table.find_last_entry(kMaxIndex));
+  }
+  const LogEntry* previous = &last;
+  for (const LogEntry& entry : entries) {
+    if (!entry.can_follow(*previous)) {
+      return make_error(ErrorCode::kCorruptData, "log entry {} does not continue the chain",
+                        entry.index);
+    }
+    RETURN_IF_ERROR(table.append_entry(entry));
+    previous = &entry;
+  }
+  return {};
+}
+
+Task<Result<>> replay_log(WriterContext& context, const LogCopy& source, Replica holder,
+                          Term term) {
+  LogCopy outbox;
+  const auto lock = [term](LogTable& table) { return lock_outbox(table, term); };
+  CO_ASSIGN_OR_RETURN(outbox.log.last,
+                      co_await query_store(context.outbox, LogAccess::kWrite, lock));
+  CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, outbox, source));
+  spdlog::warn(
+      "the database lacks log entries {} to {}: undoing {} unconfirmed entries, and "
+      "replaying from {}",
+      common_index + 1, source.log.last.index, outbox.log.last.index - common_index,
+      holder.address.to_text());
+  if (common_index < outbox.log.last.index) record_coverage<"ledger_log.undo">();
+  CO_ASSIGN_OR_RETURN(wire::LogPrefix prefix, co_await fetch_prefix(context, source, common_index));
+  while (prefix.index() < source.log.last.index) {
+    CO_ASSIGN_OR_RETURN(auto entries,
+                        co_await fetch_entries(context, holder, term, prefix.index()));
+    wire::LogPrefix previous = std::exchange(prefix, make_prefix(entries.back()));
+    CO_RETURN_IF_ERROR(co_await context.outbox.run_transaction(
+        LogAccess::kWrite,
+        [term, previous = std::move(previous), entries = std::move(entries)](LogTable& table) {
+          return replace_suffix(table, term, previous, entries);
+        }));
+  }
+  co_return {};
+}
+
+Result<LogEntry> parse_optional_entry(const EntryCodec& codec, const std::string& bytes) {
+  if (bytes.empty()) return LogEntry();
+  ASSIGN_OR_RETURN(LogEntry entry, LogEntry::from_bytes(bytes));
+  RETURN_IF_ERROR(codec.open_entry(entry));
+  return entry;
+}
+
+}  // namespace
+
+Result<Vote> Vote::from_response(const EntryCodec& codec, Replica replica,
+                                 const wire::PromiseLogTermResponse& response) {
+  Vote vote{std::move(replica), response.state(), {}};
+  vote.log.term = response.state().promised_term();
+  ASSIGN_OR_RETURN(vote.log.last, parse_optional_entry(codec, response.last_entry()));
+  ASSIGN_OR_RETURN(const LogEntry entry,
+                   parse_optional_entry(codec, response.last_control_entry()));
+  ASSIGN_OR_RETURN(vote.log.control, codec.open_control(entry));
+  if (entry.term != vote.log.last.term) {
+    return make_error(ErrorCode::kCorruptData, "a log in term {} has a control entry of term {}",
+                      vote.log.last.term, entry.term);
+  }
+  return vote;
+}
+
+std::vector<LogCopy> list_newest_copies(const LogSummary& outbox, const std::vector<Vote>& votes) {
+  std::vector<LogCopy> copies = {{outbox, std::nullopt}};
+  for (const Vote& vote : votes) copies.push_back({vote.log, vote.replica});
+  std::ranges::sort(copies, std::greater(), [](const LogCopy& copy) {
+    return std::tuple(copy.log.last.term, copy.log.last.index, !copy.holder);
+  });
+  const Term term = copies.front().log.last.term;
+  std::erase_if(copies, [term](const LogCopy& copy) { return copy.log.last.term < term; });
+  return copies;
+}
+
+Task<Result<LogCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
+                                  const std::vector<Vote>& votes) {
+  for (const LogCopy& copy : list_newest_copies(outbox, votes)) {
+    CO_ASSIGN_OR_RETURN(const bool is_complete,
+                        co_await has_committed_entries(context, copy, votes));
+    if (is_complete) co_return copy;
+  }
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the replicas have two histories of one term, and those that answer cannot "
+                       "tell which is committed");
+}
+
+Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, Term term,
+                                    Control control) {
+  if (source.holder) CO_RETURN_IF_ERROR(co_await replay_log(context, source, *source.holder, term));
+  control.nonce = context.random();
+  const auto append = [term, control, expected = source.log.last, codec = context.codec,
+                       unix_time_s =
+                           context.get_unix_seconds()](LogTable& table) -> Result<LogSummary> {
+    // Other processes on the database may have added entries since the election.
+    ASSIGN_OR_RETURN(const LogEntry last, lock_outbox(table, term));
+    ASSIGN_OR_RETURN(const bool has_source, has_prefix(table, make_prefix(expected)));
+    if (!has_source || last.term != expected.term) return make_superseded_error(term);
+    LogSummary summary{term, {}, control};
+    summary.control.term_start_index = last.index + 1;
+    summary.last = codec.seal_control(last, term, unix_time_s, summary.control);
+    RETURN_IF_ERROR(table.append_entry(summary.last));
+    return summary;
+  };
+  co_return co_await query_store(context.outbox, LogAccess::kWrite, append);
+}
+
+}  // namespace larkspur::ledger_log

@@ -1,0 +1,92 @@
+#include "ledger_log/replica_client.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+// The status names a silent replica before its call times out.
+constexpr Duration kMaxAnswerDelay = 2s;
+
+}  // namespace
+
+Task<Result<Replica>> ReplicaClient::identify_replica(HostPort address, Duration timeout) {
+  CO_ASSIGN_OR_RETURN(const auto endpoints, co_await transport_.resolve_host(address));
+  Error error;
+  for (const Endpoint& endpoint : endpoints) {
+    const auto result = co_await transport_.call({endpoint, std::nullopt},
+                                                 Rpc<wire::PromiseLogTermRequest>::kMethod, {},
+                                                 {.timeout = timeout});
+    if (result) co_return Replica{result->peer_key, std::move(address)};
+    error = result.error();
+  }
+  if (error.is_answer && error.code == ErrorCode::kUnsupportedVersion) {
+    co_return make_error(error.code, "{} cannot be a log replica: it is no node of 0.4.0 or later",
+                         address.to_text());
+  }
+  co_return make_error(ErrorCode::kUnavailable, "{} does not answer as a log replica: {}",
+                       address.to_text(), error.message);
+}
+
+PrefixReader ReplicaClient::make_prefix_reader(const Replica& replica) {
+  return [this, replica](Index index) { return fetch_prefix(replica, index); };
+}
+
+ReplicaStatus ReplicaClient::get_status(const Replica& replica) const {
+  ReplicaStatus status{replica};
+  const auto found = peers_.find(replica.key);
+  if (found == peers_.end()) return status;
+  const Peer& peer = found->second;
+  status.error = peer.error;
+  const TimePoint now = loop_.get_time();
+  if (status.error.empty() && now - peer.unanswered_call_time.value_or(now) > kMaxAnswerDelay)
+    status.error = fmt::format("no answer within {} s", kMaxAnswerDelay / 1s);
+  if (!peer.state) return status;
+  status.is_reachable = status.error.empty();
+  status.is_admitted = status.is_reachable && peer.state->is_admitted();
+  status.last_index = peer.state->last_index();
+  return status;
+}
+
+Task<Result<std::string>> ReplicaClient::send_request(Replica replica, MethodId method,
+                                                      std::string body) {
+  Peer& peer = peers_[replica.key];
+  const uint64_t attempt_number = peer.attempt_number;
+  if (!peer.unanswered_call_time) peer.unanswered_call_time = loop_.get_time();
+  if (!peer.destination) {
+    auto destination = co_await find_destination(replica, attempt_number);
+    if (!destination) peer.error = destination.error().message;
+    CO_ASSIGN_OR_RETURN(peer.destination, std::move(destination));
+  }
+  auto result = co_await transport_.call(*peer.destination, method, {std::move(body), {}}, {});
+  peer.error = result ? "" : result.error().message;
+  if (result) {
+    peer.unanswered_call_time.reset();
+    co_return std::move(result->message.body);
+  }
+  if (!result.error().is_answer && peer.attempt_number == attempt_number) {
+    ++peer.attempt_number;
+    peer.destination.reset();
+  }
+  co_return std::unexpected(result.error());
+}
+
+Task<Result<Destination>> ReplicaClient::find_destination(Replica replica,
+                                                          uint64_t attempt_number) {
+  const auto endpoints = co_await transport_.resolve_host(replica.address);
+  std::vector<Destination> candidates;
+  for (const Endpoint& endpoint : endpoints.value_or(std::vector<Endpoint>()))
+    candidates.push_back({endpoint, replica.key});
+  if (options_.locate_node) {
+    if (auto located = options_.locate_node(replica.key)) candidates.push_back(*std::move(located));
+  }
+  if (candidates.empty()) co_return std::unexpected(endpoints.error());
+  co_return candidates[attempt_number % candidates.size()];
+}
+
+Task<Result<wire::LogPrefix>> ReplicaClient::fetch_prefix(Replica replica, Index index) {
+  wire::GetLogPrefixRequest request;
+  request.set_index(index);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await call(std::move(replica), request));
+  co_return response.prefix();
+}
+
+}  // namespace larkspur::ledger_log

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "ledger_log/log_prefix.hpp"
+#include "ledger_log/log_rpc.hpp"
+#include "ledger_log/log_writer.hpp"
+
+namespace larkspur::ledger_log {
+
+// Calls replicas by key, and remembers how each has last answered. After a failure it tries the
+// replica's next endpoint: those of its address, and then the one in the node's record.
+class ReplicaClient {
+ public:
+  ReplicaClient(EventLoop& loop, Transport& transport, const WriterOptions& options)
+      : loop_(loop), transport_(transport), options_(options) {}
+
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call(Replica replica, Request request) {
+    CO_ASSIGN_OR_RETURN(
+        const std::string body,
+        co_await send_request(replica, Rpc<Request>::kMethod, request.SerializeAsString()));
+    CO_ASSIGN_OR_RETURN(auto response, parse_message<ResponseOf<Request>>(body));
+    if constexpr (requires { response.state(); }) peers_[replica.key].state = response.state();
+    co_return response;
+  }
+
+  Task<Result<Replica>> identify_replica(HostPort address, Duration timeout);
+  PrefixReader make_prefix_reader(const Replica& replica);
+  ReplicaStatus get_status(const Replica& replica) const;
+
+ private:
+  struct Peer {
+    std::optional<Destination> destination;
+    uint64_t attempt_number = 0;
+    std::optional<wire::LogReplicaState> state;
+    std::string error;
+    std::optional<TimePoint> unanswered_call_time;  // Of the first call since the last answer.
+  };
+
+  Task<Result<std::string>> send_request(Replica replica, MethodId method, std::string body);
+  Task<Result<Destination>> find_destination(Replica replica, uint64_t attempt_number);
+  Task<Result<wire::LogPrefix>> fetch_prefix(Replica replica, Index index);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  const WriterOptions& options_;
+  std::map<PublicKey, Peer> peers_;
+};
+
+}  // namespace larkspur::ledger_log

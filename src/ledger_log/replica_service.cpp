@@ -1,0 +1,128 @@
+#include "ledger_log/replica_service.hpp"
+
+#include "ledger_log/log_prefix.hpp"
+#include "ledger_log/replica_rules.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+constexpr size_t kMaxQueuedSize = 8 * kMiB;
+// What a queued request occupies besides its body.
+constexpr size_t kRequestOverhead = kKiB;
+
+}  // namespace
+
+ReplicaService::ReplicaService(Environment environment, const PublicKey& ledger_key,
+                               LogStore& store, RpcServer& server)
+    : environment_(environment),
+      ledger_key_(ledger_key),
+      store_(store),
+      transaction_ended_(environment.loop),
+      scope_(environment.loop) {
+  server.add_method(this, &ReplicaService::handle_promise);
+  server.add_method(this, &ReplicaService::handle_append);
+  server.add_method(this, &ReplicaService::handle_read);
+  server.add_method(this, &ReplicaService::handle_get_prefix);
+}
+
+Task<Result<wire::PromiseLogTermResponse>> ReplicaService::handle_promise(
+    const wire::PromiseLogTermRequest& request, IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(check_caller(incoming));
+  const auto promise = [term = request.term()](LogTable& table) {
+    return promise_term(table, term);
+  };
+  CO_ASSIGN_OR_RETURN(auto response, co_await run_in_transaction(kMaxBatchSize, promise));
+  set_volatile_state(request.term(), *response.mutable_state());
+  co_return response;
+}
+
+Task<Result<wire::AppendLogResponse>> ReplicaService::handle_append(
+    const wire::AppendLogRequest& request, IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(check_caller(incoming));
+  CO_ASSIGN_OR_RETURN(AppendBatch batch, AppendBatch::from_request(request));
+  const int64_t unix_time_s = to_unix_seconds(environment_.loop.get_unix_time());
+  auto append = [batch = std::move(batch), unix_time_s](LogTable& table) {
+    return append_batch(table, batch, unix_time_s);
+  };
+  CO_ASSIGN_OR_RETURN(auto response,
+                      co_await run_in_transaction(incoming.body.size(), std::move(append)));
+  if (response.is_accepted() && request.admitted_incarnation() == incarnation_) is_admitted_ = true;
+  set_volatile_state(request.term(), *response.mutable_state());
+  co_return response;
+}
+
+Task<Result<wire::ReadLogResponse>> ReplicaService::handle_read(const wire::ReadLogRequest& request,
+                                                                IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(check_caller(incoming));
+  const auto read = [term = request.term(), index = request.after_index()](LogTable& table) {
+    return read_batch(table, term, index);
+  };
+  CO_ASSIGN_OR_RETURN(auto response, co_await run_in_transaction(kMaxBatchSize, read));
+  if (!response.entries().empty()) writer_contact_time_ = environment_.loop.get_time();
+  co_return response;
+}
+
+Task<Result<wire::GetLogPrefixResponse>> ReplicaService::handle_get_prefix(
+    const wire::GetLogPrefixRequest& request, IncomingRequest& incoming) {
+  CO_RETURN_IF_ERROR(check_caller(incoming));
+  const auto read = [index = request.index()](LogTable& table) {
+    return read_prefix(table, index);
+  };
+  wire::GetLogPrefixResponse response;
+  CO_ASSIGN_OR_RETURN(*response.mutable_prefix(), co_await run_in_transaction(0, read));
+  co_return response;
+}
+
+Result<> ReplicaService::check_caller(const IncomingRequest& incoming) const {
+  if (incoming.peer_key == ledger_key_) return {};
+  return make_error(ErrorCode::kPermissionDenied, "only the ledger may use its log");
+}
+
+template <typename Function, typename Output>
+Task<Output> ReplicaService::run_in_transaction(size_t request_size, Function function) {
+  if (queued_size_ >= kMaxQueuedSize) co_return make_busy_error("the log's write queue is full");
+  queued_size_ += request_size + kRequestOverhead;
+  if (!next_transaction_) next_transaction_ = std::make_shared<Transaction>();
+  const std::shared_ptr<Transaction> transaction = next_transaction_;
+  const auto value = std::make_shared<typename Output::value_type>();
+  transaction->bodies.push_back(bind_output(std::move(function), value));
+  if (!std::exchange(is_running_, true)) scope_.spawn(run_transactions());
+  while (!transaction->result) co_await transaction_ended_.wait();
+  CO_RETURN_IF_ERROR(*transaction->result);
+  co_return std::move(*value);
+}
+
+Task<> ReplicaService::run_transactions() {
+  if (incarnation_ == 0) start_incarnation();
+  while (const auto transaction = std::exchange(next_transaction_, nullptr)) {
+    queued_size_ = 0;
+    transaction->result = co_await store_.run_transaction(
+        LogAccess::kWrite, [bodies = std::move(transaction->bodies)](LogTable& table) -> Result<> {
+          for (const LogStore::Body& body : bodies) RETURN_IF_ERROR(body(table));
+          return {};
+        });
+    // A disk that has failed may return with older content.
+    if (!*transaction->result) start_incarnation();
+    transaction_ended_.notify_all();
+  }
+  is_running_ = false;
+}
+
+void ReplicaService::start_incarnation() {
+  incarnation_ = environment_.random() | 1;
+  // Only an admission shows that an empty log has been filled.
+  if (std::exchange(is_admitted_, false)) has_started_empty_ = false;
+  writer_contact_time_ = environment_.loop.get_time();
+}
+
+void ReplicaService::set_volatile_state(Term request_term, wire::LogReplicaState& state) {
+  const TimePoint now = environment_.loop.get_time();
+  if (request_term == state.promised_term()) writer_contact_time_ = now;
+  if (state.last_index() == 0) has_started_empty_ = true;
+  state.set_has_started_empty(has_started_empty_);
+  state.set_incarnation(incarnation_);
+  state.set_is_admitted(is_admitted_);
+  state.set_writer_idle_ms((now - writer_contact_time_) / 1ms);
+}
+
+}  // namespace larkspur::ledger_log
