@@ -1,5 +1,6 @@
 #include "request_seeds.hpp"
 
+#include "ledger_log/log_rpc.hpp"
 #include "rpc/catalog_rpc.hpp"
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/inspection_rpc.hpp"
@@ -124,6 +125,9 @@ std::vector<std::string> construct_requests(TappedCluster& tapped) {
   add_chunk_requests(samples, tapped);
   add_node_requests(samples, tapped);
   add_ledger_requests(samples, tapped);
+  wire::AppendLogRequest heartbeat;
+  heartbeat.set_term(1);
+  add_request(samples, heartbeat);
   return samples;
 }
 
