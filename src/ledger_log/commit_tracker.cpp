@@ -4,11 +4,10 @@
 
 namespace larkspur::ledger_log {
 
-CommitTracker::CommitTracker(const Control& control, const Voters& voters)
-    : term_start_index_(control.term_start_index) {
+CommitTracker::CommitTracker(const Control& control) : term_start_index_(control.term_start_index) {
   for (const Replica& replica : control.replicas) {
     Member& member = members_[replica.key];
-    if (const auto voter = voters.find(replica.key); voter != voters.end()) {
+    if (const auto voter = control.voters.find(replica.key); voter != control.voters.end()) {
       member.phase = Approved{term_start_index_};
       member.state.set_incarnation(voter->second);
     }

@@ -8,9 +8,6 @@
 
 namespace larkspur::ledger_log {
 
-// The incarnation of each replica that took part in an election.
-using Voters = std::map<PublicKey, uint64_t>;
-
 // Derives the commit index of one term from the replicas' responses, and decides when a restarted
 // replica counts again. It performs no I/O, and ignores a key that is not in the set.
 //
@@ -18,7 +15,7 @@ using Voters = std::map<PublicKey, uint64_t>;
 // that the term was still the newest afterwards.
 class CommitTracker {
  public:
-  CommitTracker(const Control& control, const Voters& voters);
+  explicit CommitTracker(const Control& control);
 
   // Reports any response. `last_index` is that of the writer's log.
   void record_state(const PublicKey& key, const wire::LogReplicaState& state, Index last_index);

@@ -56,7 +56,7 @@ std::unexpected<Error> make_quorum_error() {
 
 }  // namespace
 
-Task<Result<WonTerm>> Elector::win_term() {
+Task<Result<LogSummary>> Elector::win_term() {
   CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas({}));
   const ReplicaSet members = replicas_;
   if (members.empty()) co_return co_await create_first_set(std::move(poll));
@@ -64,7 +64,7 @@ Task<Result<WonTerm>> Elector::win_term() {
     return vote.log.term > own_term_ &&
            std::cmp_less(vote.state.writer_idle_ms(), kTakeoverTimeout / 1ms);
   };
-  if (has_written_ && std::ranges::any_of(poll.votes, has_other_writer)) {
+  if (has_had_term_ && std::ranges::any_of(poll.votes, has_other_writer)) {
     set_state(WriterState::kFenced);
     co_return make_error(ErrorCode::kUnavailable,
                          "a ledger process on another copy of the database has started later and "
@@ -99,12 +99,13 @@ Task<Result<WonTerm>> Elector::win_term() {
                          });
   const bool has_empty_majority = count_votes(members, votes).has_empty_majority();
   const Control control{.replicas = members,
+                        .voters = list_incarnations(votes),
                         .is_forced = has_empty_majority && !is_unused,
                         .is_first_term = has_empty_majority && is_unused};
-  co_return co_await finish_election(std::move(source), term, control, std::move(votes));
+  co_return co_await start_term(context_, std::move(source), term, control);
 }
 
-Task<Result<WonTerm>> Elector::change_set(Term term, ReplicaSet current, ReplicaSet replicas) {
+Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, ReplicaSet replicas) {
   const Goal goal = [&](const Votes& votes) {
     return count_votes(current, votes).is_quorum() &&
            count_members(replicas, votes) >= get_majority(replicas.size());
@@ -119,11 +120,11 @@ Task<Result<WonTerm>> Elector::change_set(Term term, ReplicaSet current, Replica
   CO_ASSIGN_OR_RETURN(Votes votes, co_await collect_promises(targets, term + 1, goal, false));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
   CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
-  co_return co_await finish_election(std::move(source), term + 1, {.replicas = replicas},
-                                     std::move(votes));
+  co_return co_await start_term(context_, std::move(source), term + 1,
+                                {.replicas = replicas, .voters = list_incarnations(votes)});
 }
 
-Task<Result<WonTerm>> Elector::force_set(ReplicaSet replicas) {
+Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
   CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas(replicas));
   co_return co_await install_set(std::move(poll), kForcedTermStep,
                                  {.replicas = std::move(replicas), .is_forced = true});
@@ -132,7 +133,7 @@ Task<Result<WonTerm>> Elector::force_set(ReplicaSet replicas) {
 void Elector::record_term(const LogSummary& outbox) {
   own_term_ = std::max(own_term_, outbox.term);
   replicas_ = outbox.control.replicas;
-  has_written_ = true;
+  has_had_term_ = true;
   set_state(WriterState::kRecovering);
 }
 
@@ -176,7 +177,7 @@ Task<std::vector<Result<Replica>>> Elector::identify_seeds() {
   return gather(context_.loop, std::move(calls));
 }
 
-Task<Result<WonTerm>> Elector::create_first_set(Poll poll) {
+Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
   set_state(WriterState::kNoReplicaSet);
   if (poll.seeds.empty()) co_return make_error(ErrorCode::kUnavailable, "no log replica is named");
   // An even number tolerates no more failures than the odd one below it.
@@ -196,7 +197,7 @@ Task<Result<WonTerm>> Elector::create_first_set(Poll poll) {
                                  {.replicas = std::move(replicas), .is_first_term = true});
 }
 
-Task<Result<WonTerm>> Elector::install_set(Poll poll, Term term_step, Control control) {
+Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control control) {
   const Goal has_all = [&](const Votes& votes) {
     return count_members(control.replicas, votes) == control.replicas.size();
   };
@@ -210,7 +211,8 @@ Task<Result<WonTerm>> Elector::install_set(Poll poll, Term term_step, Control co
   if (control.is_first_term && source.log.last.term > 0)
     co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
   source = (co_await choose_copy(context_, outbox, votes)).value_or(source);
-  co_return co_await finish_election(std::move(source), term, control, std::move(votes));
+  control.voters = list_incarnations(votes);
+  co_return co_await start_term(context_, std::move(source), term, control);
 }
 
 // A replica can promise, restart with an old disk, and be admitted in an earlier term before the
@@ -224,6 +226,7 @@ Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term 
       is_decided);
   if (!goal(promises))
     co_return make_error(ErrorCode::kUnavailable, "too few replicas have promised term {}", term);
+  has_had_term_ = true;
   const Voters incarnations = list_incarnations(promises);
   const Filter has_kept_promise = [&](const Vote& vote, bool) {
     return vote.log.term == term && vote.state.incarnation() == incarnations.at(vote.replica.key);
@@ -252,13 +255,6 @@ Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter fi
   while (pending_count > 0 && !goal(votes)) co_await answered.wait();
   calls.cancel_all();
   co_return votes;
-}
-
-Task<Result<WonTerm>> Elector::finish_election(LogCopy source, Term term, Control control,
-                                               Votes votes) {
-  CO_ASSIGN_OR_RETURN(LogSummary outbox,
-                      co_await start_term(context_, std::move(source), term, std::move(control)));
-  co_return WonTerm{std::move(outbox), list_incarnations(votes)};
 }
 
 void Elector::set_state(WriterState state) {

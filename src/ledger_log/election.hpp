@@ -1,14 +1,8 @@
 #pragma once
 
-#include "ledger_log/commit_tracker.hpp"
 #include "ledger_log/recovery.hpp"
 
 namespace larkspur::ledger_log {
-
-struct WonTerm {
-  LogSummary outbox;
-  Voters voters;
-};
 
 // Wins terms for one process, one attempt at a time. An attempt polls the replicas, collects their
 // promises, confirms those, and starts the term in the outbox.
@@ -18,10 +12,10 @@ class Elector {
 
   // Continues the newest log with its set, or creates the first set. Once the process has had a
   // term, it yields to a running writer of a higher one.
-  Task<Result<WonTerm>> win_term();
+  Task<Result<LogSummary>> win_term();
   // The first entry of `term` must be committed, and `replicas` differ from its set by one member.
-  Task<Result<WonTerm>> change_set(Term term, ReplicaSet current, ReplicaSet replicas);
-  Task<Result<WonTerm>> force_set(ReplicaSet replicas);
+  Task<Result<LogSummary>> change_set(Term term, ReplicaSet current, ReplicaSet replicas);
+  Task<Result<LogSummary>> force_set(ReplicaSet replicas);
 
   // Reports that the process writes in the term of `outbox`.
   void record_term(const LogSummary& outbox);
@@ -46,22 +40,21 @@ class Elector {
   // asks those, and waits for all.
   Task<Result<Poll>> poll_replicas(ReplicaSet additional);
   Task<std::vector<Result<Replica>>> identify_seeds();
-  Task<Result<WonTerm>> create_first_set(Poll poll);
+  Task<Result<LogSummary>> create_first_set(Poll poll);
   // Needs the promises of all of `control.replicas`, and takes those of the other polled replicas.
-  Task<Result<WonTerm>> install_set(Poll poll, Term term_step, Control control);
+  Task<Result<LogSummary>> install_set(Poll poll, Term term_step, Control control);
   // Returns the votes of replicas that have all had the promise of `term` at the same time.
   Task<Result<Votes>> collect_promises(ReplicaSet targets, Term term, Goal goal,
                                        bool waits_for_all);
   // Sends `term` to `targets`, until all have answered or the votes that pass `filter` meet `goal`.
   Task<Votes> run_round(ReplicaSet targets, Term term, Filter filter, Goal goal);
-  Task<Result<WonTerm>> finish_election(LogCopy source, Term term, Control control, Votes votes);
   void set_state(WriterState state);
 
   WriterContext& context_;
   WriterState state_ = WriterState::kRecovering;
   ReplicaSet replicas_;
   Term own_term_ = 0;  // The highest one that this process has requested or written in.
-  bool has_written_ = false;
+  bool has_had_term_ = false;
   bool needs_all_votes_ = false;  // The first quorum of the last attempt did not decide the log.
 };
 

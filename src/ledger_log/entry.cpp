@@ -92,6 +92,8 @@ LogEntry EntryCodec::seal_control(const LogEntry& last, Term term, int64_t unix_
     wire::LogControl::Replica& item = *message.add_replicas();
     item.set_key(replica.key.to_bytes());
     item.set_address(replica.address.to_text());
+    if (control.voters.contains(replica.key))
+      item.set_voter_incarnation(control.voters.at(replica.key));
   }
   message.set_term_start_index(control.term_start_index);
   message.set_nonce(control.nonce);
@@ -116,6 +118,7 @@ Result<Control> EntryCodec::open_control(const LogEntry& entry) const {
       return make_error(ErrorCode::kCorruptData, "log entry {} has an invalid key", entry.index);
     ASSIGN_OR_RETURN(HostPort address, HostPort::from_text(item.address()));
     control.replicas.push_back({*key, std::move(address)});
+    if (item.voter_incarnation() != 0) control.voters[*key] = item.voter_incarnation();
   }
   return control;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -74,9 +75,13 @@ using ReplicaSet = std::vector<Replica>;
 
 bool has_replica(const ReplicaSet& replicas, const PublicKey& key);
 
+// The incarnation of each replica that took part in an election.
+using Voters = std::map<PublicKey, uint64_t>;
+
 // The content of a kControl entry. Each term begins with one, and has one replica set.
 struct Control {
   ReplicaSet replicas{};
+  Voters voters{};
   Index term_start_index = 0;
   uint64_t nonce = 0;
   // Committed entries may be missing before this one: the administrator has forced the set, or a

@@ -176,7 +176,11 @@ class LogModel {
     world_.run_for(40s);
     const auto last = world_.run_task(processes_[index]->commit_entry("last"));
     if (!last) {
-      EXPECT_TRUE(last.error().message.contains("two histories")) << last.error().message;
+      // Only one process on the database runs the elections.
+      std::string messages = last.error().message;
+      if (const auto& other = processes_[index ^ 1])
+        messages += world_.run_task(other->commit_entry("last")).error().message;
+      EXPECT_TRUE(messages.contains("two histories")) << messages;
       return false;
     }
     world_.run_for(2s);

@@ -170,23 +170,22 @@ class LogWriter::Driver {
     const Semaphore::Permit lock = co_await election_mutex_.acquire();
     if (is_replicating()) co_return {};
     replicator_.reset();
-    CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+    CO_ASSIGN_OR_RETURN(LogSummary outbox, co_await context_.summarize_outbox());
     // A new process cannot tell its database from a copy, so it adopts only a later term.
     if (!last_term_) last_term_ = outbox.last.term;
-    WonTerm term{outbox, {}};
     if (outbox.term <= *last_term_ || outbox.last.term != outbox.term) {
-      CO_ASSIGN_OR_RETURN(term, co_await elector_.win_term());
+      CO_ASSIGN_OR_RETURN(outbox, co_await elector_.win_term());
     }
-    start_replicator(term);
+    start_replicator(outbox);
     co_return {};
   }
 
-  void start_replicator(const WonTerm& term) {
-    spdlog::info("writing the log in term {} to {} replicas", term.outbox.term,
-                 term.outbox.control.replicas.size());
-    last_term_ = term.outbox.term;
-    elector_.record_term(term.outbox);
-    replicator_ = std::make_unique<TermReplicator>(context_, term.outbox, term.voters);
+  void start_replicator(const LogSummary& outbox) {
+    spdlog::info("writing the log in term {} to {} replicas", outbox.term,
+                 outbox.control.replicas.size());
+    last_term_ = outbox.term;
+    elector_.record_term(outbox);
+    replicator_ = std::make_unique<TermReplicator>(context_, outbox);
     context_.progress.notify_all();
   }
 
@@ -211,12 +210,12 @@ class LogWriter::Driver {
         timeout);
   }
 
-  Task<Result<>> run_election(Task<Result<WonTerm>> election, Duration timeout) {
+  Task<Result<>> run_election(Task<Result<LogSummary>> election, Duration timeout) {
     Semaphore::Permit lock = co_await election_mutex_.acquire();
-    CO_ASSIGN_OR_RETURN(const WonTerm term, co_await election);
-    start_replicator(term);
+    CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await election);
+    start_replicator(outbox);
     lock = {};
-    co_return co_await wait_for_commit(term.outbox.last.get_position(), timeout);
+    co_return co_await wait_for_commit(outbox.last.get_position(), timeout);
   }
 
   Task<> expire_periodically() {

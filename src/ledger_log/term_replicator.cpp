@@ -18,12 +18,11 @@ constexpr size_t kMaxCacheSize = 4 * kMaxCommittedCacheSize;
 
 }  // namespace
 
-TermReplicator::TermReplicator(WriterContext& context, const LogSummary& outbox,
-                               const Voters& voters)
+TermReplicator::TermReplicator(WriterContext& context, const LogSummary& outbox)
     : context_(context),
       term_(outbox.term),
       control_(outbox.control),
-      tracker_(control_, voters),
+      tracker_(control_),
       cache_{outbox.last},
       cached_size_(outbox.last.get_encoded_size()),
       load_requested_(context.loop),

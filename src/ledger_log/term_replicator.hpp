@@ -12,8 +12,7 @@ namespace larkspur::ledger_log {
 // replica or the outbox shows that the term has ended, or that the outbox has gone back in time.
 class TermReplicator {
  public:
-  // `voters` is empty if another process has won the term.
-  TermReplicator(WriterContext& context, const LogSummary& outbox, const Voters& voters);
+  TermReplicator(WriterContext& context, const LogSummary& outbox);
 
   // Makes it read the outbox, unless it has seen `index`.
   void request_entries(Index index);

@@ -27,9 +27,8 @@ sim::MemoryLog make_log() {
   std::vector<LogEntry> entries = make_entries();
   entries.pop_back();
   sim::MemoryLog log;
-  check_invariant(
-      append_batch(log, {1, make_prefix(LogEntry()), entries}, 0).value().is_accepted(),
-      "an empty replica accepts a log");
+  check_invariant(append_batch(log, {1, make_prefix(LogEntry()), entries}, 0).value().is_accepted(),
+                  "an empty replica accepts a log");
   return log;
 }
 
