@@ -54,7 +54,7 @@ def test_hint_keeps_exclusions_and_project(client, tmp_path):
 def test_unknown_options_give_no_command(client, tmp_path):
     interrupt_upload(client, write_card(tmp_path / "card"), "--exclude", "private.mov")
     execute_sql(client.home / "state.sqlite", "UPDATE unfinished_uploads SET options = NULL")
-    assert client.run_command("ls")["entries"][0]["resume_arguments"] is None
+    assert "resume_arguments" not in client.run_command("ls")["entries"][0]
     assert read_hint(client).startswith("repeat the command")
 
 

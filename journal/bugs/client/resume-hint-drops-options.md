@@ -9,7 +9,7 @@ private clip, which no command can erase, and lists the card outside its project
 not from a stored command line, and a command line also has relative paths, other sources and a proxy's password.
 
 - The hint is quoted for a shell. The usual `\xNN` escape of a listing would have changed a pattern with a control character into one that
-  matches nothing, so those get `$'...'`. JSON replaces bytes that are not UTF-8, so `resume_arguments` is then null.
+  matches nothing, so those get `$'...'`. JSON replaces bytes that are not UTF-8, so `resume_arguments` is then absent.
 - An upload from an earlier version gets no command at all, since its exclusions are unknown.
 
 **Rejected:** Applying the stored exclusions to a plain `put PATH`. Another card on the same mount point would lose files that its

@@ -74,8 +74,7 @@ void add_unfinished_item(Session& session, const UnfinishedUpload& upload) {
                {"prepaid_amount", upload.prepaid_amount.value}});
   // JSON would change any other bytes, and a changed pattern excludes nothing.
   const auto arguments = list_resume_arguments(upload);
-  item["resume_arguments"] =
-      arguments && std::ranges::all_of(*arguments, is_utf8) ? Json(*arguments) : Json();
+  if (arguments && std::ranges::all_of(*arguments, is_utf8)) item["resume_arguments"] = *arguments;
   const std::string detail =
       fmt::format("UNFINISHED: {} saved, {} prepaid; to resume, {}", format_size(upload.saved_size),
                   session.format_amount(upload.prepaid_amount), format_resume_hint(upload));
