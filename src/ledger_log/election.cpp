@@ -6,7 +6,8 @@
 namespace larkspur::ledger_log {
 namespace {
 
-constexpr Duration kSeedTimeout = 3s;
+// Invitations wait for the first search, when the seeds may not exist yet.
+constexpr Duration kFirstSeedTimeout = 3s;
 constexpr size_t kMaxFirstSetSize = 5;
 // The replicas that a forced set leaves behind may have promised terms that it has not seen.
 constexpr Term kForcedTermStep = 1000;
@@ -50,6 +51,16 @@ Term get_max_term(Term term, const std::vector<Vote>& votes) {
   return term;
 }
 
+// Keeps fenced processes from taking over during a long recovery.
+Task<> send_heartbeats(WriterContext& context, Replica replica, Term term) {
+  wire::PromiseLogTermRequest request;
+  request.set_term(term);
+  while (true) {
+    co_await sleep_for(context.loop, kHeartbeatInterval);
+    std::ignore = co_await context.client.call(replica, request);
+  }
+}
+
 std::unexpected<Error> make_quorum_error() {
   return make_error(ErrorCode::kUnavailable, "too few log replicas answer");
 }
@@ -84,6 +95,8 @@ Task<Result<LogSummary>> Elector::win_term() {
   const Term term = get_max_term(poll.max_term, poll.votes) + 1;
   CO_ASSIGN_OR_RETURN(Votes votes,
                       co_await collect_promises(targets, term, is_quorum, needs_all_votes_));
+  TaskScope heartbeats(context_.loop);
+  for (const Vote& vote : votes) heartbeats.spawn(send_heartbeats(context_, vote.replica, term));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
   needs_all_votes_ = true;
   CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
@@ -171,9 +184,11 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
 }
 
 Task<std::vector<Result<Replica>>> Elector::identify_seeds() {
+  const Duration timeout =
+      state_ == WriterState::kRecovering ? kFirstSeedTimeout : CallOptions().timeout;
   std::vector<Task<Result<Replica>>> calls;
   for (HostPort& host : context_.options.list_seed_hosts())
-    calls.push_back(context_.client.identify_replica(std::move(host), kSeedTimeout));
+    calls.push_back(context_.client.identify_replica(std::move(host), timeout));
   return gather(context_.loop, std::move(calls));
 }
 

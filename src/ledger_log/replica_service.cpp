@@ -57,9 +57,7 @@ Task<Result<wire::ReadLogResponse>> ReplicaService::handle_read(const wire::Read
   const auto read = [term = request.term(), index = request.after_index()](LogTable& table) {
     return read_batch(table, term, index);
   };
-  CO_ASSIGN_OR_RETURN(auto response, co_await run_in_transaction(kMaxBatchSize, read));
-  if (!response.entries().empty()) writer_contact_time_ = environment_.loop.get_time();
-  co_return response;
+  co_return co_await run_in_transaction(kMaxBatchSize, read);
 }
 
 Task<Result<wire::GetLogPrefixResponse>> ReplicaService::handle_get_prefix(

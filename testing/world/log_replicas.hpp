@@ -7,32 +7,38 @@
 
 namespace larkspur::sim {
 
-// A host that runs a node's log replica and nothing else.
+// A node's log replica without the rest of the node.
 class LogReplica {
  public:
-  // Starts the replica.
-  explicit LogReplica(World& world, Link link = {})
-      : host(world.add_host(link)), key(world.generate_key_pair().public_key), world_(world) {
+  // Both start the replica.
+  LogReplica(World& world, Host& replica_host, uint16_t port)
+      : host(replica_host),
+        key(World::get_signatures().derive_key_pair(host.random.generate_id<KeySeed>()).public_key),
+        world_(world),
+        port_(port) {
     start_replica();
   }
+  explicit LogReplica(World& world, Link link = {})
+      : LogReplica(world, world.add_host(link), kListenPort) {}
 
   void start_replica() {
     kill_replica();
-    process_ = std::make_unique<ReplicaProcess>(world_, host, key);
+    process_ = std::make_unique<ReplicaProcess>(world_, host, key, port_);
   }
   // Also a power loss.
   void kill_replica() { process_.reset(); }
   bool is_running() const { return process_ != nullptr; }
   bool is_admitted() const { return process_ && process_->service.is_admitted(); }
   MemoryLog& get_log() const { return host.disk.content.ledger_log; }
-  ledger_log::Replica get_replica() const { return {key, get_host_port(host)}; }
+  ledger_log::Replica get_replica() const { return {key, {host.address.to_text(), port_}}; }
 
   Host& host;
   const PublicKey key;
 
  private:
   struct ReplicaProcess : Process {
-    ReplicaProcess(World& world, Host& host, const PublicKey& key) : Process(world, host, key) {
+    ReplicaProcess(World& world, Host& host, const PublicKey& key, uint16_t port)
+        : Process(world, host, key, port) {
       transport.set_handler(&server);
     }
     ~ReplicaProcess() { transport.set_handler(nullptr); }
@@ -42,6 +48,7 @@ class LogReplica {
   };
 
   World& world_;
+  uint16_t port_;
   std::unique_ptr<ReplicaProcess> process_;
 };
 
@@ -52,7 +59,7 @@ struct LogReplicas : std::deque<LogReplica> {
 
   std::vector<HostPort> get_addresses() const {
     std::vector<HostPort> addresses;
-    for (const LogReplica& replica : *this) addresses.push_back(get_host_port(replica.host));
+    for (const LogReplica& replica : *this) addresses.push_back(replica.get_replica().address);
     return addresses;
   }
 };
