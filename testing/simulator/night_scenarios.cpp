@@ -257,10 +257,19 @@ void run_nights(Simulation& simulation) {
   check_days(simulation, days, simulation.get_parameters().price_floor);
 }
 
+// Returns the price of a node that stores the mean share of all chunks that `options` plan.
+Amount compute_planned_price(const Nights::Options& options, const NetworkParameters& parameters) {
+  const double growth = kUploadsPerDayPerNode * options.day_count / kChunkCountPerNode;
+  const auto stored_bytes = static_cast<uint64_t>(options.fullness * (1 + growth) * kGiB);
+  return compute_node_price({.stored_bytes = stored_bytes, .capacity_bytes = kGiB}, parameters);
+}
+
 void run_two_weeks(Simulation& simulation) {
-  const Json days = run_days(simulation, {.day_count = 14});
-  // The uploads alone fill the disks beyond half, where the price has its first step.
-  check_days(simulation, days, Amount{days.back()["median_share_price"]});
+  const Nights::Options options = {.day_count = 14};
+  // The uploads alone fill the disks to 52%, where the price has its first step.
+  const Amount max_price = compute_planned_price(options, simulation.get_parameters());
+  const Json days = run_days(simulation, options);
+  check_days(simulation, days, max_price);
   double mean_moved_share = 0;
   // A replacement moves a node's share twice: to its substitutes, and to the joiner. What a day
   // has not moved of that may follow on the next one.
@@ -272,7 +281,8 @@ void run_two_weeks(Simulation& simulation) {
     simulation.expect_that(
         pending_share >= 0,
         fmt::format("the repair of day {} is under 2%, apart from replacements", day + 1));
-    simulation.expect_that(days[day]["max_median_price"] <= days[day]["median_share_price"],
+    const int64_t share_price = days[day]["median_share_price"];
+    simulation.expect_that(days[day]["max_median_price"] <= std::min(share_price, max_price.value),
                            fmt::format("the nights do not raise the price of day {}", day + 1));
     mean_moved_share += moved_share / 7;
   }

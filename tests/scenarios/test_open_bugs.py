@@ -1,4 +1,7 @@
-"""The scenarios that are known to break a promise. Each needs the machine's cores for itself."""
+"""The scenarios that are known to break a promise. Each needs the machine's cores for itself.
+
+Only the named checks may fail. Any other failure is a failure of the test.
+"""
 
 import json
 import os
@@ -16,21 +19,24 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
 SIMULATION_TIMEOUT_S = 4 * 3600
 
+KNOWN_FAILED_CHECKS = {
+    "absent-holders": {"P1.group"},
+    "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
+    "overload-churn": {"P5.goodput"},
+    "partitions": {"admission.withdrawal"},
+    "resumed-uploads": {"P5.silence"},
+    "slow-downlinks": {"P3.repair_120_s"},
+    "slow-nodes-fail": {"liveness.active"},
+}
+KNOWN_VIOLATIONS = {
+    "bandwidth-short-mixed": "repair takes at most 1.5 times the bandwidth bound",
+    "fast-start": "each node reaches its final state within 5 minutes",
+    "overload-churn": "the worst overloaded window has 80% of the peak goodput",
+}
+
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the test bed needs root")
-@pytest.mark.parametrize(
-    "scenario",
-    [
-        "absent-holders",
-        "disk-faults",
-        "forwarder-failures",
-        "overload --set parameters.relayed_nodes='off'",
-        "overload-churn",
-        "partitions",
-        "resumed-uploads",
-        "slow-downlinks",
-    ],
-)
+@pytest.mark.parametrize("scenario", KNOWN_FAILED_CHECKS)
 def test_scenario_passes_every_check(tmp_path, scenario):
     name, *options = scenario.split()
     path = Path(__file__).with_name(f"{name}.toml")
@@ -39,18 +45,14 @@ def test_scenario_passes_every_check(tmp_path, scenario):
     shutil.rmtree(tmp_path / "work/data")
     report = json.loads((tmp_path / "report.json").read_text())
     assert not report["invalid_reasons"]
+    assert set(report["failed_checks"]) <= KNOWN_FAILED_CHECKS[scenario]
     assert_no_bug(report["failed_checks"], f"failed checks: {report['failed_checks']}")
 
 
-@pytest.mark.parametrize(
-    ("name", "seed"),
-    [
-        ("bandwidth-short-mixed", 1),
-        ("fast-start", 1),
-        ("overload-churn", 1),
-    ],
-)
-def test_simulation_has_no_violation(name, seed):
-    command = build_command("larkspur-sim", "run", name, "--seed", seed, "--log-level", "off")
+@pytest.mark.parametrize("name", KNOWN_VIOLATIONS)
+def test_simulation_has_no_violation(name):
+    command = build_command("larkspur-sim", "run", name, "--seed", 1, "--log-level", "off")
     violations = run_json_command(command, timeout_s=SIMULATION_TIMEOUT_S).output["violations"]
+    suffix = f"expected that {KNOWN_VIOLATIONS[name]}"
+    assert [violation for violation in violations if not violation.endswith(suffix)] == []
     assert_no_bug(violations, f"violations: {violations}")
