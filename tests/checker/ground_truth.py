@@ -1,10 +1,13 @@
 """Which nodes were alive and reachable, from the plan and the applied faults alone."""
 
+import hashlib
+import hmac
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from typing import Any
+
+from nacl.signing import SigningKey
 
 from checker.placement import get_subnet
 from checker.record import Json, Parameters, Record, RecordError
@@ -130,7 +133,7 @@ class GroundTruth:
         self.churn_end_s = 0.0
         """When a fault on nodes last began or ended, or a node started."""
         self.host_loss_times_s: dict[int, float] = {}
-        """By host. They do not move `churn_end_s`, so that a late loss excuses no earlier delay."""
+        """By host. They move neither bound of the churn, so they exempt no other host's nodes."""
         self.partition_counts = Series(0)
         self._host_nodes: dict[int, list[Node]] = defaultdict(list)
         for node in self.nodes.values():
@@ -155,22 +158,10 @@ class GroundTruth:
     def count_eligible_nodes(self, time_s: float) -> int:
         return sum(node.conditions.get_value(time_s).is_eligible for node in self.nodes.values())
 
-    def identify_lost_nodes(self, signer_ids: Iterable[str]) -> None:
-        """Attributes unknown signers, one each, to nodes whose ids were lost with their logs."""
-        nodes = (
-            node
-            for node in self.nodes.values()
-            if node.conditions.values[-1].is_unobserved and node.was_reachable
-            if node.node_ids.values == [None]
-        )
-        unknown_ids = sorted(set(signer_ids) - self.nodes_by_id.keys())
-        self.nodes_by_id.update(zip(unknown_ids, nodes, strict=False))
-
     def _apply_event(self, record: Record, event: Json) -> None:
         node = self.nodes.get(event.get("target", ""))
         if event["kind"] == "host_lost":
-            self._stop_host(event["host"], event["t"], is_unobserved=True)
-            self.host_loss_times_s[event["host"]] = event["t"]
+            self._apply_host_loss(record, event["host"], event["t"])
             return
         if event["kind"] == "host_resumed":
             self._apply_outage(record, event)
@@ -213,13 +204,24 @@ class GroundTruth:
         host, resumed_s = resumption["host"], resumption["t"]
         samples = [e for e in record.get_events("status") if e["host"] == host]
         last_sample_s = max((e["t"] for e in samples if e["t"] < resumed_s), default=0)
-        self._stop_host(host, last_sample_s, is_unobserved=False)
-
-    def _stop_host(self, host: int, time_s: float, is_unobserved: bool) -> None:
         for node in self._host_nodes[host]:
             if node.conditions.values[-1].is_running:
-                self.churn_begin_s = min(self.churn_begin_s, time_s)
-            node.change_condition(time_s, is_running=False, is_unobserved=is_unobserved)
+                self.churn_begin_s = min(self.churn_begin_s, last_sample_s)
+            node.change_condition(last_sample_s, is_running=False)
+
+    def _apply_host_loss(self, record: Record, host: int, time_s: float) -> None:
+        """The host's nodes may have started after `time_s`, the end of its log."""
+        self.host_loss_times_s[host] = time_s
+        for node in self._host_nodes[host]:
+            node.change_condition(time_s, is_running=False, is_unobserved=True)
+            self.nodes_by_id[compute_planned_id(record.plan, node.plan)] = node
+
+
+def compute_planned_id(plan: Json, node_plan: Json) -> str:
+    """Returns the id that the ledger certifies for the node's first identity."""
+    key = bytes(SigningKey(bytes.fromhex(node_plan["secret_key"])).verify_key)
+    salt = hmac.digest(bytes.fromhex(plan["ledger"]["secret_key"]), b"salt" + key, "sha256")
+    return hashlib.sha256(key + salt).hexdigest()
 
 
 def _closes_port(action: Json) -> bool:

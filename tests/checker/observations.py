@@ -15,6 +15,14 @@ STATE_KEYS = ("state", "reachability", "position_count")
 """These are None while a node does not answer. The counters keep their last values."""
 
 
+@dataclass(frozen=True, slots=True)
+class Eviction:
+    time_s: float
+    """The time of the sample that found it in the node's log."""
+    id_prefix: str
+    reason: str
+
+
 @dataclass
 class NodeObservations:
     max_inventory_age_s: float
@@ -25,6 +33,7 @@ class NodeObservations:
     """By node id: whether the routing table listed it."""
     relayed_peer_ids: set[str] = field(default_factory=set)
     """The peers that the last inventory listed as reached through relays."""
+    evictions: list[Eviction] = field(default_factory=list)
     inventory_times_s: list[float] = field(default_factory=list)
     inventory_start_times_s: dict[float, float] = field(default_factory=dict)
     """By the time of an inventory: when its round started. The node was read between the two."""
@@ -58,6 +67,9 @@ class Observations:
         """By address: the nodes that ever listed it."""
         self._status_events: dict[int, list[Json]] = defaultdict(list)
         self._apply_statuses(record)
+        for event in record.get_events("evictions"):
+            for name, items in event["nodes"].items():
+                self.nodes[name].evictions += (Eviction(event["t"], *item) for item in items)
         for event in record.get_events("inventory"):
             for name, inventory in event["nodes"].items():
                 if "error" not in inventory:

@@ -13,7 +13,7 @@ from typing import Any
 from checker.placement import Layout
 from testbed.plan import is_in_sample
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 MIB = 1 << 20
 
 Json = dict[str, Any]

@@ -24,9 +24,6 @@ class Run:
         ledger_file = record.directory / "ledger.sqlite"
         self.books = read_books(ledger_file) if ledger_file.exists() else None
         self.chunks = collect_chunks(self.record, self.books)
-        self.truth.identify_lost_nodes(
-            i for chunk in self.chunks.values() for item in chunk.evidence for i in item.signer_ids
-        )
         nodes_by_id = self.truth.nodes_by_id
         self.placement = Placement(
             {i: node.position_count for i, node in nodes_by_id.items()}, self.parameters.layout

@@ -27,6 +27,8 @@ class Attestation:
     node_id: str
     price: int
     group: frozenset[str]
+    is_refusal: bool = False
+    """A quote by which the signer says that it is full."""
 
 
 @dataclass(frozen=True)
@@ -61,7 +63,8 @@ def _verify_attestation(parameters: Parameters, type_name: str, item: Json) -> A
     if node_id != hashlib.sha256(key + salt).hexdigest():
         raise StatementError(f"{type_name} of node {node_id} is signed by another key")
     group = frozenset(member.hex() for member in fields[5])
-    return Attestation(_get_hexadecimal(fields, 1), node_id, sum(fields[3][-1:]), group)
+    is_refusal = type_name == "Quote" and any(fields[6][-1:])
+    return Attestation(_get_hexadecimal(fields, 1), node_id, sum(fields[3][-1:]), group, is_refusal)
 
 
 def verify_proof(parameters: Parameters, item: Json) -> Proof:

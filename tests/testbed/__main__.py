@@ -18,6 +18,9 @@ from testbed.planner import create_plan, scale_nodes
 from testbed.product import LedgerCommands
 from testbed.scenario import load_scenario
 
+STORE_MARGIN = 1.5
+"""Sections differ in size, and repair adds the chunks of failed nodes."""
+
 
 def print_plan(arguments: argparse.Namespace) -> int:
     print(_load_plan(arguments).format_json())
@@ -53,6 +56,7 @@ def run_one_host(arguments: argparse.Namespace) -> int:
     if not arguments.resume:
         _require_empty_directory(paths.work)
         _require_empty_directory(paths.output)
+        _require_free_space(paths.work, STORE_MARGIN * plan.estimate_store_bytes(arguments.index))
         shutil.copytree(arguments.ledger, paths.ledger_directory)
         # The network file must survive a power loss of this host.
         os.sync()
@@ -79,6 +83,15 @@ def _load_plan(arguments: argparse.Namespace) -> Plan:
 def _require_empty_directory(path: Path) -> None:
     if path.exists() and any(path.iterdir()):
         raise ScenarioError(f"directory {path} is not empty")
+
+
+def _require_free_space(directory: Path, byte_count: float) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    if (free_bytes := shutil.disk_usage(directory).free) < byte_count:
+        raise ScenarioError(
+            f"--work {directory} has {free_bytes / 1e9:.1f} GB free, but the stores of this host"
+            f" need {byte_count / 1e9:.1f} GB"
+        )
 
 
 def _report_validity(invalid_reasons: list[str], run_directory: Path) -> int:

@@ -2,7 +2,6 @@
 
 import contextlib
 import shutil
-import signal
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -45,17 +44,14 @@ class Client:
         self._running_command: ObservedCommand | None = None
         self._group_id = context.get_group_id(plan.name)
         self._home_lost = threading.Event()
+        self._account = ""
         context.set_link(plan.address, plan.link)
 
     def set_up(self) -> str:
-        """Creates the funded home and the input files, and returns the account."""
+        """Creates the home and the input files, and returns the account."""
         self._directory.mkdir(parents=True)
         command = self._build_init_command(self._commands, self.plan.secret)
-        account = str(run_until_success(self._recorder, command)["account"])
-        if self.plan.balance:
-            ledger = self._context.paths.ledger_commands
-            deposit = ledger.deposit(account, self.plan.balance, reference=self.plan.name)
-            run_until_success(self._recorder, deposit)
+        self._account = account = str(run_until_success(self._recorder, command)["account"])
         self._recorder.record_event(
             "account", client=self.plan.name, account=account, deposit=self.plan.balance
         )
@@ -68,6 +64,7 @@ class Client:
         return account
 
     def run_workload(self, uploads: dict[str, Upload], is_expired: Callable[[], bool]) -> None:
+        self._deposit_balance()
         for upload in self.plan.uploads:
             if self._recorder.wait_until(self.plan.start_s):
                 save_concurrently = partial(self._save_concurrently, upload, is_expired)
@@ -99,11 +96,11 @@ class Client:
     def pause(self) -> None:
         """Stops the running command. A later one starts as planned."""
         if command := self._running_command:
-            command.send_signal(signal.SIGSTOP)
+            command.pause()
 
     def resume(self) -> None:
         if command := self._running_command:
-            command.send_signal(signal.SIGCONT)
+            command.resume()
 
     def report_account(self) -> None:
         for report in ("balance", "history"):
@@ -111,6 +108,13 @@ class Client:
             self._record_command(f"wallet_{report}", observation)
         commands = self._recover_home("second-home")
         self._record_command("catalog", observe_report(self._recorder, commands.list_catalog()))
+
+    def _deposit_balance(self) -> None:
+        """The ledger confirms a deposit only while its log replicas, the bootstrap nodes, run."""
+        if self.plan.balance and self._recorder.wait_until(0):
+            ledger = self._context.paths.ledger_commands
+            deposit = ledger.deposit(self._account, self.plan.balance, reference=self.plan.name)
+            run_until_success(self._recorder, deposit)
 
     def _build_init_command(self, commands: ClientCommands, secret: str | None) -> Command:
         key_file = None

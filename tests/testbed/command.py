@@ -13,8 +13,9 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import IO, Any
 
+from testbed.process import PausableProcess
 from testbed.product import Command
-from testbed.system import add_nice_prefix, read_process_usage
+from testbed.system import read_process_usage
 
 POLL_INTERVAL_S = 0.2
 STDERR_TAIL_LINE_COUNT = 10
@@ -37,21 +38,25 @@ class ObservedCommand:
         self._log_file = log_file
         self._crash_requested = threading.Event()
         self._started = time.time()
-        self._process: subprocess.Popen[bytes] | None = None
+        self._process: PausableProcess | None = None
 
     def crash(self) -> None:
         self._crash_requested.set()
 
-    def send_signal(self, signal_number: int) -> None:
+    def pause(self) -> None:
         if self._process:
-            self._process.send_signal(signal_number)
+            self._process.pause()
+
+    def resume(self) -> None:
+        if self._process:
+            self._process.resume()
 
     def run(self, is_expired: Callable[[], bool]) -> dict[str, Any]:
         """Returns the fields of a `command` event. Kills the process once `is_expired()`."""
         pipe = subprocess.PIPE
         with (
-            subprocess.Popen(
-                add_nice_prefix(self._command),
+            PausableProcess(
+                self._command,
                 stdin=pipe,
                 stdout=pipe,
                 stderr=pipe,

@@ -7,7 +7,7 @@ from random import Random
 from typing import Any
 
 from testbed.errors import RunError
-from testbed.product import IDENTITY_FILE_PATTERNS, SEGMENT_FILE_PATTERN
+from testbed.product import IDENTITY_FILE_NAME, SEGMENT_FILE_PATTERN
 from testbed.segments import find_record_address
 from testbed.system import run_program
 
@@ -62,10 +62,9 @@ class Disk:
         source.rename(self.directory)
 
     def wipe(self, keep_identity: bool) -> None:
-        patterns = IDENTITY_FILE_PATTERNS if keep_identity else ()
-        kept_paths = {path for pattern in patterns for path in self.directory.glob(pattern)}
-        if keep_identity and not kept_paths:
-            raise RunError(f"{self.directory} has no identity file that matches {patterns}")
+        kept_paths = {self.directory / IDENTITY_FILE_NAME} if keep_identity else set()
+        if not all(path.exists() for path in kept_paths):
+            raise RunError(f"{self.directory} has no {IDENTITY_FILE_NAME}")
         for path in set(self.directory.iterdir()) - kept_paths:
             if path.is_dir():
                 shutil.rmtree(path)

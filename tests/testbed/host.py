@@ -22,6 +22,7 @@ from testbed.context import HostContext, Paths
 from testbed.firewall import Firewall
 from testbed.holder_faults import HolderFaults
 from testbed.host_network import configure_host_network
+from testbed.identities import replace_ledger_key
 from testbed.plan import HOLDERS, LEDGER, NETWORK, Action, ClientPlan, Plan
 from testbed.product import LEDGER_DATABASE_NAME, LedgerCommands, NodeCommands
 from testbed.recorder import Recorder
@@ -51,6 +52,7 @@ def initialize_ledger(plan: Plan, commands: LedgerCommands) -> None:
     bootstrap = [node.advertise for node in plan.nodes if node.is_bootstrap]
     commands.directory.parent.mkdir(parents=True, exist_ok=True)
     run_program(*commands.init(plan.ledger.listen, bootstrap, plan.scenario.parameters))
+    replace_ledger_key(commands.directory, plan.ledger.secret_key)
 
 
 def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:

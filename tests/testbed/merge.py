@@ -11,7 +11,7 @@ from testbed.host import EVENT_FILE_NAME
 from testbed.plan import Plan
 from testbed.product import LEDGER_DATABASE_NAME, NETWORK_FILE_NAME
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 Event = dict[str, Any]
 

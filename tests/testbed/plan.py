@@ -10,6 +10,9 @@ from testbed.scenario import Behavior, Reachability, Scenario
 LEDGER = "ledger"
 NETWORK = "network"
 HOLDERS = "holders"
+STORED_BYTES_PER_BYTE = 8.5
+ID_PREFIX_LENGTH = 16
+"""The hexadecimal digits of a node id that identify an eviction's subject in the record."""
 
 
 def is_in_sample(address: str, address_fraction: float) -> bool:
@@ -42,6 +45,7 @@ class LedgerPlan:
     host: int
     listen: Endpoint
     link: Link
+    secret_key: str
 
 
 @dataclass(frozen=True)
@@ -61,6 +65,8 @@ class NodePlan:
     is_bootstrap: bool
     start_s: float
     records_peer_table: bool
+    secret_key: str
+    """The Ed25519 seed of the node's first identity, in hexadecimal."""
 
 
 @dataclass(frozen=True)
@@ -135,6 +141,12 @@ class Plan:
     @property
     def is_shaped(self) -> bool:
         return not self.hosts
+
+    def estimate_store_bytes(self, host: int) -> int:
+        """Returns what the nodes of `host` store once all uploads are saved, at the mean share."""
+        upload_bytes = sum(upload.size for client in self.clients for upload in client.uploads)
+        share = round(STORED_BYTES_PER_BYTE * upload_bytes / len(self.nodes))
+        return sum(min(share, node.capacity) for node in self.nodes if node.host == host)
 
     def compute_digest(self) -> str:
         return hashlib.sha256(repr(self).encode()).hexdigest()

@@ -21,6 +21,7 @@ def create_plan(scenario: Scenario, hosts: Hosts) -> Plan:
         host=0,
         listen=Endpoint(context.allocator.allocate_address(0), LEDGER_PORT),
         link=context.draw_link(scenario.network.ledger_link, context.create_random("ledger")),
+        secret_key=context.draw_secret_key("ledger"),
     )
     nodes = _plan_nodes(context)
     clients = plan_clients(context)
@@ -114,4 +115,5 @@ def _plan_node(
         is_bootstrap=is_bootstrap,
         start_s=0 if is_bootstrap else node_class.start_s.draw_value(random),
         records_peer_table=random.random() < context.scenario.sampling.peer_table_fraction,
+        secret_key=context.draw_secret_key(name),
     )

@@ -18,6 +18,9 @@ class PlanningContext:
         """Each purpose has its own sequence, so that editing one part of a file keeps the rest."""
         return Random(f"{self.scenario.seed}/{purpose}")
 
+    def draw_secret_key(self, process_name: str) -> str:
+        return self.create_random(f"secret_key/{process_name}").randbytes(32).hex()
+
     def draw_link(self, name: str, random: Random) -> Link:
         if name not in self.scenario.links:
             raise ScenarioError(f"link {name!r} is not one of {', '.join(self.scenario.links)}")

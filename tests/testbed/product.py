@@ -2,6 +2,7 @@
 
 import base64
 import hashlib
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,7 +18,9 @@ SAVED_CHUNKS_QUERY = (
     " hex(quotes) AS quotes, hex(receipts) AS receipts"
     " FROM saved_chunks WHERE rowid > ? ORDER BY rowid"
 )
-IDENTITY_FILE_PATTERNS = ("identity*",)
+LEDGER_KEY_FILE_NAME = "ledger.key"
+IDENTITY_FILE_NAME = "identity.json"
+EVICTION_PATTERN = re.compile(rb"evicting peer ([0-9a-f]{64}) at \S+(?: reason=(\w+))?")
 RECOVERY_KEY_PREFIX = "LARKSPUR-SECRET-1"
 SEGMENT_FILE_PATTERN = "**/*.segment"
 

@@ -80,6 +80,9 @@ class Sampler:
             if change := {k: v for k, v in sample.items() if k not in status or status[k] != v}:
                 changes[service.name] = change
                 status.update(change)
+        # After the requests, so that the record has the subject of each counted eviction.
+        if evictions := {n.name: items for n in self._nodes if (items := n.read_new_evictions())}:
+            self._recorder.record_event("evictions", nodes=evictions)
         self._recorder.record_event("status", started=started, changes=changes)
         traffic: dict[str, Any] = {"devices": read_device_counters(), "cpu_ticks": read_cpu_ticks()}
         if shaper := self._context.shaper:

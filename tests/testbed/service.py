@@ -14,11 +14,13 @@ from typing import Any
 from testbed.administration import run_until_success
 from testbed.context import HostContext
 from testbed.disk import Disk
-from testbed.plan import LEDGER, Endpoint, Link, NodePlan
-from testbed.product import Command, NodeCommands, format_rate_limits
+from testbed.identities import create_identity_file
+from testbed.plan import ID_PREFIX_LENGTH, LEDGER, Endpoint, Link, NodePlan
+from testbed.process import PausableProcess
+from testbed.product import EVICTION_PATTERN, Command, NodeCommands, format_rate_limits
 from testbed.scenario import Reachability
 from testbed.segments import list_intact_records
-from testbed.system import add_nice_prefix, read_process_usage
+from testbed.system import read_process_usage
 
 TERMINATION_TIMEOUT_S = 30
 HTTP_TIMEOUT_S = 3
@@ -45,7 +47,8 @@ class Service:
         self._backup_directory = work / "faults" / name / "backup"
         self._log_file = work / "logs" / f"{name}.log"
         self._log_file.parent.mkdir(exist_ok=True)
-        self._process: subprocess.Popen[bytes] | None = None
+        self._log_file.touch()
+        self._process: PausableProcess | None = None
         self._lock = threading.RLock()
         self.set_clock(0)
 
@@ -62,8 +65,9 @@ class Service:
 
     def start(self) -> dict[str, Any]:
         with self._log_file.open("ab") as log:
-            self._process = process = subprocess.Popen(
-                add_nice_prefix(self.build_command(), self._nice_value),
+            self._process = process = PausableProcess(
+                self.build_command(),
+                self._nice_value,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -82,10 +86,12 @@ class Service:
 
     def pause(self) -> None:
         self.is_paused = True
-        self._send_signal(signal.SIGSTOP)
+        if process := self._process:
+            process.pause()
 
     def resume(self) -> None:
-        self._send_signal(signal.SIGCONT)
+        if process := self._process:
+            process.resume()
         self.is_paused = False
 
     def set_disk(self, **faults: Any) -> None:
@@ -141,10 +147,6 @@ class Service:
                     "unplanned_exit", target=self.name, exit_status=exit_status, log_tail=log_tail
                 )
 
-    def _send_signal(self, signal_number: int) -> None:
-        if process := self._process:
-            process.send_signal(signal_number)
-
     def _stop_process(self, signal_number: int) -> dict[str, Any]:
         with self._lock:
             self.detect_unplanned_exit()
@@ -197,6 +199,7 @@ class Node(Service):
         self._commands = commands
         self._nice_value = BOOTSTRAP_NICE_VALUE if plan.is_bootstrap else 0
         self._identity_index = 0
+        self._log_offset = self._log_file.stat().st_size
         self._limit_options: Command = []
         context.set_link(plan.listen.address, plan.link)
 
@@ -213,6 +216,12 @@ class Node(Service):
         """The node keeps its upload and download limit in later starts."""
         if rate_limits:
             self._limit_options = format_rate_limits(**rate_limits)
+        create_identity_file(
+            self._disk.directory,
+            self._commands.network_file,
+            self.plan.secret_key,
+            self._identity_index,
+        )
         return super().start()
 
     def kill(self, is_silent: bool = False) -> dict[str, Any]:
@@ -241,6 +250,17 @@ class Node(Service):
                 break
             query = f"?after={page[-1]}"
         return addresses
+
+    def read_new_evictions(self) -> list[tuple[str, str]]:
+        """Returns the subject's id prefix and the reason of each one logged since the last call."""
+        with self._log_file.open("rb") as log:
+            log.seek(self._log_offset)
+            complete_lines = log.read().rpartition(b"\n")[0]
+        self._log_offset += len(complete_lines)
+        return [
+            (node_id[:ID_PREFIX_LENGTH].decode(), reason.decode())
+            for node_id, reason in EVICTION_PATTERN.findall(complete_lines)
+        ]
 
     def revoke(self) -> None:
         """The node loses its path to the ledger first, so it cannot learn of that there."""

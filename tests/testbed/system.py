@@ -21,13 +21,20 @@ def add_nice_prefix(command: list[str], nice_value: int = 0) -> list[str]:
     return ["nice", "-n", str(increment), *command] if increment else command
 
 
+def read_process_status(directory: Path) -> dict[str, str]:
+    """`directory` is that of a process or thread in /proc. Returns nothing if it has exited."""
+    try:
+        lines = (directory / "status").read_text().splitlines()
+    except (FileNotFoundError, ProcessLookupError):
+        return {}
+    return {key: value.strip() for key, value in (line.split(":", 1) for line in lines)}
+
+
 def read_process_usage(pid: int) -> dict[str, float]:
     """Returns nothing for a process that has exited."""
     directory = Path(f"/proc/{pid}")
     try:
-        status = dict(
-            line.split(":", 1) for line in (directory / "status").read_text().splitlines()
-        )
+        status = read_process_status(directory)
         user_ticks, system_ticks = (directory / "stat").read_text().rsplit(")")[-1].split()[11:13]
         return {
             "rss_kib": int(status["VmRSS"].split()[0]),

@@ -12,6 +12,7 @@ from checker.placement import get_prefix, select_distinct_domains
 from checker.record import describe_command, get_end_s
 from checker.run import Run
 from checker.verdict import Verdict
+from testbed.plan import ID_PREFIX_LENGTH
 
 EVICTION_S = 60
 MIN_EXACT_LOOKUP_FRACTION = 0.999
@@ -82,14 +83,27 @@ def check_withdrawals(run: Run, verdict: Verdict) -> None:
 
 
 def check_eviction_counts(run: Run, verdict: Verdict) -> None:
-    """No node evicts any peer while all nodes are honest and none has had a fault."""
+    """Until the first fault, honest nodes evict no peer but those of a host that is lost."""
     if not all(node.is_honest for node in run.truth.nodes.values()):
         return
     end_s = min(run.truth.churn_begin_s, run.record.timeline_end_s)
+    subjects = {i[:ID_PREFIX_LENGTH]: node for i, node in run.truth.nodes_by_id.items()}
     for name in run.truth.nodes:
-        count = run.observations.nodes[name].status["eviction_count"].get_value(end_s)
-        if count is not None:
-            verdict.require(count == 0, f"{name} counts {count} evictions by {end_s:.0f} s")
+        observed = run.observations.nodes[name]
+        if (count := observed.status["eviction_count"].get_value(end_s)) is None:
+            continue
+        # No node restarts before the first fault, so its log and its counter begin together.
+        evictions = observed.evictions[:count]
+        violations = ["an unrecorded peer"] * (count - len(evictions))
+        for eviction in evictions:
+            subject = subjects.get(eviction.id_prefix)
+            if not (subject and subject.conditions.get_value(eviction.time_s).is_unobserved):
+                subject_name = subject.name if subject else eviction.id_prefix
+                violations.append(f"{subject_name} ({eviction.reason}) by {eviction.time_s:.0f} s")
+        verdict.require(
+            not violations,
+            f"{name} made {len(violations)} evictions by {end_s:.0f} s, first {violations[:3]}",
+        )
 
 
 def check_healthy_states(run: Run, verdict: Verdict) -> None:

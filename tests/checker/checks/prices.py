@@ -1,11 +1,12 @@
 """P4: the price is the one that the majority of the group agreed."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import chain, combinations
 
-from checker.chunks import find_payment_times
+from checker.chunks import Chunk, find_payment_times
+from checker.ground_truth import Node
 from checker.groups import CommonView
 from checker.record import Parameters
 from checker.run import Run
@@ -60,20 +61,23 @@ def check_honest_prices(run: Run, verdict: Verdict) -> None:
 
 def check_surplus_prices(run: Run, verdict: Verdict) -> None:
     """Surplus copies do not raise an honest node's quote."""
-    for chunk in run.chunks.values():
-        for quote in (quote for evidence in chunk.evidence for quote in evidence.quotes):
-            if (node := run.truth.nodes_by_id.get(quote.node_id)) and node.is_honest:
-                max_price = run.parameters.price_floor
-                if quote.price > max_price:
-                    end_s = math.ceil(chunk.saved_s)
-                    owed_bytes = _compute_max_owed_bytes(
-                        run, quote.node_id, chunk.earliest_s, end_s
-                    )
-                    max_price = compute_price(run.parameters, owed_bytes / node.plan["capacity"])
-                verdict.require(
-                    quote.price <= max_price,
-                    f"{node.name} quoted {quote.price} for {chunk}, expected at most {max_price}",
-                )
+    for chunk, node, quote in _list_honest_quotes(run):
+        if quote.is_refusal and _had_full_disk(node, chunk):
+            verdict.require(
+                quote.price == run.parameters.price_ceiling,
+                f"{node.name} refused {chunk} at price {quote.price}, expected the ceiling",
+            )
+            continue
+        max_price = run.parameters.price_floor
+        if quote.price > max_price:
+            end_s = math.ceil(chunk.saved_s)
+            owed_bytes = _compute_max_owed_bytes(run, quote.node_id, chunk.earliest_s, end_s)
+            max_price = compute_price(run.parameters, owed_bytes / node.plan["capacity"])
+        verdict.require(
+            quote.price <= max_price,
+            f"{node.name} quoted {quote.price} for {chunk}, paid at {chunk.earliest_s:.0f} s;"
+            f" expected at most {max_price}",
+        )
 
 
 def compute_price(parameters: Parameters, fullness: float) -> int:
@@ -97,6 +101,19 @@ def list_agreed_prices(parameters: Parameters, quotes: Sequence[Attestation]) ->
             candidates.append(sorted(distinct[i].price for i in listed_ids & distinct.keys()))
     most_quotes = max(map(len, candidates), default=0)
     return {prices[parameters.majority - 1] for prices in candidates if len(prices) == most_quotes}
+
+
+def _list_honest_quotes(run: Run) -> Iterator[tuple[Chunk, Node, Attestation]]:
+    for chunk in run.chunks.values():
+        for quote in (quote for evidence in chunk.evidence for quote in evidence.quotes):
+            if (node := run.truth.nodes_by_id.get(quote.node_id)) and node.is_honest:
+                yield chunk, node, quote
+
+
+def _had_full_disk(node: Node, chunk: Chunk) -> bool:
+    """Whether a fault filled the node's disk at a time at which it may have quoted for `chunk`."""
+    conditions = node.conditions.list_values(chunk.earliest_s - MAX_QUOTE_AGE_S, chunk.saved_s)
+    return any(condition.has_full_disk for condition in conditions)
 
 
 @cache

@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -14,9 +15,11 @@ import pytest
 from checker.books import Payment
 from checker.copies import has_reachable_copy
 from checker.goodput import Window
+from checker.ground_truth import compute_planned_id
 from checker.record import Record, RecordError, get_end_s
 from checker.report import CHECKS, create_report, run_check
 from checker.run import Run
+from checker.series import Series
 from checker.tests.falsifications import (
     FALSIFICATIONS,
     fail_read_after_faults,
@@ -28,6 +31,7 @@ from checker.tests.falsifications import (
     repeat_upload,
     verify_with_signers_as_holders,
 )
+from testbed.plan import ID_PREFIX_LENGTH
 from testbed.segments import list_intact_records
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="the test bed needs root")
@@ -243,6 +247,66 @@ def test_lost_host_fails_no_promise_of_its_receipts(copied_directory, time_s):
     assert report["host_faults"] == [{"kind": "host_lost", "host": 1, "t": time_s}]
     checks = [check for name, check in report["checks"].items() if name.startswith(("P1", "P4"))]
     assert [check["violations"] for check in checks if check["violations"]] == []
+
+
+def test_seed_fixes_the_node_ids(copied_directory):
+    record = Record(copied_directory)
+    first_ids = {e["target"]: e["node_id"] for e in reversed(record.get_events("node_started"))}
+    plan = record.plan
+    assert first_ids == {node["name"]: compute_planned_id(plan, node) for node in plan["nodes"]}
+
+
+def test_record_has_the_subject_of_each_counted_eviction(copied_directory):
+    run = Run(Record(copied_directory))
+    nodes = run.observations.nodes.values()
+    assert all(len(node.evictions) >= node.get_maximum("eviction_count") for node in nodes)
+    subjects = {eviction.id_prefix for node in nodes for eviction in node.evictions}
+    assert subjects
+    assert subjects <= {node_id[:ID_PREFIX_LENGTH] for node_id in run.truth.nodes_by_id}
+
+
+@pytest.mark.parametrize(
+    ("loss_s", "subject_indexes", "eviction_count", "expected_status"),
+    [
+        (0, [0], 1, "passed"),
+        (10, [0, 0], 2, "passed"),
+        (10, [0, 2], 2, "failed"),
+        (10, [0], 2, "failed"),
+        (10, [2, 0], 1, "failed"),
+        (30, [0], 1, "failed"),
+    ],
+    ids=["no_log", "lost", "live_peer", "unrecorded", "counted_first", "before_loss"],
+)
+def test_lost_host_exempts_only_evictions_of_its_nodes(
+    copied_directory, loss_s, subject_indexes, eviction_count, expected_status
+):
+    record = Record(copied_directory)
+    lose_host(record, "node-0", loss_s)
+    node_ids = [compute_planned_id(record.plan, record.plan["nodes"][i]) for i in subject_indexes]
+    evictions = [[node_id[:ID_PREFIX_LENGTH], "silent"] for node_id in node_ids]
+    record.get_events("evictions").insert(0, {"t": 20, "nodes": {"node-1": evictions}})
+    for event in record.get_events("status"):
+        if event["t"] >= 20:
+            event["changes"].setdefault("node-1", {})["eviction_count"] = eviction_count
+    assert run_check(Run(record), "liveness.evictions").status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("is_refusal", "recovery_age_s", "expected_status"),
+    [(True, 0, "passed"), (True, 31, "failed"), (False, 0, "failed")],
+    ids=["full_disk", "recovered_disk", "no_refusal"],
+)
+def test_only_a_full_disk_justifies_a_refusal(
+    copied_directory, is_refusal, recovery_age_s, expected_status
+):
+    run = Run(Record(copied_directory))
+    chunk = next(chunk for chunk in run.chunks.values() if chunk.evidence[0].quotes)
+    quotes = chunk.evidence[0].quotes
+    quotes[0] = replace(quotes[0], price=run.parameters.price_ceiling, is_refusal=is_refusal)
+    node = run.truth.nodes_by_id[quotes[0].node_id]
+    node.conditions = Series(replace(node.conditions.values[1], has_full_disk=True))
+    node.change_condition(chunk.earliest_s - recovery_age_s, has_full_disk=False)
+    assert run_check(run, "P4.surplus_price").status == expected_status
 
 
 def test_every_check_is_documented():

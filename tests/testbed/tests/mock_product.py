@@ -38,8 +38,8 @@ class StatusHandler(http.server.BaseHTTPRequestHandler):
 def run_node() -> None:
     if "--behavior" in WORDS:
         sys.exit("simulated failure")
-    for name in ("identity", "unsynced"):
-        (Path(get_word_after("--data-dir")) / name).write_text("written")
+    (Path(get_word_after("--data-dir")) / "unsynced").write_text("written")
+    print(f"evicting peer {'cd' * 32} at 127.0.0.9:1 reason=refused: no listener", flush=True)
     host, port = get_word_after("--status-listen").split(":")
     http.server.HTTPServer((host, int(port)), StatusHandler).serve_forever()
 
@@ -48,7 +48,7 @@ def run_ledger() -> None:
     directory = Path(get_word_after("--dir"))
     if "init" in WORDS:
         directory.mkdir()
-        (directory / "network.json").write_text("{}")
+        (directory / "network.json").write_text('{"network_id": "00", "ledger": {}}')
     elif "serve" in WORDS:
         sqlite3.connect(directory / "ledger.sqlite").execute("PRAGMA user_version = 1")
         time.sleep(3600)

@@ -11,6 +11,8 @@ from pathlib import Path
 import pytest
 
 from testbed.content import hash_range
+from testbed.errors import RunError
+from testbed.process import PausableProcess
 
 DIRECTORY = Path(__file__).parent
 
@@ -27,8 +29,9 @@ def start_testbed(network_namespace, tmp_path, tools):
         "TESTBED_TOOLS": str(tools),
     }
 
-    def start(command, *words):
-        arguments = [sys.executable, "-m", "testbed", command, DIRECTORY / "runner.toml", *words]
+    def start(command, *words, launcher=()):
+        arguments = [*launcher, sys.executable, "-m", "testbed", command]
+        arguments += [DIRECTORY / "runner.toml", *words]
         return subprocess.Popen(
             [str(word) for word in arguments], cwd=tmp_path, env=environment, process_group=0
         )
@@ -46,6 +49,19 @@ def wait_for_text(path, text):
     while not (path.exists() and text in path.read_text()):
         assert time.monotonic() < deadline, f"{text!r} is not in {path}"
         time.sleep(0.1)
+
+
+def list_child_pids(pid):
+    paths = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(word) for path in paths for word in path.read_text().split()]
+
+
+def cut_power(host):
+    """Kills the runner of a host and every process that it has started."""
+    host.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, host.pid, os.WSTOPPED)
+    for pid in (*list_child_pids(host.pid), host.pid):
+        os.kill(pid, signal.SIGKILL)
 
 
 def assert_uploads_were_read_back(run_directory):
@@ -97,6 +113,44 @@ def test_one_machine_records_every_action_and_observation(start_testbed, tmp_pat
     assert sum(item.get("chunks_added") == ["00" * 32] for item in inventories) == 10
     assert sum("undialable_peers" in item for item in inventories) >= 2
     assert (run / "ledger.sqlite").exists()
+    evictions = [e["nodes"].get("node-0", []) for e in find_events(run, "evictions")]
+    assert [item for items in evictions for item in items] == [["cd" * 8, "refused"]]
+
+
+def test_pauses_outlast_the_launching_shell(start_testbed, tmp_path):
+    faults = [
+        "{kind='pause',at_s=1,duration_s=6}",
+        "{kind='client-pause',at_s=4,duration_s=3,target_class='crashing'}",
+    ]
+    # The shell exits during both pauses, which orphans the runner's process group.
+    script = """nohup "$@" &
+        until [ "$(grep -sc '"operation":"pause"' run/host/events.jsonl)" = 2 ]; do sleep 0.1; done
+    """
+    options = ["--output", "run", "--set", f"faults=[{','.join(faults)}]"]
+    assert start_testbed("run", *options, launcher=["sh", "-c", script, "sh"]).wait(60) == 0
+    wait_for_text(tmp_path / "run/run.json", "invalid_reasons")
+    assert json.loads((tmp_path / "run/run.json").read_text())["invalid_reasons"] == []
+    assert len(find_events(tmp_path / "run", "action", operation="resume")) == 2
+
+
+def test_pause_that_ends_early_is_an_error():
+    with PausableProcess(["sleep", "60"]) as process:
+        process.pause()
+        process.resume()
+        process.pause()
+        process.send_signal(signal.SIGCONT)
+        with pytest.raises(RunError, match="continued during its pause"):
+            process.resume()
+        process.kill()
+
+
+def test_host_without_space_for_its_stores_refuses_to_start(start_testbed, tmp_path, capfd):
+    (tmp_path / "hosts").write_text("127.0.0.2\n")
+    options = ["--hosts=hosts", "--index=0", "--ledger=ledger", "--start-time=0", "--set=faults=[]"]
+    options += ["--set", "nodes=[{name='home',count=10,links=['dsl'],capacity='1000000G'}]"]
+    options += ["--set", "clients=[{name='stream',count=1,link='dsl',start_s=0,size='100000G'}]"]
+    assert start_testbed("host", *options, "--work=work", "--output=out").wait() == 2
+    assert "the stores of this host need" in capfd.readouterr().err
 
 
 def test_hosts_run_independently_resume_and_merge(start_testbed, tmp_path):
@@ -112,7 +166,7 @@ def test_hosts_run_independently_resume_and_merge(start_testbed, tmp_path):
 
     hosts = [start_host(index) for index in range(3)]
     wait_for_text(tmp_path / "out2/events.jsonl", "heal_partition")
-    os.killpg(hosts[2].pid, signal.SIGKILL)
+    cut_power(hosts[2])
     hosts[2].wait()
     hosts[2] = start_host(2, "--resume")
     assert [host.wait() for host in hosts] == [0, 0, 0]
@@ -143,7 +197,7 @@ def test_late_and_lost_node_hosts_are_faults_of_a_valid_run(start_testbed, tmp_p
     # Host 2 dies, host 3 is late, and host 4 never starts.
     ledger_host, client_host, dying_host = map(start_host, range(3))
     wait_for_text(tmp_path / "out2/events.jsonl", '"action"')
-    os.killpg(dying_host.pid, signal.SIGKILL)
+    cut_power(dying_host)
     hosts = (dying_host, start_host(3), ledger_host, client_host)
     assert [host.wait() for host in hosts] == [-signal.SIGKILL, 0, 0, 0]
 
