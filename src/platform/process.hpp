@@ -11,6 +11,9 @@ namespace larkspur::platform {
 // Makes the standard streams binary and the console UTF-8, initializes sockets, turns SIGPIPE into
 // an error of the write, and raises the limit on open files to the hard limit. Idempotent.
 void prepare_process();
+// The kernel drops a signal that has its default action in PID 1, as in a container. This gives
+// SIGINT and SIGTERM a handler there that ends the process, unless they have another action.
+void emulate_default_stop_signals();
 
 // Returns how many files and sockets the process can have open.
 size_t get_descriptor_limit();

@@ -1,6 +1,6 @@
 // No copy is given up on proofs that have become old or false.
 #include "replication/test_network.hpp"
-#include "testing/support/known_bug.hpp"
+#include "replication/timing.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -120,11 +120,13 @@ TEST_F(LeaveVerdict, IsWithdrawnForALossThatNoHolderHasNoticed) {
   EXPECT_TRUE(reacts_to_single_loss(/*do_holders_notice=*/false));
 }
 
-TEST_F(LeaveVerdict, IsWithdrawnForCorruptionThatNoHolderHasRead) {
+// Only a read shows this, and the sweep reads one batch per check.
+TEST_F(LeaveVerdict, IsWithdrawnWithinOneSweepForCorruptionThatNoHolderHasRead) {
   const ChunkAddress address = network.addresses.front();
   for (size_t index = 0; index < 6; ++index)
     network.nodes[index].get_replicas().at(address).is_corrupt = true;
-  EXPECT_KNOWN_BUG(wait_for_verdict(false, 50s));
+  const int64_t batch_count = std::ssize(network.addresses) / int64_t{kMaxProvedAddressCount} + 2;
+  EXPECT_TRUE(wait_for_verdict(false, batch_count * kHandoffInterval));
 }
 
 TEST_F(LeaveVerdict, IsWithheldForALastCopyThatReadsAsCorrupt) {
@@ -189,6 +191,84 @@ TEST_F(LeaveVerdict, NamesALackOfOtherNodes) {
   const ReplicationStatus status = leaver.get_replicator().get_status();
   EXPECT_TRUE(status.is_leave_blocked);
   EXPECT_TRUE(status.state_reason.contains("5 other failure domains, and there are 4"));
+}
+
+class LeavingNode : public ::testing::Test {
+ protected:
+  ReplicationStatus get_status() const { return leaver.get_replicator().get_status(); }
+  bool wait_for_verdict(Duration timeout) {
+    return network.wait_until([&] { return is_safe_to_switch_off(leaver); }, timeout);
+  }
+  void expect_blocked_by(std::string_view cause) {
+    leaver.get_replicator().start_leaving();
+    ASSERT_FALSE(wait_for_verdict(3min));
+    EXPECT_TRUE(get_status().is_leave_blocked);
+    EXPECT_TRUE(get_status().state_reason.contains(cause)) << get_status().state_reason;
+  }
+  uint64_t count_sibling_reads() const {
+    uint64_t count = 0;
+    for (const Machine& machine : network.nodes)
+      count += &machine == &leaver ? 0 : machine.host.disk.chunk_read_count;
+    return count;
+  }
+
+  TestNetwork network{7};
+  Machine& leaver = network.nodes[6];
+};
+
+TEST_F(LeavingNode, IsBlockedByAnUnreadableLastCopyUntilItIsReadable) {
+  network.seed_chunks(40);
+  const ChunkAddress address = network.addresses.front();
+  leaver.get_replicas().at(address).is_unreadable = true;
+  for (size_t index = 0; index < 6; ++index) network.nodes[index].get_replicas().erase(address);
+  expect_blocked_by("1 unreadable");
+  // `leave --ignore-damaged` ends on this.
+  EXPECT_TRUE(get_status().intact_handoff_age);
+  leaver.get_replicas().at(address).is_unreadable = false;
+  ASSERT_TRUE(wait_for_verdict(2min));
+  EXPECT_EQ(network.count_missing_member_replicas(), 0);
+}
+
+TEST_F(LeavingNode, IsBlockedByAnUnreadableIndexUntilItIsReadable) {
+  network.seed_chunks(40);
+  leaver.host.disk.has_unreadable_index = true;
+  expect_blocked_by("the store cannot be read");
+  leaver.host.disk.has_unreadable_index = false;
+  EXPECT_TRUE(wait_for_verdict(2min));
+}
+
+TEST_F(LeavingNode, IsBlockedByADamagedChunkThatOthersListButCannotProve) {
+  network.seed_chunks(40);
+  const ChunkAddress address = network.addresses.front();
+  for (size_t index = 0; index < 6; ++index)
+    network.nodes[index].get_replicas().at(address).is_unreadable = true;
+  leaver.get_replicas().at(address).is_corrupt = true;
+  ASSERT_FALSE(network.world.run_task(leaver.get_replicator().get_store().get_chunk(address)));
+  expect_blocked_by("1 unreadable, corrupt or missing");
+}
+
+TEST_F(LeavingNode, HasFiveSiblingsReadEachChunk) {
+  network.seed_chunks(1000);
+  const uint64_t initial_count = count_sibling_reads();
+  leaver.get_replicator().start_leaving();
+  ASSERT_TRUE(wait_for_verdict(1min));
+  EXPECT_GE(count_sibling_reads() - initial_count, 5000);
+  EXPECT_LE(count_sibling_reads() - initial_count, 5200);
+}
+
+TEST_F(LeavingNode, ProvesBatchesConcurrently) {
+  network.seed_chunks(1000);
+  leaver.host.link.latency = 400ms;
+  leaver.get_replicator().start_leaving();
+  // 63 sequential batches would take 50 s.
+  EXPECT_TRUE(wait_for_verdict(30s));
+}
+
+TEST_F(LeavingNode, IsDelayedOnlyOnceByASiblingWithASlowDisk) {
+  network.seed_chunks(1000);
+  network.nodes[0].host.disk.read_duration = 800ms;
+  leaver.get_replicator().start_leaving();
+  EXPECT_TRUE(wait_for_verdict(20s));
 }
 
 TEST(Leaving, IsBlockedWhileTheFifthReceiverIsFull) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/semaphore.hpp"
 #include "core/task_scope.hpp"
 #include "retention/copy_monitor.hpp"
 
@@ -28,8 +29,8 @@ class Departure {
   std::optional<Duration> get_verdict_age() const;
   // As get_verdict_age, for the chunks that the store lists.
   std::optional<Duration> get_confirmation_age() const;
-  // Returns whether the other nodes are too few or full, or all that remains is unreadable or
-  // corrupt.
+  // Returns whether the other nodes are too few or full, the store fails, or all that remains is
+  // unreadable or corrupt.
   bool is_blocked() const;
   // Describes the progress, for the operator.
   std::string describe_progress() const;
@@ -42,14 +43,23 @@ class Departure {
   };
 
   bool lacks_holders() const { return holder_count_ < context_.get_parameters().group_size; }
+  // Passes on the result of a query of the store, whose failure blocks the departure.
+  template <typename T>
+  Result<T> note_store_error(Result<T> result);
   Task<> run_passes();
+  // Returns intervals that cover all addresses, and have different holders in a large section.
+  std::vector<Interval> split_store() const;
   // `intervals` have the unproved chunks, before and after the pass.
   Task<> run_pass(std::vector<Interval>& intervals);
   // Renews or withdraws the verdict. It sends no chunk before that, which would hide a loss.
   Task<> update_verdict();
-  // Returns how many of the chunks that read as corrupt lack group_size other copies.
+  // Returns how many of the unlisted chunks are not proved and listed by group_size other holders.
   Task<Result<size_t>> count_corrupt_chunks();
-  // Returns whether the holders still prove one random batch.
+  // Returns how many of `addresses` their holders do not prove.
+  Task<size_t> prove_corrupt_chunks(std::span<const ChunkAddress> addresses);
+  // Hands the unreadable chunks off, for as long as that has any success.
+  Task<> retry_unreadable_chunks();
+  // Returns whether the holders still prove the next batch of a cyclic sweep of the store.
   Task<bool> verify_sample();
   // Removes those of `addresses` that their holders prove.
   Task<> remove_proved_addresses(std::vector<ChunkAddress>& addresses);
@@ -59,7 +69,10 @@ class Departure {
   Task<Result<std::vector<replication::Offer>>> make_offers(std::span<const ChunkAddress> addresses,
                                                             size_t target_count);
   // Returns how many of `addresses` remain unproved after they were offered to their holders.
+  // Those that cannot be read move to unreadable_addresses_ instead.
   Task<size_t> hand_off_chunks(std::vector<ChunkAddress> addresses);
+  // Adds `address` to unreadable_addresses_ if a read fails, and returns whether it is there.
+  Task<bool> check_unreadable(ChunkAddress address);
 
   replication::ReplicationContext context_;
   ChunkStore& store_;
@@ -69,6 +82,11 @@ class Departure {
   size_t holder_count_ = SIZE_MAX;  // Of the last chunk that was offered.
   uint64_t recovery_count_ = 0;     // Of the store, when the last full pass began.
   size_t corrupt_count_ = 0;        // From the last count_corrupt_chunks.
+  std::set<ChunkAddress> proved_corrupt_addresses_;
+  std::set<ChunkAddress> unreadable_addresses_;  // Listed, and not proved by other holders.
+  std::optional<Error> store_error_;             // Of the running or the last pass.
+  bool has_pass_failed_ = false;                 // The running pass has set store_error_.
+  std::optional<ChunkAddress> sample_cursor_;
   uint64_t checked_count_ = 0;
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.
@@ -77,6 +95,7 @@ class Departure {
   bool needs_full_pass_ = true;
   bool is_check_requested_ = false;
   std::optional<Stopwatch> verdict_age_;
+  Semaphore offer_slot_;  // One batch of pushes already fills the uplink.
   Condition check_requested_;
   TaskScope tasks_;
 };

@@ -1,9 +1,11 @@
 #include "retention/holding_verifier.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/async.hpp"
 #include "core/coverage_probe.hpp"
+#include "core/scope_exit.hpp"
 #include "rpc/possession.hpp"
 
 namespace larkspur::retention {
@@ -13,7 +15,15 @@ namespace {
 constexpr Duration kProofTimeout = 30s;
 // Leaves time to read the own copies after the slowest answer.
 constexpr Duration kProofLifetime = kProofTimeout + 10s;
-constexpr size_t kMaxConcurrentHolderCount = 16;
+// After this time without enough proofs, the remaining holders are asked too.
+constexpr Duration kHedgeDelay = 5s;
+static_assert(kHedgeDelay + kProofTimeout < kProofLifetime);
+constexpr size_t kMaxSlowHolderCount = 1024;
+
+Task<Result<>> wait_for_next_call(TaskScope& calls, size_t running_count) {
+  co_await calls.wait_until_fewer_than(running_count);
+  co_return {};
+}
 
 }  // namespace
 
@@ -76,76 +86,118 @@ Task<Result<std::vector<RecordPtr>>> HoldingVerifier::find_other_holders(ChunkAd
 
 Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& lock) {
   const size_t required_count = context_.get_parameters().group_size;
-  wire::ProveHoldingsRequest empty_request;
-  empty_request.set_sender_record(context_.membership.get_own_record()->encoded);
-  empty_request.set_nonce(context_.random.generate_bytes(kPossessionNonceSize));
-  std::map<NodeId, std::pair<RecordPtr, wire::ProveHoldingsRequest>> requests;
-  for (const ChunkAddress& address : lock.addresses) {
+  const std::string nonce = context_.random.generate_bytes(kPossessionNonceSize);
+  Challenges challenges = co_await make_challenges(lock.addresses);
+  std::vector<ChunkAddress> proved_addresses;
+  TaskScope calls(context_.loop);
+  const TimePoint hedge_time = context_.get_time() + kHedgeDelay;
+  // Proofs are checked as they arrive, so that a silent holder does not let the others expire.
+  while (!challenges.empty()) {
+    const Duration hedge_delay = hedge_time - context_.get_time();
+    const auto answered = std::ranges::find_if(challenges, [&](const auto& entry) {
+      return entry.second.valid_count + entry.second.unchecked_proofs.size() >= required_count;
+    });
+    send_requests(challenges, nonce, hedge_delay <= 0s, calls);
+    if (answered != challenges.end()) {
+      const Result<> checked = co_await check_proofs(answered->first, nonce, answered->second);
+      const bool is_proved = answered->second.valid_count >= required_count;
+      if (is_proved) proved_addresses.push_back(answered->first);
+      if (is_proved || !checked) challenges.erase(answered);
+    } else if (calls.get_task_count() == 0) {
+      break;
+    } else {
+      std::ignore =
+          co_await run_with_timeout(context_.loop, hedge_delay > 0s ? hedge_delay : kProofTimeout,
+                                    wait_for_next_call(calls, calls.get_task_count()));
+    }
+  }
+  co_return proved_addresses;
+}
+
+Task<HoldingVerifier::Challenges> HoldingVerifier::make_challenges(
+    std::span<const ChunkAddress> addresses) {
+  Challenges challenges;
+  for (const ChunkAddress& address : addresses) {
     auto holders = co_await find_other_holders(address);
     if (!holders) break;
     std::erase_if(*holders,
                   [&](const RecordPtr& holder) { return peers_.is_suspended(holder->id); });
-    if (holders->size() < required_count) continue;
-    for (const RecordPtr& holder : *holders) {
-      requests.try_emplace(holder->id, holder, empty_request)
-          .first->second.second.add_addresses(address.to_bytes());
+    if (holders->size() < context_.get_parameters().group_size) continue;
+    for (const bool is_slow : {true, false}) {
+      for (const RecordPtr& holder : std::views::reverse(*holders)) {
+        if (slow_holders_.contains(holder->id) == is_slow)
+          challenges[address].unasked_holders.push_back(holder);
+      }
     }
   }
-  ProofMap proofs_by_address;
-  TaskScope calls(context_.loop);
-  for (auto& [id, request] : requests) {
-    co_await calls.wait_until_fewer_than(kMaxConcurrentHolderCount);
-    calls.spawn(request_proofs(request.first, std::move(request.second), proofs_by_address));
-  }
-
-  // Proofs are checked as they arrive, so that a silent holder does not let the others expire.
-  std::vector<ChunkAddress> proved_addresses;
-  std::map<ChunkAddress, size_t> checked_counts;
-  while (true) {
-    const size_t running_count = calls.get_task_count();
-    for (const auto& [address, proofs] : proofs_by_address) {
-      if (proofs.size() < required_count || std::ranges::count(proved_addresses, address) > 0 ||
-          std::exchange(checked_counts[address], proofs.size()) == proofs.size())
-        continue;
-      if (co_await verify_proofs(address, empty_request.nonce(), proofs))
-        proved_addresses.push_back(address);
-    }
-    if (running_count == 0 || proved_addresses.size() == lock.addresses.size())
-      co_return proved_addresses;
-    co_await calls.wait_until_fewer_than(running_count);
-  }
+  co_return challenges;
 }
 
-Task<bool> HoldingVerifier::verify_proofs(ChunkAddress address, std::string nonce,
-                                          std::vector<Proof> proofs) {
-  auto payload = co_await load_payload(address, proofs);
-  if (!payload) co_return false;
-  const Digest content_digest =
-      co_await compute_content_digest(std::move(nonce), *std::move(payload));
-  const size_t valid_count = std::ranges::count_if(proofs, [&](const Proof& proof) {
-    return proof.digest == compute_possession_digest(content_digest, proof.holder->id).get_view();
-  });
-  co_return valid_count >= context_.get_parameters().group_size;
+void HoldingVerifier::send_requests(Challenges& challenges, const std::string& nonce, bool is_hedge,
+                                    TaskScope& calls) {
+  const size_t required_count = context_.get_parameters().group_size;
+  std::map<NodeId, std::pair<RecordPtr, wire::ProveHoldingsRequest>> requests;
+  for (auto& [address, challenge] : challenges) {
+    const size_t proof_count = challenge.valid_count + challenge.unchecked_proofs.size();
+    while (!challenge.unasked_holders.empty() &&
+           proof_count + (is_hedge ? 0 : challenge.pending_count) < required_count) {
+      auto& [holder, request] = requests[challenge.unasked_holders.back()->id];
+      holder = challenge.unasked_holders.back();
+      request.add_addresses(address.to_bytes());
+      challenge.unasked_holders.pop_back();
+      ++challenge.pending_count;
+    }
+  }
+  for (auto& [holder, request] : std::views::values(requests)) {
+    request.set_sender_record(context_.membership.get_own_record()->encoded);
+    request.set_nonce(nonce);
+    calls.spawn(request_proofs(holder, std::move(request), challenges));
+  }
 }
 
 Task<> HoldingVerifier::request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request,
-                                       ProofMap& proofs) {
+                                       Challenges& challenges) {
+  // A successful hedge cancels this call.
+  const ScopeExit record_duration([&, start_time = context_.get_time()] {
+    if (slow_holders_.size() == kMaxSlowHolderCount) slow_holders_.clear();
+    slow_holders_.erase(holder->id);
+    if (context_.get_time() - start_time >= kHedgeDelay) slow_holders_.insert(holder->id);
+  });
   const auto reply = co_await call_rpc(context_.transport, get_destination(*holder), request,
                                        {.timeout = kProofTimeout});
   if (!reply) peers_.record_failure(holder->id, reply.error());
-  if (!reply || reply->body.digests_size() != request.addresses_size()) co_return;
+  const bool has_digests = reply && reply->body.digests_size() == request.addresses_size();
   for (int index = 0; index < request.addresses_size(); ++index) {
-    const std::string& digest = reply->body.digests(index);
-    if (!digest.empty())
-      proofs[*ChunkAddress::from_bytes(request.addresses(index))].push_back({holder, digest});
+    const auto challenge = challenges.find(*ChunkAddress::from_bytes(request.addresses(index)));
+    if (challenge == challenges.end()) continue;
+    --challenge->second.pending_count;
+    if (has_digests && !reply->body.digests(index).empty())
+      challenge->second.unchecked_proofs.push_back({holder, reply->body.digests(index)});
   }
 }
 
+Task<Result<>> HoldingVerifier::check_proofs(ChunkAddress address, std::string nonce,
+                                             Challenge& challenge) {
+  if (!challenge.content_digest) {
+    CO_ASSIGN_OR_RETURN(Payload payload,
+                        co_await load_payload(address, challenge.unchecked_proofs));
+    challenge.content_digest =
+        co_await compute_content_digest(std::move(nonce), std::move(payload));
+  }
+  for (const Proof& proof : std::exchange(challenge.unchecked_proofs, {})) {
+    if (proof.digest ==
+        compute_possession_digest(*challenge.content_digest, proof.holder->id).get_view())
+      ++challenge.valid_count;
+  }
+  co_return {};
+}
+
 Task<Result<Payload>> HoldingVerifier::load_payload(ChunkAddress address,
-                                                    std::span<const Proof> proofs) {
+                                                    std::vector<Proof> proofs) {
   auto chunk = co_await access_.read_for_proof(address, context_.membership.get_own_record()->key);
   if (chunk) co_return std::move(chunk->payload);
-  if (chunk.error().code != ErrorCode::kIoError) co_return std::unexpected(chunk.error());
+  if (chunk.error().code == ErrorCode::kBusy || chunk.error().code == ErrorCode::kTimeout)
+    co_return std::unexpected(chunk.error());
   record_coverage<"retention.unreadable_copy_fetched">();
   wire::FetchChunkRequest request;
   request.set_address(address.to_bytes());

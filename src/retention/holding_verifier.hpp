@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/stopwatch.hpp"
+#include "core/task_scope.hpp"
 #include "replication/chunk_access.hpp"
 #include "replication/source_tracker.hpp"
 #include "rpc/replication_rpc.hpp"
@@ -40,7 +41,8 @@ class HoldingVerifier {
   Task<Result<std::vector<RecordPtr>>> list_other_nodes(AddressRange section);
   // Returns the members and then the standbys of `address` as they are without this node.
   Task<Result<std::vector<RecordPtr>>> find_other_holders(ChunkAddress address);
-  // Returns the addresses of `lock` whose copies may go until its proofs expire.
+  // Returns the addresses of `lock` whose copies may go until its proofs expire. Only group_size
+  // holders read a chunk, unless one of them fails or is slow.
   Task<std::vector<ChunkAddress>> verify_holdings(const Lock& lock);
 
  private:
@@ -48,23 +50,37 @@ class HoldingVerifier {
     RecordPtr holder;
     std::string digest;
   };
-  using ProofMap = std::map<ChunkAddress, std::vector<Proof>>;
+  // The state of one address during verify_holdings.
+  struct Challenge {
+    std::vector<RecordPtr> unasked_holders;  // The last one is asked first.
+    size_t pending_count = 0;                // Of the requests.
+    std::vector<Proof> unchecked_proofs;
+    size_t valid_count = 0;
+    std::optional<Digest> content_digest;
+  };
+  using Challenges = std::map<ChunkAddress, Challenge>;  // The undecided ones.
 
   Task<Result<wire::ProveHoldingsResponse>> handle_prove_holdings(
       const wire::ProveHoldingsRequest& request, IncomingRequest& incoming);
   std::vector<RecordPtr> select_other_nodes(std::vector<RecordPtr> records) const;
   bool can_prove(const ChunkAddress& address) const;
-  Task<> request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request, ProofMap& proofs);
-  // Returns whether group_size of `proofs` are valid.
-  Task<bool> verify_proofs(ChunkAddress address, std::string nonce, std::vector<Proof> proofs);
-  // Reads the own copy, or fetches one from the holders of `proofs` if it is unreadable.
-  Task<Result<Payload>> load_payload(ChunkAddress address, std::span<const Proof> proofs);
+  Task<Challenges> make_challenges(std::span<const ChunkAddress> addresses);
+  // Asks as many holders as each challenge lacks proofs, or with `is_hedge` all.
+  void send_requests(Challenges& challenges, const std::string& nonce, bool is_hedge,
+                     TaskScope& calls);
+  Task<> request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request,
+                        Challenges& challenges);
+  // Counts the valid ones among the unchecked proofs. Fails if the chunk cannot be read.
+  Task<Result<>> check_proofs(ChunkAddress address, std::string nonce, Challenge& challenge);
+  // Reads the own copy, or fetches one from the holders of `proofs` if it is damaged or missing.
+  Task<Result<Payload>> load_payload(ChunkAddress address, std::vector<Proof> proofs);
   Task<Digest> compute_content_digest(std::string nonce, Payload payload);
 
   replication::ReplicationContext context_;
   replication::ChunkAccess& access_;
   replication::SourceTracker& peers_;
   std::multiset<ChunkAddress> locked_addresses_;
+  std::set<NodeId> slow_holders_;  // Their last request has caused a hedge.
   // The last listing of a section that the table does not have.
   std::optional<AddressRange> listed_section_;
   std::vector<RecordPtr> listed_records_;

@@ -14,7 +14,9 @@
 #include <vector>
 
 #include "core/condition.hpp"
+#include "core/scope_exit.hpp"
 #include "core/timer_queue.hpp"
+#include "platform/process.hpp"
 #include "platform/socket.hpp"
 
 namespace larkspur {
@@ -128,6 +130,8 @@ Task<int> AsioLoop::wait_for_stop_signal() {
     int signal_number = 0;
   };
   const auto delivery = std::make_shared<Delivery>(*this);
+  // The destruction of the last signal_set restores the default actions.
+  const ScopeExit restore_handlers([] { platform::emulate_default_stop_signals(); });
   asio::signal_set signals(state_->context, SIGINT, SIGTERM);
   signals.async_wait([delivery](const boost::system::error_code&, int signal_number) {
     delivery->signal_number = signal_number;

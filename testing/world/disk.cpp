@@ -45,6 +45,7 @@ Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
   co_await wait_while_stalled();
   const auto entry = disk_.content.replicas.find(address);
   if (entry == disk_.content.replicas.end()) co_return make_not_found("the chunk");
+  ++disk_.chunk_read_count;
   if (entry->second.is_unreadable) co_return make_system_error(EIO, "read");
   if (!entry->second.is_corrupt) co_return entry->second.chunk;
   erase_replica(address);
@@ -75,6 +76,7 @@ Task<Result<std::vector<ChunkEntry>>> SimulatedStore::list_chunks(AddressRange r
                                                                   std::optional<ChunkAddress> after,
                                                                   size_t limit) {
   co_await wait_while_stalled();
+  if (disk_.has_unreadable_index) co_return make_system_error(EIO, "read");
   co_return list_entries(range, after, limit);
 }
 

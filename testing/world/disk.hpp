@@ -35,6 +35,7 @@ struct Disk {
   bool is_failing = false;             // Writes fail with kIoError.
   bool is_over_quota = false;          // New chunks fail with kDiskFull, whatever the capacity.
   bool has_unreadable_writes = false;  // Chunks are written with is_unreadable.
+  bool has_unreadable_index = false;   // list_chunks fails with kIoError.
   bool is_stalled = false;             // Reads and writes wait.
   std::set<ChunkAddress> unremovable_addresses;  // Their removal fails with kDiskFull.
 
@@ -43,6 +44,7 @@ struct Disk {
   uint64_t put_count = 0;  // Completed writes, duplicates included.
   uint64_t put_bytes = 0;
   uint64_t proof_read_count = 0;
+  uint64_t chunk_read_count = 0;
 };
 
 // The stores of one process. A write becomes durable when its sync completes; destroying this

@@ -87,6 +87,7 @@ void Program::set_action(CLI::App& command, const std::string& example, Action a
 
 int Program::run(int argument_count, const char* const* arguments) {
   platform::prepare_process();
+  platform::emulate_default_stop_signals();
   is_json_ = has_json_flag({arguments, static_cast<size_t>(argument_count)});
   exit_on_resource_exhaustion(is_json_);
   return print_result(parse_and_run(argument_count, arguments), is_json_);

@@ -28,12 +28,22 @@ Task<> DepartureReporter::wait_for_report() {
   }
 }
 
+Task<bool> DepartureReporter::wait_for_return() {
+  if (may_be_departed_) {
+    check_requested_.notify_all();
+    co_await attempt_ended_.wait_for(kMaxWaitDuration);
+  }
+  co_return !may_be_departed_;
+}
+
 Task<> DepartureReporter::send_reports() {
   while (true) {
     if (!hooks_.is_handed_off()) {
       state_ = State::kUnsent;
-      if (may_be_departed_ && !hooks_.is_leaving())
+      if (may_be_departed_ && !hooks_.is_leaving()) {
         may_be_departed_ = !co_await hooks_.send_return();
+        attempt_ended_.notify_all();
+      }
     } else if (state_ != State::kSent) {
       // A request that fails may still have been recorded.
       may_be_departed_ = true;

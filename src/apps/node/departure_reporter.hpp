@@ -24,6 +24,10 @@ class DepartureReporter {
   // Call before the verdict is shown, after which the operator may stop the node. It waits briefly
   // for the first attempt at a report that is due, so `leave` also works without the ledger.
   Task<> wait_for_report();
+  // Call once Hooks::is_leaving is false. Waits briefly, and returns whether the ledger no longer
+  // counts the node as departed. Until then the node must take no positions: a restore would not
+  // wait for the payment proofs that it stores.
+  Task<bool> wait_for_return();
 
  private:
   enum class State { kUnsent, kFailed, kSent };

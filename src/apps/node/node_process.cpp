@@ -17,6 +17,7 @@
 #include "ledger_log/sqlite_log_store.hpp"
 #include "node/node.hpp"
 #include "platform/server_process.hpp"
+#include "storage/blocking_store.hpp"
 #include "storage/segment_store.hpp"
 
 namespace larkspur::node_app {
@@ -59,7 +60,8 @@ Task<> follow_position_count(Node& node, Condition& network_changed,
 
 // The file also applies at the start, because the node may have stopped before it saved its state.
 // Each run of `leave` changes its modification time.
-Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path) {
+Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path,
+                          DepartureReporter& departure, bool& is_returning) {
   std::ignore = co_await run_offloaded(loop, WorkKind::kBlockingIo, [path] {
     return is_absent(path) ? write_file(path, kNoIntent, Overwrite::kNo) : Result<>();
   });
@@ -73,7 +75,8 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
     const bool is_leaving =
         intent && intent != kNoIntent && node.get_status().replication.is_leaving;
     if (intent == kLeaveIntent && (!is_leaving || is_rewritten)) node.start_leaving();
-    if (intent == kStayIntent && is_leaving) node.cancel_leaving();
+    is_returning = intent == kStayIntent && is_leaving;
+    if (is_returning && co_await departure.wait_for_return()) node.cancel_leaving();
     co_await sleep_for(loop, kIntentPollInterval);
   }
 }
@@ -94,6 +97,23 @@ SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_s
           .capacity_bytes = *config.capacity_bytes,
           .min_free_bytes = config.min_free_bytes.value_or(
               std::min(kDefaultMinFreeBytes, disk_size / 100 * kMaxDefaultMinFreePercent))};
+}
+
+// The loop's destructor would wait for the worker, and a recovery is safe against a crash.
+Task<> exit_on_stop(StopSignal stop) {
+  co_await stop.wait_for_result();
+  std::_Exit(EXIT_SUCCESS);
+}
+
+// A recovery can take minutes, in which the loop must handle the stop signal.
+Task<Result<std::unique_ptr<SegmentStore>>> open_store(EventLoop& loop, SegmentStoreOptions options,
+                                                       StopSignal stop) {
+  TaskScope tasks(loop);
+  tasks.spawn(exit_on_stop(std::move(stop)));
+  auto store = co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                      [options] { return storage::BlockingStore::open(options); });
+  if (!store) co_return std::unexpected(store.error());
+  co_return std::make_unique<SegmentStore>(loop, *std::move(store));
 }
 
 TrafficMeter::Hooks make_traffic_hooks(TlsTransport& transport) {
@@ -139,7 +159,7 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   History history = History::from_json((co_await state.load_value(kHistoryName)).value_or(""));
   CO_ASSIGN_OR_RETURN(const uint64_t disk_size, host.get_disk_size());
   CO_ASSIGN_OR_RETURN(const auto chunks,
-                      SegmentStore::open(loop, make_store_options(config, disk_size)));
+                      co_await open_store(loop, make_store_options(config, disk_size), stop));
 
   if (const uint64_t room = chunks->get_usage().capacity_bytes; room < *config.capacity_bytes) {
     spdlog::warn("the disk has room for {}, which is less than the capacity of {}",
@@ -179,12 +199,15 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
   HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
   const auto intent = read_file(config.data_directory / kIntentFileName, kKiB);
+  bool is_returning = false;  // The node still leaves, until the ledger knows of the cancellation.
   DepartureReporter departure(
       loop,
       {.is_handed_off =
-           [&node] { return node.get_status().replication.intact_handoff_age.has_value(); },
+           [&] {
+             return !is_returning && node.get_status().replication.intact_handoff_age.has_value();
+           },
        .send_report = [&host] { return host.report_departure(/*has_returned=*/false); },
-       .is_leaving = [&node] { return node.get_status().replication.is_leaving; },
+       .is_leaving = [&] { return !is_returning && node.get_status().replication.is_leaving; },
        .send_return = [&host] { return host.report_departure(/*has_returned=*/true); }},
       /*may_be_departed=*/intent == kStayIntent || intent == kLeaveIntent);
   StatusPages pages(context,
@@ -198,7 +221,8 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   tasks.spawn(probe_disk_after_errors(*chunks, node));
   tasks.spawn(follow_position_count(node, network_changed, count_positions));
   tasks.spawn(trim_memory_periodically(loop));
-  tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName));
+  tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName, departure,
+                                 is_returning));
   if (config.advertise) {
     tasks.spawn(
         follow_advertised_name(loop, node, *config.advertise, options.routing.advertised_endpoint));

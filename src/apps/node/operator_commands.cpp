@@ -46,12 +46,24 @@ std::string describe_backlog(const ReportedStatus& status) {
 }
 
 std::string describe_leave_result(const ReportedStatus& status) {
-  if (!status.is_leaving) return "The node takes part in the network again.";
   return status.is_safe_to_switch_off
              ? "Other nodes hold all of this node's chunks. It is safe to switch it off and delete "
                "its data directory."
              : "Other nodes hold all of this node's intact chunks, so you can switch it off. Its "
                "damaged chunks may have no other copy.";
+}
+
+Result<CommandOutput> wait_for_return(const StatusClient& client, Duration timeout) {
+  ASSIGN_OR_RETURN(
+      const ReportedStatus status,
+      client.wait_for_status(std::min(timeout, kMaxBlockedDuration),
+                             [](const ReportedStatus& polled) { return !polled.is_leaving; }));
+  if (!status.is_leaving)
+    return CommandOutput{status.json, "The node takes part in the network again."};
+  return CommandOutput{status.json, "",
+                       Error{ErrorCode::kLedgerUnavailable,
+                             "the ledger has not recorded the node's return yet; keep the node "
+                             "running, and it takes part again as soon as it reaches the ledger"}};
 }
 
 }  // namespace
@@ -106,10 +118,10 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
   const auto start_time = std::chrono::steady_clock::now();
   RETURN_IF_ERROR(write_intent(config.data_directory / kIntentFileName,
                                options.is_cancellation ? kStayIntent : kLeaveIntent));
+  if (options.is_cancellation) return wait_for_return(client, options.timeout);
 
   // Only a check that began after this command counts. Release 0.2.0 reports no age.
   const auto is_done = [&](const ReportedStatus& status) {
-    if (options.is_cancellation) return !status.is_leaving;
     const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
     const Json handoff_age = status.json.value("intact_handoff_age_seconds", Json());
     if (options.ignores_damage && handoff_age.is_number())
@@ -122,8 +134,8 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
     ASSIGN_OR_RETURN(const ReportedStatus status,
                      client.wait_for_status(std::min(remaining, kProgressInterval), is_done));
     if (is_done(status)) return CommandOutput{status.json, describe_leave_result(status)};
-    // An offline node obtains no proofs. A cancellation needs none.
-    const bool is_offline = !options.is_cancellation && is_traffic_exhausted(status);
+    // An offline node obtains no proofs.
+    const bool is_offline = is_traffic_exhausted(status);
     const std::string state = status.is_safe_to_switch_off && !is_offline
                                   ? "leaving: checking the other holders again"
                                   : describe_state(status);

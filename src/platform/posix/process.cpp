@@ -23,6 +23,15 @@ void prepare_process() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void emulate_default_stop_signals() {
+  if (getpid() != 1) return;
+  for (const int signal_number : {SIGINT, SIGTERM}) {
+    struct sigaction action{};
+    sigaction(signal_number, nullptr, &action);
+    if (action.sa_handler == SIG_DFL) std::signal(signal_number, exit_by_signal);
+  }
+}
+
 uint64_t get_physical_memory_bytes() {
   return static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) *
          static_cast<uint64_t>(sysconf(_SC_PAGESIZE));

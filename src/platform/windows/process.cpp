@@ -92,6 +92,8 @@ SystemResult<> write_standard_stream(StandardStream stream, std::string_view byt
   return {};
 }
 
+void emulate_default_stop_signals() {}
+
 void exit_by_signal(int /*signal_number*/) { std::_Exit(static_cast<int>(STATUS_CONTROL_C_EXIT)); }
 
 void exit_if_pipe_is_broken() {

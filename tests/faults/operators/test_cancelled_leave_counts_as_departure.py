@@ -10,7 +10,7 @@ import pytest
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.formats import execute_sql
-from harness.programs import run_program, wait_until
+from harness.programs import build_command, run_json_command, run_program, wait_until
 
 
 @pytest.mark.slow
@@ -29,3 +29,20 @@ def test_cancelled_leave_counts_as_departure(stack, directory):
         run_program(*leave, "--cancel")
     time.sleep(8)
     assert_no_bug(list_departed_nodes(), "the node still counts as departed")
+
+
+def test_departed_node_takes_no_positions_until_ledger_records_its_return(stack, directory):
+    network = start_network(stack, directory, 8)
+    leave = ("larkspur-node", "leave", "--data-dir", network.get_data_directory(7))
+    run_program(*leave)
+    query = "SELECT node_id FROM nodes WHERE has_departed = 1"
+    wait_until(lambda: network.query_books(query), 30, "the ledger records the departure")
+    network.ledgers[0].kill()
+
+    outcome = run_json_command(build_command(*leave, "--cancel", "--timeout", "6s"))
+    assert network.fetch_node_status(7)["positions"] == []
+    assert outcome.get_error_code() == "ledger_unavailable"
+
+    network.ledgers[0].start()
+    wait_until(lambda: network.fetch_node_status(7)["positions"], 60, "the node has positions")
+    assert not network.query_books(query)
