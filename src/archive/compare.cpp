@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/piece_window.hpp"
+#include "archive/system_files.hpp"
 #include "core/async.hpp"
 
 namespace larkspur {
@@ -47,7 +48,9 @@ class TreeComparison {
     CO_ASSIGN_OR_RETURN(auto stored, co_await cursor.read_next());
     while (local || stored) {
       const int order = compare_positions(local, stored);
-      CO_RETURN_IF_ERROR(co_await compare_next(order, local, stored));
+      if (order <= 0 || !skip_system_metadata(cursor, *stored)) {
+        CO_RETURN_IF_ERROR(co_await compare_next(order, local, stored));
+      }
       if (order <= 0) {
         CO_ASSIGN_OR_RETURN(local, co_await walker.read_next());
       }
@@ -98,6 +101,7 @@ class TreeComparison {
                      fmt::format("has {} bytes, but {} in the upload", local.size, size));
       co_return {};
     }
+    if (local.size == 0 && visit_piece_) co_await visit_piece_(local, 0, {});
     const auto file = std::make_shared<OpenFile>(local, stored.path);
     LeafCursor pieces(reader_, stored.entry);
     while (!file->differs) {

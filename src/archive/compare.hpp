@@ -7,6 +7,7 @@
 namespace larkspur {
 
 // Receives the bytes of a file that were read from its device, concurrently and in any order.
+// An empty file has one empty piece.
 using PieceVisitor = std::function<Task<>(const SourceEntry& file, uint64_t offset, Payload bytes)>;
 
 // Rereads the whole source from its device and returns the paths whose presence, type, content or

@@ -1,6 +1,5 @@
 #include "archive/omission.hpp"
 
-#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -29,6 +28,8 @@ std::string describe_reason(const Omission& omission) {
                          omission.link_target);
     case OmissionReason::kHome:
       return "is the home of this command, with its secret";
+    case OmissionReason::kSystemMetadata:
+      return "is metadata of an operating system";
   }
   std::unreachable();
 }
@@ -38,7 +39,8 @@ std::string describe_reason(const Omission& omission) {
 std::string_view get_omission_name(OmissionReason reason) {
   constexpr std::array kNames = {
       "excluded",          "special_file",  "system_directory", "external_link",
-      "empty_mount_point", "repeated_name", "reparse_point",    "home"};
+      "empty_mount_point", "repeated_name", "reparse_point",    "home",
+      "system_metadata"};
   return kNames.at(std::to_underlying(reason));
 }
 
@@ -48,23 +50,6 @@ std::string describe_omission(const Omission& omission) {
   return fmt::format("{} ({}{} file{}, {})", text, omission.is_lower_bound ? "at least " : "",
                      omission.file_count, omission.file_count == 1 ? "" : "s",
                      format_size(omission.size));
-}
-
-bool is_system_name(std::string_view name) {
-  constexpr std::array kNames = {
-      "$RECYCLE.BIN",    "$Recycle.Bin",    ".DS_Store",  ".DocumentRevisions-V100",
-      ".Spotlight-V100", ".TemporaryItems", ".fseventsd", "System Volume Information",
-      "lost+found"};
-  return name.starts_with(".Trash") || std::ranges::count(kNames, name) > 0;
-}
-
-bool is_drive_metadata(std::string_view path) {
-  const std::string_view first_name = path.substr(0, path.find('/'));
-  const std::string_view last_name = path.substr(path.rfind('/') + 1);
-  const bool has_user_files =
-      first_name.starts_with(".Trash") || first_name.starts_with('$') || first_name == "lost+found";
-  return is_system_name(first_name) && (!has_user_files || last_name == "desktop.ini" ||
-                                        last_name.starts_with("._") || last_name == ".DS_Store");
 }
 
 }  // namespace larkspur

@@ -11,10 +11,11 @@ enum class OmissionReason {
   kSpecialFile,      // A device, FIFO or socket.
   kSystemDirectory,  // Unreadable, and is_system_name holds.
   kExternalLink,     // The symbolic link is saved, but its target is outside the tree.
-  kEmptyMountPoint,  // Designated by the system, or at the level of another mounted drive.
+  kEmptyMountPoint,  // Designated by the system, used before, or beside a mounted drive.
   kRepeatedName,  // Its directory lists the name again, and only one of the entries can be opened.
   kReparsePoint,  // An NTFS driver shows an entry that it cannot read as a symbolic link.
   kHome,          // The client's home, which the command itself changes.
+  kSystemMetadata,  // See is_system_metadata.
 };
 
 // A part of a source that an upload does not contain.
@@ -33,11 +34,5 @@ struct Omission {
 std::string_view get_omission_name(OmissionReason reason);
 // Returns one line, in which names are not escaped.
 std::string describe_omission(const Omission& omission);
-
-// Returns whether an operating system creates entries of this name on a drive for its own use.
-bool is_system_name(std::string_view name);
-// Returns whether `path`, relative to the root of a drive, is one of the files in which an
-// operating system describes that very drive. Deleted and recovered files are not.
-bool is_drive_metadata(std::string_view path);
 
 }  // namespace larkspur

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "archive/link.hpp"
 #include "archive/path_patterns.hpp"
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
@@ -105,6 +106,22 @@ std::string get_output_name(std::string_view name, const NameLimits& limits) {
   size_t size = kMaxNameLength - suffix.size();
   while (size > 0 && is_continuation_byte(output_name[size])) --size;
   return output_name.substr(0, size) + suffix;
+}
+
+std::vector<std::string> list_output_paths(const std::string& path) {
+  using enum platform::NameRules;
+  std::vector<std::string> paths;
+  for (const auto rules : {kAnyBytes, kWindowsCharacters, kWindows}) {
+    for (const NameUnit unit : {NameUnit::kUtf16, NameUnit::kByte}) {
+      std::string output_path;
+      for (const std::string& name : split_path(path)) {
+        output_path +=
+            (output_path.empty() ? "" : "/") + get_output_name(name, NameLimits{rules, unit});
+      }
+      paths.push_back(output_path);
+    }
+  }
+  return paths;
 }
 
 Result<NameLimits> probe_name_limits(const File& directory) {

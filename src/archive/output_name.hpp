@@ -25,6 +25,8 @@ struct NameLimits {
 std::string get_output_name(std::string_view name, platform::NameRules rules);
 // As above, and a name that is too long loses its middle to '~' and a hash.
 std::string get_output_name(std::string_view name, const NameLimits& limits);
+// Returns each form that `get` may have given `path` on some drive.
+std::vector<std::string> list_output_paths(const std::string& path);
 // Returns whether every file system stores `name` unchanged.
 inline bool is_portable_name(std::string_view name) {
   return get_output_name(name, NameLimits()) == name;

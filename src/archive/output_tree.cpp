@@ -86,7 +86,6 @@ Result<std::shared_ptr<OutputTree>> OutputTree::open(StagingArea staging) {
   return tree;
 }
 
-// A user who may not open the device relies on the driver's own report to sync_file.
 Result<> OutputTree::open_device(const File& directory, bool evicts_cache) {
   if (!platform::get_file_system_traits(directory.get_handle()).has_user_space_driver) return {};
   ASSIGN_OR_RETURN(const platform::FileStatus status, directory.get_status());
@@ -96,7 +95,10 @@ Result<> OutputTree::open_device(const File& directory, bool evicts_cache) {
   const auto path = platform::find_mounted_device(directory.get_handle());
   if (!path) return {};
   Result<File> device = File::open(*path, FileAccess::kReadRegular);
-  if (!device) return {};
+  if (!device) {
+    unchecked_device_ = path;
+    return {};
+  }
   const File& file = item->second.emplace(*std::move(device));
   return evicts_cache ? evict_pages(file) : Result<>();
 }
@@ -202,6 +204,7 @@ Result<> OutputTree::examine_published(Target& target) const {
       describe_failure(platform::get_status(path, platform::FollowLink::kNo), "examine", path));
   if (status.type != platform::FileType::kRegular) return make_conflict_error(target.path);
   if (status.size == target.size) {
+    platform::remove_claim(location.directory.get_handle(), location.name);
     if (target.size == 0) return {};
     ASSIGN_OR_RETURN(const File file, open_published(target.path, FileAccess::kReadRegular));
     return evict_pages(file);
@@ -212,7 +215,7 @@ Result<> OutputTree::examine_published(Target& target) const {
   ASSIGN_OR_RETURN(const File partial, open_partial(target, FileAccess::kReadRegular));
   ASSIGN_OR_RETURN(const platform::FileStatus partial_status, partial.get_status());
   if (partial_status.size != target.size) return make_conflict_error(target.path);
-  // An earlier run was killed in platform::rename_child, which had only reserved the name.
+  // A release up to 0.3.0 was killed after it had reserved the name with an empty file.
   target.is_published = false;
   return remove_path(path);
 }
@@ -323,6 +326,11 @@ Result<> OutputTree::publish_partial(const TargetPointer& target) {
     RETURN_IF_ERROR(copy_to_other_drive(target));
     RETURN_IF_ERROR(publish_partial(target));
     return remove_path(partial.get_path());
+  }
+  if (!result && result.error() == std::errc::operation_in_progress) {
+    return make_error(ErrorCode::kBusy,
+                      "an unfinished `get` of other content has claimed '{}'; repeat that one, or delete the hidden '.claim' directory beside it to abandon it",
+                      location.get_path().string());
   }
   if (!result && is_absent(partial.get_path())) {
     return make_error(ErrorCode::kIoError,

@@ -110,6 +110,10 @@ class OutputTree {
   // may run meanwhile.
   Result<bool> remove_staging() { return staging_.release_ownership(); }
   std::vector<std::string> list_warnings() { return metadata_writer_.list_warnings(); }
+  // See RestoreResult. No other call may run meanwhile.
+  const std::optional<std::filesystem::path>& get_unchecked_device() const {
+    return unchecked_device_;
+  }
 
  private:
   // A name in an open directory.
@@ -147,6 +151,7 @@ class OutputTree {
   mutable std::set<std::filesystem::path> sibling_partials_;  // Those outside the StagingArea.
   std::mutex sync_mutex_;
   std::map<uint64_t, std::optional<File>> devices_;  // Of FUSE drivers, by file system id.
+  std::optional<std::filesystem::path> unchecked_device_;
   Result<> drive_outcome_;
   std::atomic<bool> has_drive_failed_ = false;
 };

@@ -1,10 +1,11 @@
 #include "archive/restore.hpp"
 
+#include "archive/finished_output.hpp"
 #include "archive/link_target.hpp"
-#include "archive/omission.hpp"
 #include "archive/output_tree.hpp"
 #include "archive/piece_window.hpp"
 #include "archive/sparse_size.hpp"
+#include "archive/system_files.hpp"
 #include "core/async.hpp"
 #include "platform/process.hpp"
 
@@ -314,6 +315,7 @@ class Restorer {
     CO_RETURN_IF_ERROR(co_await finish_directories(is_complete));
     CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::sync_all));
     std::ranges::move(output_->list_warnings(), std::back_inserter(summary_.warnings));
+    summary_.unchecked_device = output_->get_unchecked_device();
     if (renamed_count_ > 0) {
       const RenamedPath& first = summary_.renamed.front();
       summary_.warnings.push_back(
@@ -391,6 +393,12 @@ Task<Result<RestoreResult>> restore_tree(ArchiveReader& reader, Entry root,
   StagingRequest request{std::move(output_path), root, totals, options.is_update, options.argument,
                          options.selection};
   auto output = co_await open_output(reader.get_loop(), request);
+  if (!output && output.error().code == ErrorCode::kAlreadyExists &&
+      options.confirms_finished_output) {
+    CO_ASSIGN_OR_RETURN(request.is_update,
+                        co_await is_finished_output(reader, root, request.output_path, options));
+    if (request.is_update) output = co_await open_output(reader.get_loop(), request);
+  }
   if (!output && output.error().code == ErrorCode::kDiskFull) {
     request.totals.size -=
         std::min(totals.size, co_await sum_zero_pieces(reader, root, options.included));

@@ -11,6 +11,11 @@ namespace larkspur {
 struct RestoreOptions {
   // Adds to an existing output. An existing file is kept, and is a failure if its content differs.
   bool is_update = false;
+  // Treats an output for which is_finished_output holds as with `is_update`, because the run that
+  // has written it may have been killed before it could report that.
+  bool confirms_finished_output = false;
+  // The name of the directories that on_files_restored creates or changes.
+  std::string added_name{};
   PathPatterns included;
   // The small files that may exist with other content, if `is_extension` holds for that.
   PathPatterns kept;
@@ -41,6 +46,9 @@ struct RestoreResult {
   // The regular files that are complete, and those of them that were so before this run.
   uint64_t file_count = 0;
   uint64_t existing_file_count = 0;
+  // A device behind a FUSE driver that this user cannot open. The driver reports a failed write to
+  // only one program, so the files may be damaged although no call has failed.
+  std::optional<std::filesystem::path> unchecked_device;
 };
 
 // Durably writes `root` to `output_path`, or resumes an earlier attempt. An error, such as a full

@@ -1,5 +1,7 @@
 #include "archive/same_content.hpp"
 
+#include "archive/system_files.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -46,6 +48,28 @@ Task<Result<bool>> has_same_bytes(ArchiveReader& reader, const Entry& left, cons
   co_return left_tail == right_tail;
 }
 
+// System metadata changes the time and the totals of its directory.
+bool has_same_metadata(const TreeEntry& left, const TreeEntry& right) {
+  const Metadata& first = left.entry.metadata;
+  const Metadata& second = right.entry.metadata;
+  if (left.path != right.path || first.type != second.type) return false;
+  if (first.type == EntryType::kDirectory) return left.depth == 0 || first.mode == second.mode;
+  return left.entry.get_totals() == right.entry.get_totals() &&
+         (left.depth == 0 || first == second);
+}
+
+// Returns the next entry of `cursor` that has the path of `counterpart` or is no system metadata.
+Task<Result<std::optional<TreeEntry>>> read_comparable(
+    TreeCursor& cursor, const std::optional<TreeEntry>& counterpart) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(auto item, co_await cursor.read_next());
+    if (!item || (counterpart && item->path == counterpart->path) ||
+        !skip_system_metadata(cursor, *item)) {
+      co_return item;
+    }
+  }
+}
+
 }  // namespace
 
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right) {
@@ -53,16 +77,12 @@ Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry rig
   TreeCursor left_cursor(reader, std::move(left));
   TreeCursor right_cursor(reader, std::move(right));
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto left_item, co_await left_cursor.read_next());
     CO_ASSIGN_OR_RETURN(const auto right_item, co_await right_cursor.read_next());
+    CO_ASSIGN_OR_RETURN(const auto left_item, co_await read_comparable(left_cursor, right_item));
     if (!left_item || !right_item) co_return !left_item && !right_item;
     const Entry& first = left_item->entry;
     const Entry& second = right_item->entry;
-    if (left_item->path != right_item->path || first.metadata.type != second.metadata.type ||
-        first.get_totals() != second.get_totals() ||
-        (left_item->depth > 0 && first.metadata != second.metadata)) {
-      co_return false;
-    }
+    if (!has_same_metadata(*left_item, *right_item)) co_return false;
     if (first.metadata.type != EntryType::kFile || has_same_slices(first, second)) continue;
     CO_ASSIGN_OR_RETURN(const bool is_same, co_await has_same_bytes(reader, first, second));
     if (!is_same) co_return false;

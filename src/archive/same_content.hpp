@@ -5,8 +5,9 @@
 namespace larkspur {
 
 // Returns whether two stored entries of one secret are equal but for their own names, modes and
-// times, even if their tails are packed differently. Before it returns true, it has read the chunks
-// of `left` that `right` does not share, so a lost one is an error.
+// times, the times of directories, and system metadata that only `left` has, even if their tails
+// are packed differently. Before it returns true, it has read the chunks of `left` that `right`
+// does not share, so a lost one is an error.
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right);
 
 }  // namespace larkspur

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/link.hpp"
+#include "archive/system_files.hpp"
 #include "core/async.hpp"
 #include "core/hash.hpp"
 
@@ -21,10 +22,11 @@ std::string find_inner_path(const std::filesystem::path& root,
 
 }  // namespace
 
-SourceWalker::SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode)
+SourceWalker::SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode,
+                           MountPointLog mount_points)
     : loop_(loop),
-      traversal_(
-          std::make_shared<SourceTraversal>(snapshot.get_root(), snapshot.get_excluded(), mode)) {}
+      traversal_(std::make_shared<SourceTraversal>(snapshot.get_root(), snapshot.get_excluded(),
+                                                   mode, std::move(mount_points))) {}
 
 Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
   if (batch_.empty()) {
@@ -59,7 +61,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
   SourceSnapshot snapshot;
   snapshot.root_ = std::move(root);
   snapshot.excluded_ = std::move(excluded);
-  SourceWalker walker(loop, snapshot, WalkMode::kInspect);
+  SourceWalker walker(loop, snapshot, WalkMode::kInspect, MountPointLog(home));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) break;

@@ -16,7 +16,8 @@ namespace larkspur {
 class SourceSnapshot {
  public:
   // The error for unreadable entries names all of them, up to a limit, so that a user can mend them
-  // at once and before anything is paid. The directory `home` is omitted if it is in the tree.
+  // at once and before anything is paid. The directory `home` has the MountPointLog, and is
+  // omitted if it is in the tree.
   static Task<Result<SourceSnapshot>> scan_tree(EventLoop& loop, std::filesystem::path root,
                                                 PathPatterns excluded = {},
                                                 std::filesystem::path home = {},
@@ -63,7 +64,8 @@ class SourceSnapshot {
 class SourceWalker {
  public:
   // Walks the present state of the tree of `snapshot`, without the paths that it excludes.
-  SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode = WalkMode::kList);
+  SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode = WalkMode::kList,
+               MountPointLog mount_points = MountPointLog());
 
   // Returns nullopt at the end.
   Task<Result<std::optional<SourceEntry>>> read_next();

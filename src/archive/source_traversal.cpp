@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "archive/link.hpp"
+#include "archive/system_files.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -28,6 +29,27 @@ SystemResult<std::vector<std::string>> list_stored_names(const fs::path& path) {
     for (std::string& name : names) name = normalize_unicode(name);
   }
   return names;
+}
+
+void count_files(const fs::path& path, FollowLink follow_link, Omission& omission,
+                 uint64_t& visited_count) {
+  const auto status = platform::get_status(path, follow_link);
+  if (status && status->type == FileType::kRegular) {
+    ++omission.file_count;
+    omission.size += status->size;
+  }
+  if (!status) omission.is_lower_bound = true;
+  if (!status || status->type != FileType::kDirectory) return;
+  const auto names = visited_count < kMaxOmittedEntryCount
+                         ? list_stored_names(path)
+                         : platform::make_failure(std::errc::value_too_large);
+  if (!names) {
+    omission.is_lower_bound = true;
+    return;
+  }
+  visited_count += names->size();
+  for (const std::string& name : *names)
+    count_files(path / name, FollowLink::kNo, omission, visited_count);
 }
 
 }  // namespace
@@ -69,13 +91,20 @@ SourceFindings SourceTraversal::take_findings() {
 void SourceTraversal::find_mount_levels() {
   for (const fs::path& path : platform::list_mount_points()) {
     const fs::path relative = path.lexically_relative(*canonical_root_);
-    if (relative.empty() || relative == "." || *relative.begin() == "..") continue;
+    if (relative.empty() || *relative.begin() == "..") continue;
+    mount_points_.add_path(path);
+    if (relative == ".") continue;
     // The walk cannot enter a parent that cannot be examined either.
     if (const auto parent = platform::get_status(path.parent_path(), FollowLink::kNo)) {
       mount_levels_.emplace(std::distance(relative.begin(), relative.end()),
                             parent->file_system_id);
     }
   }
+}
+
+bool SourceTraversal::is_known_mount_point(const SourceEntry& directory) const {
+  const fs::path path = (*canonical_root_ / directory.relative_path).make_preferred();
+  return platform::is_designated_mount_point(path) || mount_points_.contains(path);
 }
 
 Result<> SourceTraversal::visit_root() {
@@ -101,6 +130,7 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
     add_omission(entry, OmissionReason::kExcluded);
     return {};
   }
+  if (!is_root && omit_system_metadata(entry, status)) return {};
   if (!status) return handle_unreadable(entry, status.error());
   if (status->type == FileType::kSpecial) {
     add_omission(entry, OmissionReason::kSpecialFile);
@@ -125,17 +155,41 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
   return {};
 }
 
+bool SourceTraversal::omit_system_metadata(const SourceEntry& entry,
+                                           const SystemResult<platform::FileStatus>& status) {
+  const std::string& name = entry.metadata.name;
+  if (!may_be_system_metadata(name)) return false;
+  // The system may have removed the entry since its directory was listed.
+  if (!status) return status.error() == std::errc::no_such_file_or_directory;
+  if (status->type != FileType::kRegular && status->type != FileType::kDirectory) return false;
+  // Without the entry that it would describe, the file may be the user's.
+  if (name.starts_with(kAppleDoublePrefix) &&
+      is_absent(fs::path(entry.path).replace_filename(name.substr(kAppleDoublePrefix.size())))) {
+    return false;
+  }
+  const EntryType type =
+      status->type == FileType::kRegular ? EntryType::kFile : EntryType::kDirectory;
+  if (!is_system_metadata(name, type, 0)) return false;
+  Omission omission{entry.relative_path, OmissionReason::kSystemMetadata, ""};
+  // Every walk must reach the same decision, so this count has a limit of its own.
+  uint64_t visited_count = 0;
+  count_files(entry.path, FollowLink::kNo, omission, visited_count);
+  if (!is_system_metadata(name, type, omission.size)) return false;
+  if (mode_ == WalkMode::kInspect) findings_.system_metadata.push_back(std::move(omission));
+  return true;
+}
+
 SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
                                               const platform::FileStatus& status) {
   Metadata& metadata = entry.metadata;
   metadata.mode = status.mode;
   metadata.modification_time = {status.modification_time.seconds,
                                 status.modification_time.nanoseconds};
-  entry.fingerprint = compute_fingerprint(entry.path, status);
   if (status.type == FileType::kDirectory) {
     metadata.type = EntryType::kDirectory;
     return enter_directory(entry, status.file_system_id);
   }
+  entry.fingerprint = compute_fingerprint(entry.path, status);
   if (status.type == FileType::kSymbolicLink) {
     metadata.type = EntryType::kSymbolicLink;
     ASSIGN_OR_RETURN(metadata.link_target, platform::read_symbolic_link(entry.path));
@@ -175,7 +229,7 @@ void SourceTraversal::inspect_link(const SourceEntry& link) {
   }
 }
 
-SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64_t file_system_id) {
+SystemResult<> SourceTraversal::enter_directory(SourceEntry& entry, uint64_t file_system_id) {
   ASSIGN_OR_RETURN(auto names, list_stored_names(entry.path));
   std::ranges::sort(names, std::greater());
   const std::string prefix = entry.depth == 0 ? "" : entry.relative_path + "/";
@@ -191,7 +245,7 @@ SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64
     if (std::ranges::all_of(names, is_system_name)) {
       if (file_system_id == parent_id &&
           std::ranges::none_of(split_path(entry.relative_path), is_system_name) &&
-          platform::is_designated_mount_point(*canonical_root_ / entry.relative_path)) {
+          is_known_mount_point(entry)) {
         findings_.omissions.push_back({entry.relative_path, OmissionReason::kEmptyMountPoint, ""});
       } else {
         empty_directories_.emplace_back(Level(entry.depth, file_system_id), entry.relative_path);
@@ -199,7 +253,21 @@ SystemResult<> SourceTraversal::enter_directory(const SourceEntry& entry, uint64
     }
   }
   stack_.push_back({entry.path, prefix, std::move(names), file_system_id});
+  entry.fingerprint = compute_directory_fingerprint(entry, stack_.back());
   return {};
+}
+
+// A directory's times and size also change with the entries that the walk omits, so its names take
+// their place. An entry that is left out here but not omitted has a fingerprint of its own.
+uint64_t SourceTraversal::compute_directory_fingerprint(const SourceEntry& entry,
+                                                        const Directory& directory) const {
+  std::string text = fmt::format("{} {}", entry.metadata.mode, entry.path);
+  for (const std::string& name : directory.remaining_names) {
+    if (may_be_system_metadata(name) || excluded_.matches(directory.relative_prefix + name, true))
+      continue;
+    text.append(1, '\0').append(name);
+  }
+  return std::hash<std::string>()(text);
 }
 
 Result<> SourceTraversal::handle_unreadable(const SourceEntry& entry, std::error_code error) {
@@ -245,27 +313,7 @@ void SourceTraversal::add_omission(const SourceEntry& entry, OmissionReason reas
   findings_.omissions.push_back({entry.relative_path, reason, entry.metadata.link_target});
   count_files(entry.path,
               reason == OmissionReason::kExternalLink ? FollowLink::kYes : FollowLink::kNo,
-              findings_.omissions.back());
-}
-
-void SourceTraversal::count_files(const fs::path& path, FollowLink follow_link,
-                                  Omission& omission) {
-  const auto status = platform::get_status(path, follow_link);
-  if (status && status->type == FileType::kRegular) {
-    ++omission.file_count;
-    omission.size += status->size;
-  }
-  if (!status) omission.is_lower_bound = true;
-  if (!status || status->type != FileType::kDirectory) return;
-  const auto names = omitted_entry_count_ < kMaxOmittedEntryCount
-                         ? list_stored_names(path)
-                         : platform::make_failure(std::errc::value_too_large);
-  if (!names) {
-    omission.is_lower_bound = true;
-    return;
-  }
-  omitted_entry_count_ += names->size();
-  for (const std::string& name : *names) count_files(path / name, FollowLink::kNo, omission);
+              findings_.omissions.back(), omitted_entry_count_);
 }
 
 }  // namespace larkspur

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "archive/mount_point_log.hpp"
 #include "archive/omission.hpp"
 #include "archive/path_patterns.hpp"
 #include "archive/source_file.hpp"
@@ -25,6 +26,8 @@ enum class WalkMode {
 struct SourceFindings {
   // An omitted directory stands for all of its entries.
   std::vector<Omission> omissions;
+  // The omissions with the reason kSystemMetadata, which are not among `omissions`.
+  std::vector<Omission> system_metadata;
   std::vector<std::string> empty_directories;  // The shallowest first.
   std::vector<std::string> dangling_links;
   // The full path of a file whose reads come through a cache that cannot be bypassed.
@@ -36,8 +39,12 @@ struct SourceFindings {
 // root is resolved if it is a symbolic link. Blocks.
 class SourceTraversal {
  public:
-  SourceTraversal(std::filesystem::path root, PathPatterns excluded, WalkMode mode)
-      : root_(std::move(root)), excluded_(std::move(excluded)), mode_(mode) {}
+  SourceTraversal(std::filesystem::path root, PathPatterns excluded, WalkMode mode,
+                  MountPointLog mount_points)
+      : root_(std::move(root)),
+        excluded_(std::move(excluded)),
+        mode_(mode),
+        mount_points_(std::move(mount_points)) {}
 
   // Returns no entries at the end.
   Result<std::vector<SourceEntry>> read_batch();
@@ -61,21 +68,26 @@ class SourceTraversal {
   // omitted.
   Result<> visit_entry(SourceEntry entry);
   platform::SystemResult<> examine_entry(SourceEntry& entry, const platform::FileStatus& status);
-  platform::SystemResult<> enter_directory(const SourceEntry& entry, uint64_t file_system_id);
+  platform::SystemResult<> enter_directory(SourceEntry& entry, uint64_t file_system_id);
+  uint64_t compute_directory_fingerprint(const SourceEntry& entry,
+                                         const Directory& directory) const;
+  // Returns whether `entry` is system metadata, and adds it to the findings then.
+  bool omit_system_metadata(const SourceEntry& entry,
+                            const platform::SystemResult<platform::FileStatus>& status);
   Result<> handle_unreadable(const SourceEntry& entry, std::error_code error);
   Result<> check_all_readable() const;
 
   void find_mount_levels();
+  bool is_known_mount_point(const SourceEntry& directory) const;
   platform::SystemResult<> inspect_file(SourceEntry& file, uint64_t file_system_id);
   void inspect_link(const SourceEntry& link);
   bool is_external_link(const SourceEntry& link) const;
   void add_omission(const SourceEntry& entry, OmissionReason reason);
-  void count_files(const std::filesystem::path& path, platform::FollowLink follow_link,
-                   Omission& omission);
 
   std::filesystem::path root_;
   PathPatterns excluded_;
   WalkMode mode_;
+  MountPointLog mount_points_;
   std::optional<std::filesystem::path> canonical_root_;
   uint64_t entry_count_ = 0;
   std::vector<Directory> stack_;

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "archive/link.hpp"
-#include "archive/omission.hpp"
 #include "archive/output_name.hpp"
+#include "archive/system_files.hpp"
 #include "core/hash.hpp"
 #include "core/units.hpp"
 

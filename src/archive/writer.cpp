@@ -3,6 +3,7 @@
 #include "archive/read_log.hpp"
 #include "archive/tree_writer.hpp"
 #include "core/async.hpp"
+#include "core/scope_exit.hpp"
 
 namespace larkspur {
 namespace {
@@ -34,11 +35,28 @@ Result<ChunkInput> read_pieces(const std::vector<FilePiece>& pieces, size_t tota
   return input;
 }
 
-Result<PayloadBuffer> read_stream_piece(const File& input) {
+struct Stream {
+  std::shared_ptr<const File> input;
+  std::optional<uint64_t> expected_size;
+  // Blocks, after the last byte. Fails if the stream is incomplete.
+  std::function<Result<>()> check_end = [] { return Result<>(); };
+};
+
+Result<> check_exit_status(const platform::ChildProcess& process, const std::string& program) {
+  ASSIGN_OR_RETURN(const auto status,
+                   describe_failure(process.wait_for_exit(), "wait for", program));
+  if (status.number == 0) return {};
+  return make_error(
+      ErrorCode::kSourceUnreadable, "the command '{}' {} {}, so its output is not saved", program,
+      status.is_signal ? "was killed by signal" : "exited with status", status.number);
+}
+
+Result<PayloadBuffer> read_stream_piece(const Stream& stream) {
   PayloadBuffer buffer(kPieceSize);
-  const auto count = input.read(buffer.get_span());
+  const auto count = stream.input->read(buffer.get_span());
   if (!count) return make_error(ErrorCode::kSourceUnreadable, "{}", count.error().message);
   if (*count == kPieceSize) return buffer;
+  RETURN_IF_ERROR(stream.check_end());
   PayloadBuffer last_piece(*count);
   std::ranges::copy(buffer.get_span().first(*count), last_piece.get_span().begin());
   return last_piece;
@@ -75,29 +93,30 @@ Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSna
   co_return link;
 }
 
-Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer,
-                              std::shared_ptr<const File> input, std::string name,
-                              std::optional<uint64_t> expected_size) {
+Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer, Stream stream,
+                              std::string name) {
+  const std::string description = stream.input->get_path().string();
+  const std::optional<uint64_t> expected_size = stream.expected_size;
   co_await writer.add_entry({.name = std::move(name), .mode = 0644}, 0, 0, nullptr);
   bool is_first_piece = true;
   uint64_t total_size = 0;
   for (uint32_t size = kPieceSize; size == kPieceSize; is_first_piece = false) {
     CO_ASSIGN_OR_RETURN(PayloadBuffer piece,
                         co_await run_offloaded(loop, WorkKind::kBlockingIo,
-                                               [input] { return read_stream_piece(*input); }));
+                                               [stream] { return read_stream_piece(stream); }));
     size = piece.get_span().size();
     if (size == 0 && is_first_piece) {
       co_return make_error(
           ErrorCode::kSourceUnreadable,
           "{} is empty, as if the command that writes it had failed; nothing was saved",
-          input->get_path().string());
+          description);
     }
     total_size += size;
     if (expected_size &&
         (size < kPieceSize ? total_size != *expected_size : total_size > *expected_size)) {
       co_return make_error(ErrorCode::kSourceChanged, "{} has {}{} bytes, but --size is {}",
-                           input->get_path().string(), size < kPieceSize ? "" : "at least ",
-                           total_size, *expected_size);
+                           description, size < kPieceSize ? "" : "at least ", total_size,
+                           *expected_size);
     }
     if (size > 0) co_await writer.add_stream_piece(std::move(piece));
   }
@@ -119,7 +138,24 @@ Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File
                                 std::string name, std::optional<uint64_t> expected_size) {
   TreeWriter writer(context, nullptr);
   co_return co_await writer.run_task(
-      add_stream(context.loop, writer, std::move(input), std::move(name), expected_size));
+      add_stream(context.loop, writer, {std::move(input), expected_size}, std::move(name)));
+}
+
+Task<Result<Link>> write_command_output(WriteContext context, platform::CommandLine command_line,
+                                        std::string name, std::optional<uint64_t> expected_size) {
+  const std::string& program = command_line.front();
+  auto started = platform::start_piped_process(command_line);
+  if (!started) {
+    co_return make_error(ErrorCode::kSourceUnreadable, "cannot run the command '{}': {}", program,
+                         started.error().message());
+  }
+  const std::shared_ptr<const platform::ChildProcess> process = std::move(started->process);
+  const ScopeExit stop_process([&] { process->request_exit(); });
+  Stream stream{std::make_shared<File>(std::move(started->output), "the output of " + program),
+                expected_size, [process, program] { return check_exit_status(*process, program); }};
+  TreeWriter writer(context, nullptr);
+  co_return co_await writer.run_task(
+      add_stream(context.loop, writer, std::move(stream), std::move(name)));
 }
 
 uint64_t estimate_max_chunk_count(const SourceSnapshot& snapshot) {

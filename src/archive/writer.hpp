@@ -7,6 +7,7 @@
 #include "archive/link.hpp"
 #include "archive/source.hpp"
 #include "core/file.hpp"
+#include "platform/child_process.hpp"
 
 // Stores a file, tree or stream as encrypted chunks. The chunks depend only on the source, the key
 // and the variants that are paid, so a retry produces the same ones.
@@ -27,6 +28,11 @@ Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapsh
 // storing the root, if its size is not `expected_size`.
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,
                                 std::string name, std::optional<uint64_t> expected_size = {});
+// As write_stream, for the standard output of `command_line`. Returns kSourceUnreadable, without
+// storing the root, unless the command exits with 0. Any other end stops the command.
+Task<Result<Link>> write_command_output(WriteContext context, platform::CommandLine command_line,
+                                        std::string name,
+                                        std::optional<uint64_t> expected_size = {});
 
 // Returns a generous estimate of the number of chunks that write_tree stores, without reading a
 // file.

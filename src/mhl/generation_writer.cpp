@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "archive/path_patterns.hpp"
+#include "archive/system_files.hpp"
 #include "core/file.hpp"
 #include "core/units.hpp"
 #include "core/utf8.hpp"
@@ -109,16 +110,22 @@ void append_header(pugi::xml_node list, const History& history, const std::strin
     append_text(patterns, "pattern", pattern);
 }
 
+const char* choose_action(const TreeRecords& records, const std::string& path,
+                          const HashedFile& file) {
+  if (records.check_file(path, file) == CheckResult::kFailed) return "failed";
+  return records.is_in_history(path) ? "verified" : "original";
+}
+
 void append_file(pugi::xml_node element, const std::string& path, const HashedFile& file,
-                 const ExpectedHashes& expected, const std::string& date) {
+                 const char* action, const std::string& date) {
   pugi::xml_node path_element = append_text(element, "path", path);
   path_element.append_attribute("size") = std::to_string(file.size).c_str();
   path_element.append_attribute("lastmodificationdate") =
       format_utc_time(file.modification_time_s).c_str();
-  const char* action = find_mismatch(file, expected) ? "failed" : "verified";
   for (const auto& [format, hash] : file.hashes) {
+    if (!is_in_asc_schema(format)) continue;
     pugi::xml_node hash_element = append_text(element, get_format_name(format), hash);
-    hash_element.append_attribute("action") = expected.empty() ? "original" : action;
+    hash_element.append_attribute("action") = action;
     hash_element.append_attribute("hashdate") = date.c_str();
   }
 }
@@ -166,8 +173,9 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
   append_header(list, draft.history, date);
   if (!draft.file_paths.empty()) list.append_child("hashes");
   for (const std::string& path : draft.file_paths) {
-    append_file(list.last_child().append_child("hash"), path.substr(prefix_size),
-                tree.get_files().at(path), tree.find_expected_hashes(path), date);
+    const HashedFile& file = tree.get_files().at(path);
+    append_file(list.last_child().append_child("hash"), path.substr(prefix_size), file,
+                choose_action(tree.get_records(), path, file), date);
   }
   if (!draft.references.empty()) list.append_child("references");
   for (const Generation& reference : draft.references) {
@@ -195,10 +203,12 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
 
 Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::path& root,
                                              int64_t unix_time_s) {
-  if (!tree.get_histories().contains(""))
+  const TreeRecords& records = tree.get_records();
+  if (!records.get_histories().contains(""))
     RETURN_IF_ERROR(check_history_directory(root / kHistoryDirectoryName));
   std::map<std::string, Draft> drafts = {{"", start_draft({root})}};
-  for (const auto& [prefix, history] : tree.get_histories()) drafts[prefix] = start_draft(history);
+  for (const auto& [prefix, history] : records.get_histories())
+    drafts[prefix] = start_draft(history);
 
   WrittenGenerations written;
   for (const auto& [path, file] : tree.get_files()) {
@@ -206,7 +216,9 @@ Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::p
     Draft& draft = drafts.at(prefix);
     if (is_ignored(draft.ignore_rules, path.substr(prefix.size()))) continue;
     // The operating system keeps changing these, which would later count as damage.
-    if (is_drive_metadata(path) && tree.find_expected_hashes(path).empty()) continue;
+    if (is_drive_metadata(path) && !records.is_in_history(path)) continue;
+    // A new hash of this file would make the next check pass.
+    if (records.check_file(path, file) == CheckResult::kNotChecked) continue;
     (escape_text(path) == path ? draft.file_paths : written.omitted_paths).push_back(path);
   }
   // In reverse order, each history precedes those above it.

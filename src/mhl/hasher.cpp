@@ -1,18 +1,46 @@
 #include "mhl/hasher.hpp"
 
+#include <fmt/format.h>
 #include <openssl/evp.h>
 #include <xxhash.h>
 
+#include <algorithm>
+#include <bit>
 #include <memory>
 #include <utility>
 
 #include "core/bytes.hpp"
 #include "core/check.hpp"
+#include "core/unicode.hpp"
 
 namespace larkspur::mhl {
 namespace {
 
-constexpr std::array kFormatNames = {"c4", "md5", "sha1", "xxh128", "xxh3", "xxh64"};
+struct FormatName {
+  const char* name;
+  HashFormat format;
+  // Some programs print an xxHash as a number, without leading zeros.
+  size_t min_length;
+  size_t length;
+};
+
+// The first name of each format is that of ASC MHL. MHL 1.x defines <xxhash> as a decimal XXH32,
+// but some programs put XXH64 there.
+constexpr auto kFormatNames = std::to_array<FormatName>({
+    {"c4", HashFormat::kC4, 90, 90},
+    {"md5", HashFormat::kMd5, 32, 32},
+    {"sha1", HashFormat::kSha1, 40, 40},
+    {"sha256", HashFormat::kSha256, 64, 64},
+    {"sha512", HashFormat::kSha512, 128, 128},
+    {"xxh128", HashFormat::kXxh128, 27, 32},
+    {"xxh3", HashFormat::kXxh3, 11, 16},
+    {"xxh32", HashFormat::kXxh32, 1, 10},
+    {"xxh64", HashFormat::kXxh64, 11, 16},
+    {"xxhash", HashFormat::kXxh32, 1, 10},
+    {"xxhash", HashFormat::kXxh64, 11, 16},
+    {"xxhash64", HashFormat::kXxh64, 11, 16},
+    {"xxhash64be", HashFormat::kXxh64, 11, 16},
+});
 
 // A C4 id (SMPTE ST 2114) is a SHA-512 digest as 88 digits of base 58.
 std::string encode_c4(std::string digest) {
@@ -42,6 +70,14 @@ Hasher::Algorithm start_openssl_digest(const EVP_MD* type) {
                             nullptr);
             return digest;
           }};
+}
+
+Hasher::Algorithm start_xxh32() {
+  const std::shared_ptr<XXH32_state_t> state(XXH32_createState(), XXH32_freeState);
+  XXH32_reset(state.get(), 0);
+  return {
+      [state](std::string_view bytes) { XXH32_update(state.get(), bytes.data(), bytes.size()); },
+      [state] { return encode_big_endian(XXH32_digest(state.get())); }};
 }
 
 Hasher::Algorithm start_xxh64() {
@@ -79,6 +115,12 @@ Hasher::Algorithm start_algorithm(HashFormat format) {
       return start_xxh3(format == HashFormat::kXxh128);
     case HashFormat::kXxh64:
       return start_xxh64();
+    case HashFormat::kSha256:
+      return start_openssl_digest(EVP_sha256());
+    case HashFormat::kSha512:
+      return start_openssl_digest(EVP_sha512());
+    case HashFormat::kXxh32:
+      return start_xxh32();
   }
   std::unreachable();
 }
@@ -86,13 +128,29 @@ Hasher::Algorithm start_algorithm(HashFormat format) {
 }  // namespace
 
 const char* get_format_name(HashFormat format) {
-  return kFormatNames.at(std::to_underlying(format));
+  return std::ranges::find(kFormatNames, format, &FormatName::format)->name;
 }
 
-std::optional<HashFormat> find_format(std::string_view name) {
-  const auto index = std::ranges::find(kFormatNames, name) - kFormatNames.begin();
-  if (index == std::ssize(kFormatNames)) return std::nullopt;
-  return static_cast<HashFormat>(index);
+std::optional<Hashes::value_type> parse_hash(std::string_view name, std::string_view text) {
+  const std::string folded_name = fold_case(name);
+  for (const auto& [format_name, format, min_length, length] : kFormatNames) {
+    if (folded_name != format_name || text.size() < min_length || text.size() > length) continue;
+    if (format == HashFormat::kC4) return Hashes::value_type(format, text);
+    const auto digest = decode_hex(std::string(length - text.size(), '0').append(text));
+    if (digest) return Hashes::value_type(format, encode_hex(*digest));
+  }
+  return std::nullopt;
+}
+
+bool matches_hash(HashFormat format, const std::string& listed, const std::string& computed) {
+  if (format == HashFormat::kXxh32) {
+    return listed == "00" + computed ||
+           listed == fmt::format("{:010}", std::stoull(computed, nullptr, 16));
+  }
+  // <xxhash64> of MHL 1.x is little-endian, but programs disagree on that.
+  return listed == computed ||
+         (format == HashFormat::kXxh64 &&
+          listed == fmt::format("{:016x}", std::byteswap(std::stoull(computed, nullptr, 16))));
 }
 
 void Hasher::add_format(HashFormat format) { algorithms_.emplace(format, start_algorithm(format)); }

@@ -3,8 +3,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "core/result.hpp"
-#include "mhl/hasher.hpp"
+#include "mhl/hash_list.hpp"
 
 namespace larkspur::mhl {
 
@@ -22,13 +21,17 @@ struct Generation {
 struct History {
   std::filesystem::path root;
   std::vector<Generation> generations{};
-  // The earliest hash in each format that did not fail, by path as the generations spell it.
-  std::map<std::string, Hashes> files{};
+  // The earliest size, and hash in each format, that did not fail, by path as the generations spell
+  // it.
+  std::map<std::string, FileRecord> files{};
   // Those of the latest generation that has any, in the syntax of gitignore.
   std::vector<std::string> ignore_patterns{};
   // The generations of nested histories that any generation refers to, with paths below `root`.
-  std::vector<Generation> references{};
+  std::vector<ListReference> references{};
 };
+
+// Returns whether a file of this name is a generation or a list of MHL 1.x.
+bool has_list_name(std::string_view name);
 
 // Returns kCorruptData if a generation is malformed, or is not the one that the chain file names,
 // and if there is no chain file. Follows no symbolic link. Blocks.

@@ -29,14 +29,14 @@ SystemResult<> make_writable(const FileHandle& directory, const std::string& nam
 enum class Overwrite { kNo, kYes };
 
 // With Overwrite::kNo it fails with file_exists if `new_name` exists. Atomic, except on a file
-// system without an exclusive rename: there a crash may leave both names, or, on a share without
-// hard links, `new_name` as an empty file.
+// system without an exclusive rename: there a crash may leave both names. On a share without hard
+// links it may leave a hidden claim on `new_name`, and until the same rename is repeated, that of
+// another `old_name` fails with operation_in_progress.
 SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
                             const FileHandle& new_directory, const std::string& new_name,
                             Overwrite overwrite);
-// Precedes an exit that does not join the threads. Waits up to `timeout` for the calls of
-// rename_child that have created an empty `new_name`, and makes later ones of that kind fail.
-void finish_renames(std::chrono::milliseconds timeout);
+// Removes the claim directory that remains of a crash just after a rename_child to `name`.
+void remove_claim(const FileHandle& directory, const std::string& name);
 // Returns the names without "." and "..", in no particular order.
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does
@@ -45,7 +45,7 @@ bool decomposes_names(const FileHandle& directory);
 // Returns whether the system's configuration, a convention or its own attributes reserve the
 // directory `resolved_path` for mounting a drive.
 bool is_designated_mount_point(const std::filesystem::path& resolved_path);
-// Returns resolved paths. On Windows there are none, because a mount point is a link there.
+// Returns paths whose parents are resolved.
 std::vector<std::filesystem::path> list_mount_points();
 // Removes a file or a tree. An absent `path` is no error.
 SystemResult<> remove_tree(const std::filesystem::path& path);

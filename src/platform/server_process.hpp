@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "platform/system_result.hpp"
+#include "platform/child_process.hpp"
 
 // Process operations that only nodes, the ledger and devnet need. They exist on Linux alone.
 namespace larkspur::platform {
@@ -22,8 +22,6 @@ void configure_heap(size_t retained_size);
 void trim_heap();
 
 using ProcessId = int;
-// The path of a program, then its arguments.
-using CommandLine = std::vector<std::string>;
 
 struct ProgramOutput {
   bool has_succeeded = false;

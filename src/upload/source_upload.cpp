@@ -180,6 +180,8 @@ class Upload {
     if (source_.snapshot) return write_tree(context, *source_.snapshot);
     if (source_.stored_root)
       return rewrite_tree(context, session_.get_reader(), *source_.stored_root);
+    if (!source_.command_line.empty())
+      return write_command_output(context, source_.command_line, source_.name, source_.stream_size);
     return write_stream(context, std::make_shared<File>(File::open_standard_input()), source_.name,
                         source_.stream_size);
   }

@@ -12,6 +12,7 @@ struct Source {
   std::optional<Entry> stored_root;
   std::optional<uint64_t> stream_size{};  // The expected size of standard input.
   wire::UploadOptions options{};          // Stored with the upload until it is finished.
+  platform::CommandLine command_line{};   // If not empty, its output replaces standard input.
 
   uint64_t get_size() const {
     if (stored_root) return stored_root->get_totals().size;

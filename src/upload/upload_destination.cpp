@@ -3,11 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/graft.hpp"
+#include "archive/same_content.hpp"
 #include "core/unicode.hpp"
 #include "session/path_output.hpp"
 
 namespace larkspur {
 namespace {
+
+// Of an upload of a release up to 0.3.0. It spares the manifests of other cards with the same name.
+constexpr uint64_t kMaxSystemMetadataSize = 64 * kMiB;
 
 Task<Result<GraftPoint>> open_project(Session& session, const wire::CatalogEntry& project,
                                       std::string path) {
@@ -31,6 +35,37 @@ bool is_partial_match(const CatalogIndex& index, std::string_view name) {
       [&](UploadState state) {
         return std::ranges::count(index.list_uploads(state), id, compute_upload_id) > 0;
       });
+}
+
+Task<Result<bool>> is_same_directory(ArchiveReader& reader, Link earlier_link, Link link) {
+  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry({earlier_link, ""}));
+  if (earlier.metadata.type != EntryType::kDirectory) co_return false;
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await reader.open_entry({link, ""}));
+  if (earlier.metadata.name != root.metadata.name || earlier.metadata.mode != root.metadata.mode)
+    co_return false;
+  co_return co_await has_same_content(reader, earlier, root);
+}
+
+// System metadata is not saved, but it changes the time of its directory, and so the link. Returns
+// the link of a listed upload that differs from `source` in nothing else.
+Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
+                                                    const CatalogIndex& index,
+                                                    const SavedSource& source) {
+  if (index.find_link(source.link.to_text())) co_return std::nullopt;
+  for (const wire::CatalogEntry& upload : index.list_uploads()) {
+    if (upload.name() != source.name || upload.size() < source.size ||
+        upload.size() - source.size > kMaxSystemMetadataSize) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
+    // An upload of release 0.1.0 has no parity.
+    if (!link.record.mirror) continue;
+    const Result<bool> is_same = co_await is_same_directory(reader, link, source.link);
+    if (!is_same && !is_missing_chunk(is_same.error().code))
+      co_return std::unexpected(is_same.error());
+    if (is_same && *is_same) co_return link;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -123,6 +158,18 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
 
 Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
   CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  CO_ASSIGN_OR_RETURN(
+      const auto equal_link,
+      co_await find_equal_upload(session_.get_reader(), catalog_.get_index(), source));
+  if (equal_link) {
+    const auto add_cost = [&](wire::CatalogEntry& entry) -> Result<> {
+      add_charge(entry, charge);
+      return {};
+    };
+    if (charge.amount() > 0)
+      CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(equal_link->to_text(), add_cost));
+    co_return LinkPath{*equal_link, ""};
+  }
   CO_RETURN_IF_ERROR(
       co_await catalog_.apply_change([&] { return compute_upload_entry(source, charge); }));
   co_return LinkPath{source.link, ""};

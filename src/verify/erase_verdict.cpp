@@ -14,33 +14,54 @@ namespace {
 
 constexpr size_t kMaxDescribedOmissionCount = 20;
 
-Task<Result<>> compare_source(Session& session, ChunkProber& prober, mhl::TreeHasher& hasher,
-                              LinkPath location, const SourceSnapshot& source,
-                              CommandOutput& output) {
-  CO_RETURN_IF_ERROR(co_await hasher.read_histories());
+std::string describe_first_path(const FailureList& failures, const std::filesystem::path& root) {
+  const auto& [path, error] = failures.listed.front();
+  return fmt::format("'{}' {}", (path.empty() ? root : root / path).string(), error.message);
+}
+
+Task<Result<CheckFindings>> compare_source(Session& session, ChunkProber& prober,
+                                           mhl::TreeHasher& hasher, LinkPath location,
+                                           const SourceSnapshot& source, CommandOutput& output) {
+  CO_RETURN_IF_ERROR(co_await hasher.read_lists());
   CO_ASSIGN_OR_RETURN(Entry root, co_await session.get_reader().open_entry(std::move(location)));
   session.get_progress().start_phase("comparing", source.get_size());
   // The source reproduces most chunks, so their probes need no download.
-  CO_ASSIGN_OR_RETURN(FailureList differences,
+  CheckFindings findings;
+  CO_ASSIGN_OR_RETURN(findings.differences,
                       co_await compare_tree(session.get_reader(), std::move(root), source,
                                             session.get_progress().get_callback(),
                                             std::bind_front(&ChunkProber::start_probe, &prober),
                                             std::bind_front(&mhl::TreeHasher::add_piece, &hasher)));
-  if (!hasher.get_histories().empty()) {
-    const uint64_t match_count = hasher.compare_files(differences);
-    hasher.add_absent_files(differences);
-    output.json["mhl_verified_count"] = match_count;
-    output.text +=
-        fmt::format("The ASC MHL history confirms {}.\n", format_count(match_count, "file"));
+  if (hasher.get_records().has_lists()) report_mhl_counts(hasher.check_files(findings), output);
+  report_findings(findings, output);
+  co_return findings;
+}
+
+// Of the errors that end a read of the source, only a change shows that it differs.
+CheckOutcome classify_source_error(Result<> result) {
+  if (result || result.error().code == ErrorCode::kSourceChanged)
+    return CheckOutcome::from_finding(std::move(result));
+  return std::unexpected(result.error());
+}
+
+CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
+                                  const SourceSnapshot& source) {
+  if (!findings) return classify_source_error(std::unexpected(findings.error()));
+  switch (findings->get_result()) {
+    case CheckResult::kPassed:
+      return CheckOutcome::make_passed();
+    case CheckResult::kNotChecked: {
+      Error error = describe_unchecked(findings->unchecked, source.get_root());
+      error.message += "; verify that list with the program that wrote it, then --exclude the list";
+      return std::unexpected(std::move(error));
+    }
+    case CheckResult::kFailed:
+      return CheckOutcome::from_finding(
+          make_error(ErrorCode::kSourceChanged, "the source differs in {}; {}",
+                     format_count(findings->differences.count, "path"),
+                     describe_first_path(findings->differences, source.get_root())));
   }
-  add_failures(output, "difference", differences);
-  if (differences.count == 0) co_return {};
-  const PathFailure& first = differences.listed.front();
-  co_return make_error(
-      ErrorCode::kSourceChanged, "the source differs in {}; '{}' {}",
-      format_count(differences.count, "path"),
-      (first.path.empty() ? source.get_root() : source.get_root() / first.path).string(),
-      first.error.message);
+  std::unreachable();
 }
 
 Result<> check_replicated(const Session& session, const TreeProbe& probe) {
@@ -52,22 +73,25 @@ Result<> check_replicated(const Session& session, const TreeProbe& probe) {
                     format_count(probe.chunks.under_replicated_count, "chunk"));
 }
 
-Task<Result<>> check_upload(Session& session, ChunkProber& prober, LinkPath& location,
-                            const SourceSnapshot& source,
-                            const EraseVerdict::Options& verdict_options, CommandOutput& output) {
+Task<CheckOutcome> check_upload(Session& session, ChunkProber& prober, LinkPath& location,
+                                const SourceSnapshot& source,
+                                const EraseVerdict::Options& verdict_options,
+                                CommandOutput& output) {
   CO_RETURN_IF_ERROR(check_self_contained(source));
   mhl::TreeHasher hasher(session.get_loop(), source);
-  const Result<> comparison =
+  const Result<CheckFindings> findings =
       co_await compare_source(session, prober, hasher, location, source, output);
-  if (verdict_options.on_compared && output.json.contains("difference_count")) {
-    location = co_await verdict_options.on_compared(comparison.has_value());
+  const CheckOutcome comparison = summarize_comparison(findings, source);
+  if (verdict_options.on_compared && findings) {
+    location = co_await verdict_options.on_compared(comparison.get_result());
   }
   // Once the source has denied the verdict, no further chunk is probed: each would be downloaded.
   TreeProbeOptions options;
-  if (!comparison && !is_temporary(comparison.error().code)) options.sample_size = 0;
+  if (!comparison.has_passed() && (findings || !is_temporary(findings.error().code)))
+    options.sample_size = 0;
   const Result<TreeProbe> probe = co_await probe_tree(session, prober, location, options);
   if (probe) report_probe(*probe, output);
-  CO_RETURN_IF_ERROR(comparison);
+  if (!comparison.has_passed()) co_return comparison;
   if (!probe) co_return std::unexpected(probe.error());
 
   FileHashes hashes;
@@ -78,7 +102,7 @@ Task<Result<>> check_upload(Session& session, ChunkProber& prober, LinkPath& loc
   }
   record_file_hashes(session.get_state(), std::move(hashes));
 
-  co_return check_replicated(session, *probe);
+  co_return CheckOutcome::from_finding(check_replicated(session, *probe));
 }
 
 Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location,
@@ -103,9 +127,19 @@ std::optional<std::string_view> find_remedy(OmissionReason reason) {
     case OmissionReason::kExcluded:
     case OmissionReason::kSpecialFile:
     case OmissionReason::kSystemDirectory:
+    case OmissionReason::kSystemMetadata:
       return std::nullopt;
   }
   std::unreachable();
+}
+
+Json format_omission(const Omission& omission) {
+  Json item;
+  set_name_member(item, "path", omission.path);
+  item.update({{"reason", get_omission_name(omission.reason)},
+               {"file_count", omission.file_count},
+               {"bytes", omission.size}});
+  return item;
 }
 
 // Adds all `paths` under `key`, and the line "The NOUN 'PATH' PREDICATE." for the first ones.
@@ -172,11 +206,7 @@ void report_source(const SourceSnapshot& source, CommandOutput& output) {
     return std::tie(right.size, left.path) < std::tie(left.size, right.path);
   });
   for (const Omission& omission : omissions) {
-    Json& item = items.emplace_back();
-    set_name_member(item, "path", omission.path);
-    item.update({{"reason", get_omission_name(omission.reason)},
-                 {"file_count", omission.file_count},
-                 {"bytes", omission.size}});
+    items.push_back(format_omission(omission));
     if (items.size() <= kMaxDescribedOmissionCount)
       output.text += "Skipped: " + escape_text(describe_omission(omission)) + "\n";
   }
@@ -184,10 +214,38 @@ void report_source(const SourceSnapshot& source, CommandOutput& output) {
     output.text += fmt::format("Skipped: {} more, which --json lists\n",
                                items.size() - kMaxDescribedOmissionCount);
   }
-  // Nothing tells these from the mount point of an absent card, or from a link into one.
   const SourceFindings& findings = source.get_findings();
+  std::ranges::transform(findings.system_metadata, std::back_inserter(items), format_omission);
+  if (!findings.system_metadata.empty()) {
+    output.text += fmt::format("Skipped: {} with metadata of an operating system, such as '{}'\n",
+                               format_count(findings.system_metadata.size(), "path"),
+                               escape_text(findings.system_metadata.front().path));
+  }
+  // Nothing tells these from the mount point of an absent card, or from a link into one.
   report_paths(findings.empty_directories, "empty_directories", "directory", "is empty", output);
   report_paths(findings.dangling_links, "dangling_links", "symbolic link", "has no target", output);
+}
+
+void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output) {
+  output.json["mhl_verified_count"] = counts.verified_count;
+  output.json["mhl_size_only_count"] = counts.size_only_count;
+  output.text +=
+      fmt::format("The MHL lists confirm {}{}.\n", format_count(counts.verified_count, "file"),
+                  counts.size_only_count == 0
+                      ? ""
+                      : fmt::format(", and only the size of {} more", counts.size_only_count));
+}
+
+void report_findings(const CheckFindings& findings, CommandOutput& output) {
+  add_failures(output, "difference", findings.differences);
+  if (findings.unchecked.count > 0) output.text += "NOT CHECKED, which is no sign of damage:\n";
+  add_failures(output, "unchecked_path", findings.unchecked);
+}
+
+Error describe_unchecked(const FailureList& unchecked, const std::filesystem::path& root) {
+  return {ErrorCode::kNotChecked,
+          fmt::format("{} could not be checked; {}", format_count(unchecked.count, "path"),
+                      describe_first_path(unchecked, root))};
 }
 
 EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location,
@@ -201,31 +259,40 @@ EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location
   if (options_.is_reported_later) prober_.enable_second_round();
 }
 
-Task<Result<>> EraseVerdict::check_source(CommandOutput& output) {
-  Result<> result = co_await check_upload(session_, prober_, location_, source_, options_, output);
-  if (result && !options_.trusts_cache) result = check_uncached(source_);
-  if (result) result = co_await catalog_.confirm_link(location_.link);
-  if (result) result = co_await source_.check_unchanged(session_.get_loop());
-  co_await publish_verdict(session_, catalog_, location_, source_, result.has_value());
-  if (!result) co_return result;
+Task<CheckOutcome> EraseVerdict::run_checks(CommandOutput& output) {
+  const CheckOutcome outcome =
+      co_await check_upload(session_, prober_, location_, source_, options_, output);
+  if (!outcome.has_passed()) co_return outcome;
+  if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
+  CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(location_.link));
+  co_return classify_source_error(co_await source_.check_unchanged(session_.get_loop()));
+}
+
+Task<CheckOutcome> EraseVerdict::check_source(CommandOutput& output) {
+  const CheckOutcome outcome = co_await run_checks(output);
+  if (!outcome.has_passed()) co_return co_await renew_verdict(outcome);
+  co_await publish_verdict(session_, catalog_, location_, source_, true);
   // This comes last, because a camera or another program may have written to the source meanwhile.
   co_return co_await confirm_unchanged();
 }
 
-Task<Result<>> EraseVerdict::confirm_holders(CommandOutput& output) {
+Task<CheckOutcome> EraseVerdict::confirm_holders(CommandOutput& output) {
   prober_.start_second_round(options_.settle_duration);
   const Result<TreeProbe> probe = co_await probe_tree(session_, prober_, location_);
-  if (probe) output.json.update(format_counts(probe->chunks));
-  const Result<> result =
-      probe ? check_replicated(session_, *probe) : std::unexpected(probe.error());
-  if (!result) co_await publish_verdict(session_, catalog_, location_, source_, false);
-  co_return result;
+  if (!probe) co_return co_await renew_verdict(std::unexpected(probe.error()));
+  output.json.update(format_counts(probe->chunks));
+  co_return co_await renew_verdict(CheckOutcome::from_finding(check_replicated(session_, *probe)));
 }
 
-Task<Result<>> EraseVerdict::confirm_unchanged() {
+Task<CheckOutcome> EraseVerdict::confirm_unchanged() {
   const Result<> result = co_await source_.check_unchanged(session_.get_loop());
-  if (!result) co_await publish_verdict(session_, catalog_, location_, source_, false);
-  co_return result;
+  co_return co_await renew_verdict(classify_source_error(result));
+}
+
+Task<CheckOutcome> EraseVerdict::renew_verdict(CheckOutcome outcome) {
+  if (!outcome.has_passed())
+    co_await publish_verdict(session_, catalog_, location_, source_, false);
+  co_return outcome;
 }
 
 std::string format_verdict_line(bool is_safe, const SourceSnapshot& source) {

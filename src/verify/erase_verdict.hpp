@@ -1,7 +1,9 @@
 #pragma once
 
+#include "archive/check_result.hpp"
 #include "archive/source.hpp"
 #include "catalog/catalog.hpp"
+#include "mhl/tree_records.hpp"
 #include "verify/chunk_prober.hpp"
 
 // Whether a source may be erased because an upload has all of it.
@@ -23,6 +25,10 @@ Result<> check_self_contained(const SourceSnapshot& source);
 std::string describe_source(const SourceSnapshot& source);
 // Adds the number of files, and the paths that no upload of `source` contains.
 void report_source(const SourceSnapshot& source, CommandOutput& output);
+void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output);
+void report_findings(const CheckFindings& findings, CommandOutput& output);
+// Requires at least one path, which is relative to `root`.
+Error describe_unchecked(const FailureList& unchecked, const std::filesystem::path& root);
 
 // The verdict on one source. Each step records it in the catalog. The arguments must outlive it.
 class EraseVerdict {
@@ -35,20 +41,24 @@ class EraseVerdict {
     // Prepares for confirm_holders.
     bool is_reported_later = false;
     // Runs once the whole source is compared, and returns the location that the verdict is about.
-    std::function<Task<LinkPath>(bool is_equal)> on_compared{};
+    std::function<Task<LinkPath>(CheckResult comparison)> on_compared{};
   };
 
   EraseVerdict(Session& session, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
                Options options);
 
-  // Rereads the source, and fails unless it is safe to erase. Adds the evidence to `output`.
-  Task<Result<>> check_source(CommandOutput& output);
+  // Rereads the source, and passes only if it is safe to erase. Adds the evidence to `output`.
+  Task<CheckOutcome> check_source(CommandOutput& output);
   // These two renew a verdict of check_source that has aged: they challenge all holders again, and
   // scan the source again.
-  Task<Result<>> confirm_holders(CommandOutput& output);
-  Task<Result<>> confirm_unchanged();
+  Task<CheckOutcome> confirm_holders(CommandOutput& output);
+  Task<CheckOutcome> confirm_unchanged();
 
  private:
+  Task<CheckOutcome> run_checks(CommandOutput& output);
+  // Withdraws the recorded verdict unless `outcome` has passed.
+  Task<CheckOutcome> renew_verdict(CheckOutcome outcome);
+
   Session& session_;
   Catalog& catalog_;
   LinkPath location_;

@@ -34,11 +34,12 @@ bool run_input(std::string_view input) {
         .value();
   }
   const Result<History> history = read_history(root.get_path());
-  check_invariant(history || history.error().code == ErrorCode::kCorruptData,
-                  "a history is read or is kCorruptData");
+  check_invariant(history || history.error().code == ErrorCode::kCorruptData ||
+                      history.error().code == ErrorCode::kNotChecked,
+                  "a history is read, or is kCorruptData or kNotChecked");
   if (!history) return false;
   const PathPatterns ignored(history->ignore_patterns);
-  for (const auto& [path, hashes] : history->files) ignored.matches(path);
+  for (const auto& [path, record] : history->files) ignored.matches(path);
   return !history->files.empty();
 }
 

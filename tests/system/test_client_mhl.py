@@ -215,3 +215,22 @@ def test_update_refuses_chain_that_lacks_a_generation_of_the_upload(client, tmp_
     add_generation(card, format_hash(card, "a.mov", action="verified"))
     outcome = client.try_command("get", client.run_command("put", card)["link"], copy, "--update")
     assert [item["path"] for item in outcome.output["failures"]] == ["ascmhl/ascmhl_chain.xml"]
+
+
+def test_unchecked_clip_is_neither_safe_nor_damaged(client, tmp_path):
+    card = write_clips(tmp_path / "A001", "a.mov")
+    entry = "<hash><file>a.mov</file><size>1000</size><crc32>352441c2</crc32></hash>"
+    (card / "A001.mhl").write_text(f'<hashlist version="1.1">{entry}</hashlist>')
+    result = client.try_command("put", card, "--verify", "--into", "Film").output
+    assert (result["safe_to_erase"], result["erase_check"]) == (False, "not_checked")
+    assert (result["error"]["code"], result["differences"]) == ("not_checked", [])
+    assert [item["path"] for item in result["unchecked_paths"]] == ["a.mov"]
+    assert result["path"] == "A001"
+    get = ("get", "Film", tmp_path / "copy", "--mhl", "--include", "*.mov")
+    assert client.try_command(*get).get_error_code() == "not_checked"
+    verify = ("verify", "Film/A001", "--source", card, "--retry-for", "1m")
+    assert client.run_command(*verify, "--exclude", "A001.mhl")["erase_check"] == "passed"
+
+    write_clips(card, "a.mov", size=10)
+    result = client.try_command("put", card, "--verify", "--into", "Film").output
+    assert (result["erase_check"], result["path"]) == ("failed", "A001 (unverified)")

@@ -155,3 +155,18 @@ def test_default_home_is_private_and_paths_may_have_backslashes(clients, tmp_pat
         assert (upload["name"], upload["bytes"]) == ("card", len("clips/a.mov"))
     finally:
         shutil.rmtree(home)
+
+
+def test_output_of_a_command_is_saved_only_if_it_succeeds(clients, tmp_path):
+    """The command is the client itself, so the name passes through a Windows command line."""
+    name = 'a \\"b" & %PATH% é\\'
+    card = write_named_files(tmp_path / "card", [name])
+    link = clients["linux"].run_command("put", card)["link"]
+    windows = clients["windows"]
+    program = Path(os.environ["WINEPREFIX"]).parents[1] / "bin/larkspur.exe"
+    put = ("put", "--stdin-from-command", "--")
+    result = windows.run_command(*put, program, "--home", windows.home, "cat", f"{link}/{name}")
+    windows.run_command("get", "-", tmp_path / "copy", stdin=f"{result['link']}\r\n".encode())
+    assert (tmp_path / "copy").read_bytes() == name.encode()
+    result = windows.try_command(*put, "cmd", "/c", "echo partial& exit 3").output
+    assert "status 3" in result["error"]["message"] and "link" not in result

@@ -46,9 +46,10 @@ def run_json_command(
     command: list[str], stdin: bytes = b"", timeout_s: float = COMMAND_TIMEOUT_S
 ) -> Outcome:
     """Runs `command` with --json, whatever its exit status."""
-    process = subprocess.run(
-        [*command, "--json"], input=stdin, capture_output=True, timeout=timeout_s
-    )
+    # The words after this option are those of another command.
+    index = [*command, "--stdin-from-command"].index("--stdin-from-command")
+    command = [*command[:index], "--json", *command[index:]]
+    process = subprocess.run(command, input=stdin, capture_output=True, timeout=timeout_s)
     stderr = process.stderr.decode(errors="replace")
     return Outcome(process.returncode, json.loads(process.stdout or "{}"), stderr)
 

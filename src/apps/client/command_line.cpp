@@ -9,6 +9,7 @@
 #include "apps/client/gateway_command.hpp"
 #include "apps/client/get.hpp"
 #include "apps/client/key_rotation.hpp"
+#include "apps/client/link_argument.hpp"
 #include "apps/client/mount_command.hpp"
 #include "apps/client/put_command.hpp"
 #include "apps/client/read_commands.hpp"
@@ -20,7 +21,7 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr const char* kLinkDescription =
-    "A link or a name in the catalog, optionally followed by /PATH";
+    "A link or a name in the catalog, optionally followed by /PATH; - reads it from standard input";
 constexpr const char* kTrustCacheDescription =
     "Accept a source whose file server or driver may answer from its cache";
 
@@ -91,8 +92,10 @@ class CommandLine : public CommandBuilder {
   void add_put_command() {
     CLI::App& put = add_action(get_root(), "put", "Save files, directory trees or standard input",
                                "/media/CARD_A /media/CARD_B --into Film/Day02 --verify",
-                               [this] { return run(Access::kAccount, run_put, put_); });
+                               [this] { return run_put_command(); });
     put.add_option("PATH", put_.paths, "What to save; - is standard input")->required();
+    put.add_flag("--stdin-from-command", put_.runs_command,
+                 "Run the words after -- as a command, and save its output only if it succeeds");
     add_parsed_option(put, "--name", put_.name, parse_name,
                       "The name in the catalog, and the file name of standard input")
         ->type_name("NAME");
@@ -123,6 +126,8 @@ class CommandLine : public CommandBuilder {
                        "Fetch only the matching files and directories");
     get.add_flag("--mhl", get_.writes_mhl,
                  "Then reread the copy, and add a generation to its ASC MHL history");
+    get.add_flag("--trust-cache", get_.trusts_cache,
+                 "Accept a FUSE drive whose write errors this user cannot check");
 
     CLI::App& cat = add_link_action("cat", "Write a file, or a range of it, to stdout",
                                     "LINK/A001.mov --offset 1G --length 4M",
@@ -150,7 +155,9 @@ class CommandLine : public CommandBuilder {
                    "Remove an upload from the catalog only; its footage stays, and its link works",
                    "CameraTest", [this] { return run(Access::kAccount, run_forget, link_); });
     for (CLI::App* command : {&rename, &forget}) {
-      command->add_option("UPLOAD", link_, "A name in the catalog, or a link")->required();
+      add_parsed_option(*command, "UPLOAD", link_, read_link_argument,
+                        "A name in the catalog, or a link; - reads it from standard input")
+          ->required();
       add_retry_option(*command);
     }
     add_parsed_option(rename, "NEW_NAME", new_name_, parse_name, "A name that no other upload has")
@@ -163,7 +170,7 @@ class CommandLine : public CommandBuilder {
           if (!listed_link_) return run(Access::kAccount, run_list_uploads, listed_state_);
           return run(choose_access(get_options(), *listed_link_), run_list_tree, *listed_link_);
         });
-    list.add_option("LINK", listed_link_, kLinkDescription);
+    add_parsed_option(list, "LINK", listed_link_, read_link_argument, kLinkDescription);
     list.add_flag_callback(
             "--forgotten", [this] { listed_state_ = UploadState::kForgotten; },
             "List the uploads that `forget` has removed")
@@ -177,7 +184,7 @@ class CommandLine : public CommandBuilder {
     CLI::App& verify = add_action(
         get_root(), "verify", "Challenge the holders of every chunk", "LINK --source /media/CARD_A",
         [this] { return run(choose_check_access(), run_verify, verify_); });
-    verify.add_option("LINK", verify_.link, kLinkDescription);
+    add_parsed_option(verify, "LINK", verify_.link, read_link_argument, kLinkDescription);
     CLI::Option* source = add_parsed_option(verify, "--source", verify_.source, parse_nonempty_text,
                                             "Also reread PATH, and fail unless it is safe to erase")
                               ->type_name("PATH");
@@ -205,7 +212,7 @@ class CommandLine : public CommandBuilder {
           return run(choose_check_access(), run_repair, verify_.link, verify_.checks_all,
                      accepts_lost_records_);
         });
-    repair.add_option("LINK", verify_.link, kLinkDescription);
+    add_parsed_option(repair, "LINK", verify_.link, read_link_argument, kLinkDescription);
     repair.add_flag("--all", verify_.checks_all,
                     "Repair every upload of the catalog, in place of LINK");
     repair
@@ -252,6 +259,17 @@ class CommandLine : public CommandBuilder {
   }
 
  private:
+  Result<CommandOutput> run_put_command() {
+    if (put_.project_path == "-") {
+      if (!put_.runs_command && std::ranges::count(put_.paths, "-") > 0) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "--into - and the PATH - cannot both read standard input");
+      }
+      ASSIGN_OR_RETURN(put_.project_path, read_link_argument("-"));
+    }
+    return run(Access::kAccount, run_put, put_);
+  }
+
   template <typename Function, typename... Arguments>
   Result<CommandOutput> run_on_link(Function function, const Arguments&... arguments) {
     return run(choose_access(get_options(), link_), function, link_, arguments...);
@@ -261,7 +279,7 @@ class CommandLine : public CommandBuilder {
                             const std::string& example_arguments, Program::Action action) {
     CLI::App& command =
         add_action(get_root(), name, description, example_arguments, std::move(action));
-    command.add_option("LINK", link_, kLinkDescription)->required();
+    add_parsed_option(command, "LINK", link_, read_link_argument, kLinkDescription)->required();
     add_transfer_options(command);
     return command;
   }

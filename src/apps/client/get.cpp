@@ -8,6 +8,7 @@
 #include "core/units.hpp"
 #include "mhl/generation_writer.hpp"
 #include "session/path_output.hpp"
+#include "verify/erase_verdict.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -22,7 +23,7 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
                           kMaxTreeDepth));
   session.get_progress().start_phase("hashing", tree.get_size());
   mhl::TreeHasher hasher(loop, tree);
-  CO_RETURN_IF_ERROR(co_await hasher.read_histories());
+  CO_RETURN_IF_ERROR(co_await hasher.read_lists(options.included));
   CO_RETURN_IF_ERROR(co_await hasher.read_files(session.get_progress().get_callback()));
   CO_ASSIGN_OR_RETURN(
       const auto written,
@@ -33,22 +34,29 @@ Task<Result<>> write_mhl_generation(Session& session, const std::string& output_
                  escape_text(written.omitted_paths.front()));
   }
 
-  FailureList differences;
-  output.json["mhl_verified_count"] = hasher.compare_files(differences);
   // A card that was deleted and fetched again lacks the generations that only this copy had.
   if (options.is_update) {
-    for (const std::string& path : hasher.dismiss_absent_generations()) {
+    for (const std::string& path : hasher.get_records().dismiss_absent_generations()) {
       spdlog::warn("the ASC MHL generation '{}' is absent; the remaining ones were checked",
                    escape_text(path));
     }
   }
-  hasher.add_absent_files(differences, options.included);
+  CheckFindings findings;
+  report_mhl_counts(hasher.check_files(findings), output);
   set_name_member(output.json, "mhl", written.paths.back().string());
   output.text += fmt::format("Wrote '{}'.\n", escape_text(written.paths.back().string()));
-  add_failures(output, "difference", differences);
-  if (differences.count == 0) co_return {};
-  co_return make_error(ErrorCode::kHashMismatch, "the ASC MHL history contradicts {}, such as '{}'",
-                       format_count(differences.count, "file"), differences.listed.front().path);
+  report_findings(findings, output);
+  switch (findings.get_result()) {
+    case CheckResult::kPassed:
+      break;
+    case CheckResult::kNotChecked:
+      co_return std::unexpected(describe_unchecked(findings.unchecked, output_path));
+    case CheckResult::kFailed:
+      co_return make_error(ErrorCode::kHashMismatch, "the MHL lists contradict {}, such as '{}'",
+                           format_count(findings.differences.count, "file"),
+                           findings.differences.listed.front().path);
+  }
+  co_return {};
 }
 
 // Puts any error into `output`. Returns false if the same command may still write the generation.
@@ -59,7 +67,7 @@ Task<bool> try_mhl_generation(Session& session, const std::string& output_path,
   output.error = result.error();
   const ErrorCode code = result.error().code;
   co_return code == ErrorCode::kHashMismatch || code == ErrorCode::kCorruptData ||
-      code == ErrorCode::kAlreadyExists;
+      code == ErrorCode::kAlreadyExists || code == ErrorCode::kNotChecked;
 }
 
 Result<> report_restore(Session& session, const RestoreResult& restored,
@@ -123,6 +131,8 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
   Progress& progress = session.get_progress();
   RestoreOptions restore_options{
       .is_update = options.is_update,
+      .confirms_finished_output = true,
+      .added_name = mhl::kHistoryDirectoryName,
       .included = PathPatterns(options.included),
       // Each verification of a copy extends its chain file.
       .kept = PathPatterns({fmt::format("{}/{}", mhl::kHistoryDirectoryName, mhl::kChainFileName)}),
@@ -134,9 +144,10 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
   CO_ASSIGN_OR_RETURN(Totals totals,
                       co_await sum_included(session.get_reader(), root, restore_options.included));
   if (options.writes_mhl && !options.included.empty()) {
-    // The cards' histories are fetched too. Without them, a damaged clip would count as an
-    // original.
+    // The cards' histories and lists are fetched too. Without them, a damaged clip would count as
+    // an original.
     options.included.push_back(fmt::format("{}/", mhl::kHistoryDirectoryName));
+    options.included.emplace_back("*.mhl");
     restore_options.included = PathPatterns(options.included);
     CO_ASSIGN_OR_RETURN(
         totals, co_await sum_included(session.get_reader(), root, restore_options.included));
@@ -157,6 +168,14 @@ Task<Result<>> run_get(Session& session, std::string link, GetOptions options) {
   if (!mhl_output.json.empty()) output.json.update(mhl_output.json);
   output.text += mhl_output.text;
   if (mhl_output.error) co_return std::unexpected(*mhl_output.error);
+  if (restored.unchecked_device && !options.trusts_cache) {
+    co_return make_error(ErrorCode::kNotChecked,
+                         "all files are written, but a failed write may have gone unnoticed, "
+                         "because this user cannot read '{}' behind the FUSE driver; mount the "
+                         "drive again and repeat the command with --trust-cache, which compares "
+                         "every file, or mount it with a kernel driver, such as ntfs3 or exfat",
+                         restored.unchecked_device->string());
+  }
   co_return {};
 }
 

@@ -11,6 +11,7 @@ struct GetOptions {
   bool is_update = false;
   std::vector<std::string> included;
   bool writes_mhl = false;
+  bool trusts_cache = false;
 };
 
 // `link` is an argument of resolve_location.

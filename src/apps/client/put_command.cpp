@@ -55,6 +55,12 @@ wire::UploadOptions encode_options(const Session& session, const PutOptions& opt
   return message;
 }
 
+// A job passes only when the command ends, so a step that has passed changes nothing.
+Result<> record_check(PutJob& job, const CheckOutcome& outcome) {
+  if (!outcome.has_passed()) job.erase_check = outcome.get_result();
+  return outcome.require_passed();
+}
+
 class PutCommand {
  public:
   PutCommand(Session& session, const PutOptions& options) : session_(session), options_(options) {
@@ -96,6 +102,7 @@ class PutCommand {
                                    .name = options_.name.empty() ? "stdin" : options_.name};
     source.stream_size = options_.stream_size;
     source.options = encode_options(session_, options_);
+    source.command_line = options_.command_line;
     if (job.argument == "-") co_return {};
     CO_ASSIGN_OR_RETURN(source.snapshot,
                         co_await scan_source_tree(session_, job.argument, options_.excluded));
@@ -171,14 +178,16 @@ class PutCommand {
   Task<Result<>> confirm_verdicts() {
     for (auto& [job, verdict] : verdicts_) {
       if (job->has_failed() || job == verdicts_.rbegin()->first) continue;
-      const Result<> result = co_await verdict.confirm_holders(job->output);
+      const Result<> result = record_check(*job, co_await verdict.confirm_holders(job->output));
       record_failure(*job, result);
       if (!result && is_outage(result.error().code)) co_return result;
     }
     for (auto& [job, verdict] : verdicts_) {
       if (job->has_failed()) continue;
-      if (verdicts_.size() > 1) record_failure(*job, co_await verdict.confirm_unchanged());
+      if (verdicts_.size() > 1)
+        record_failure(*job, record_check(*job, co_await verdict.confirm_unchanged()));
       job->is_finished = !job->has_failed();
+      if (job->is_finished) job->erase_check = CheckResult::kPassed;
     }
     co_return {};
   }
@@ -216,12 +225,13 @@ class PutCommand {
         added_jobs_.insert(&job);
       }
     }
-    if (job.argument == "-" && !options_.stream_size && !options_.is_dry_run &&
-        !is_input_regular_file()) {
+    if (job.argument == "-" && options_.command_line.empty() && !options_.stream_size &&
+        !options_.is_dry_run && !is_input_regular_file()) {
       session_.get_progress().clear_line();
       spdlog::warn(
           "standard input ended after {} bytes, which are saved; a pipe does not tell whether "
-          "its writer had finished, so check that program's status, or pass --size",
+          "its writer had finished, so check that program's status, or use --stdin-from-command or "
+          "--size",
           job.output.json.value("bytes", uint64_t{0}));
     }
     job.is_finished = !options_.should_verify;
@@ -240,14 +250,16 @@ class PutCommand {
     }
     const auto [verdict, is_new] = verdicts_.try_emplace(
         &job, session_, destination.get_catalog(), *job.location, *job.source.snapshot, options);
-    co_return co_await verdict->second.check_source(job.output);
+    co_return record_check(job, co_await verdict->second.check_source(job.output));
   }
 
   // A copy that differs from its source stays in the project, because it may be the last that a
   // dying card gives. It loses the card's name only if this run has added it: an earlier copy may
   // have been verified, and its source have decayed since.
-  Task<LinkPath> label_copy(PutJob& job, UploadDestination& destination, bool is_equal) {
+  Task<LinkPath> label_copy(PutJob& job, UploadDestination& destination, CheckResult comparison) {
     const LinkPath old_location = *job.location;
+    if (comparison == CheckResult::kNotChecked) co_return old_location;
+    const bool is_equal = comparison == CheckResult::kPassed;
     const CatalogIndex& index = destination.get_catalog().get_index();
     if (is_equal ? !old_location.path.contains(kUnverifiedLabel) ||
                        (!options_.trusts_cache && !check_uncached(*job.source.snapshot))
@@ -287,6 +299,7 @@ class PutCommand {
 }  // namespace
 
 Task<Result<>> run_put(Session& session, PutOptions options) {
+  if (options.runs_command) options.command_line = std::exchange(options.paths, {"-"});
   CO_RETURN_IF_ERROR(check_options(options));
   PutCommand command(session, options);
   co_return co_await command.run_jobs();

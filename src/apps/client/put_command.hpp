@@ -15,6 +15,9 @@ struct PutOptions {
   bool should_verify = false;
   bool trusts_cache = false;
   std::optional<uint64_t> stream_size;
+  // `paths` is a command. run_put moves it to `command_line`, and saves its output as "-".
+  bool runs_command = false;
+  std::vector<std::string> command_line;
 };
 
 // Saves the sources one after another. The failure of one does not stop the others.

@@ -55,6 +55,8 @@ void report_jobs(Session& session, const PutOptions& options, const std::vector<
   output.json["elapsed_s"] = session.get_elapsed_seconds();
   if (options.should_verify) {
     output.json["safe_to_erase"] = std::ranges::all_of(jobs, &PutJob::is_finished);
+    output.json["erase_check"] =
+        get_result_name(std::ranges::max_element(jobs, {}, &PutJob::erase_check)->erase_check);
     if (jobs.size() == 1 && jobs[0].source.snapshot)
       output.text += format_verdict_line(jobs[0].is_finished, *jobs[0].source.snapshot);
   }
@@ -62,7 +64,10 @@ void report_jobs(Session& session, const PutOptions& options, const std::vector<
     Json item;
     set_name_member(item, "source", job.argument);
     item.update(job.output.json);
-    if (options.should_verify) item["safe_to_erase"] = job.is_finished;
+    if (options.should_verify) {
+      item["safe_to_erase"] = job.is_finished;
+      item["erase_check"] = get_result_name(job.erase_check);
+    }
     if (job.has_failed()) item["error"] = format_error(*job.output.error);
     if (options.project_path && job.location) output.json["link"] = job.location->link.to_text();
     output.json["sources"].push_back(std::move(item));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "apps/client/put_command.hpp"
+#include "archive/check_result.hpp"
 #include "upload/source_upload.hpp"
 
 namespace larkspur::client_app {
@@ -13,6 +14,7 @@ struct PutJob {
   CommandOutput output;
   std::optional<LinkPath> location;  // Of the saved source, below a link of the catalog.
   bool is_finished = false;
+  CheckResult erase_check = CheckResult::kNotChecked;
 
   bool has_failed() const { return output.error.has_value(); }
 };

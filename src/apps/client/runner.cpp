@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "core/async.hpp"
-#include "platform/directory.hpp"
 #include "platform/process.hpp"
 #include "session/connectivity_monitor.hpp"
 
@@ -17,7 +16,6 @@ constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
 constexpr Duration kSettlementTimeout = 3s;
 constexpr Duration kDeferredStopTimeout = 60s;
-constexpr auto kRenameTimeout = 30s;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
 size_t choose_compute_thread_count() {
@@ -70,7 +68,6 @@ Result<CommandOutput> run_command(const SessionOptions& options, Access access,
   loop.run_task(session->close());
   const int exit_status = session->get_report().finish(result);
   if (exit_status == 0) session->run_success_handler();
-  platform::finish_renames(kRenameTimeout);
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
   std::_Exit(exit_status);

@@ -16,6 +16,7 @@ constexpr size_t kMaxConcurrentUploadCount = 16;
 Task<Result<>> verify_source(Session& session, const VerifyOptions& options) {
   CommandOutput& output = session.get_report().get_output();
   output.json["safe_to_erase"] = false;
+  output.json["erase_check"] = get_result_name(CheckResult::kNotChecked);
   CO_ASSIGN_OR_RETURN(Catalog catalog, co_await Catalog::open_synchronized(session));
   CO_ASSIGN_OR_RETURN(const LinkPath location,
                       co_await resolve_location(session, catalog, *options.link));
@@ -27,10 +28,11 @@ Task<Result<>> verify_source(Session& session, const VerifyOptions& options) {
                        {.trusts_cache = options.trusts_cache,
                         .lists_chunks = true,
                         .settle_duration = session.get_options().retry_duration.value_or(0s)});
-  const Result<> result = co_await verdict.check_source(output);
-  output.json["safe_to_erase"] = result.has_value();
-  output.text += format_verdict_line(result.has_value(), source);
-  co_return result;
+  const CheckOutcome outcome = co_await verdict.check_source(output);
+  output.json["safe_to_erase"] = outcome.has_passed();
+  output.json["erase_check"] = get_result_name(outcome.get_result());
+  output.text += format_verdict_line(outcome.has_passed(), source);
+  co_return outcome.require_passed();
 }
 
 Task<Result<>> verify_link(Session& session, const VerifyOptions& options,

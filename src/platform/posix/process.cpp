@@ -56,10 +56,15 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
       posix_spawn_file_actions_adddup2(&actions, descriptor, stream++);
     }
   }
-  const int flags =
-      close_other_descriptors(actions) | (session == Session::kNew ? POSIX_SPAWN_SETSID : 0);
+  const int flags = close_other_descriptors(actions) | POSIX_SPAWN_SETSIGDEF |
+                    (session == Session::kNew ? POSIX_SPAWN_SETSID : 0);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
+  // A child would inherit that prepare_process ignores SIGPIPE.
+  sigset_t default_signals;
+  sigemptyset(&default_signals);
+  sigaddset(&default_signals, SIGPIPE);
+  posix_spawnattr_setsigdefault(&attributes, &default_signals);
   posix_spawnattr_setflags(&attributes, static_cast<short>(flags));
   pid_t id = 0;
   const int error_number =

@@ -25,7 +25,7 @@ inline SystemResult<> check_call(int status) {
   return {};
 }
 
-// Repeats a read or write that a signal interrupts.
+// Repeats a read, write or wait that a signal interrupts.
 template <typename Transfer>
 SystemResult<size_t> retry_transfer(Transfer transfer) {
   while (true) {

@@ -1,5 +1,6 @@
 #include "platform/directory.hpp"
 
+#include <array>
 #include <cstring>
 
 #include "system_call.hpp"
@@ -149,7 +150,7 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   return {};
 }
 
-void finish_renames(std::chrono::milliseconds /*timeout*/) {}
+void remove_claim(const FileHandle& /*directory*/, const std::string& /*name*/) {}
 
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
   std::vector<std::string> names;
@@ -174,7 +175,22 @@ bool decomposes_names(const FileHandle& /*directory*/) { return false; }
 // A directory for a drive is a junction, also while that drive is absent.
 bool is_designated_mount_point(const std::filesystem::path& /*resolved_path*/) { return false; }
 
-std::vector<std::filesystem::path> list_mount_points() { return {}; }
+std::vector<std::filesystem::path> list_mount_points() {
+  std::vector<std::filesystem::path> paths;
+  std::array<wchar_t, MAX_PATH> volume{};
+  const HANDLE search = FindFirstVolumeW(volume.data(), volume.size());
+  if (search == INVALID_HANDLE_VALUE) return paths;
+  do {
+    std::vector<wchar_t> text(kListingBufferSize);
+    DWORD size = 0;
+    if (!GetVolumePathNamesForVolumeNameW(volume.data(), text.data(), text.size(), &size)) continue;
+    // Each path ends with a separator and a null character, and an empty one ends the list.
+    for (const wchar_t* path = text.data(); *path != L'\0'; path += std::wcslen(path) + 1)
+      paths.push_back(std::filesystem::path(path).parent_path());
+  } while (FindNextVolumeW(search, volume.data(), volume.size()));
+  FindVolumeClose(search);
+  return paths;
+}
 
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   FileSystemTraits traits{.name_rules = NameRules::kWindows};

@@ -5,14 +5,11 @@ The kill is at the first write to standard output. In the control, the repetitio
 
 import subprocess
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import write_clips
 
 
-@pytest.mark.known_bug
 def test_get_killed_after_last_file_is_refused(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", BALANCE)
     link = client.run_command("put", write_clips(directory / "card", "clip"))["link"]

@@ -86,9 +86,7 @@ def test_get_retry_trusts_fuse_device_cache(stack, directory, file_system):
 
 
 @pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
-@pytest.mark.parametrize(
-    "can_read_device", [True, pytest.param(False, marks=pytest.mark.known_bug)]
-)
+@pytest.mark.parametrize("can_read_device", [True, False])
 def test_get_misses_shared_write_error(stack, directory, file_system, can_read_device):
     """Another program's sync on the drive receives the error."""
     devnet = stack.enter_context(
@@ -112,9 +110,7 @@ def test_get_misses_shared_write_error(stack, directory, file_system, can_read_d
     wait_until(fuse_directory.is_mount, 30, "the image is served")
     device = stack.enter_context(mount_drive(fuse_directory / "image", file_system, drive))
     if not can_read_device:
-        os.mknod(directory / "device", stat.S_IFBLK, Path(device).stat().st_rdev)
-        run_tool("mount", "--bind", directory / "device", device)
-        stack.callback(run_tool, "umount", "--no-canonicalize", "--lazy", device)
+        deny_device_access(stack, directory, device)
     other_file = stack.enter_context((drive / "other").open("wb"))
     fault_path.touch()
     process = client.start_command("get", link, drive / "clip.mov", "--bwlimit", "2M")
@@ -130,6 +126,31 @@ def test_get_misses_shared_write_error(stack, directory, file_system, can_read_d
     process.communicate(timeout=120)
     require_condition(not fault_path.exists(), "one write has failed")
     assert_no_bug(process.returncode == 0, f"get ends with status {process.returncode}")
+
+
+def test_get_behind_unreadable_device_is_not_checked(stack, directory):
+    devnet = stack.enter_context(
+        run_devnet(directory / "network", 3, group_size=3, standby_count=0)
+    )
+    client = UnprivilegedClient(devnet.client.home)
+    clip = write_random_file(directory / "clip.mov")
+    (image_path := directory / "image").touch()
+    os.truncate(image_path, IMAGE_SIZE)
+    run_tool(*FORMAT_COMMANDS["ntfs"], image_path)
+    (drive := directory / "drive").mkdir()
+    device = stack.enter_context(mount_drive(image_path, "ntfs", drive))
+    deny_device_access(stack, directory, device)
+    arguments = ("get", client.run_command("put", clip)["link"], drive / "clip.mov")
+    for _ in range(2):
+        assert client.try_command(*arguments).get_error_code() == "not_checked"
+    assert (drive / "clip.mov").read_bytes() == clip.read_bytes()
+    assert client.run_command(*arguments, "--trust-cache")["existing_file_count"] == 1
+
+
+def deny_device_access(stack: ExitStack, directory: Path, device: str) -> None:
+    os.mknod(directory / "device", stat.S_IFBLK, Path(device).stat().st_rdev)
+    run_tool("mount", "--bind", directory / "device", device)
+    stack.callback(run_tool, "umount", "--no-canonicalize", "--lazy", device)
 
 
 @contextmanager

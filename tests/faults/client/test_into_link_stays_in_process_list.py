@@ -7,12 +7,9 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
-from harness.programs import build_command, wait_until
 
 
 def test_into_link_stays_in_process_list(stack, directory):
@@ -36,12 +33,26 @@ def test_into_link_stays_in_process_list(stack, directory):
     )
 
 
-@pytest.mark.known_bug
-def test_link_is_hidden_from_first_instruction(directory):
-    """The process is delayed while it loads its libraries."""
-    link, trace = "lark2" + "a" * 200, directory / "trace"
-    tracer = ["strace", "-f", "-o", str(trace), "-e", "inject=openat:delay_enter=3s:when=1"]
-    with subprocess.Popen([*tracer, *build_command("larkspur", "ls", link, "--help")]):
-        wait_until(lambda: trace.exists() and "brk" in trace.read_text(), 60, "the process starts")
-        command_line = Path(f"/proc/{trace.read_text().split()[0]}/cmdline").read_text()
-    assert_no_bug(link in command_line, "/proc/PID/cmdline has the link")
+def test_link_is_hidden_from_first_instruction(stack, directory):
+    """A process list shows only what an execve has passed, and strace records all of that."""
+    client = stack.enter_context(
+        run_devnet(directory / "network", 3, group_size=3, standby_count=0)
+    ).client
+    clip, trace = write_random_file(directory / "a1.mov"), directory / "trace"
+    link = client.run_command("put", clip, "--into", "Film")["link"]
+    tracer = ["strace", "-f", "-v", "-s", "65536", "-o", str(trace), "-e", "trace=execve"]
+    for path, *arguments in [
+        ("/a1.mov", "get", "-", directory / "copy.mov"),
+        ("/a1.mov", "cat", "-"),
+        *(("", name, "-") for name in ("ls", "share", "verify", "repair", "receipts")),
+        ("/Day02", "put", clip, "--into", "-"),
+        ("", "rename", "-", "Feature"),
+        ("", "forget", "-"),
+    ]:
+        command = [*tracer, *client.build_command(*arguments)]
+        subprocess.run(command, input=f"{link}{path}\n".encode(), check=True, capture_output=True)
+        require_condition(f'"{arguments[0]}"' in trace.read_text(), "the trace has the arguments")
+        assert_no_bug(link in trace.read_text(), f"an execve of {arguments[0]} has the link")
+    assert (directory / "copy.mov").read_bytes() == clip.read_bytes()
+    (entry,) = client.run_command("ls", "--forgotten")["entries"]
+    assert (entry["name"], entry["bytes"]) == ("Feature", 2 * clip.stat().st_size)

@@ -34,13 +34,20 @@ def test_truncated_stream_is_saved(stack, directory):
     )
 
 
-@pytest.mark.known_bug
-def test_failed_producer_fails_put(stack, directory):
+@pytest.mark.parametrize(
+    "script",
+    [
+        "echo partial; exit 1",
+        "head -c 2M /dev/urandom; exit 1",
+        "echo partial; kill -KILL $$",
+        "echo partial; exec >&-; sleep 2; exit 1",
+    ],
+)
+def test_failed_producer_fails_put(stack, directory, script):
     client = start_network(stack, directory).create_client("client", BALANCE)
-    script = f"echo partial; exit {0 if IS_CONTROL else 1}"
-    with subprocess.Popen(["sh", "-c", script], stdout=subprocess.PIPE) as producer:
-        process = subprocess.run(client.build_command("put", "-"), stdin=producer.stdout)
-    assert_no_bug(
-        producer.returncode != 0 and process.returncode == 0,
-        f"producer status {producer.returncode}, put status {process.returncode}",
-    )
+    command = ("sh", "-c", "echo all" if IS_CONTROL else script)
+    outcome = client.try_command("put", "--stdin-from-command", "--", *command)
+    states = [entry["state"] for entry in client.run_command("ls")["entries"]]
+    is_reported = outcome.exit_status == 0 or "link" in outcome.output or "saved" in states
+    assert_no_bug(is_reported != IS_CONTROL, f"put status {outcome.exit_status}; ls has {states}")
+    assert outcome.get_error_code() == (None if IS_CONTROL else "source_unreadable")

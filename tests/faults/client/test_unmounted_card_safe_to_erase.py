@@ -65,11 +65,16 @@ def test_marked_mount_point_denies_verdict(stack, directory):
         assert "mount its card" in outcome.output["error"]["message"], script
 
 
-@pytest.mark.known_bug
-def test_lone_empty_mount_point_denies_verdict(stack, directory):
+@pytest.mark.parametrize("earlier_source", [".", "cards/B"])
+def test_lone_empty_mount_point_denies_verdict(stack, directory, earlier_source):
+    """Nothing marks the directory, but an earlier card was saved from there."""
     client = start_network(stack, directory).create_client("client", BALANCE)
     shoot = write_random_file(directory / "shoot/A/a1.mov").parents[1]
     (shoot / "cards/B").mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "card", shoot / "cards/B"], check=True)
+    write_random_file(shoot / "cards/B/earlier.mov")
+    client.run_command("put", shoot / earlier_source)
+    subprocess.run(["umount", shoot / "cards/B"], check=True)
     if IS_CONTROL:
         write_random_file(shoot / "cards/B/b1.mov")
     is_safe = client.try_command("put", shoot, "--verify").output["safe_to_erase"]

@@ -1,0 +1,33 @@
+# Naming a file on a share without hard links
+
+## The problem
+
+`get` reserved the final name with an empty file, then renamed over it. A kill or a lost connection between the two left a clip of
+0 bytes. While a batch of files gets its names, the process is in that interval for much of the time.
+
+## Options
+
+| Option | After a kill | Against another `get` | Against another program |
+|---|---|---|---|
+| Reserve the name (0.3.0) | an empty clip | exclusive | exclusive |
+| Check, then rename | clean | overwrites | overwrites within one round trip |
+| A lock file with a timeout | a stale lock | a paused holder overwrites | the same |
+| A claim directory with fencing | a hidden entry, which any `get` removes | exclusive | the same |
+| **A claim that names its content** | a hidden entry, which the repeated `get` removes | exclusive | the same |
+
+`bug-interrupted-get-leaves-empty-file.md` rejected locks because of the timeout. Both claims need none.
+
+Fencing was built first: each claimant moved its file into `.larkspur-partial-NAME.claim` and unlinked the others' files. It passed the tests
+below, but deleted other commands' downloads, fetched a file again after a kill, and took two renames, which
+`test_files_are_synced_before_and_directories_after_the_renames` refused.
+
+Now a claimant only creates an entry there with the name of its partial file, which is a hash of the content, and lists the directory. Of two
+claimants at least one sees the other, and ends with `busy`. The repeated `get` has the same entry, so it takes the claim over.
+
+## The cost
+
+Another program that creates the very same name during that one round trip is overwritten, as on a local exfat-fuse drive already. No
+protocol has both properties, because the share's only exclusive operation creates an empty entry. A kill is far more likely than that
+collision. A file takes about five more calls. A share that caches listings can hide a claimant; that was not tested.
+
+**Tests:** `test_get_claims_names_on_share.py` stops a `get` at each step; `test_killed_get_leaves_empty_file_on_share`.

@@ -1,0 +1,30 @@
+# Files that an operating system writes to a card
+
+## The problem
+
+A `.DS_Store` that Finder wrote during `put` failed it with `source_changed`, even with `--exclude .DS_Store`: a directory's
+fingerprint had its times. Written afterwards, it denied the verdict, and a repeated `put --into` added `A001 (2)`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Save them, and tolerate changes | A changed small file shifts its pack, so a resumed upload pays again, and a torn copy is saved |
+| A default `--exclude` | Patterns know neither type nor size, and every verdict would say "WITHOUT 3 skipped paths", which users would learn to ignore |
+| **The walk omits a fixed list** | Chosen. Every walk agrees, so the upload, the comparison and the MHL check do |
+
+Three things had to follow:
+
+- A directory's fingerprint is now its names, without the omitted ones. That also fixes an excluded file that appears.
+- `has_same_content` ignores the times of directories, and metadata that only the earlier copy has, as an upload of 0.3.0 does.
+- The directory's new time still changes the link. Storing no time would break "put keeps modification times". Reusing the earlier
+  times before the upload would be free, but needs a second comparison and misses uploads of 0.3.0. So a plain `put` compares
+  afterwards, as `--into` did, and keeps the earlier link. The cost is the unused manifest: two chunks for an ordinary card.
+
+## What is not on the list
+
+A name alone must not discard content. `._NAME` can have a resource fork, so it is omitted only up to the 4 KiB of attributes, and only
+beside `NAME`. `.TemporaryItems` can have the recording of a crashed program, so it is omitted only up to 64 KiB. `.DocumentRevisions-V100`
+has earlier versions of files. An empty `.Trashes` that appears after the upload still denies the verdict, until `put` is repeated.
+
+**Tests:** `src/archive/system_files_test.cpp`, `tests/system/test_client_sources.py`.

@@ -1,0 +1,109 @@
+#include "platform/child_process.hpp"
+
+#include <array>
+
+#include "system_call.hpp"
+
+namespace larkspur::platform {
+namespace {
+
+constexpr DWORD kPipeBufferSize = 1 << 20;
+
+// The inverse of CommandLineToArgvW: backslashes are special only before a quotation mark.
+std::string quote_argument(const std::string& argument) {
+  if (!argument.empty() && argument.find_first_of(" \t\n\v\"") == std::string::npos)
+    return argument;
+  std::string text = "\"";
+  size_t backslash_count = 0;
+  for (const char character : argument) {
+    if (character == '"') text.append(backslash_count + 1, '\\');
+    backslash_count = character == '\\' ? backslash_count + 1 : 0;
+    text += character;
+  }
+  return text.append(backslash_count, '\\') + '"';
+}
+
+bool is_batch_file(const std::string& program) {
+  // Windows ignores the dots and spaces at the end of a name.
+  const std::filesystem::path path = program.substr(0, program.find_last_not_of(". ") + 1);
+  return _wcsicmp(path.extension().c_str(), L".bat") == 0 ||
+         _wcsicmp(path.extension().c_str(), L".cmd") == 0;
+}
+
+// Returns the null device for a stream that this process lacks.
+FileHandle duplicate_for_child(HANDLE handle) {
+  HANDLE copy = nullptr;
+  if (handle == INVALID_HANDLE_VALUE ||
+      !DuplicateHandle(GetCurrentProcess(), handle, GetCurrentProcess(), &copy, 0, TRUE,
+                       DUPLICATE_SAME_ACCESS)) {
+    SECURITY_ATTRIBUTES security{sizeof(security), nullptr, TRUE};
+    copy = CreateFileW(L"NUL", GENERIC_READ | GENERIC_WRITE, kShareAll, &security, OPEN_EXISTING, 0,
+                       nullptr);
+  }
+  return FileHandle(reinterpret_cast<intptr_t>(copy));
+}
+
+// The child inherits only `streams`. A socket or another child's pipe would stay open in it.
+SystemResult<HANDLE> create_process(std::wstring command_text, std::array<HANDLE, 3> streams) {
+  SIZE_T size = 0;
+  InitializeProcThreadAttributeList(nullptr, 1, 0, &size);
+  std::vector<char> buffer(size);
+  auto* const list = reinterpret_cast<LPPROC_THREAD_ATTRIBUTE_LIST>(buffer.data());
+  if (!InitializeProcThreadAttributeList(list, 1, 0, &size)) return get_last_error();
+  const std::shared_ptr<void> list_owner(list, DeleteProcThreadAttributeList);
+  STARTUPINFOEXW startup{{.cb = sizeof(startup),
+                          .dwFlags = STARTF_USESTDHANDLES,
+                          .hStdInput = streams[0],
+                          .hStdOutput = streams[1],
+                          .hStdError = streams[2]},
+                         list};
+  PROCESS_INFORMATION information{};
+  if (!UpdateProcThreadAttribute(list, 0, PROC_THREAD_ATTRIBUTE_HANDLE_LIST, streams.data(),
+                                 sizeof(streams), nullptr, nullptr) ||
+      !CreateProcessW(nullptr, command_text.data(), nullptr, nullptr, TRUE,
+                      EXTENDED_STARTUPINFO_PRESENT, nullptr, nullptr, &startup.StartupInfo,
+                      &information)) {
+    return get_last_error();
+  }
+  CloseHandle(information.hThread);
+  return information.hProcess;
+}
+
+}  // namespace
+
+ChildProcess::~ChildProcess() { CloseHandle(reinterpret_cast<HANDLE>(native_value_)); }
+
+SystemResult<ExitStatus> ChildProcess::wait_for_exit() const {
+  const auto handle = reinterpret_cast<HANDLE>(native_value_);
+  DWORD code = 0;
+  if (WaitForSingleObject(handle, INFINITE) != WAIT_OBJECT_0 || !GetExitCodeProcess(handle, &code))
+    return get_last_error();
+  return ExitStatus{code};
+}
+
+void ChildProcess::request_exit() const {
+  TerminateProcess(reinterpret_cast<HANDLE>(native_value_), 1);
+}
+
+SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) {
+  if (is_batch_file(command_line.front())) return make_failure(std::errc::not_supported);
+  std::string text;
+  for (const std::string& argument : command_line)
+    text += (text.empty() ? "" : " ") + quote_argument(argument);
+  HANDLE read_end = nullptr;
+  HANDLE write_end = nullptr;
+  if (!CreatePipe(&read_end, &write_end, nullptr, kPipeBufferSize)) return get_last_error();
+  FileHandle reader(reinterpret_cast<intptr_t>(read_end));
+  const FileHandle writer(reinterpret_cast<intptr_t>(write_end));
+  if (!SetHandleInformation(write_end, HANDLE_FLAG_INHERIT, HANDLE_FLAG_INHERIT))
+    return get_last_error();
+  const FileHandle input = duplicate_for_child(GetStdHandle(STD_INPUT_HANDLE));
+  const FileHandle error = duplicate_for_child(GetStdHandle(STD_ERROR_HANDLE));
+  const auto process = create_process(std::filesystem::path(text).native(),
+                                      {get_handle(input), write_end, get_handle(error)});
+  if (!process) return std::unexpected(process.error());
+  return PipedProcess{std::make_unique<ChildProcess>(reinterpret_cast<intptr_t>(*process)),
+                      std::move(reader)};
+}
+
+}  // namespace larkspur::platform
