@@ -1,13 +1,32 @@
-// Bank exports and payout files, with the amounts and payment codes in them.
+// Bank exports, their profiles and payout files, with the amounts and payment codes in them.
 
-#include "apps/ledger/bank_export.hpp"
 #include "apps/ledger/payout_file.hpp"
-#include "fuzz_target.hpp"
-#include "protocol/payment_code.hpp"
+#include "bank_export_check.hpp"
+#include "ledger/bank/test_files.hpp"
 
 namespace larkspur::fuzz {
 
 using namespace ledger_app;
+
+namespace {
+
+std::string make_export() {
+  return bank::insert_code(
+      "Bank\r\nDay;Reference;Amount (EUR);Text;Type\r\n4.1.27;T-1;\"4,20\";for @;C\r\n");
+}
+
+bool run_bank_export(std::string_view input) {
+  const auto file = bank::find_csv_table(input, {});
+  if (!file) return false;
+  const auto proposal = bank::propose_profile(*file, {}, bank::kEuro);
+  if (!proposal) return false;
+  std::ignore = bank::format_options(proposal->profile, file->table);
+  const auto profiles = bank::parse_profiles(bank::format_profiles({proposal->profile}));
+  check_invariant(profiles.has_value(), "a saved profile can be read");
+  return check_bank_export(bank::read_csv(*profiles, input));
+}
+
+}  // namespace
 
 std::vector<std::string> generate_seeds() {
   PayoutFile file;
@@ -16,22 +35,21 @@ std::vector<std::string> generate_seeds() {
   file.payout.set_total_amount(500);
   file.items.emplace_back().set_amount(500);
   file.items.back().set_account(AccountId().to_text());
-  return {file.to_csv({"EUR"}), "1.234,50 EUR",
-          fmt::format("Reference;Amount (EUR);Text\r\nT-1;\"4,20\";for {}\r\n",
-                      format_payment_code({}))};
+  std::vector<bank::CsvProfile> profiles;
+  bank::confirm_profile(profiles, make_export()).value();
+  return {file.to_csv({"EUR"}), "1.234,50 EUR", make_export(), bank::format_profiles(profiles)};
 }
 
 bool run_input(std::string_view input) {
   const Currency currency{"EUR"};
-  bool is_accepted = false;
+  bool is_accepted = run_bank_export(input);
   if (const auto amount = parse_amount(input, currency); amount && amount->value != 0) {
     check_invariant(parse_amount(format_amount(*amount, currency), currency) == amount,
                     "an amount survives a round trip");
     is_accepted = true;
   }
-  for (const BankRow& row : parse_bank_export(input, {}, currency).value_or(BankExport()).rows) {
-    check_invariant(!row.deposit || row.deposit->amount() > 0, "a deposit is positive");
-    is_accepted |= row.deposit.has_value();
+  if (const auto profiles = bank::parse_profiles(input)) {
+    is_accepted |= check_bank_export(bank::read_csv(*profiles, make_export()));
   }
   if (const auto file = PayoutFile::from_csv(input)) {
     int64_t total = 0;

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.bank_exports import save_profile
 from harness.ledger import create_ledger_network
 from harness.programs import build_command, wait_until
 
@@ -45,6 +46,7 @@ def test_bank_export_is_credited_once(network, tmp_path):
     export = tmp_path / "bank.csv"
     lines = ["Transaction ID;Text;Amount", *rows, "X;Rent;-9,00", "Y;no code;2,00"]
     export.write_text("\r\n".join(lines), encoding="utf-8-sig")
+    save_profile(network, export)
 
     def import_export(*arguments):
         outcome = network.try_command("deposit", "--csv", export, *arguments)
@@ -63,9 +65,11 @@ def test_other_reference_columns_credit_no_row_again(network, tmp_path):
     rows = [f"2027-01-0{day},T{day},{client.get_account()},1.00" for day in (1, 2)]
     export = tmp_path / "bank.csv"
     export.write_text("\n".join(["Date,Transaction ID,Text,Amount", *rows]))
+    save_profile(network, export)
     network.run_command("deposit", "--csv", export)
     network.run_command("reverse", "--reference", "T2")
-    repeated = network.run_command("deposit", "--csv", export, "--reference-column", "Date", "Text")
+    save_profile(network, export, "--reference-column", "Date", "Text")
+    repeated = network.run_command("deposit", "--csv", export)
     assert (repeated["recorded_count"], repeated["reversed_count"]) == (1, 1)
     assert client.get_balance() == EURO
 
@@ -73,6 +77,7 @@ def test_other_reference_columns_credit_no_row_again(network, tmp_path):
 def import_row(network, row, reference_column="Transaction ID"):
     export = network.directory / "bank.csv"
     export.write_text(f"Date,{reference_column},Text,Amount\n{row}\n")
+    save_profile(network, export)
     (deposit,) = network.try_command("deposit", "--csv", export).output["deposits"]
     return deposit["status"]
 
@@ -92,14 +97,15 @@ def test_row_that_may_be_a_manual_deposit_is_held_back(network):
     network.run_command("check")
 
 
-@pytest.mark.parametrize(
-    ("column", "expected_status"), [("Reference", "refused"), ("Transaction ID", "recorded")]
-)
-def test_only_a_unique_id_identifies_a_changed_row(network, column, expected_status):
-    account = network.create_client("client").get_account()
+@pytest.mark.parametrize("column", ["Reference", "Transaction ID"])
+def test_only_its_id_and_date_identify_a_changed_row(network, column):
+    client = network.create_client("client")
+    account = client.get_account()
     assert import_row(network, f"2020-01-02,M1,{account},5.00", column) == "new"
     assert import_row(network, f"2020-01-02,M1,{account},5.00", column) == "recorded"
-    assert import_row(network, f"2020-02-01,M1,{account},5.00", column) == expected_status
+    assert import_row(network, f"2020-01-02,M1,Film {account},5.00", column) == "recorded"
+    assert import_row(network, f"2020-02-01,M1,{account},5.00", column) == "refused"
+    assert client.get_balance() == 5 * EURO
 
 
 def test_label_stays_text_in_spreadsheet(network):

@@ -3,21 +3,30 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from harness.fault_test import assert_no_bug
-from harness.ledger import create_ledger_network
+from harness.fault_test import assert_no_bug, require_condition
+from harness.ledger import LedgerNetwork, create_ledger_network
 
 UNITS_PER_EURO = 10_000_000
 
 
 @dataclass(frozen=True)
 class ImportCase:
-    """Bank exports for one new account. CODE in `exports` stands for its payment code."""
+    """Bank exports for one new account. CODE in `exports` stands for its payment code.
+
+    The profile is saved with `arguments` and the file `sample`, by default the first export.
+    """
 
     name: str
     exports: tuple[str, ...]
     expected_euros: int
     encoding: str = "utf-8"
     arguments: tuple[str, ...] = ()
+    sample: str = ""
+
+
+def save_profile(network: LedgerNetwork, sample: Path, *arguments: object) -> None:
+    """Confirms the layout of the CSV file `sample`, which credits nothing."""
+    network.run_command("deposit", "--csv", sample, "--save-profile", "bank", *arguments)
 
 
 def check_imports(directory: Path, cases: list[ImportCase]) -> None:
@@ -26,12 +35,22 @@ def check_imports(directory: Path, cases: list[ImportCase]) -> None:
     with create_ledger_network(directory, currency="EUR") as network:
         network.start_ledgers()
         for index, case in enumerate(cases):
+            (network.ledger_directory / "bank-profiles.json").unlink(missing_ok=True)
             client = network.create_client(f"client{index}")
             code = client.run_command("wallet", "balance")["payment_code"]
             path, statuses = directory / "export.csv", []
+            sample = case.sample or case.exports[0]
+            path.write_bytes(sample.replace("CODE", code).encode(case.encoding))
+            saved = network.try_command(
+                "deposit", "--csv", path, "--save-profile", "bank", *case.arguments
+            )
+            require_condition(
+                saved.exit_status == 0 or case.expected_euros == 0,
+                f"{case.name}: the profile is saved: {saved.output}",
+            )
             for text in case.exports:
                 path.write_bytes(text.replace("CODE", code).encode(case.encoding))
-                outcome = network.try_command("deposit", "--csv", path, *case.arguments)
+                outcome = network.try_command("deposit", "--csv", path)
                 statuses.append(outcome.exit_status)
             euros = client.get_balance() / UNITS_PER_EURO
             summary = f"{case.name}: EUR {euros:.2f} for {case.expected_euros}, status {statuses}"

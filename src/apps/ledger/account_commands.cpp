@@ -1,8 +1,8 @@
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
-#include "apps/ledger/csv_table.hpp"
 #include "apps/ledger/formatting.hpp"
 #include "ledger/accounting/text.hpp"
+#include "ledger/bank/csv_table.hpp"
 #include "protocol/payment_code.hpp"
 
 namespace larkspur::ledger_app {
@@ -85,9 +85,9 @@ Result<CommandOutput> run_accounts(const AdminOptions& admin, const ListOptions&
                     {"is_frozen", item.is_frozen()},
                     {"payment_code", format_payment_code(id)},
                     {"label", item.label()}});
-    csv +=
-        fmt::format("{},{},{},{},{},{}\n", item.account(), item.balance(), item.unpaid_earnings(),
-                    item.is_frozen(), format_payment_code(id), format_text_cell(item.label()));
+    csv += fmt::format("{},{},{},{},{},{}\n", item.account(), item.balance(),
+                       item.unpaid_earnings(), item.is_frozen(), format_payment_code(id),
+                       bank::format_text_cell(item.label()));
   }
   CommandOutput output = make_table_output("accounts", rows, client->get_currency());
   if (options.prints_csv) output.text = csv;

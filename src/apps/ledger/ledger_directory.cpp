@@ -89,8 +89,9 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const
         rename_sibling(name, destination.path_ / fmt::format("{}.damaged", name), Overwrite::kYes));
   }
   const std::string peer_cache_name = get_peer_cache_file().filename();
-  for (const char* name :
-       {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName, peer_cache_name.c_str()}) {
+  const std::string profile_name = get_bank_profile_file().filename();
+  for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName,
+                           peer_cache_name.c_str(), profile_name.c_str()}) {
     if (is_absent(path_ / name)) continue;
     RETURN_IF_ERROR(copy_file_if_missing(path_ / name, destination.path_ / name, 0600));
   }

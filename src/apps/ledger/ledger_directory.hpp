@@ -9,7 +9,7 @@
 namespace larkspur::ledger_app {
 
 // The files of a ledger besides its books: network.json, ledger.key, admin.key, admin.pub,
-// database.url and peers.cache.
+// database.url, peers.cache and bank-profiles.json.
 // A ledger host needs no admin.key, and an administrator's machine no ledger.key.
 class LedgerDirectory {
  public:
@@ -25,6 +25,7 @@ class LedgerDirectory {
 
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
   std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }
+  std::filesystem::path get_bank_profile_file() const { return path_ / "bank-profiles.json"; }
   Result<NetworkConfig> read_network() const;
   Result<> write_network(const NetworkConfig& network) const;
   Result<KeyPair> read_ledger_key(const NetworkConfig& network) const;

@@ -4,9 +4,9 @@
 
 #include <regex>
 
-#include "apps/ledger/csv_table.hpp"
 #include "core/unicode.hpp"
 #include "ledger/accounting/text.hpp"
+#include "ledger/bank/csv_table.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -43,7 +43,7 @@ Result<> add_row(PayoutFile& file, const std::vector<std::string>& cells) {
   return {};
 }
 
-bool is_header(const CsvRow& row) {
+bool is_header(const bank::CsvRow& row) {
   return std::ranges::all_of(kColumns,
                              [&](auto name) { return row.find_column(name).has_value(); });
 }
@@ -51,15 +51,15 @@ bool is_header(const CsvRow& row) {
 }  // namespace
 
 Result<PayoutFile> PayoutFile::from_csv(std::string_view text) {
-  ASSIGN_OR_RETURN(
-      const CsvTable table,
-      CsvTable::parse(text, is_header, fmt::format("the columns {}", fmt::join(kColumns, ", "))));
+  ASSIGN_OR_RETURN(const bank::CsvTable table,
+                   bank::CsvTable::parse(text, is_header,
+                                         fmt::format("the columns {}", fmt::join(kColumns, ", "))));
   std::array<size_t, kColumns.size()> indexes{};
   std::ranges::transform(kColumns, indexes.begin(),
                          [&](auto name) { return *table.header.find_column(name); });
   PayoutFile file;
   __int128 sum = 0;
-  for (const CsvRow& row : table.rows) {
+  for (const bank::CsvRow& row : table.rows) {
     std::vector<std::string> cells(indexes.size());
     std::ranges::transform(indexes, cells.begin(),
                            [&](size_t index) { return clean_pasted_text(row.get_cell(index)); });
@@ -88,7 +88,7 @@ std::string PayoutFile::to_csv(const Currency& currency) const {
     if (has_currency) {
       text += "," + format_amount({item.amount()}, currency).replace(currency.code.size(), 1, ",");
     }
-    if (has_labels) text += "," + format_text_cell(item.label());
+    if (has_labels) text += "," + bank::format_text_cell(item.label());
     text += "\n";
   }
   return text;

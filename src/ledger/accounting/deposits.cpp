@@ -143,7 +143,6 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
   if (status == wire::DEPOSIT_STATUS_NEW) {
     RETURN_IF_ERROR(validate_amount(connection, transfer.amount));
-    if (is_unknown_row) RETURN_IF_ERROR(check_manual_deposits(connection, request, transfer));
     if (is_unknown_row && !is_correction) {
       ASSIGN_OR_RETURN(is_correction, has_reversed_manual_deposit(
                                           connection, transfer.credit_account, transfer.amount));
@@ -151,7 +150,7 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
     RETURN_IF_ERROR(post_and_log(connection, transfer, alternative, is_correction));
   } else if (is_unknown_row) {
     std::erase_if(earlier, std::not_fn(std::bind_front(has_same_effect, transfer)));
-    RETURN_IF_ERROR(link_imported_row(connection, request, earlier.back()));
+    RETURN_IF_ERROR(add_reference(connection, earlier.back(), alternative));
     wire::Change change = make_change(earlier);
     change.mutable_transfer()->set_alternative_reference(alternative);
     change.mutable_transfer()->set_is_reversed(earlier.back().is_reversed);
@@ -161,6 +160,7 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
   wire::DepositOutcome outcome;
   outcome.set_status(status);
   outcome.set_account(transfer.credit_account);
+  outcome.set_reference(transfer.reference);
   return outcome;
 }
 
@@ -189,17 +189,10 @@ Result<wire::ImportDepositsResponse> import_deposits(Connection& connection,
                                                      const wire::ImportDepositsRequest& request,
                                                      int64_t unix_time_s) {
   RETURN_IF_ERROR(connection.execute("SAVEPOINT import"));
-  wire::ImportDepositsResponse response;
-  for (const wire::DepositRequest& deposit : request.deposits()) {
-    const auto outcome = apply_deposit(connection, deposit, unix_time_s);
-    // Only a failure of the database can follow a write.
-    if (!outcome && outcome.error().code == ErrorCode::kUnavailable) {
-      return std::unexpected(outcome.error());
-    }
-    wire::DepositOutcome& item = *response.add_outcomes() =
-        outcome.value_or(wire::DepositOutcome());
-    if (!outcome) item.set_error_message(outcome.error().message);
-  }
+  ASSIGN_OR_RETURN(wire::ImportDepositsResponse response,
+                   import_rows(connection, request, [&](const wire::DepositRequest& deposit) {
+                     return apply_deposit(connection, deposit, unix_time_s);
+                   }));
   if (request.is_dry_run()) RETURN_IF_ERROR(connection.execute("ROLLBACK TO SAVEPOINT import"));
   RETURN_IF_ERROR(connection.execute("RELEASE SAVEPOINT import"));
   return response;

@@ -1,46 +1,199 @@
 #include "ledger/accounting/imported_rows.hpp"
 
+#include <map>
+
+#include "ledger/accounting/row_matching.hpp"
+
 namespace larkspur::accounting {
 namespace {
 
-// A treasurer may enter a transfer on the payer's word, before the bank books it.
-constexpr int64_t kMaxBookingDelayS = 14 * 24 * 3600;
+constexpr std::string_view kRowHashPrefix = "row:";
+constexpr std::string_view kOriginPrefix = "origin:";
+constexpr int kMaxDateCount = 8;
+
+void add_key(KnownTransfer& transfer, const std::string& key) {
+  if (key.starts_with(kRowHashPrefix)) transfer.row_hashes.push_back(key);
+  if (!key.starts_with(kOriginPrefix)) return;
+  const auto bytes = decode_hex(std::string_view(key).substr(kOriginPrefix.size()));
+  if (wire::RowOrigin origin; bytes && origin.ParseFromString(*bytes)) {
+    transfer.origins.push_back(std::move(origin));
+  }
+}
+
+// Returns the transfers oldest first.
+Result<std::vector<KnownTransfer>> list_transfers(Connection& connection, std::string_view account,
+                                                  Amount amount) {
+  constexpr std::string_view kQuery = R"(
+    SELECT id, reference, unix_time_s, reference_key, is_reversed
+    FROM journal CROSS JOIN journal_references
+    WHERE journal.kind = 'deposit' AND credit_account = $1 AND amount = $2 AND journal_id = id
+    ORDER BY id)";
+  std::vector<KnownTransfer> transfers;
+  std::map<std::string, size_t> indexes;  // By reference key.
+  int64_t journal_id = 0;
+  size_t index = 0;
+  const auto add_row = [&](const sql::Row& row) -> Result<> {
+    if (std::exchange(journal_id, row[0].get_integer()) != row[0].get_integer()) {
+      index =
+          indexes.emplace(compute_reference_key(row[1].get_text()), indexes.size()).first->second;
+      if (index == transfers.size()) transfers.push_back({row[1].get_text()});
+      transfers[index].entry_unix_day = row[2].get_integer() / (24h / 1s);
+      transfers[index].is_reversed = row[4].get_integer() != 0;
+    }
+    add_key(transfers[index], row[3].get_text());
+    return {};
+  };
+  RETURN_IF_ERROR(connection.for_each_row(kQuery, {account, amount.value}, add_row));
+  return transfers;
+}
+
+Result<> record_origin(Connection& connection, const wire::DepositRequest& row) {
+  constexpr std::string_view kStatement = R"(
+    INSERT INTO journal_references SELECT kind, $1, journal_id, is_reversed FROM journal_references
+    WHERE kind = 'deposit' AND reference_key = $2 ON CONFLICT DO NOTHING)";
+  const std::string key =
+      std::string(kOriginPrefix) + encode_hex(make_row_origin(row).SerializeAsString());
+  return connection.execute(kStatement, {key, compute_reference_key(row.alternative_reference())});
+}
+
+wire::DepositOutcome make_doubt(const std::string& similar_reference, std::string message) {
+  wire::DepositOutcome outcome;
+  outcome.set_similar_reference(similar_reference);
+  outcome.set_error_message(std::move(message));
+  return outcome;
+}
+
+std::string describe_similarity(const wire::DepositRequest& row, const KnownTransfer& transfer) {
+  if (compute_reference_key(row.reference()) == compute_reference_key(transfer.reference)) {
+    return fmt::format("another row with its account, amount and reference '{}' is imported",
+                       transfer.reference);
+  }
+  return fmt::format(
+      "it has the account and amount of deposit '{}', which {}", transfer.reference,
+      transfer.row_hashes.empty()
+          ? "was entered by hand; to replace it, reverse that deposit and import again"
+          : "was imported from another file and may have the same date");
+}
+
+// Returns whether `deposit`, which has the reference of `row`, may be that row with a mistake in
+// its account or amount.
+Result<bool> may_be_mistaken_row(Connection& connection, const wire::DepositRequest& row,
+                                 const ReferencedTransfer& deposit) {
+  ASSIGN_OR_RETURN(const auto transfers,
+                   list_transfers(connection, deposit.credit_account, deposit.amount));
+  const std::string key = compute_reference_key(deposit.reference);
+  return std::ranges::any_of(transfers, [&](const KnownTransfer& transfer) {
+    return compute_reference_key(transfer.reference) == key &&
+           may_have_same_date(make_row_origin(row), transfer);
+  });
+}
+
+// For a row whose reference is taken.
+std::string make_distinct_reference(const wire::DepositRequest& row) {
+  const std::string hash = row.alternative_reference().substr(kRowHashPrefix.size(), 12);
+  return parse_reference(fmt::format("{}-{}", row.reference(), hash)).value_or(hash);
+}
+
+// `row` has a resolved account. Updates the reference of its `transfer`.
+Result<wire::DepositOutcome> apply_new_row(Connection& connection, wire::DepositRequest row,
+                                           KnownTransfer& transfer,
+                                           const DepositFunction& apply_deposit) {
+  ASSIGN_OR_RETURN(const auto deposits,
+                   find_by_reference(connection, TransferKind::kDeposit, row.reference()));
+  for (const ReferencedTransfer& deposit : deposits) {
+    const bool is_equal =
+        deposit.credit_account == row.account() && deposit.amount.value == row.amount();
+    if (deposit.is_reversed && !is_equal) continue;
+    ASSIGN_OR_RETURN(const bool is_in_doubt, may_be_mistaken_row(connection, row, deposit));
+    if (is_in_doubt && row.decided_status() != wire::DEPOSIT_STATUS_NEW) {
+      return make_doubt(
+          deposit.reference,
+          fmt::format("reference '{}' belongs to a deposit of {} units to account "
+                      "{}; if that is a mistake, `reverse` it and import again",
+                      deposit.reference, deposit.amount.value, deposit.credit_account));
+    }
+    transfer.reference = make_distinct_reference(row);
+  }
+  row.set_reference(transfer.reference);
+  return apply_deposit(row);
+}
+
+Result<wire::DepositOutcome> apply_match(Connection& connection, const wire::DepositRequest& row,
+                                         const RowMatch& match,
+                                         std::vector<KnownTransfer>& transfers,
+                                         const DepositFunction& apply_deposit) {
+  if (!match.transfer_index) {
+    return make_error(ErrorCode::kNotFound,
+                      "it is in --recorded-rows, but no deposit is left that it could repeat");
+  }
+  KnownTransfer& transfer = transfers[*match.transfer_index];
+  wire::DepositOutcome outcome = make_doubt(transfer.reference, describe_similarity(row, transfer));
+  if (match.status == wire::DEPOSIT_STATUS_NEW) {
+    ASSIGN_OR_RETURN(outcome, apply_new_row(connection, row, transfer, apply_deposit));
+  } else if (match.status == wire::DEPOSIT_STATUS_RECORDED) {
+    wire::DepositRequest repetition = row;
+    repetition.set_reference(transfer.reference);
+    ASSIGN_OR_RETURN(outcome, apply_deposit(repetition));
+  }
+  if (outcome.status() != wire::DEPOSIT_STATUS_REFUSED) {
+    RETURN_IF_ERROR(record_origin(connection, row));
+  }
+  return outcome;
+}
+
+// Returns the row's account.
+Result<std::string> validate_row(Connection& connection, const wire::DepositRequest& row) {
+  RETURN_IF_ERROR(parse_reference(row.reference()));
+  if (!row.alternative_reference().starts_with(kRowHashPrefix) ||
+      row.unix_days_size() > kMaxDateCount) {
+    return make_error(ErrorCode::kInvalidArgument, "a row needs a hash and at most {} dates",
+                      kMaxDateCount);
+  }
+  return resolve_account(connection, row.account());
+}
+
+// Only a failure of the database can follow a write, so any other one refuses just its row.
+Result<wire::DepositOutcome> convert_refusal(const Result<wire::DepositOutcome>& result) {
+  if (result || result.error().code == ErrorCode::kUnavailable) return result;
+  wire::DepositOutcome outcome;
+  outcome.set_error_message(result.error().message);
+  return outcome;
+}
 
 }  // namespace
 
-Result<> link_imported_row(Connection& connection, const wire::DepositRequest& row,
-                           const ReferencedTransfer& entry) {
-  constexpr std::string_view kQuery =
-      "SELECT journal_id FROM journal_references WHERE journal_id = $1 AND reference_key LIKE "
-      "'row:%'";
-  ASSIGN_OR_RETURN(const auto other_rows, connection.query_rows(kQuery, {entry.journal_id}));
-  if (!other_rows.empty() && row.may_repeat_reference()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "a different row with its reference '{}', account and amount was imported "
-                      "earlier. If it is another transfer, name the bank's unique id with "
-                      "--reference-column; otherwise it is credited already",
-                      entry.reference);
+Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
+                                                 const wire::ImportDepositsRequest& request,
+                                                 const DepositFunction& apply_deposit) {
+  struct Group {
+    std::vector<wire::DepositRequest> rows;
+    std::vector<wire::DepositOutcome*> outcomes;
+  };
+  std::map<std::pair<std::string, Amount>, Group> groups;
+  wire::ImportDepositsResponse response;
+  response.set_compares_sources(true);
+  for (const wire::DepositRequest& row : request.deposits()) {
+    wire::DepositOutcome& outcome = *response.add_outcomes();
+    if (row.alternative_reference().empty()) {
+      ASSIGN_OR_RETURN(outcome, convert_refusal(apply_deposit(row)));
+    } else if (const auto account = validate_row(connection, row); !account) {
+      ASSIGN_OR_RETURN(outcome, convert_refusal(std::unexpected(account.error())));
+    } else {
+      Group& group = groups[{*account, {row.amount()}}];
+      group.rows.emplace_back(row).set_account(*account);
+      group.outcomes.push_back(&outcome);
+    }
   }
-  return add_reference(connection, entry, row.alternative_reference());
-}
-
-Result<> check_manual_deposits(Connection& connection, const wire::DepositRequest& row,
-                               const Transfer& transfer) {
-  constexpr std::string_view kQuery = R"(
-    SELECT reference FROM manual_deposits AS manual CROSS JOIN journal
-    WHERE account = $1 AND manual.amount = $2 AND id = manual.journal_id AND unix_time_s >= $3
-      AND NOT EXISTS (SELECT 1 FROM journal_references
-                      WHERE journal_id = id AND (is_reversed <> 0 OR reference_key LIKE 'row:%'))
-    LIMIT 1)";
-  ASSIGN_OR_RETURN(const auto entries,
-                   connection.query_rows(kQuery, {transfer.credit_account, transfer.amount.value,
-                                                  row.min_unix_time_s() - kMaxBookingDelayS}));
-  if (entries.empty()) return {};
-  return make_error(ErrorCode::kAlreadyExists,
-                    "it has the account and amount of deposit '{}', which was entered by hand. If "
-                    "it is that transfer, reverse that deposit and import again; otherwise enter "
-                    "this one by hand with --reference '{}'",
-                    entries[0][0].get_text(), transfer.reference);
+  for (const auto& [key, group] : groups) {
+    ASSIGN_OR_RETURN(auto transfers, list_transfers(connection, key.first, key.second));
+    const std::vector<RowMatch> matches = match_rows(group.rows, transfers);
+    for (size_t index = 0; index < matches.size(); ++index) {
+      ASSIGN_OR_RETURN(*group.outcomes[index],
+                       convert_refusal(apply_match(connection, group.rows[index], matches[index],
+                                                   transfers, apply_deposit)));
+    }
+  }
+  return response;
 }
 
 Result<bool> has_reversed_manual_deposit(Connection& connection, std::string_view account,

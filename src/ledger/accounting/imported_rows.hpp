@@ -1,23 +1,25 @@
 #pragma once
 
+#include <functional>
+
 #include "ledger/accounting/references.hpp"
 #include "wire/admin.pb.h"
 
-// Decides whether a row of a bank's export is certainly an earlier deposit, or certainly none. The
-// row's hash is `alternative_reference`. The first two functions fail with kAlreadyExists if it is
-// in doubt.
+// Imports the rows of a bank's file. A deposit stores two references for each row that has listed
+// it: the row's hash, which is its `alternative_reference`, and its RowOrigin.
 namespace larkspur::accounting {
 
-// For an unknown row with the reference, account and amount of `entry`. Records its hash there.
-Result<> link_imported_row(Connection& connection, const wire::DepositRequest& row,
-                           const ReferencedTransfer& entry);
+// Credits a deposit, unless one with its reference or row hash exists, and stores the row hash.
+using DepositFunction = std::function<Result<wire::DepositOutcome>(const wire::DepositRequest&)>;
 
-// For an unknown row with a new reference, which a deposit without a row may have credited already.
-Result<> check_manual_deposits(Connection& connection, const wire::DepositRequest& row,
-                               const Transfer& transfer);
+// Passes each row to `apply_deposit` under the reference of the deposit that it repeats, or under a
+// free one. Refuses a row that is in doubt.
+Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
+                                                 const wire::ImportDepositsRequest& request,
+                                                 const DepositFunction& apply_deposit);
 
 // Returns whether a manual deposit of `amount` to `account` was reversed. An imported row with both
-// is then its correction, as the error of check_manual_deposits advises.
+// is then its correction, as the refusal of that row advises.
 Result<bool> has_reversed_manual_deposit(Connection& connection, std::string_view account,
                                          Amount amount);
 

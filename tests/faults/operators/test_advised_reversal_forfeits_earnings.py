@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from harness.bank_exports import save_profile
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -32,6 +33,7 @@ def test_advised_reversal_forfeits_earnings(stack, directory):
     expected_amount = network.run_command("payout", "--dry-run")["total_amount"]
 
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},500.00\n")
+    save_profile(network, export)
     outcome = network.try_command("deposit", "--csv", export)
     if outcome.exit_status != 0:
         reason = outcome.output["deposits"][0]["reason"]

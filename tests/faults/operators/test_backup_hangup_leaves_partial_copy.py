@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 
+from harness.bank_exports import save_profile
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 from harness.programs import build_command
@@ -19,7 +20,8 @@ def test_backup_hangup_leaves_partial_copy(directory):
         account = network.create_client("client").get_account()
         rows = "".join(f"t{index},{account},1\n" for index in range(DEPOSIT_COUNT))
         (directory / "export.csv").write_text("id,account,amount\n" + rows)
-        network.run_command("deposit", "--csv", directory / "export.csv", "--amounts-in", "units")
+        save_profile(network, directory / "export.csv", "--amounts-in", "units")
+        network.run_command("deposit", "--csv", directory / "export.csv")
         backups = directory / "backups"
         arguments = ("--dir", network.ledger_directory, "backup", backups / "first")
         with subprocess.Popen(build_command("larkspur-ledger", *arguments)) as process:

@@ -1,5 +1,6 @@
 """M11: an ordinary export is credited. In the control, it has only the header and the row."""
 
+from harness.bank_exports import save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
@@ -25,6 +26,7 @@ def test_csv_date_range_title_blocks_import(stack, directory):
         (path := directory / "export.csv").write_text(
             f"{prefix}\n2027-01-08,{code},TX{index},50.00\n"
         )
+        save_profile(network, path, "--note", "Brought forward")
         balance = client.get_balance()
         network.try_command("deposit", "--csv", path)
         if client.get_balance() == balance:

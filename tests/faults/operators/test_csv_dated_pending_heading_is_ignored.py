@@ -1,5 +1,6 @@
 """M11: rows below a pending heading are not credited. In the control, the heading is "Pending"."""
 
+from harness.bank_exports import save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
@@ -22,6 +23,8 @@ def test_csv_dated_pending_heading_is_ignored(stack, directory):
     network = start_network(stack, directory, 5, currency="EUR")
     client = network.create_client("client")
     code = client.run_command("wallet", "balance")["payment_code"]
+    (sample := directory / "sample.csv").write_text(f"{HEADER}\n2027-01-07,{code},S1,50.00\n")
+    save_profile(network, sample)
     credited_cases = []
     for index, prefix in enumerate(
         [f"{HEADER}\nPending", f"Pending\n{HEADER}"] if IS_CONTROL else PREFIXES

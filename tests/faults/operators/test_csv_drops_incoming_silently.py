@@ -1,6 +1,6 @@
 """`deposit --csv` exits with 0 although it has neither credited nor named incoming money.
 
-The export has the bank's unique "ID" and the payer's "Reference"; the import selects the latter.
+The export has the bank's unique "ID" and the payer's "Reference"; the profile names the latter.
 In the control the id column is named explicitly, and the quotation marks are escaped.
 """
 
@@ -11,7 +11,7 @@ HEADER = "Date,ID,Description,Reference,Amount\n"
 
 
 def test_csv_drops_incoming_silently(directory):
-    arguments = ("--reference-column", "ID") if IS_CONTROL else ()
+    arguments = ("--reference-column", "ID" if IS_CONTROL else "Reference")
     standing_order = (
         HEADER + "2027-01-01,TX1001,CODE,Member 1042,50.00\n",
         HEADER + "2027-02-01,TX2001,CODE,Member 1042,50.00\n",
@@ -26,6 +26,11 @@ def test_csv_drops_incoming_silently(directory):
     cases = [
         ImportCase("three months of a standing order", standing_order, 150, arguments=arguments),
         ImportCase("mistyped code and empty reference", mistyped_code, 50, arguments=arguments),
-        ImportCase("quotation marks in an unquoted export", quoted_titles, 120),
+        ImportCase(
+            "quotation marks in an unquoted export",
+            quoted_titles,
+            120,
+            sample="Date;Transaction ID;Description;Amount\n2027-01-01;S1;CODE;50.00\n",
+        ),
     ]
     check_imports(directory, cases)

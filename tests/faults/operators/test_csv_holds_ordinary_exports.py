@@ -1,8 +1,9 @@
-"""Exports of completed, incoming transfers that release 0.2.0 imported need no --accept.
+"""Exports of completed, incoming transfers that release 0.2.0 imported need no further option.
 
-In the control, the columns that cause the doubt are accepted.
+In the control, the columns that cause the doubt are ignored.
 """
 
+from harness.bank_exports import save_profile
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 
@@ -20,11 +21,12 @@ EXPORTS = {
 def test_csv_holds_ordinary_exports(directory):
     with create_ledger_network(directory, currency="EUR") as network:
         network.start_ledgers()
-        code = network.create_client("client").run_command("wallet", "balance")["payment_code"]
         path, reasons = directory / "export.csv", []
         for column, text in EXPORTS.items():
+            code = network.create_client(column).run_command("wallet", "balance")["payment_code"]
             path.write_text(text.replace("CODE", code))
-            arguments = ("--accept", column) if IS_CONTROL else ()
-            output = network.try_command("deposit", "--csv", path, *arguments).output
+            arguments = ("--ignore-column", column) if IS_CONTROL else ()
+            save_profile(network, path, "--all-settled", *arguments)
+            output = network.try_command("deposit", "--csv", path).output
             reasons += [row["reason"] for row in output["deposits"] if row["status"] == "refused"]
         assert_no_bug(reasons, f"held back: {reasons}")

@@ -24,7 +24,13 @@ TEMPLATES = [
 
 def test_csv_ignores_flags_and_headings(directory):
     cases = [
-        ImportCase(name, (text.format(control if IS_CONTROL else mark),), 50 if IS_CONTROL else 0)
+        ImportCase(
+            name,
+            (text.format(control if IS_CONTROL else mark),),
+            50 if IS_CONTROL else 0,
+            arguments=("--all-settled",),
+            sample=text.format(control),
+        )
         for name, text, mark, control in TEMPLATES
     ]
     check_imports(directory, cases)

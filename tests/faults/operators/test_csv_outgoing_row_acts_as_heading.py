@@ -6,7 +6,7 @@ transfer's text is "Office rent".
 
 import pytest
 
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -37,6 +37,7 @@ def test_csv_outgoing_row_acts_as_heading(stack, directory, heading, text, expec
     (path := directory / "export.csv").write_text(
         EXPORT.format(code=code, heading=heading, text=text)
     )
+    save_profile(network, path)
     outcome = network.try_command("deposit", "--csv", path)
     euros = client.get_balance() / UNITS_PER_EURO
     assert_no_bug(

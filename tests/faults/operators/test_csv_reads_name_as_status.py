@@ -3,6 +3,7 @@
 In the control, the names are others.
 """
 
+from harness.bank_exports import save_profile
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 
@@ -27,6 +28,7 @@ def test_csv_reads_name_as_status(directory):
             code = client.run_command("wallet", "balance")["payment_code"]
             path = directory / "export.csv"
             path.write_text(preamble + HEADER + ROW.format(index=index, code=code, payer=payer))
+            save_profile(network, path, "--settled", "Status=Completed")
             output = network.try_command("deposit", "--csv", path).output
             if client.get_balance() == 0:
                 failures.append((preamble, payer, output.get("deposits", output)))

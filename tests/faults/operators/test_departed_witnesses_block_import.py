@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness.administration import restore_in_place
+from harness.bank_exports import save_profile
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
@@ -20,6 +21,7 @@ def test_departed_witnesses_block_import(stack, directory):
     client = network.create_client("client", BALANCE)
     code = client.run_command("wallet", "balance")["payment_code"]
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},50.00\n")
+    save_profile(network, export)
     time.sleep(35)  # The books record the 8 witnesses.
     backup = network.create_backup()
     network.add_nodes(4, "--positions", 16)

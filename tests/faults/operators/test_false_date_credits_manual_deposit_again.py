@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -25,6 +25,7 @@ def test_false_date_credits_manual_deposit_again(stack, directory, date_format, 
         f"Date,{column},Description,Transaction ID,Amount\n"
         f"{time.strftime(date_format)},{cell},{code},A1,50.00\n"
     )
+    save_profile(network, path)
     outcome = network.try_command("deposit", "--csv", path)
     euros = client.get_balance() / UNITS_PER_EURO
     assert_no_bug(euros != 50, f"EUR {euros} for 50, {describe_outcome(outcome)}")

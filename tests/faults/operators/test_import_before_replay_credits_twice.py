@@ -6,7 +6,7 @@ stay up.
 
 import shutil
 
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -16,6 +16,7 @@ def test_import_before_replay_credits_twice(stack, directory):
     client = network.create_client("client")
     code = client.run_command("wallet", "balance")["payment_code"]
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},50.00\n")
+    save_profile(network, export)
     network.stop_ledgers()
     snapshot = shutil.copytree(network.ledger_directory, directory / "snapshot")
     network.start_ledgers()

@@ -5,6 +5,7 @@ The export lists the newest transfer first. In the control, it lists the oldest 
 
 import datetime
 
+from harness.bank_exports import save_profile
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.ledger import create_ledger_network
 
@@ -20,6 +21,7 @@ def test_import_holds_row_before_manual_row(directory):
         path = directory / "export.csv"
         header = "Date,Transaction ID,Amount,Currency,Description\n"
         path.write_text(header + "".join(rows if IS_CONTROL else reversed(rows)))
+        save_profile(network, path)
         outcome = network.try_command("deposit", "--csv", path)
         assert_no_bug(
             client.get_balance() != 10**9,

@@ -3,6 +3,7 @@
 In the control, the manual entry has the bank's id as its reference.
 """
 
+from harness.bank_exports import save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -15,6 +16,7 @@ def test_manual_deposit_credited_again(stack, directory):
     network.run_command("deposit", client.get_account(), "EUR 50", "--reference", reference)
     path = directory / "export.csv"
     path.write_text(f"Transaction ID,Amount,Currency,Text\nTX99001042,50.00,EUR,{code}\n")
+    save_profile(network, path)
     outcome = network.try_command("deposit", "--csv", path)
     euros = client.get_balance() / 10**7
     assert_no_bug(

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from harness.administration import restore_in_place
+from harness.bank_exports import save_profile
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -36,6 +37,7 @@ def test_matched_row_pays_deposit(stack, directory):
 
     if not IS_CONTROL:
         (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{account},50.00\n")
+        save_profile(network, export)
         network.run_command("deposit", "--csv", export)
     restore_in_place(network, directory / "second-backup")
     network.run_command("reconcile", "--no-payouts")

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness.administration import restore_in_place
+from harness.bank_exports import save_profile
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -24,6 +25,7 @@ def test_old_reversal_pays_new_deposit(stack, directory):
     network.run_command("deposit", account, "EUR 50", "--reference", "by-phone")
     network.run_command("reverse", "--reference", "by-phone")
     export.write_text(f"id,text,amount\nbank-1,{account},50.00\n")
+    save_profile(network, export)
     network.run_command("deposit", "--csv", export)
 
     balance = volunteer.get_balance()

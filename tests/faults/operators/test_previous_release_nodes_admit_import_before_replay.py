@@ -14,7 +14,7 @@ import pytest
 
 from harness import programs
 from harness.administration import CURRENT_PROGRAM_DIRECTORY
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.database_server import DatabaseServer
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -36,6 +36,7 @@ def test_previous_release_nodes_admit_import_before_replay(stack, directory):
     client = network.create_client("client")
     code = client.run_command("wallet", "balance")["payment_code"]
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},50.00\n")
+    save_profile(network, export)
     copy.copy_cluster(primary)
     network.run_command("deposit", code, "EUR 50", "--reference", "by-phone")
     time.sleep(1)  # The deposit reaches all current nodes.

@@ -7,7 +7,7 @@ stay up.
 
 import shutil
 
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -21,6 +21,8 @@ def test_replay_reverses_separate_deposit(stack, directory):
         (export := directory / "export.csv").write_text(f"id,text,amount\n{reference},{code},50.00")
         return network.try_command("deposit", "--csv", export, "--timeout", "10s")
 
+    (sample := directory / "sample.csv").write_text(f"id,text,amount\nbank-0,{code},50.00")
+    save_profile(network, sample)
     network.stop_ledgers()
     snapshot = shutil.copytree(network.ledger_directory, directory / "snapshot")
     network.start_ledgers()

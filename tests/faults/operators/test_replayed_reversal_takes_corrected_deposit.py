@@ -4,6 +4,7 @@ mistyped deposit.
 """
 
 from harness.administration import restore_in_place
+from harness.bank_exports import save_profile
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network
 
@@ -15,6 +16,7 @@ def test_replayed_reversal_takes_corrected_deposit(directory):
         code = client.run_command("wallet", "balance")["payment_code"]
         export = directory / "export.csv"
         export.write_text(f"Reference,Amount,Text\nbank-1,50.00,{code}\n")
+        save_profile(network, export)
         import_export, reverse = ("deposit", "--csv", export), ("reverse", "--reference", "bank-1")
         network.run_command("backup", directory / "before")
         network.run_command("deposit", code, "EUR 500", "--reference", "bank-1")

@@ -5,7 +5,7 @@ books are not restored.
 """
 
 from harness.administration import restore_in_place
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -19,6 +19,7 @@ def test_restore_drops_next_standing_order(stack, directory):
     backup = network.create_backup()
     network.run_command("deposit", code, "EUR 50", "--reference", "ORDER-7")
     (path := directory / "export.csv").write_text(EXPORT.format("2027-01-04", code))
+    save_profile(network, path)
     network.run_command("deposit", "--csv", path)
     if not IS_CONTROL:
         restore_in_place(network, backup)

@@ -8,7 +8,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.bank_exports import UNITS_PER_EURO
+from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.database_server import DatabaseServer
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -28,6 +28,7 @@ def test_stale_witnesses_admit_import_before_replay(stack, directory):
     client = network.create_client("client")
     code = client.run_command("wallet", "balance")["payment_code"]
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},50.00\n")
+    save_profile(network, export)
     copy.copy_cluster(primary)
     network.stop_nodes(STALE_INDEXES)
     network.run_command("deposit", code, "EUR 50", "--reference", "by-phone")

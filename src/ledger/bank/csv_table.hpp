@@ -8,7 +8,9 @@
 
 #include "core/result.hpp"
 
-namespace larkspur::ledger_app {
+namespace larkspur::bank {
+
+inline constexpr std::string_view kCsvDelimiters = ",;\t|";
 
 struct CsvRow {
   size_t number = 0;                 // From 1, as a spreadsheet shows it.
@@ -16,6 +18,9 @@ struct CsvRow {
 
   // Returns the cell in UTF-8, or an empty one past the end of the row.
   std::string get_cell(size_t index) const;
+  // Returns the number of cells up to the last one that is not empty.
+  size_t get_width() const;
+  size_t count_filled_cells() const;
   // For a header: returns the index of the first of `names` that it has. Letter case, spaces,
   // punctuation and a remark in brackets, as in "Amount (EUR)", make no difference.
   std::optional<size_t> find_column(std::span<const std::string_view> names) const;
@@ -24,31 +29,35 @@ struct CsvRow {
   }
 };
 
+// A CSV file under one delimiter, whose header is not known yet.
+struct CsvRows {
+  char delimiter = ',';
+  std::vector<CsvRow> rows{};  // Without empty rows.
+  Result<> status{};           // Fails if a quotation mark is not closed, or a limit is exceeded.
+
+  // `text` is a result of extract_text.
+  static CsvRows parse(std::string_view text, char delimiter);
+};
+
 // A CSV file as a bank exports it or a spreadsheet saves it.
 struct CsvTable {
-  CsvRow header;
+  CsvRow header;                 // Its number is 0 if it is not in the file.
   std::vector<CsvRow> rows;      // Without empty rows and repetitions of the header.
   std::vector<CsvRow> preamble;  // The rows above the header.
-  bool has_repeated_header = false;
+  std::vector<size_t> repeated_header_numbers;
 
-  // The delimiter is the first of comma, semicolon, tab and "|" with which a row `is_header`.
-  // Fails with kCorruptData if none does, which describes `expected_header`; if a second header
-  // differs; and if a stray quotation mark joins rows.
-  static Result<CsvTable> parse(std::string_view text,
+  // Fails with kCorruptData if `file` is malformed, or a stray quotation mark joins rows.
+  static Result<CsvTable> from_rows(CsvRows file, CsvRow header);
+
+  // The delimiter is the first with which a row `is_header`. Fails like from_rows; if no row is a
+  // header, which describes `expected_header`; and if a second header differs.
+  static Result<CsvTable> parse(std::string_view bytes,
                                 const std::function<bool(const CsvRow&)>& is_header,
                                 std::string_view expected_header);
 };
-
-bool has_digits(std::string_view text);
-
-// Returns the case-folded runs of letters and digits. Every character beyond ASCII is a letter.
-std::vector<std::string> split_words(std::string_view text);
-// `list` has words that spaces separate. A "*" at either end of one stands for any characters.
-bool is_listed(std::string_view word, std::string_view list);
-bool has_listed_word(std::string_view text, std::string_view list);
 
 // Returns a quoted cell that a spreadsheet reads neither as a formula nor as a number, whichever
 // delimiter it assumes.
 std::string format_text_cell(std::string_view text);
 
-}  // namespace larkspur::ledger_app
+}  // namespace larkspur::bank

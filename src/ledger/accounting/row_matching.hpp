@@ -1,0 +1,39 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "wire/admin.pb.h"
+
+// Decides whether a row of a bank's file is certainly an earlier deposit, certainly none, or in
+// doubt. All arguments have one account and amount. See docs/design/bank-import.md.
+namespace larkspur::accounting {
+
+// The deposits under one reference: a transfer, and its repetitions after reversals.
+struct KnownTransfer {
+  std::string reference;
+  int64_t entry_unix_day = 0;  // When the ledger last recorded it.
+  bool is_reversed = false;
+  std::vector<std::string> row_hashes{};   // Empty if it was only entered by hand.
+  std::vector<wire::RowOrigin> origins{};  // Empty also if a release before 0.4.0 imported it.
+};
+
+struct RowMatch {
+  // NEW, RECORDED as `transfer_index`, or REFUSED because it may be that transfer.
+  wire::DepositStatus status = wire::DEPOSIT_STATUS_NEW;
+  std::optional<size_t> transfer_index{};
+};
+
+wire::RowOrigin make_row_origin(const wire::DepositRequest& row);
+
+// Returns whether two sources can have given these dates to one transfer.
+bool may_have_same_date(const wire::RowOrigin& row, const KnownTransfer& transfer);
+
+// Returns one match for each of `rows`, which are from one file. Appends the new ones to
+// `transfers`.
+std::vector<RowMatch> match_rows(std::span<const wire::DepositRequest> rows,
+                                 std::vector<KnownTransfer>& transfers);
+
+}  // namespace larkspur::accounting

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+
+#include "ledger/bank/csv_table.hpp"
+
+namespace larkspur::bank {
+
+// Values by the index of their column. Each is a result of normalize_cell.
+using ColumnValues = std::map<size_t, std::set<std::string>>;
+
+// What a treasurer has confirmed about one bank's CSV exports.
+struct CsvProfile {
+  std::string name{};
+  std::vector<std::string> columns{};  // From list_column_names. Numbers if there is no header.
+  bool has_header = true;
+
+  size_t amount_index = 0;
+  std::string decimal_separator{};  // Empty if no amount has shown it.
+  bool has_amounts_in_units = false;
+  std::vector<size_t> reference_indexes{};
+  std::vector<size_t> date_indexes{};  // At most one.
+  ColumnValues settled_values{};       // A row needs one of them in each of these columns.
+  ColumnValues outgoing_values{};      // Each marks a row as outgoing.
+  std::set<size_t> ignored_indexes{};
+  // Results of make_line_pattern.
+  std::set<std::string> notes{};
+  std::set<std::string> settled_headings{};
+
+  // What the confirmed files have shown.
+  ColumnValues known_values{};
+  std::set<std::string> titles{};       // Patterns of the lines above the header.
+  std::set<std::string> last_titles{};  // Of those directly above it.
+  size_t max_decimal_place_count = 2;
+  size_t min_cell_count = 0;
+  bool has_rows_without_id = false;
+};
+
+// Letter case and the kind of spaces make no difference to the result.
+std::string normalize_cell(std::string_view cell);
+
+// Returns the normalized cells, which identify a bank's exports.
+std::vector<std::string> list_column_names(const CsvRow& header);
+
+// Returns the words of `line`, without the numbers and dates that change between exports.
+std::string make_line_pattern(std::string_view line);
+
+// An absent file has no profiles.
+Result<std::vector<CsvProfile>> read_profiles(const std::filesystem::path& path);
+Result<std::vector<CsvProfile>> parse_profiles(std::string_view text);
+std::string format_profiles(const std::vector<CsvProfile>& profiles);
+
+// Adds `profile` to the file, in place of any with its name or its columns.
+Result<> save_profile(const std::filesystem::path& path, const CsvProfile& profile);
+
+}  // namespace larkspur::bank

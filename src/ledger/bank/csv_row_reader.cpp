@@ -1,0 +1,215 @@
+#include "ledger/bank/csv_row_reader.hpp"
+
+#include <fmt/format.h>
+
+#include "core/hash.hpp"
+#include "core/unicode.hpp"
+
+namespace larkspur::bank {
+namespace {
+
+// Returns the orders that make the most cells of the date column a date.
+std::vector<DateOrder> find_date_orders(const CsvTable& table, const CsvProfile& profile) {
+  if (profile.date_indexes.empty()) return {};
+  std::set<std::string> cells;
+  for (const CsvRow& row : table.rows) cells.insert(row.get_cell(profile.date_indexes[0]));
+  std::map<ptrdiff_t, std::vector<DateOrder>> orders;  // By the number of dates.
+  for (const DateOrder order : kDateOrders) {
+    const auto is_valid = [&](const std::string& cell) {
+      return parse_date(cell, order).has_value();
+    };
+    orders[std::ranges::count_if(cells, is_valid)].push_back(order);
+  }
+  return orders.rbegin()->second;
+}
+
+// Returns the first of `columns` in which `row` has none of the values.
+std::optional<size_t> find_other_value(const CsvRow& row, const ColumnValues& columns) {
+  for (const auto& [index, values] : columns) {
+    if (!values.contains(normalize_cell(row.get_cell(index)))) return index;
+  }
+  return std::nullopt;
+}
+
+// Returns whether `cell` is another currency or an amount in it, and no text that mentions one.
+bool is_foreign_money(const std::string& cell, const Currency& currency) {
+  // "Ron" is a name, and "ron" a currency.
+  const std::string text = fold_case(cell) == cell ? convert_to_upper_case(cell) : cell;
+  const auto name = find_foreign_currency(text, currency);
+  return name && (*name == text || parse_money(cell, ".") || parse_money(cell, ","));
+}
+
+}  // namespace
+
+NamedAccounts find_accounts(const CsvRow& row) {
+  NamedAccounts accounts;
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    find_accounts(row.get_cell(index), accounts);
+  }
+  return accounts;
+}
+
+std::string join_cells(const CsvRow& row) {
+  std::vector<std::string> cells;
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    if (!row.cells[index].empty()) cells.push_back(row.get_cell(index));
+  }
+  return fmt::to_string(fmt::join(cells, ", "));
+}
+
+bool is_plain_id(std::string_view text) {
+  const bool is_number = text.find_first_not_of("0123456789") == std::string_view::npos;
+  return is_usable_id(text) && !text.contains(' ') && (is_number || !is_date(text));
+}
+
+CsvRowReader::CsvRowReader(const CsvTable& table, const CsvProfile& profile,
+                           const Currency& currency)
+    : header_(table.header),
+      profile_(profile),
+      currency_(currency),
+      date_orders_(find_date_orders(table, profile)),
+      source_(compute_sha256({fmt::format("CSV\n{}\n{}\n{}", fmt::join(profile.columns, "\n"),
+                                          fmt::join(profile.reference_indexes, " "),
+                                          fmt::join(profile.date_indexes, " "))})
+                  .to_hex()) {}
+
+bool CsvRowReader::is_transfer(const CsvRow& row) const {
+  if (!find_accounts(row).empty()) return true;
+  if (!has_amount(row)) return false;
+  // A pending transfer often has no date or id yet.
+  if (has_status(row)) return true;
+  const bool needs_id = !profile_.reference_indexes.empty() && !profile_.has_rows_without_id;
+  return (profile_.date_indexes.empty() || !read_dates(row).empty()) && (!needs_id || has_id(row));
+}
+
+bool CsvRowReader::is_settled_credit(const CsvRow& row) const {
+  return read_amount(row).value_or(Money()).value > 0 && !has_outgoing_value(row) &&
+         !find_other_value(row, profile_.settled_values);
+}
+
+std::optional<Money> CsvRowReader::read_amount(const CsvRow& row) const {
+  return parse_money(row.get_cell(profile_.amount_index), profile_.decimal_separator);
+}
+
+std::vector<Date> CsvRowReader::read_dates(const CsvRow& row) const {
+  std::vector<Date> dates;
+  for (const DateOrder order : date_orders_) {
+    const auto date = parse_date(row.get_cell(profile_.date_indexes[0]), order);
+    if (date) dates.push_back(*date);
+  }
+  return dates;
+}
+
+bool CsvRowReader::has_id(const CsvRow& row) const {
+  const std::string reference = join_reference(row);
+  return profile_.reference_indexes.size() == 1 ? is_plain_id(reference) : has_digits(reference);
+}
+
+Entry CsvRowReader::read_entry(const CsvRow& row) const {
+  const Money money = read_amount(row).value_or(Money());
+  Entry entry{.number = row.number,
+              .amount = money.value,
+              .is_in_units = profile_.has_amounts_in_units && money.currency.empty(),
+              .currency = money.currency,
+              .dates = read_dates(row),
+              .accounts = find_accounts(row),
+              .source = source_,
+              .content = std::string(trim_text(fmt::to_string(fmt::join(row.cells, "\n")))),
+              .id = join_reference(row),
+              // The key of a reference omits spaces, so different cells can join to one key.
+              .may_repeat_id = profile_.reference_indexes.size() > 1};
+  entry.may_change_id = entry.may_repeat_id && !entry.dates.empty();
+  if (row.get_width() > header_.cells.size()) {
+    // Its cells may have shifted, so even its sign is unknown.
+    entry.amount = 0;
+    entry.defect = "it has more cells than the header; is a comma or semicolon not quoted?";
+  } else if (has_outgoing_value(row) || has_amount_in_other_column(row)) {
+    entry.amount = -1;
+  } else if (entry.amount >= 0) {
+    if (const auto index = find_other_value(row, profile_.settled_values)) {
+      entry.defect = describe_cell(row, *index) + ", which the profile's --settled does not list";
+    }
+    if (entry.defect.empty()) entry.defect = find_format_defect(row);
+    if (entry.defect.empty()) entry.defect = find_value_defect(row);
+  }
+  return entry;
+}
+
+bool CsvRowReader::has_outgoing_value(const CsvRow& row) const {
+  return std::ranges::any_of(profile_.outgoing_values, [&](const auto& column) {
+    return column.second.contains(normalize_cell(row.get_cell(column.first)));
+  });
+}
+
+// With separate columns for debits and credits, a debit's amount column is empty or 0.
+bool CsvRowReader::has_amount_in_other_column(const CsvRow& row) const {
+  const std::string cell = row.get_cell(profile_.amount_index);
+  const auto amount = read_amount(row);
+  if (amount ? amount->value != 0 : !cell.empty() && cell != "-") return false;
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    const auto money = parse_money(row.get_cell(index), profile_.decimal_separator);
+    if (money && money->value != 0 && !money->may_be_id() &&
+        std::ranges::count(profile_.reference_indexes, index) == 0 &&
+        std::ranges::count(profile_.date_indexes, index) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// A heading can also have text in the status column, but it fills few cells.
+bool CsvRowReader::has_status(const CsvRow& row) const {
+  const auto index = find_other_value(row, profile_.settled_values);
+  return index && !row.get_cell(*index).empty() &&
+         2 * row.count_filled_cells() > profile_.columns.size();
+}
+
+std::string CsvRowReader::join_reference(const CsvRow& row) const {
+  std::string reference;
+  for (const size_t index : profile_.reference_indexes) reference += row.get_cell(index) + " ";
+  return std::string(trim_text(reference));
+}
+
+std::string CsvRowReader::describe_cell(const CsvRow& row, size_t index) const {
+  return fmt::format("its column {} has {}", quote_excerpt(header_.get_cell(index)),
+                     quote_excerpt(row.get_cell(index)));
+}
+
+std::string CsvRowReader::find_value_defect(const CsvRow& row) const {
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    if (!profile_.ignored_indexes.contains(index) &&
+        std::ranges::count(profile_.reference_indexes, index) == 0 &&
+        is_foreign_money(row.get_cell(index), currency_)) {
+      return describe_cell(row, index) +
+             ", which is another currency than the network's; if the amount is converted, save "
+             "the profile with --ignore-column";
+    }
+  }
+  if (const auto index = find_other_value(row, profile_.known_values)) {
+    return describe_cell(row, *index) +
+           ", which is new; if such rows are settled deposits, save the profile with this file";
+  }
+  return "";
+}
+
+std::string CsvRowReader::find_format_defect(const CsvRow& row) const {
+  if (row.cells.size() < profile_.min_cell_count) {
+    return fmt::format("it has {} cells, but the profile expects {}; is the file cut off?",
+                       row.cells.size(), profile_.min_cell_count);
+  }
+  const auto money = read_amount(row);
+  if (!money || money->decimal_place_count > profile_.max_decimal_place_count) {
+    return fmt::format("{}, which is ambiguous, or no amount such as the profile's '1234{}50'",
+                       describe_cell(row, profile_.amount_index), profile_.decimal_separator);
+  }
+  // A spreadsheet may add decimal places to a number of units, but "50.00" may also be currency.
+  if (profile_.has_amounts_in_units && money->currency.empty() && money->decimal_place_count > 0) {
+    return describe_cell(row, profile_.amount_index) + ", which is no plain whole number of units";
+  }
+  if (!profile_.date_indexes.empty() && read_dates(row).empty()) {
+    return describe_cell(row, profile_.date_indexes[0]) + ", which is no date";
+  }
+  return "";
+}
+
+}  // namespace larkspur::bank

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "ledger/bank/csv_profile.hpp"
+#include "ledger/bank/entry.hpp"
+
+namespace larkspur::bank {
+
+NamedAccounts find_accounts(const CsvRow& row);
+
+// Returns the cells that are not empty, as one line.
+std::string join_cells(const CsvRow& row);
+
+// Returns whether `text` looks like an id, and not like a part of a heading.
+bool is_plain_id(std::string_view text);
+
+// Reads single rows of `table` as `profile` describes them. Its arguments must outlive it.
+class CsvRowReader {
+ public:
+  CsvRowReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency);
+
+  // Returns whether `row` names an account, or has all that the profile expects of a transfer. Any
+  // other row may be a heading.
+  bool is_transfer(const CsvRow& row) const;
+  // Returns whether `row` has a positive amount, and the values of a settled incoming transfer.
+  bool is_settled_credit(const CsvRow& row) const;
+
+  // Returns whether `row` has a credit or a debit.
+  bool has_amount(const CsvRow& row) const {
+    return read_amount(row) || has_amount_in_other_column(row);
+  }
+  std::optional<Money> read_amount(const CsvRow& row) const;
+  // Returns several dates if the file does not show whether the day or the month comes first.
+  std::vector<Date> read_dates(const CsvRow& row) const;
+  // A row without reference columns has no id.
+  bool has_id(const CsvRow& row) const;
+
+  Entry read_entry(const CsvRow& row) const;
+
+ private:
+  bool has_outgoing_value(const CsvRow& row) const;
+  bool has_amount_in_other_column(const CsvRow& row) const;
+  bool has_status(const CsvRow& row) const;
+  std::string join_reference(const CsvRow& row) const;
+  std::string describe_cell(const CsvRow& row, size_t index) const;
+  // Each returns why `row` must not be credited, or an empty string.
+  std::string find_value_defect(const CsvRow& row) const;
+  std::string find_format_defect(const CsvRow& row) const;
+
+  const CsvRow& header_;
+  const CsvProfile& profile_;
+  const Currency& currency_;
+  std::vector<DateOrder> date_orders_;
+  std::string source_;
+};
+
+}  // namespace larkspur::bank

@@ -1,0 +1,171 @@
+#include "ledger/bank/entry.hpp"
+
+#include <fmt/format.h>
+
+#include <regex>
+#include <set>
+
+#include "core/hash.hpp"
+#include "ledger/accounting/references.hpp"
+
+namespace larkspur::bank {
+namespace {
+
+using accounting::compute_reference_key;
+
+Date get_booking_date(const Entry& entry) { return entry.dates.empty() ? Date() : entry.dates[0]; }
+
+// Returns what a reversal may share with its transfer besides the amount, the most specific first.
+std::vector<std::string> list_reversal_keys(const Entry& entry) {
+  std::vector<std::string> keys;
+  if (is_usable_id(entry.id)) keys.push_back("id " + entry.id);
+  if (entry.accounts.size() == 1) keys.push_back("account " + entry.accounts.begin()->first);
+  return keys;
+}
+
+// For each reversal, holds back the latest earlier transfer with its amount and id or account. If
+// the reversal names no account, the amount suffices where only one transfer has it.
+void hold_reversed_transfers(std::vector<Entry>& entries) {
+  std::vector<Entry*> ordered(entries.size());
+  std::ranges::transform(entries, ordered.begin(), [](Entry& entry) { return &entry; });
+  std::ranges::sort(ordered, {}, [](const Entry* entry) {
+    return std::tuple(get_booking_date(*entry), entry->is_reversal, entry->number);
+  });
+  std::map<std::pair<Decimal, std::string>, std::vector<Entry*>> credits;
+  for (Entry* entry : ordered) {
+    std::vector<std::string> keys = list_reversal_keys(*entry);
+    if (!entry->is_reversal) {
+      keys.emplace_back();
+      for (const std::string& key : keys) credits[{entry->amount, key}].push_back(entry);
+      continue;
+    }
+    if (entry->accounts.empty() && credits[{-entry->amount, ""}].size() == 1) keys.emplace_back();
+    for (const std::string& key : keys) {
+      std::vector<Entry*>& candidates = credits[{-entry->amount, key}];
+      while (!candidates.empty() && !candidates.back()->defect.empty()) candidates.pop_back();
+      if (candidates.empty()) continue;
+      candidates.back()->defect = fmt::format("the bank takes it back in row {}", entry->number);
+      break;
+    }
+  }
+}
+
+// Banks reuse ids, and some generate them anew for each export.
+void assess_ids(std::vector<Entry>& entries) {
+  constexpr size_t kMaxRowNumberSize = 5;
+  std::map<std::string, std::multiset<size_t>> statement_numbers;  // By the key of the id.
+  for (Entry& entry : entries) {
+    if (!is_usable_id(entry.id)) entry.id.clear();
+    statement_numbers[compute_reference_key(entry.id)].insert(entry.balanced_statement_number);
+  }
+  for (Entry& entry : entries) {
+    const std::string key = compute_reference_key(entry.id);
+    if (const auto& numbers = statement_numbers[key]; numbers.size() > 1) {
+      entry.may_repeat_id = true;
+      if (*numbers.begin() != 0 && *numbers.begin() == *numbers.rbegin()) entry.id.clear();
+    }
+    if (entry.dates.empty()) continue;
+    const bool may_be_row_number =
+        key.size() <= kMaxRowNumberSize && key.find_first_not_of("0123456789") == std::string::npos;
+    if (entry.id.empty() || may_be_row_number) entry.may_repeat_id = entry.may_change_id = true;
+  }
+}
+
+// Returns why an entry that is not simply outgoing must not be credited, or an empty string.
+std::string find_defect(const Entry& entry, const Currency& currency) {
+  if (!entry.defect.empty()) return entry.defect;
+  if (entry.is_reversal) {
+    return entry.amount < 0 ? "the bank takes an incoming transfer back; if that was credited, "
+                              "`reverse` its deposit"
+                            : "it returns an outgoing transfer, and is no deposit";
+  }
+  if (!entry.currency.empty() && !is_currency_name(entry.currency, currency)) {
+    return fmt::format("its currency {} is not the network's", quote_excerpt(entry.currency));
+  }
+  if (entry.accounts.empty()) return "it has no valid payment code or account";
+  if (entry.accounts.size() > 1) return "it names several accounts";
+  if (entry.id.empty() && entry.dates.empty()) {
+    return "it has neither a date nor a unique id, so it would look like the payer's next transfer";
+  }
+  static const std::regex kRoundedNumber(R"(\dE\+\d)");
+  if (std::regex_search(entry.id, kRoundedNumber)) {
+    return "a spreadsheet has rounded its reference; use the bank's original file";
+  }
+  return "";
+}
+
+std::string describe_entry(const Entry& entry) {
+  std::vector<std::string> parts;
+  if (!entry.dates.empty()) parts.push_back(format_date(entry.dates[0]));
+  if (entry.amount != 0) parts.push_back(format_decimal(entry.amount));
+  if (!entry.id.empty()) parts.push_back(quote_excerpt(entry.id));
+  return fmt::to_string(fmt::join(parts, ", "));
+}
+
+// `copy_index` counts the earlier entries with the same content.
+Result<wire::DepositRequest> make_deposit(const Entry& entry, size_t copy_index,
+                                          const Currency& currency) {
+  constexpr size_t kShortHashSize = 12;
+  if (const std::string defect = find_defect(entry, currency); !defect.empty()) {
+    return make_error(ErrorCode::kCorruptData, "{}", defect);
+  }
+  ASSIGN_OR_RETURN(const Amount amount,
+                   convert_to_units(entry.amount, entry.is_in_units ? 1 : currency.unit_count));
+  // The ledger stores these hashes, those of CSV rows since release 0.2.0.
+  const std::string content_hash = compute_sha256({entry.content}).to_hex();
+  const std::string row_hash =
+      copy_index == 0 ? content_hash
+                      : compute_sha256({content_hash, std::to_string(copy_index)}).to_hex();
+  wire::DepositRequest deposit;
+  deposit.set_account(entry.accounts.begin()->second);
+  deposit.set_amount(amount.value);
+  deposit.set_reference(entry.id);
+  if (entry.id.empty()) {
+    // Possible copies share a reference, so the ledger holds back all but the first.
+    const std::string& hash = entry.balanced_statement_number != 0 ? row_hash : content_hash;
+    deposit.set_reference(format_date(entry.dates[0]) + "-" + hash.substr(0, kShortHashSize));
+  }
+  deposit.set_alternative_reference("row:" + row_hash);
+  deposit.set_may_repeat_reference(entry.may_repeat_id);
+  deposit.set_may_change_reference(entry.may_change_id);
+  deposit.set_source(compute_sha256({entry.source}).get_prefix());
+  for (const Date date : entry.dates) {
+    const auto day = static_cast<int32_t>(date.time_since_epoch().count());
+    if (std::ranges::count(deposit.unix_days(), day) == 0) deposit.add_unix_days(day);
+  }
+  return deposit;
+}
+
+}  // namespace
+
+bool is_usable_id(std::string_view text) {
+  // A random id of this size can lack a digit by chance.
+  constexpr size_t kMinRandomIdSize = 16;
+  if (!accounting::parse_reference(text)) return false;
+  NamedAccounts accounts;
+  find_accounts(text, accounts);
+  return accounts.empty() &&
+         (has_digits(text) ? text.find_first_not_of('0') != std::string_view::npos
+                           : text.size() >= kMinRandomIdSize && !text.contains(' '));
+}
+
+BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency) {
+  if (std::ranges::any_of(entries, &Entry::is_reversal)) hold_reversed_transfers(entries);
+  assess_ids(entries);
+  BankExport result;
+  std::map<std::string_view, size_t> copy_counts;
+  for (const Entry& entry : entries) {
+    if (entry.amount < 0 && !entry.is_reversal) {
+      result.outgoing_row_numbers.push_back(entry.number);
+    } else if (entry.amount == 0 && entry.defect.empty()) {
+      result.note_row_numbers.push_back(entry.number);
+    } else {
+      result.rows.push_back({entry.number, describe_entry(entry),
+                             make_deposit(entry, copy_counts[entry.content], currency)});
+      if (result.rows.back().deposit) ++copy_counts[entry.content];
+    }
+  }
+  return result;
+}
+
+}  // namespace larkspur::bank

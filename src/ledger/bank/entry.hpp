@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "ledger/bank/date.hpp"
+#include "ledger/bank/money.hpp"
+#include "ledger/bank/text.hpp"
+#include "wire/admin.pb.h"
+
+// What all formats have in common: a parser yields entries, and they become deposit requests.
+namespace larkspur::bank {
+
+inline constexpr size_t kMaxRowCount = 200'000;
+
+// One transfer in a bank's file.
+struct Entry {
+  size_t number = 0;   // Its row in a CSV file, or its number among a statement's transfers.
+  Decimal amount = 0;  // Negative if it is outgoing.
+  bool is_in_units = false;
+  std::string currency{};     // Empty if the file names none.
+  std::vector<Date> dates{};  // The booking date first.
+  NamedAccounts accounts{};
+  bool is_reversal = false;  // It takes an earlier transfer back.
+  std::string defect{};      // Why it must not be credited, or empty.
+
+  std::string source{};   // The format and bank account, within which ids are comparable.
+  std::string content{};  // Equal in each export that lists this transfer unchanged.
+  std::string id{};       // The bank's, or empty.
+  bool may_repeat_id = false;
+  bool may_change_id = false;
+  // Not 0 if balances prove that no entry with the same value here is a copy of this one.
+  size_t balanced_statement_number = 0;
+};
+
+// A transfer that is or may be incoming, or that takes an incoming one back.
+struct BankRow {
+  size_t number = 0;
+  std::string description;               // Its date, amount and id.
+  Result<wire::DepositRequest> deposit;  // Or why the row cannot be credited.
+};
+
+// Accounts for every transfer of a file, and for every other line below a CSV file's header.
+struct BankExport {
+  std::vector<BankRow> rows;
+  std::vector<size_t> outgoing_row_numbers;
+  std::vector<size_t> note_row_numbers;
+};
+
+// Returns whether `text` can be a bank's id. A payer's text or a placeholder such as NONREF cannot.
+bool is_usable_id(std::string_view text);
+
+BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency);
+
+}  // namespace larkspur::bank

@@ -1,0 +1,111 @@
+#include "ledger/bank/import.hpp"
+
+namespace larkspur::bank {
+namespace {
+
+// Each deposit costs several statements under the write lock, for which payments wait.
+constexpr size_t kBatchSize = 100;
+constexpr size_t kMaxBatchSize = 500;
+
+using Batch = std::vector<size_t>;  // Indexes of rows.
+
+// The ledger compares the rows of one account and amount with each other, so they share a batch.
+// Where more than kMaxBatchSize are split, it can hold more of them back, but never credit more.
+std::vector<Batch> split_into_batches(std::span<const BankRow> rows) {
+  std::map<std::pair<std::string, int64_t>, size_t> group_indexes;
+  std::vector<Batch> groups;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (!rows[index].deposit) continue;
+    NamedAccounts accounts;
+    find_accounts(rows[index].deposit->account(), accounts);
+    const auto [group, is_new] = group_indexes.try_emplace(
+        {accounts.empty() ? "" : accounts.begin()->first, rows[index].deposit->amount()});
+    if (is_new || groups[group->second].size() == kMaxBatchSize) {
+      group->second = groups.size();
+      groups.emplace_back();
+    }
+    groups[group->second].push_back(index);
+  }
+  std::vector<Batch> batches;
+  for (const Batch& group : groups) {
+    if (batches.empty() || batches.back().size() + group.size() > kBatchSize) {
+      batches.emplace_back();
+    }
+    std::ranges::copy(group, std::back_inserter(batches.back()));
+  }
+  return batches;
+}
+
+Result<std::vector<wire::DepositOutcome>> send_rows(std::span<const BankRow> rows,
+                                                    const ImportOptions& options,
+                                                    const LedgerCall& call_ledger) {
+  std::vector<wire::DepositOutcome> outcomes(rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (!rows[index].deposit) {
+      outcomes[index].set_error_message(rows[index].deposit.error().message);
+    }
+  }
+  for (const Batch& batch : split_into_batches(rows)) {
+    wire::ImportDepositsRequest request;
+    request.set_is_dry_run(options.is_dry_run);
+    for (const size_t index : batch) {
+      wire::DepositRequest& deposit = *request.add_deposits() = *rows[index].deposit;
+      if (options.recorded_rows.numbers.contains(rows[index].number)) {
+        deposit.set_decided_status(wire::DEPOSIT_STATUS_RECORDED);
+      } else if (options.new_rows.numbers.contains(rows[index].number)) {
+        deposit.set_decided_status(wire::DEPOSIT_STATUS_NEW);
+      }
+    }
+    ASSIGN_OR_RETURN(const auto response, call_ledger(request));
+    for (int index = 0; index < std::ssize(batch); ++index) {
+      outcomes[batch[index]] = response.outcomes().at(index);
+    }
+  }
+  return outcomes;
+}
+
+Result<> validate_decisions(std::span<const BankRow> rows, const ImportOptions& options) {
+  if (options.new_rows.has_all && options.recorded_rows.has_all) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "only one of --new-rows and --recorded-rows can be 'all'");
+  }
+  std::set<size_t> undecided_numbers;
+  for (const BankRow& row : rows) undecided_numbers.insert(row.number);
+  for (const RowSelection* selection : {&options.new_rows, &options.recorded_rows}) {
+    for (const size_t number : selection->numbers) {
+      if (undecided_numbers.erase(number) == 1) continue;
+      return make_error(ErrorCode::kInvalidArgument,
+                        "row {} is no incoming transfer of this file, or is in both --new-rows "
+                        "and --recorded-rows",
+                        number);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::vector<wire::DepositOutcome>> import_rows(std::span<const BankRow> rows,
+                                                      const ImportOptions& options,
+                                                      const LedgerCall& call_ledger) {
+  RETURN_IF_ERROR(validate_decisions(rows, options));
+  ASSIGN_OR_RETURN(const auto probe, call_ledger({}));
+  if (!probe.compares_sources()) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the running ledger is older than release 0.4.0, and could credit a transfer "
+                      "twice; restart it with this release");
+  }
+  ImportOptions resolved = options;
+  if (options.new_rows.has_all || options.recorded_rows.has_all) {
+    resolved.is_dry_run = true;
+    ASSIGN_OR_RETURN(const auto preview, send_rows(rows, resolved, call_ledger));
+    resolved.is_dry_run = options.is_dry_run;
+    RowSelection& selection = options.new_rows.has_all ? resolved.new_rows : resolved.recorded_rows;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (!preview[index].similar_reference().empty()) selection.numbers.insert(rows[index].number);
+    }
+  }
+  return send_rows(rows, resolved, call_ledger);
+}
+
+}  // namespace larkspur::bank

@@ -1,0 +1,315 @@
+#include "ledger/bank/import.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "core/hash.hpp"
+#include "ledger/accounting/deposits.hpp"
+#include "ledger/accounting/references.hpp"
+#include "ledger/accounting/schema.hpp"
+#include "ledger/bank/statement.hpp"
+#include "ledger/bank/test_files.hpp"
+#include "ledger/sql/database.hpp"
+#include "ledger/sql/test_database.hpp"
+
+namespace larkspur::bank {
+namespace {
+
+enum class Format { kCamt, kMt940, kOfx, kCsv };
+constexpr std::array kFormats = {Format::kCamt, Format::kMt940, Format::kOfx, Format::kCsv};
+constexpr Date kFirstDate = std::chrono::year(2027) / 1 / 1;
+
+// A transfer of EUR 5 to kTestAccount.
+struct BankTransfer {
+  int day = 0;  // From kFirstDate.
+  std::string id{};
+};
+
+// `earlier_count` transfers precede the file.
+BankExport make_export(Format format, const std::vector<BankTransfer>& transfers,
+                       size_t earlier_count = 0) {
+  std::vector<CamtEntry> camt_entries;
+  std::string mt940_entries;
+  std::string ofx_entries;
+  std::string csv = "Date,ID,Text,Amount\n";
+  std::vector<CsvProfile> profiles;
+  confirm_profile(profiles, csv + "2027-01-01,,Fee,-1.00\n").value();
+  for (const auto& [day, id] : transfers) {
+    std::string date = format_date(kFirstDate + std::chrono::days(day));
+    camt_entries.push_back({.id = id, .date = date});
+    csv += fmt::format("{},{},@,5.00\n", date, id);
+    std::erase(date, '-');
+    mt940_entries += fmt::format(":61:{}C5,NTRFNONREF//{}\n:86:@\n", date.substr(2), id);
+    ofx_entries += format_ofx_transfer(id, "5", "<MEMO>@", date);
+  }
+  if (format == Format::kCsv) return read_csv(profiles, insert_code(csv)).value();
+  const std::string opening = std::to_string(5 * earlier_count);
+  const std::string closing = std::to_string(5 * (earlier_count + transfers.size()));
+  const std::array files = {format_camt(camt_entries, format_camt_balance("OPBD", opening) +
+                                                          format_camt_balance("CLBD", closing)),
+                            format_mt940(mt940_entries, closing, opening), format_ofx(ofx_entries)};
+  return parse_statement_file(insert_code(files.at(static_cast<size_t>(format))), kEuro).value();
+}
+
+class TestLedger {
+ public:
+  TestLedger() {
+    run_transaction([](sql::Connection& connection) {
+      accounting::create_books(connection, {}).value();
+      return accounting::create_account(connection, kTestAccount.to_text());
+    }).value();
+  }
+
+  template <typename Function>
+  std::invoke_result_t<Function, sql::Connection&> run_transaction(Function function) {
+    std::invoke_result_t<Function, sql::Connection&> result;
+    RETURN_IF_ERROR(database_->run_transaction(sql::Access::kWrite, [&](auto& connection) {
+      result = function(connection);
+      return Result<>();
+    }));
+    return result;
+  }
+
+  // Returns one letter per row: held back, new, recorded, or taken back by a reversal.
+  std::string import_file(const BankExport& file, const ImportOptions& options = {}) {
+    const auto call_ledger = [&](const wire::ImportDepositsRequest& request) {
+      return run_transaction([&](sql::Connection& connection) {
+        return accounting::import_deposits(connection, request, kUnixTimeS);
+      });
+    };
+    const auto outcomes = import_rows(file.rows, options, call_ledger).value();
+    std::string letters;
+    for (const wire::DepositOutcome& outcome : outcomes) letters += "HNRT"[outcome.status()];
+    return letters;
+  }
+
+  // With `row`, records what releases 0.2.0 and 0.3.0 did for an imported one.
+  void enter_deposit(const std::string& reference, int64_t amount = 500,
+                     const std::string& row = "") {
+    wire::DepositRequest request;
+    request.set_account(kTestAccount.to_text());
+    request.set_amount(amount);
+    request.set_reference(reference);
+    request.set_undoes_reversal(true);
+    if (!row.empty()) {
+      request.set_alternative_reference("row:" + compute_sha256({insert_code(row)}).to_hex());
+    }
+    run_transaction([&](sql::Connection& connection) {
+      return accounting::record_deposit(connection, request, kUnixTimeS);
+    }).value();
+  }
+
+  void reverse_deposit(const std::string& reference) {
+    wire::ReverseDepositRequest request;
+    request.set_reference(reference);
+    run_transaction([&](sql::Connection& connection) {
+      return accounting::reverse_deposit(connection, request, kUnixTimeS);
+    }).value();
+  }
+
+  int64_t get_balance() {
+    const auto account = run_transaction([](sql::Connection& connection) {
+      return accounting::get_account(connection, kTestAccount.to_text());
+    });
+    return account.value().balance.value;
+  }
+
+ private:
+  static constexpr int64_t kUnixTimeS =
+      (kFirstDate + std::chrono::days(10)).time_since_epoch() / 1s;
+
+  std::shared_ptr<sql::Database> database_ =
+      sql::Database::from_url(sql::create_test_database()).value();
+};
+
+class ImportTest : public testing::TestWithParam<Format>, public TestLedger {
+ protected:
+  std::string import_transfers(const std::vector<BankTransfer>& transfers,
+                               const ImportOptions& options = {}) {
+    return import_file(make_export(GetParam(), transfers), options);
+  }
+
+  std::string import_in_other_format(const std::vector<BankTransfer>& transfers,
+                                     const ImportOptions& options = {}) {
+    const Format format = kFormats.at((static_cast<size_t>(GetParam()) + 1) % kFormats.size());
+    return import_file(make_export(format, transfers), options);
+  }
+
+  static bool has_balances() { return GetParam() <= Format::kMt940; }
+};
+
+TEST_P(ImportTest, OverlappingExportsCreditEachTransferOnce) {
+  EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}}, {.is_dry_run = true}), "NN");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}}), "NN");
+  EXPECT_EQ(import_file(make_export(GetParam(), {{3, "A4"}, {2, "A3"}, {2, "A2"}}, 1)), "NNR");
+  EXPECT_EQ(get_balance(), 2000);
+}
+
+TEST_P(ImportTest, OverlappingExportsWithoutIdsCreditEachTransferOnce) {
+  EXPECT_EQ(import_transfers({{1}, {2}}), "NN");
+  EXPECT_EQ(import_file(make_export(GetParam(), {{2}, {3}}, 1)), "RN");
+}
+
+TEST_P(ImportTest, EqualRowsAreTwoTransfersOnlyIfBalancesOrTheTreasurerSaySo) {
+  for (const BankTransfer& transfer : {BankTransfer{1}, BankTransfer{2, "A1"}}) {
+    const BankExport file = make_export(GetParam(), {transfer, transfer});
+    EXPECT_EQ(import_file(file), has_balances() ? "NN" : "NH");
+    EXPECT_EQ(import_file(file, {.new_rows = {.has_all = true}}), has_balances() ? "RR" : "RN");
+    EXPECT_EQ(import_file(file, {.new_rows = {{file.rows[0].number, file.rows[1].number}}}), "RR");
+  }
+  EXPECT_EQ(get_balance(), 2000);
+}
+
+TEST_P(ImportTest, SameIdIsRecognizedInAnotherFormat) {
+  EXPECT_EQ(import_transfers({{1, "A1"}}), "N");
+  EXPECT_EQ(import_in_other_format({{1, "A2"}, {1, "a1"}}), "NR");
+}
+
+TEST_P(ImportTest, SimilarTransferInAnotherFormatWaitsForADecision) {
+  EXPECT_EQ(import_transfers({{1, "A1"}, {20, "A2"}}), "NN");
+  const std::vector<BankTransfer> transfers = {{3, "B1"}, {20, "B2"}, {27, "B3"}};
+  EXPECT_EQ(import_in_other_format(transfers), "HHN");
+  EXPECT_EQ(import_in_other_format(transfers, {.recorded_rows = {.has_all = true}}), "RRR");
+  EXPECT_EQ(import_in_other_format(transfers), "RRR");
+  EXPECT_EQ(import_in_other_format({{21, "B4"}}), "N");
+  EXPECT_EQ(get_balance(), 2000);
+}
+
+TEST_P(ImportTest, OneDepositIsNotRecordedForTwoTransfers) {
+  EXPECT_EQ(import_transfers({{2, "A1"}}), "N");
+  const std::vector<BankTransfer> transfers = {{1, "B1"}, {2, "B2"}};
+  EXPECT_EQ(import_in_other_format(transfers, {.recorded_rows = {.has_all = true}}), "HR");
+  EXPECT_EQ(import_in_other_format(transfers), "NR");
+}
+
+TEST_P(ImportTest, ReusedIdIsNeverDroppedSilently) {
+  EXPECT_EQ(import_transfers({{1, "ORDER-7"}}), "N");
+  EXPECT_EQ(import_transfers({{32, "ORDER-7"}}), "H");
+  EXPECT_EQ(import_transfers({{32, "ORDER-7"}}, {.new_rows = {.has_all = true}}), "N");
+  EXPECT_EQ(import_transfers({{32, "ORDER-7"}}), "R");
+  EXPECT_EQ(get_balance(), 1000);
+}
+
+TEST_P(ImportTest, IdsThatChangeBetweenExportsCreditNothingTwice) {
+  EXPECT_EQ(import_transfers({{1, "7"}, {20, "X1"}}), "NN");
+  EXPECT_EQ(import_transfers({{1, "1"}}), "H");
+  // For a CSV file, the treasurer has confirmed that the column identifies a transfer.
+  if (GetParam() != Format::kCsv) {
+    EXPECT_EQ(import_transfers({{1, "1"}, {20, "Y1"}}), "HH");
+  }
+}
+
+TEST_P(ImportTest, ReversedTransferIsNotCreditedAgain) {
+  EXPECT_EQ(import_transfers({{1, "A1"}}), "N");
+  reverse_deposit("A1");
+  EXPECT_EQ(import_transfers({{1, "A1"}}), "T");
+  EXPECT_EQ(import_in_other_format({{1, "B1"}}), "H");
+  EXPECT_EQ(import_in_other_format({{1, "A1"}}), "T");
+  enter_deposit("A1");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}}), "RN");
+  EXPECT_EQ(get_balance(), 1000);
+}
+
+TEST_P(ImportTest, ManualDepositHoldsBackRowsUntilOneIsIdentified) {
+  enter_deposit("by-phone");
+  EXPECT_EQ(import_transfers({{9, "A1"}, {24, "A2"}, {25, "A3"}}), "HHN");
+  EXPECT_EQ(import_transfers({{9, "A1"}}, {.recorded_rows = {.has_all = true}}), "R");
+  EXPECT_EQ(import_transfers({{24, "A2"}}), "N");
+  enter_deposit("A4");
+  EXPECT_EQ(import_transfers({{12, "A5"}, {11, "A4"}}), "NR");
+  EXPECT_EQ(get_balance(), 2500);
+}
+
+TEST_P(ImportTest, RowReplacesReversedManualDeposit) {
+  enter_deposit("by-phone");
+  enter_deposit("A1", 50);
+  for (const char* reference : {"by-phone", "A1"}) {
+    EXPECT_EQ(import_transfers({{9, "A1"}}), "H");
+    reverse_deposit(reference);
+  }
+  EXPECT_EQ(import_transfers({{9, "A1"}}), "N");
+  EXPECT_EQ(get_balance(), 500);
+}
+
+TEST_P(ImportTest, RowsOfEarlierReleaseAreNotCreditedAgain) {
+  enter_deposit("A1", 500, "a row with other columns");
+  enter_deposit("2027-01-03 Film", 500, "2027-01-03\nA2\n@\n5.00");
+  EXPECT_EQ(import_transfers({{40, "A1"}}), "H");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}, {25, "A3"}}),
+            GetParam() == Format::kCsv ? "RRN" : "RHN");
+}
+
+INSTANTIATE_TEST_SUITE_P(AllFormats, ImportTest, testing::ValuesIn(kFormats));
+
+TEST(StatementImportTest, EqualTransferInNextStatementOfTheDayIsHeldBack) {
+  TestLedger ledger;
+  EXPECT_EQ(ledger.import_file(make_export(Format::kMt940, {{1}})), "N");
+  EXPECT_EQ(ledger.import_file(make_export(Format::kMt940, {{1}}, 1)), "H");
+}
+
+TEST(StatementImportTest, StatementThatAFileHasTwiceIsCreditedOnce) {
+  for (const std::string id : {"", "//A1"}) {
+    const std::string text = insert_code(format_mt940(":61:270104C5,NTRF@" + id, "5,"));
+    EXPECT_EQ(TestLedger().import_file(parse_statement_file(text + text, kEuro).value()), "NH");
+  }
+}
+
+TEST(StatementImportTest, LedgerOfEarlierReleaseGetsNoRow) {
+  const auto call_ledger = [](const wire::ImportDepositsRequest& request) {
+    EXPECT_EQ(request.deposits_size(), 0);
+    return wire::ImportDepositsResponse();
+  };
+  EXPECT_EQ(import_rows(make_export(Format::kCamt, {{1}}).rows, {}, call_ledger).error().code,
+            ErrorCode::kUnsupportedVersion);
+}
+
+// Imports random periods of one history of equal transfers, in random formats. Each format has the
+// bank's ids, ids of its own, row numbers or none.
+void check_random_imports(unsigned seed) {
+  std::mt19937 random(seed);
+  std::vector<int> days(12);
+  std::ranges::generate(days, [&] { return random() % 40; });
+  std::ranges::sort(days);
+  std::array<size_t, kFormats.size()> id_kinds{};
+  std::ranges::generate(id_kinds, [&] { return random() % 4; });
+  const bool has_row_numbers = std::ranges::count(id_kinds, 2) > 0;
+  const auto get_first_index = [&](int day) -> size_t {
+    return std::ranges::lower_bound(days, day) - days.begin();
+  };
+  TestLedger ledger;
+  std::set<size_t> credited_indexes;
+  for (int import_index = 0; import_index < 8; ++import_index) {
+    const size_t format_index = random() % kFormats.size();
+    // An export starts with a day, and may end within one.
+    const size_t first = get_first_index(days[random() % days.size()]);
+    std::vector<BankTransfer> transfers(1 + random() % (days.size() - first));
+    for (size_t offset = 0; offset < transfers.size(); ++offset) {
+      const std::array ids = {fmt::format("BANK{}", first + offset),
+                              fmt::format("F{}-{}", format_index, first + offset),
+                              std::to_string(offset + 1), std::string()};
+      transfers[offset] = {days[first + offset], ids.at(id_kinds.at(format_index))};
+    }
+    const std::string letters =
+        ledger.import_file(make_export(kFormats.at(format_index), transfers, first));
+    std::map<int, size_t> accepted_counts;  // By day.
+    for (size_t offset = 0; offset < letters.size(); ++offset) {
+      if (letters[offset] == 'H') continue;
+      // Row numbers can swap two transfers of one day, which are equal in everything else.
+      const int day = days[first + offset];
+      const size_t index =
+          has_row_numbers ? get_first_index(day) + accepted_counts[day]++ : first + offset;
+      credited_indexes.insert(index);
+    }
+    ASSERT_EQ(ledger.get_balance(), 500 * std::ssize(credited_indexes))
+        << "seed " << seed << ", import " << import_index << ": " << letters;
+  }
+  EXPECT_THAT(credited_indexes, testing::Not(testing::IsEmpty()));
+}
+
+TEST(StatementImportTest, RandomImportsNeitherDoubleNorDropATransfer) {
+  for (unsigned seed = 0; seed < 60; ++seed) check_random_imports(seed);
+}
+
+}  // namespace
+}  // namespace larkspur::bank

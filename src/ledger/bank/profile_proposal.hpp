@@ -1,0 +1,23 @@
+#pragma once
+
+#include "ledger/bank/csv_layout.hpp"
+#include "ledger/bank/profile_options.hpp"
+
+// All guessing about a CSV file is here. Its result credits nothing until a treasurer has saved it.
+namespace larkspur::bank {
+
+struct ProfileProposal {
+  CsvProfile profile;
+  // What neither the options nor the file settle. The profile then has a guess, and must not be
+  // saved.
+  std::vector<std::string> open_questions{};
+};
+
+// Returns the profile that `options` and `sample` describe, which extends the sample's saved one.
+Result<ProfileProposal> propose_profile(const CsvExport& sample, const ProfileOptions& options,
+                                        const Currency& currency);
+
+// Returns a name that none of `profiles` has.
+std::string propose_profile_name(std::span<const CsvProfile> profiles);
+
+}  // namespace larkspur::bank

@@ -1,0 +1,102 @@
+#include "ledger/bank/statement.hpp"
+
+#include "core/bytes.hpp"
+#include "core/utf8.hpp"
+#include "ledger/bank/statement_formats.hpp"
+
+namespace larkspur::bank {
+namespace {
+
+constexpr size_t kMaxOfxHeaderSize = 4096;
+constexpr size_t kMaxBankAccountSize = 100;
+
+Result<std::vector<Statement>> parse_statements(std::string_view text) {
+  const size_t mt940_index = std::min(text.find(":60F:"), text.find(":60M:"));
+  const size_t ofx_index = text.substr(0, std::min(mt940_index, kMaxOfxHeaderSize)).find("<OFX>");
+  if (ofx_index != std::string_view::npos) return parse_ofx(text);
+  if (trim_text(text).starts_with('<')) return parse_camt(text);
+  if (mt940_index != std::string_view::npos) return parse_mt940(text);
+  return {};
+}
+
+// Returns whether `statement` has both balances. Fails if its entries do not lead from one to the
+// other, with or without those that are not booked.
+Result<bool> check_balances(const Statement& statement, size_t number) {
+  if (!statement.opening_balance || !statement.closing_balance) return false;
+  Decimal booked_sum = 0;
+  Decimal sum = 0;
+  for (const StatementEntry& entry : statement.entries) {
+    sum += entry.amount;
+    if (entry.is_booked) booked_sum += entry.amount;
+  }
+  const Decimal change = *statement.closing_balance - *statement.opening_balance;
+  if (change == booked_sum || change == sum) return true;
+  return make_error(ErrorCode::kCorruptData,
+                    "the balance of statement {} goes from {} to {}, but its booked transfers add "
+                    "up to {}; download it again, without a filter",
+                    number, format_decimal(*statement.opening_balance),
+                    format_decimal(*statement.closing_balance), format_decimal(booked_sum));
+}
+
+// Returns the balance before each booking date's first entry. It is equal in overlapping exports,
+// and differs between two statements that each have a part of one day.
+std::map<Date, Decimal> compute_day_balances(const Statement& statement) {
+  std::map<Date, Decimal> balances;
+  for (const StatementEntry& entry : statement.entries) {
+    if (entry.is_booked && !entry.dates.empty()) balances[entry.dates[0]] += entry.amount;
+  }
+  Decimal balance = statement.opening_balance.value_or(0);
+  for (auto& [date, value] : balances) balance += std::exchange(value, balance);
+  return balances;
+}
+
+}  // namespace
+
+Result<> check_transfer_count(size_t transfer_count) {
+  if (transfer_count <= kMaxRowCount) return {};
+  return make_error(ErrorCode::kCorruptData,
+                    "it has more than {} transfers or statements; export a shorter period",
+                    kMaxRowCount);
+}
+
+Result<BankExport> parse_statement_file(std::string_view bytes, const Currency& currency) {
+  if (currency.code.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a statement needs a network that names a currency; set one with `publish "
+                      "--param currency=CODE`");
+  }
+  ASSIGN_OR_RETURN(const std::string text, extract_text(bytes));
+  ASSIGN_OR_RETURN(std::vector<Statement> statements, parse_statements(decode_legacy_text(text)));
+  if (statements.empty()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "it has no statement in camt.053, MT940 or OFX; pass a CSV file with --csv");
+  }
+  std::vector<Entry> entries;
+  for (size_t number = 1; number <= statements.size(); ++number) {
+    Statement& statement = statements[number - 1];
+    ASSIGN_OR_RETURN(const bool is_balanced, check_balances(statement, number));
+    std::map<Date, Decimal> day_balances = compute_day_balances(statement);
+    for (Entry& entry : statement.entries) {
+      const Date date = entry.dates.empty() ? Date() : entry.dates[0];
+      entry.number = entries.size() + 1;
+      entry.source = statement.format + " " + statement.bank_account.substr(0, kMaxBankAccountSize);
+      entry.content =
+          fmt::format("{}\n{}\n{}\n{}\n{}\n{}", entry.source, format_date(date),
+                      format_decimal(statement.opening_balance ? day_balances[date] : 0),
+                      format_decimal(entry.amount), entry.id, entry.content);
+      // The statement would list an earlier transfer of this day, unless under another id.
+      entry.may_change_id |= !day_balances.empty() && date > day_balances.begin()->first;
+      entry.balanced_statement_number = is_balanced ? number : 0;
+      entries.push_back(std::move(entry));
+    }
+  }
+  // Equal entries in two statements may come from overlapping exports in one file.
+  std::map<std::string_view, size_t> first_numbers;
+  for (Entry& entry : entries) {
+    size_t& number = entry.balanced_statement_number;
+    if (first_numbers.emplace(entry.content, number).first->second != number) number = 0;
+  }
+  return make_bank_export(std::move(entries), currency);
+}
+
+}  // namespace larkspur::bank
