@@ -329,7 +329,8 @@ Result<> OutputTree::publish_partial(const TargetPointer& target) {
   }
   if (!result && result.error() == std::errc::operation_in_progress) {
     return make_error(ErrorCode::kBusy,
-                      "an unfinished `get` of other content has claimed '{}'; repeat that one, or delete the hidden '.claim' directory beside it to abandon it",
+                      "an unfinished `get` of other content has claimed '{}'; repeat that one, or "
+                      "delete the hidden '.claim' directory beside it to abandon it",
                       location.get_path().string());
   }
   if (!result && is_absent(partial.get_path())) {

@@ -66,7 +66,10 @@ std::unique_ptr<FileIndex> build_index(const std::vector<FileIndex::File>& files
 
 Result<HashList> read_hash_list(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_document(path));
-  return parse_hash_list(path, text);
+  ASSIGN_OR_RETURN(HashList list, parse_hash_list(path, text));
+  // Its entries may be in elements of another dialect.
+  if (list.files.empty()) return make_document_error(path, "has no element <hash>");
+  return list;
 }
 
 // A backslash or a space may also be part of a name, so the listed spelling is tried first.

@@ -119,7 +119,8 @@ TEST_F(TreeRecordsTest, WrongSizeBesideTheRightHashIsNoDamage) {
 
 TEST_F(TreeRecordsTest, UnreadableListIsNotChecked) {
   for (const char* text :
-       {"", "<hashlist><hash>", "<html/>", "<hashlist version='3.0'/>", "<hashlist/><hashlist/>",
+       {"", "<hashlist><hash>", "<html/>", "<hashlist><entry>a.mov</entry></hashlist>",
+        "<hashlist version='3.0'/>", "<hashlist/><hashlist/>",
         "<hashlist><hash><name>a.mov</name></hash></hashlist>"}) {
     write_text("A001.mhl", text);
     EXPECT_EQ(check_clip("abc"), kNotChecked) << text;
@@ -147,7 +148,7 @@ TEST_F(TreeRecordsTest, FindsTheFilesOfEveryLayout) {
            {"a.mhl", "Clips/"},
            {"Card/a.mhl", "/Volumes/RAID/Untitled/Clips/"},
            {"a.mhl", R"(D:\Day 1\Card\Clips\)"}}) {
-    SCOPED_TRACE(list_path + " " + prefix);
+    SCOPED_TRACE(fmt::format("{} {}", list_path, prefix));
     fs::remove_all(root);
     write_list(list_path,
                format_entry(prefix + "a.mov") + format_entry(prefix + "Sce\u0300ne.mov"));

@@ -34,7 +34,8 @@ def test_system_metadata_makes_no_second_copy(
     card = write_clips(tmp_path / "A001", "Clips/a.mov")
     link = client.run_command("put", card, *options)["link"]
     result = client.run_command("put", write_clips(card, *METADATA_PATHS), "--verify", *options)
-    assert (result["link"], result["erase_check"]) == (link, "passed")
+    assert result["link"] == link
+    assert result["erase_check"] == "passed"
     assert [item["reason"] for item in result["skipped"]] == ["system_metadata"] * 4
     (entry,) = client.run_command("ls")["entries"]
     assert entry["cost"] == balance - client.get_balance()

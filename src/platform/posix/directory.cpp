@@ -78,14 +78,16 @@ std::string format_claim_name(std::string_view name) {
 SystemResult<> rename_under_claim(int source, const char* old_name, int destination,
                                   const char* new_name) {
   const std::string claim_name = format_claim_name(new_name);
-  if (mkdirat(destination, claim_name.c_str(), 0777) != 0 && errno != EEXIST) return get_last_error();
+  if (mkdirat(destination, claim_name.c_str(), 0777) != 0 && errno != EEXIST)
+    return get_last_error();
   const auto claim = open_at(destination, claim_name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
   if (!claim) return std::unexpected(claim.error());
   const std::string own_name = std::filesystem::path(old_name).filename().string();
   if (const auto entry = open_child(*claim, own_name, FileAccess::kCreate); !entry)
     return std::unexpected(entry.error());
   const auto names = list_names(*claim);
-  SystemResult<> result = names ? check_absence(destination, new_name) : std::unexpected(names.error());
+  SystemResult<> result =
+      names ? check_absence(destination, new_name) : std::unexpected(names.error());
   if (result && std::ranges::count(*names, own_name) < std::ssize(*names))
     result = make_failure(std::errc::operation_in_progress);
   if (result) result = check_call(renameat(source, old_name, destination, new_name));

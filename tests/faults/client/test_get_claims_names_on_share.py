@@ -51,7 +51,10 @@ def mount_share(mount_point: Path, blocked_step: str | None = None) -> multiproc
     share = mount_point.parent / "share"
     (share / FILES_NAME).mkdir(parents=True, exist_ok=True)
     mount_point.mkdir()
-    arguments, options = (BlockingShare(share, blocked_step), str(mount_point)), {"foreground": True}
+    arguments, options = (
+        (BlockingShare(share, blocked_step), str(mount_point)),
+        {"foreground": True},
+    )
     server = multiprocessing.Process(target=FUSE, args=arguments, kwargs=options, daemon=True)
     server.start()
     wait_until(mount_point.is_mount, 60, "the share is mounted")
