@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from nacl.exceptions import CryptoError
@@ -29,6 +29,8 @@ class Attestation:
     group: frozenset[str]
     is_refusal: bool = False
     """A quote by which the signer says that it is full."""
+    expiry_unix_time_s: int = 0
+    """Of a quote."""
 
 
 @dataclass(frozen=True)
@@ -63,8 +65,12 @@ def _verify_attestation(parameters: Parameters, type_name: str, item: Json) -> A
     if node_id != hashlib.sha256(key + salt).hexdigest():
         raise StatementError(f"{type_name} of node {node_id} is signed by another key")
     group = frozenset(member.hex() for member in fields[5])
-    is_refusal = type_name == "Quote" and any(fields[6][-1:])
-    return Attestation(_get_hexadecimal(fields, 1), node_id, sum(fields[3][-1:]), group, is_refusal)
+    attestation = Attestation(_get_hexadecimal(fields, 1), node_id, sum(fields[3][-1:]), group)
+    if type_name != "Quote":
+        return attestation
+    return replace(
+        attestation, is_refusal=any(fields[6][-1:]), expiry_unix_time_s=sum(fields[4][-1:])
+    )
 
 
 def verify_proof(parameters: Parameters, item: Json) -> Proof:

@@ -15,6 +15,8 @@ from checker.verdict import Verdict
 
 MAX_PRICE_STEP = 5
 MAX_QUOTE_AGE_S = 30
+QUOTE_LIFETIME_S = 600
+CAPACITY_REFRESH_S = 10
 
 
 def check_agreed_prices(run: Run, verdict: Verdict) -> None:
@@ -62,7 +64,7 @@ def check_honest_prices(run: Run, verdict: Verdict) -> None:
 def check_surplus_prices(run: Run, verdict: Verdict) -> None:
     """Surplus copies do not raise an honest node's quote."""
     for chunk, node, quote in _list_honest_quotes(run):
-        if quote.is_refusal and _had_full_disk(node, chunk):
+        if quote.is_refusal and _had_full_disk(run, node, chunk, quote):
             verdict.require(
                 quote.price == run.parameters.price_ceiling,
                 f"{node.name} refused {chunk} at price {quote.price}, expected the ceiling",
@@ -110,9 +112,10 @@ def _list_honest_quotes(run: Run) -> Iterator[tuple[Chunk, Node, Attestation]]:
                 yield chunk, node, quote
 
 
-def _had_full_disk(node: Node, chunk: Chunk) -> bool:
-    """Whether a fault filled the node's disk at a time at which it may have quoted for `chunk`."""
-    conditions = node.conditions.list_values(chunk.earliest_s - MAX_QUOTE_AGE_S, chunk.saved_s)
+def _had_full_disk(run: Run, node: Node, chunk: Chunk, quote: Attestation) -> bool:
+    """Whether a fault filled the node's disk between the quote's beacon and the chunk's save."""
+    beacon_s = quote.expiry_unix_time_s - QUOTE_LIFETIME_S - run.record.summary["start_time"]
+    conditions = node.conditions.list_values(beacon_s - CAPACITY_REFRESH_S, chunk.saved_s)
     return any(condition.has_full_disk for condition in conditions)
 
 

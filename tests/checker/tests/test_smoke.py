@@ -293,7 +293,7 @@ def test_lost_host_exempts_only_evictions_of_its_nodes(
 
 @pytest.mark.parametrize(
     ("is_refusal", "recovery_age_s", "expected_status"),
-    [(True, 0, "passed"), (True, 31, "failed"), (False, 0, "failed")],
+    [(True, 0, "passed"), (True, 11, "failed"), (False, 0, "failed")],
     ids=["full_disk", "recovered_disk", "no_refusal"],
 )
 def test_only_a_full_disk_justifies_a_refusal(
@@ -305,7 +305,9 @@ def test_only_a_full_disk_justifies_a_refusal(
     quotes[0] = replace(quotes[0], price=run.parameters.price_ceiling, is_refusal=is_refusal)
     node = run.truth.nodes_by_id[quotes[0].node_id]
     node.conditions = Series(replace(node.conditions.values[1], has_full_disk=True))
-    node.change_condition(chunk.earliest_s - recovery_age_s, has_full_disk=False)
+    beacon_s = quotes[0].expiry_unix_time_s - 600 - run.record.summary["start_time"]
+    assert 0 < beacon_s <= chunk.saved_s
+    node.change_condition(beacon_s - recovery_age_s, has_full_disk=False)
     assert run_check(run, "P4.surplus_price").status == expected_status
 
 
