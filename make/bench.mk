@@ -15,3 +15,13 @@ bench-library: programs packages-test
 # Needs root. Example: make bench-playback BENCH_OPTIONS='--link-mbit 400 --readers mount'
 bench-playback: release packages-test
 	$(PYTHON) tools/bench_playback.py $(BENCH_OPTIONS)
+
+.PHONY: bench-links
+
+# Needs root. Compares with the programs of BASELINE_COMMIT, by default release 0.3.0.
+# Example: make bench-links BENCH_OPTIONS='--scenarios link-300 --seeds 1 2 3 4 5'
+BASELINE_COMMIT ?= 02ebdfc3
+BASELINE_BIN := build/$(BASELINE_COMMIT)/build/release/bin
+$(BASELINE_BIN): COMMIT := $(BASELINE_COMMIT)
+bench-links: release packages-test $(BASELINE_BIN)
+	$(PYTHON) tools/bench_links.py --programs $(BASELINE_BIN) build/release/bin $(BENCH_OPTIONS)
