@@ -27,6 +27,30 @@ Json format_outcome(const bank::BankRow& row, const wire::DepositOutcome& outcom
   return entry;
 }
 
+// Returns one line for each thing that `profile` confirms although no option states it.
+std::string describe_assumptions(const bank::CsvProfile& profile, const bank::CsvTable& table) {
+  std::string text;
+  if (profile.settled_values.empty()) {
+    text +=
+        "The profile assumes that this bank exports no pending transfers; otherwise pass "
+        "--settled.\n";
+  }
+  for (const auto& [index, values] : profile.known_values) {
+    std::vector<std::string> quoted(values.size());
+    std::ranges::transform(values, quoted.begin(), bank::quote_excerpt);
+    text += fmt::format("The profile credits rows whose column {} has: {}\n",
+                        bank::quote_excerpt(table.header.get_cell(index)), fmt::join(quoted, ", "));
+  }
+  for (const bank::CsvRow& row : table.preamble) {
+    const std::string line = bank::join_cells(row);
+    const std::string pattern = bank::make_line_pattern(line);
+    if (profile.titles.contains(pattern) || profile.last_titles.contains(pattern)) {
+      text += fmt::format("The profile credits rows below {}\n", bank::quote_excerpt(line));
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 CommandOutput describe_import(const bank::BankExport& bank_export,
@@ -91,7 +115,8 @@ CommandOutput describe_proposal(const bank::ProfileProposal& proposal, const ban
       was_save_requested ? "the profile is not saved, because the file leaves something open"
                          : "nothing is credited, because no profile has its columns")};
   std::ranges::copy(proposal.open_questions, std::back_inserter(lines));
-  lines.push_back("Correct this command if needed, and run it to see what it would credit:\n  " +
+  lines.push_back(describe_assumptions(proposal.profile, table) +
+                  "Correct this command if needed, and run it to see what it would credit:\n  " +
                   command);
   return {{{"proposed_command", command}},
           "",
@@ -107,20 +132,7 @@ CommandOutput describe_profile(const bank::CsvProfile& profile, const bank::CsvT
       {{"profile", profile.name}, {"profile_options", options}, {"is_profile_saved", is_saved}});
   preview.text +=
       fmt::format("\nThe profile is {}: {}\n", is_saved ? "saved" : "not saved", options);
-  for (const auto& [index, values] : profile.known_values) {
-    std::vector<std::string> quoted(values.size());
-    std::ranges::transform(values, quoted.begin(), bank::quote_excerpt);
-    preview.text +=
-        fmt::format("It credits rows whose column {} has: {}\n",
-                    bank::quote_excerpt(table.header.get_cell(index)), fmt::join(quoted, ", "));
-  }
-  for (const bank::CsvRow& row : table.preamble) {
-    const std::string line = bank::join_cells(row);
-    const std::string pattern = bank::make_line_pattern(line);
-    if (profile.titles.contains(pattern) || profile.last_titles.contains(pattern)) {
-      preview.text += fmt::format("It credits rows below {}\n", bank::quote_excerpt(line));
-    }
-  }
+  preview.text += describe_assumptions(profile, table);
   preview.text +=
       "Nothing is credited yet. If all of this is right, import the file with --csv alone.\n";
   return preview;

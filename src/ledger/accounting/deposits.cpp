@@ -189,10 +189,11 @@ Result<wire::ImportDepositsResponse> import_deposits(Connection& connection,
                                                      const wire::ImportDepositsRequest& request,
                                                      int64_t unix_time_s) {
   RETURN_IF_ERROR(connection.execute("SAVEPOINT import"));
-  ASSIGN_OR_RETURN(wire::ImportDepositsResponse response,
-                   import_rows(connection, request, [&](const wire::DepositRequest& deposit) {
-                     return apply_deposit(connection, deposit, unix_time_s);
-                   }));
+  ASSIGN_OR_RETURN(
+      wire::ImportDepositsResponse response,
+      import_rows(connection, request, unix_time_s, [&](const wire::DepositRequest& deposit) {
+        return apply_deposit(connection, deposit, unix_time_s);
+      }));
   if (request.is_dry_run()) RETURN_IF_ERROR(connection.execute("ROLLBACK TO SAVEPOINT import"));
   RETURN_IF_ERROR(connection.execute("RELEASE SAVEPOINT import"));
   return response;

@@ -1,5 +1,7 @@
 #include "ledger/accounting/imported_rows.hpp"
 
+#include <fmt/chrono.h>
+
 #include <map>
 
 #include "ledger/accounting/row_matching.hpp"
@@ -63,16 +65,22 @@ wire::DepositOutcome make_doubt(const std::string& similar_reference, std::strin
   return outcome;
 }
 
-std::string describe_similarity(const wire::DepositRequest& row, const KnownTransfer& transfer) {
-  if (compute_reference_key(row.reference()) == compute_reference_key(transfer.reference)) {
-    return fmt::format("another row with its account, amount and reference '{}' is imported",
-                       transfer.reference);
-  }
-  return fmt::format(
-      "it has the account and amount of deposit '{}', which {}", transfer.reference,
-      transfer.row_hashes.empty()
-          ? "was entered by hand; to replace it, reverse that deposit and import again"
-          : "was imported from another file and may have the same date");
+std::string describe_transfer(const KnownTransfer& transfer) {
+  const auto booking_day = transfer.get_booking_day();
+  const char* event = transfer.row_hashes.empty() ? "entered by hand" : "imported";
+  return fmt::format("'{}', {} on {:%F}", transfer.reference, booking_day ? "booked" : event,
+                     fmt::gmtime(booking_day.value_or(transfer.entry_unix_day) * (24h / 1s)));
+}
+
+std::string describe_similarity(std::span<const size_t> indexes,
+                                std::span<const KnownTransfer> transfers) {
+  std::string text =
+      "it has the account and amount of deposit " + describe_transfer(transfers[indexes[0]]);
+  if (transfers[indexes[0]].row_hashes.empty())
+    text += " (to replace it, reverse that deposit and import again)";
+  if (indexes.size() > 1) text += ", and of " + describe_transfer(transfers[indexes[1]]);
+  if (indexes.size() > 2) text += fmt::format(", and of {} more", indexes.size() - 2);
+  return text;
 }
 
 // Returns whether `deposit`, which has the reference of `row`, may be that row with a mistake in
@@ -122,15 +130,18 @@ Result<wire::DepositOutcome> apply_match(Connection& connection, const wire::Dep
                                          const RowMatch& match,
                                          std::vector<KnownTransfer>& transfers,
                                          const DepositFunction& apply_deposit) {
-  if (!match.transfer_index) {
+  if (match.transfer_indexes.empty()) {
     return make_error(ErrorCode::kNotFound,
                       "it is in --recorded-rows, but no deposit is left that it could repeat");
   }
-  KnownTransfer& transfer = transfers[*match.transfer_index];
-  wire::DepositOutcome outcome = make_doubt(transfer.reference, describe_similarity(row, transfer));
-  if (match.status == wire::DEPOSIT_STATUS_NEW) {
+  KnownTransfer& transfer = transfers[match.transfer_indexes[0]];
+  wire::DepositOutcome outcome;
+  if (match.status == wire::DEPOSIT_STATUS_REFUSED) {
+    outcome =
+        make_doubt(transfer.reference, describe_similarity(match.transfer_indexes, transfers));
+  } else if (match.status == wire::DEPOSIT_STATUS_NEW) {
     ASSIGN_OR_RETURN(outcome, apply_new_row(connection, row, transfer, apply_deposit));
-  } else if (match.status == wire::DEPOSIT_STATUS_RECORDED) {
+  } else {
     wire::DepositRequest repetition = row;
     repetition.set_reference(transfer.reference);
     ASSIGN_OR_RETURN(outcome, apply_deposit(repetition));
@@ -164,6 +175,7 @@ Result<wire::DepositOutcome> convert_refusal(const Result<wire::DepositOutcome>&
 
 Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
                                                  const wire::ImportDepositsRequest& request,
+                                                 int64_t unix_time_s,
                                                  const DepositFunction& apply_deposit) {
   struct Group {
     std::vector<wire::DepositRequest> rows;
@@ -186,7 +198,8 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
   }
   for (const auto& [key, group] : groups) {
     ASSIGN_OR_RETURN(auto transfers, list_transfers(connection, key.first, key.second));
-    const std::vector<RowMatch> matches = match_rows(group.rows, transfers);
+    const std::vector<RowMatch> matches =
+        match_rows(group.rows, transfers, unix_time_s / (24h / 1s));
     for (size_t index = 0; index < matches.size(); ++index) {
       ASSIGN_OR_RETURN(*group.outcomes[index],
                        convert_refusal(apply_match(connection, group.rows[index], matches[index],

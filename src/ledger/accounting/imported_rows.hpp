@@ -16,6 +16,7 @@ using DepositFunction = std::function<Result<wire::DepositOutcome>(const wire::D
 // free one. Refuses a row that is in doubt.
 Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
                                                  const wire::ImportDepositsRequest& request,
+                                                 int64_t unix_time_s,
                                                  const DepositFunction& apply_deposit);
 
 // Returns whether a manual deposit of `amount` to `account` was reversed. An imported row with both

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "core/hash.hpp"
 #include "ledger/accounting/references.hpp"
@@ -34,6 +35,16 @@ bool are_dates_within(const RowOrigin& left, const RowOrigin& right, int64_t day
                                     }) != left.unix_days().end();
 }
 
+// Orders transfers by how well they fit the row's date. Of those without a date, one that was
+// entered before it comes last.
+std::pair<bool, int64_t> compute_date_distance(const RowOrigin& row,
+                                               const KnownTransfer& transfer) {
+  if (!is_dated(row)) return {false, -transfer.entry_unix_day};
+  const auto booking_day = transfer.get_booking_day();
+  const int64_t difference = booking_day.value_or(transfer.entry_unix_day) - row.unix_days(0);
+  return {!booking_day && difference < 0, std::abs(difference)};
+}
+
 // For two rows of one source, with different references.
 bool may_be_same_row(const RowOrigin& row, bool may_change_reference, const RowOrigin& earlier) {
   return (may_change_reference || (is_dated(row) && earlier.may_repeat_reference())) &&
@@ -63,8 +74,13 @@ bool confirms_reference(const RowOrigin& row, const KnownTransfer& transfer) {
 // for another, unless they share its reference.
 class RowMatcher {
  public:
-  RowMatcher(std::span<const wire::DepositRequest> rows, std::vector<KnownTransfer>& transfers)
-      : rows_(rows), transfers_(transfers), matches_(rows.size()), is_claimed_(transfers.size()) {
+  RowMatcher(std::span<const wire::DepositRequest> rows, std::vector<KnownTransfer>& transfers,
+             int64_t unix_day)
+      : rows_(rows),
+        transfers_(transfers),
+        unix_day_(unix_day),
+        matches_(rows.size()),
+        is_claimed_(transfers.size()) {
     std::ranges::transform(rows, std::back_inserter(origins_), make_row_origin);
     for (size_t index = 0; index < transfers.size(); ++index) {
       for (const std::string& hash : transfers[index].row_hashes) by_row_hash_[hash] = index;
@@ -81,7 +97,7 @@ class RowMatcher {
          {&RowMatcher::match_by_hash, &RowMatcher::match_by_reference,
           &RowMatcher::match_decided_row_by_date, &RowMatcher::match_by_similarity}) {
       for (size_t index = 0; index < rows_.size(); ++index) {
-        if (!matches_[index].transfer_index) (this->*match_row)(index);
+        if (matches_[index].transfer_indexes.empty()) (this->*match_row)(index);
       }
     }
     return matches_;
@@ -89,7 +105,7 @@ class RowMatcher {
 
  private:
   void claim_transfer(size_t row_index, size_t transfer_index) {
-    matches_[row_index] = {wire::DEPOSIT_STATUS_RECORDED, transfer_index};
+    matches_[row_index] = {wire::DEPOSIT_STATUS_RECORDED, {transfer_index}};
     is_claimed_[transfer_index] = true;
   }
 
@@ -122,30 +138,37 @@ class RowMatcher {
   }
 
   void match_by_similarity(size_t row_index) {
-    const std::optional<size_t> similar_index = find_similar_transfer(row_index);
+    const std::vector<size_t> similar_indexes = find_similar_transfers(row_index);
     const wire::DepositStatus decision = rows_[row_index].decided_status();
-    if (decision == wire::DEPOSIT_STATUS_RECORDED && similar_index) {
-      claim_transfer(row_index, *similar_index);
+    if (decision == wire::DEPOSIT_STATUS_RECORDED && !similar_indexes.empty()) {
+      claim_transfer(row_index, similar_indexes[0]);
     } else if (decision == wire::DEPOSIT_STATUS_RECORDED ||
-               (similar_index && decision != wire::DEPOSIT_STATUS_NEW)) {
-      matches_[row_index] = {wire::DEPOSIT_STATUS_REFUSED, similar_index};
+               (!similar_indexes.empty() && decision != wire::DEPOSIT_STATUS_NEW)) {
+      matches_[row_index] = {wire::DEPOSIT_STATUS_REFUSED, similar_indexes};
     } else {
-      matches_[row_index] = {wire::DEPOSIT_STATUS_NEW, transfers_.size()};
+      matches_[row_index] = {wire::DEPOSIT_STATUS_NEW, {transfers_.size()}};
       by_reference_.emplace(origins_[row_index].reference_hash(), transfers_.size());
-      transfers_.push_back({rows_[row_index].reference()});
+      transfers_.push_back({.reference = rows_[row_index].reference(),
+                            .entry_unix_day = unix_day_,
+                            .row_hashes = {rows_[row_index].alternative_reference()},
+                            .origins = {origins_[row_index]}});
       is_claimed_.push_back(true);
     }
   }
 
-  std::optional<size_t> find_similar_transfer(size_t row_index) const {
-    if (const auto found = by_reference_.find(origins_[row_index].reference_hash());
-        found != by_reference_.end()) {
-      return found->second;
-    }
+  std::vector<size_t> find_similar_transfers(size_t row_index) const {
+    const RowOrigin& row = origins_[row_index];
+    std::set<size_t> indexes;
+    const auto [first, last] = by_reference_.equal_range(row.reference_hash());
+    std::for_each(first, last, [&](const auto& item) { indexes.insert(item.second); });
     for (size_t index = 0; index < transfers_.size(); ++index) {
-      if (is_candidate(row_index, index)) return index;
+      if (is_candidate(row_index, index)) indexes.insert(index);
     }
-    return std::nullopt;
+    std::vector<size_t> ordered(indexes.begin(), indexes.end());
+    std::ranges::sort(ordered, {}, [&](size_t index) {
+      return std::tuple(is_claimed_[index], compute_date_distance(row, transfers_[index]), index);
+    });
+    return ordered;
   }
 
   bool is_candidate(size_t row_index, size_t transfer_index) const {
@@ -166,6 +189,7 @@ class RowMatcher {
 
   std::span<const wire::DepositRequest> rows_;
   std::vector<KnownTransfer>& transfers_;
+  int64_t unix_day_;
   std::vector<RowOrigin> origins_;  // By row.
   std::vector<RowMatch> matches_;   // By row.
   std::vector<bool> is_claimed_;    // By transfer.
@@ -174,6 +198,11 @@ class RowMatcher {
 };
 
 }  // namespace
+
+std::optional<int64_t> KnownTransfer::get_booking_day() const {
+  const auto found = std::ranges::find_if(origins, is_dated);
+  return found == origins.end() ? std::nullopt : std::optional<int64_t>(found->unix_days(0));
+}
 
 RowOrigin make_row_origin(const wire::DepositRequest& row) {
   RowOrigin origin;
@@ -195,8 +224,8 @@ bool may_have_same_date(const RowOrigin& row, const KnownTransfer& transfer) {
 }
 
 std::vector<RowMatch> match_rows(std::span<const wire::DepositRequest> rows,
-                                 std::vector<KnownTransfer>& transfers) {
-  return RowMatcher(rows, transfers).match_all_rows();
+                                 std::vector<KnownTransfer>& transfers, int64_t unix_day) {
+  return RowMatcher(rows, transfers, unix_day).match_all_rows();
 }
 
 }  // namespace larkspur::accounting

@@ -18,12 +18,15 @@ struct KnownTransfer {
   bool is_reversed = false;
   std::vector<std::string> row_hashes{};   // Empty if it was only entered by hand.
   std::vector<wire::RowOrigin> origins{};  // Empty also if a release before 0.4.0 imported it.
+
+  std::optional<int64_t> get_booking_day() const;
 };
 
 struct RowMatch {
-  // NEW, RECORDED as `transfer_index`, or REFUSED because it may be that transfer.
   wire::DepositStatus status = wire::DEPOSIT_STATUS_NEW;
-  std::optional<size_t> transfer_index{};
+  // The transfer that a NEW or RECORDED row is, or those that a REFUSED one may be, the most likely
+  // first.
+  std::vector<size_t> transfer_indexes{};
 };
 
 wire::RowOrigin make_row_origin(const wire::DepositRequest& row);
@@ -32,8 +35,8 @@ wire::RowOrigin make_row_origin(const wire::DepositRequest& row);
 bool may_have_same_date(const wire::RowOrigin& row, const KnownTransfer& transfer);
 
 // Returns one match for each of `rows`, which are from one file. Appends the new ones to
-// `transfers`.
+// `transfers`, as entered on `unix_day`.
 std::vector<RowMatch> match_rows(std::span<const wire::DepositRequest> rows,
-                                 std::vector<KnownTransfer>& transfers);
+                                 std::vector<KnownTransfer>& transfers, int64_t unix_day);
 
 }  // namespace larkspur::accounting

@@ -44,7 +44,7 @@ TableStatistics compute_statistics(const CsvTable& table, const Currency& curren
   NamedAccounts all_accounts;
   for (const CsvRow& row : table.rows) {
     NamedAccounts accounts = find_accounts(row);
-    if (row.get_width() > table.header.cells.size() ||
+    if (row.get_width() > table.header.cells.size() || row.may_have_joined_cells() ||
         (accounts.empty() && 2 * row.count_filled_cells() <= max_filled_count)) {
       continue;
     }

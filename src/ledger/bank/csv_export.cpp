@@ -60,8 +60,10 @@ class ExportReader {
  private:
   // For an unknown line, in which a payer may have mistyped the code. A total has only a label.
   bool may_be_deposit(const CsvRow& row, const Entry& entry) const {
-    return entry.amount >= 0 && has_digits(row.get_cell(profile_.amount_index)) &&
-           (!entry.dates.empty() || reader_.has_id(row) || row.count_filled_cells() > 2);
+    const bool has_details = row.count_filled_cells() > 2;
+    if (!has_digits(row.get_cell(profile_.amount_index)))
+      return has_details && !entry.dates.empty();
+    return entry.amount >= 0 && (has_details || !entry.dates.empty() || reader_.has_id(row));
   }
 
   void start_unknown_section(size_t row_number, const std::string& line) {

@@ -128,6 +128,14 @@ TEST(CsvExportTest, RefusesRowsThatTheHeaderDoesNotDescribe) {
               ElementsAre(HasSubstr("above the header"), "3 A2 600"));
 }
 
+TEST(CsvExportTest, RowWhoseCellsHaveShiftedIsNamedAndConfirmsNothing) {
+  EXPECT_THAT(read_rows("id,name,text,amount,balance,kind\nA1,Lee,@,5.00,900.00,K\n"
+                        R"(A2,"UAB "Kinas"","@",7.00,907.00,K)"),
+              ElementsAre("2 A1 500", HasSubstr("it has 5 cells")));
+  EXPECT_THAT(read_rows("date,name,text,amount\n2027-01-04,Lee,@,5.00\n2027-01-05,gift,7.00\n"),
+              ElementsAre(EndsWith(" 500"), HasSubstr("it has 3 cells")));
+}
+
 TEST(CsvExportTest, CreditsOnlySettledValues) {
   EXPECT_THAT(read_rows("id,text,amount,Status\nA1,@,5.00,Declined\nA2,@,6.00,\n"
                         "A3,@,7.00,COMPLETED\nA4,@,8.00,Posted\nA5,@,9.00,not completed\n",
@@ -174,6 +182,18 @@ TEST(CsvExportTest, SavingAgainDoesNotConfirmANewStatusByItself) {
   ASSERT_TRUE(confirm_profile(profiles, text + "Booked", {.is_all_settled = true}));
   EXPECT_TRUE(confirm_profile(profiles, text + "Booked"));
   EXPECT_FALSE(confirm_profile(profiles, text + "Pending"));
+}
+
+TEST(CsvExportTest, SavingKeepsOmittedOptionsOnlyUnderTheSameName) {
+  std::vector<CsvProfile> profiles;
+  const std::string text = insert_code("id;text;amount;Tila\nA1;@;5,00;2\n");
+  ASSERT_TRUE(confirm_profile(profiles, "id;text;amount;Tila\nA0;fee;-1.00;1\n",
+                              {.name = "first", .settled_cells = {"Tila=1"}}));
+  ASSERT_TRUE(confirm_profile(profiles, text, {.name = "first"}));
+  EXPECT_EQ(profiles.at(0).decimal_separator, ",");
+  EXPECT_THAT(describe_rows(read_csv(profiles, text)), ElementsAre(HasSubstr("--settled")));
+  ASSERT_TRUE(confirm_profile(profiles, text, {.name = "second"}));
+  EXPECT_THAT(describe_rows(read_csv(profiles, text)), ElementsAre("2 A1 500"));
 }
 
 TEST(CsvExportTest, NewPayerOrStatementNumberHoldsNoRowBack) {
@@ -245,6 +265,8 @@ TEST(CsvExportTest, AccountsForEveryRow) {
 TEST(CsvExportTest, RefusesInputPastItsLimits) {
   std::string text = "id,text,amount\nA1,gift,5.00\n";
   EXPECT_THAT(find_csv_table(text + std::string(300, ','), {}).error().message, HasSubstr("limit"));
+  EXPECT_THAT(find_csv_table(text + std::string(kMaxRowSize + 1, 'x'), {}).error().message,
+              HasSubstr("limit"));
   for (size_t index = 0; index < kMaxRowCount; ++index) text += "x\n";
   EXPECT_THAT(find_csv_table(text, {}).error().message, HasSubstr("limit"));
 }

@@ -119,10 +119,16 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
               // The key of a reference omits spaces, so different cells can join to one key.
               .may_repeat_id = profile_.reference_indexes.size() > 1};
   entry.may_change_id = entry.may_repeat_id && !entry.dates.empty();
+  // If its cells may have shifted, even its sign is unknown.
   if (row.get_width() > header_.cells.size()) {
-    // Its cells may have shifted, so even its sign is unknown.
     entry.amount = 0;
     entry.defect = "it has more cells than the header; is a comma or semicolon not quoted?";
+  } else if (row.cells.size() < profile_.min_cell_count) {
+    entry.amount = 0;
+    entry.defect = fmt::format(
+        "it has {} cells, but the profile expects {}; is the file cut off, or a quotation mark not "
+        "doubled?",
+        row.cells.size(), profile_.min_cell_count);
   } else if (has_outgoing_value(row) || has_amount_in_other_column(row)) {
     entry.amount = -1;
   } else if (entry.amount >= 0) {
@@ -143,6 +149,7 @@ bool CsvRowReader::has_outgoing_value(const CsvRow& row) const {
 
 // With separate columns for debits and credits, a debit's amount column is empty or 0.
 bool CsvRowReader::has_amount_in_other_column(const CsvRow& row) const {
+  if (profile_.amount_index >= row.cells.size()) return false;
   const std::string cell = row.get_cell(profile_.amount_index);
   const auto amount = read_amount(row);
   if (amount ? amount->value != 0 : !cell.empty() && cell != "-") return false;
@@ -193,10 +200,6 @@ std::string CsvRowReader::find_value_defect(const CsvRow& row) const {
 }
 
 std::string CsvRowReader::find_format_defect(const CsvRow& row) const {
-  if (row.cells.size() < profile_.min_cell_count) {
-    return fmt::format("it has {} cells, but the profile expects {}; is the file cut off?",
-                       row.cells.size(), profile_.min_cell_count);
-  }
   const auto money = read_amount(row);
   if (!money || money->decimal_place_count > profile_.max_decimal_place_count) {
     return fmt::format("{}, which is ambiguous, or no amount such as the profile's '1234{}50'",

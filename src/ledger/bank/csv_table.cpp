@@ -25,23 +25,28 @@ std::string normalize_column_name(std::string_view text) {
 struct RowCollector {
   CsvRows file;
   CsvRow row{1};  // The one being read.
+  size_t row_size = 0;
   size_t cell_count = 0;
 
   static void add_cell(void* bytes, size_t size, void* context) {
-    auto& [file, row, cell_count] = *static_cast<RowCollector*>(context);
+    auto& [file, row, row_size, cell_count] = *static_cast<RowCollector*>(context);
     if (!file.status) return;
-    row.cells.emplace_back(trim_text({static_cast<const char*>(bytes), size}));
-    if (row.cells.size() > kMaxColumnCount || file.rows.size() >= kMaxRowCount ||
-        ++cell_count > kMaxCellCount) {
-      file.status = make_error(ErrorCode::kCorruptData,
-                               "row {} exceeds the limit of {} columns, {} rows or {} cells",
-                               row.number, kMaxColumnCount, kMaxRowCount, kMaxCellCount);
+    row_size += size;
+    if (row_size <= kMaxRowSize && row.cells.size() < kMaxColumnCount &&
+        file.rows.size() < kMaxRowCount && ++cell_count <= kMaxCellCount) {
+      row.cells.emplace_back(trim_text({static_cast<const char*>(bytes), size}));
+      return;
     }
+    file.status = make_error(
+        ErrorCode::kCorruptData,
+        "row {} exceeds a limit: {} bytes and {} cells in a row, {} rows and {} cells in a file",
+        row.number, kMaxRowSize, kMaxColumnCount, kMaxRowCount, kMaxCellCount);
   }
 
   static void end_row(int /*terminator*/, void* context) {
     auto& self = *static_cast<RowCollector*>(context);
     CsvRow row = std::exchange(self.row, {self.row.number + 1});
+    self.row_size = 0;
     if (row.get_width() > 0) self.file.rows.push_back(std::move(row));
   }
 };
@@ -66,6 +71,14 @@ size_t CsvRow::get_width() const {
 }
 
 size_t CsvRow::count_filled_cells() const { return cells.size() - std::ranges::count(cells, ""); }
+
+bool CsvRow::may_have_joined_cells() const {
+  return std::ranges::any_of(cells, [](const std::string& cell) {
+    return std::ranges::any_of(kCsvDelimiters, [&](char delimiter) {
+      return cell.contains(std::string{'"', delimiter, '"'});
+    });
+  });
+}
 
 std::optional<size_t> CsvRow::find_column(std::span<const std::string_view> names) const {
   std::vector<std::string> columns(get_width());
@@ -127,13 +140,13 @@ Result<CsvTable> CsvTable::parse(std::string_view bytes,
     CsvRows file = CsvRows::parse(text, delimiter);
     const auto found = std::ranges::find_if(file.rows, is_header);
     if (found == file.rows.end()) continue;
-    const CsvRow header = *found;
-    ASSIGN_OR_RETURN(CsvTable table, from_rows(std::move(file), header));
+    CsvRow header = *found;
+    ASSIGN_OR_RETURN(CsvTable table, from_rows(std::move(file), std::move(header)));
     const auto other = std::ranges::find_if(table.rows, is_header);
     if (other == table.rows.end()) return table;
     return make_error(ErrorCode::kCorruptData,
                       "row {} is a header that differs from row {}; split the file there",
-                      other->number, header.number);
+                      other->number, table.header.number);
   }
   return make_error(ErrorCode::kCorruptData, "no row is a header with {}", expected_header);
 }

@@ -21,6 +21,8 @@ struct CsvRow {
   // Returns the number of cells up to the last one that is not empty.
   size_t get_width() const;
   size_t count_filled_cells() const;
+  // Returns whether a quotation mark that the bank has not escaped may have joined two cells.
+  bool may_have_joined_cells() const;
   // For a header: returns the index of the first of `names` that it has. Letter case, spaces,
   // punctuation and a remark in brackets, as in "Amount (EUR)", make no difference.
   std::optional<size_t> find_column(std::span<const std::string_view> names) const;

@@ -11,6 +11,8 @@
 namespace larkspur::bank {
 
 inline constexpr size_t kMaxRowCount = 200'000;
+// Of a CSV row, and of one text of a statement's transfer.
+inline constexpr size_t kMaxRowSize = 16 << 10;
 
 // One transfer in a bank's file.
 struct Entry {

@@ -6,7 +6,7 @@
 
 #include "core/hash.hpp"
 #include "ledger/accounting/deposits.hpp"
-#include "ledger/accounting/references.hpp"
+#include "ledger/accounting/row_matching.hpp"
 #include "ledger/accounting/schema.hpp"
 #include "ledger/bank/statement.hpp"
 #include "ledger/bank/test_files.hpp"
@@ -253,6 +253,16 @@ TEST(StatementImportTest, StatementThatAFileHasTwiceIsCreditedOnce) {
     const std::string text = insert_code(format_mt940(":61:270104C5,NTRF@" + id, "5,"));
     EXPECT_EQ(TestLedger().import_file(parse_statement_file(text + text, kEuro).value()), "NH");
   }
+}
+
+// A treasurer who is shown only last month's deposit would take the row for another transfer.
+TEST(StatementImportTest, RowInDoubtNamesEachSimilarDepositAndTheMostLikelyFirst) {
+  std::vector<accounting::KnownTransfer> transfers = {
+      {"November", 70}, {"December", 99}, {"January", 130}, {"February", 158}};
+  wire::DepositRequest row;
+  row.add_unix_days(100);
+  EXPECT_THAT(accounting::match_rows({&row, 1}, transfers, 160).at(0).transfer_indexes,
+              testing::ElementsAre(2, 3, 1));
 }
 
 TEST(StatementImportTest, LedgerOfEarlierReleaseGetsNoRow) {

@@ -131,7 +131,7 @@ class Mt940Reader {
 
   void finish_entry() {
     if (entry_) {
-      entry_->add_text(remove_subfield_markers(text_));
+      entry_->add_text(text_.size() > kMaxRowSize ? text_ : remove_subfield_markers(text_));
       statements_.back().entries.push_back(*std::exchange(entry_, std::nullopt));
     }
     text_.clear();

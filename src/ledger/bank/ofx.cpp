@@ -128,7 +128,7 @@ Result<Statement> read_statement(xml_node node) {
   const std::string currency = get_text(node, "CURDEF").substr(0, kMaxTagSize);
   for (const pugi::xpath_node& item : transactions) {
     ASSIGN_OR_RETURN(StatementEntry entry, read_transaction(item.node(), currency));
-    entry.defect = find_defect(item.node(), entry, corrected_ids);
+    if (entry.defect.empty()) entry.defect = find_defect(item.node(), entry, corrected_ids);
     statement.entries.push_back(std::move(entry));
   }
   return statement;

@@ -63,7 +63,8 @@ class ProfileBuilder {
     const ColumnStatistics& column = statistics_.columns[profile_.amount_index];
     if (column.decimal_separators.size() == 1) {
       profile_.decimal_separator = *column.decimal_separators.begin();
-    } else if (!column.decimal_separators.empty() || column.ambiguous_money_count > 0) {
+    } else if (profile_.decimal_separator.empty() &&
+               (!column.decimal_separators.empty() || column.ambiguous_money_count > 0)) {
       const bool has_comma = std::ranges::any_of(
           column.value_counts, [](const auto& item) { return item.first.contains(','); });
       profile_.decimal_separator = has_comma ? "." : ",";
@@ -123,7 +124,8 @@ class ProfileBuilder {
   void learn_row_shapes() {
     const CsvRowReader reader(table_, profile_, currency_);
     for (const CsvRow& row : table_.rows) {
-      if (!reader.has_amount(row) || profile_.notes.contains(make_line_pattern(join_cells(row)))) {
+      if (!reader.has_amount(row) || row.may_have_joined_cells() ||
+          profile_.notes.contains(make_line_pattern(join_cells(row)))) {
         continue;
       }
       if (!reader.has_id(row) && !reader.read_dates(row).empty()) {
@@ -298,15 +300,25 @@ Result<ProfileProposal> propose_profile(const CsvExport& sample, const ProfileOp
                       "--amounts-in currency needs a network that names a currency");
   }
   const CsvRow& header = sample.table.header;
-  ProfileProposal proposal{
-      sample.profile.value_or(CsvProfile{.columns = list_column_names(header),
-                                         .has_header = header.number != 0,
-                                         .min_cell_count = header.get_width()})};
+  const auto has_excess_cells = [&](const CsvRow& row) {
+    return row.get_width() > header.cells.size();
+  };
+  if (!sample.table.rows.empty() && std::ranges::all_of(sample.table.rows, has_excess_cells)) {
+    return make_error(
+        ErrorCode::kCorruptData,
+        "every row has more cells than the header in row {}; add names for those columns to it",
+        header.number);
+  }
+  const bool is_new = !sample.profile || sample.profile->name != options.name;
+  ProfileProposal proposal{{.columns = list_column_names(header),
+                            .has_header = header.number != 0,
+                            .min_cell_count = header.get_width()}};
+  if (!is_new) proposal.profile = *sample.profile;
   CsvProfile& profile = proposal.profile;
   RETURN_IF_ERROR(apply_options(options, header, profile));
   ProfileBuilder builder(sample.table, currency, proposal);
-  if (!sample.profile) builder.choose_defaults(options);
-  if (profile.decimal_separator.empty()) builder.choose_decimal_separator();
+  if (is_new) builder.choose_defaults(options);
+  if (options.decimal_separator.empty()) builder.choose_decimal_separator();
   if (!options.is_all_settled && profile.settled_values.empty()) builder.choose_settled_values();
   if (options.outgoing_cells.empty()) builder.choose_outgoing_values();
   RETURN_IF_ERROR(builder.check_header_currency());

@@ -13,7 +13,8 @@ struct ProfileProposal {
   std::vector<std::string> open_questions{};
 };
 
-// Returns the profile that `options` and `sample` describe, which extends the sample's saved one.
+// Returns the profile that `options` and `sample` describe. It extends the sample's saved one if
+// that has the same name.
 Result<ProfileProposal> propose_profile(const CsvExport& sample, const ProfileOptions& options,
                                         const Currency& currency);
 

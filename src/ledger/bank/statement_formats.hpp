@@ -10,6 +10,10 @@ struct StatementEntry : Entry {
 
   // Adds free text to `content`, and the accounts that it names to `accounts`.
   void add_text(std::string_view text) {
+    if (text.size() > kMaxRowSize) {
+      defect = fmt::format("its text exceeds {} bytes", kMaxRowSize);
+      return;
+    }
     content += fmt::format("{}\n", text);
     find_accounts(text, accounts);
   }

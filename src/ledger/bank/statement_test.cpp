@@ -74,6 +74,9 @@ TEST(StatementTest, RefusesInputPastItsLimits) {
     return parse_statement_file(text, kEuro).error().message;
   };
   EXPECT_THAT(get_error(std::string(kMaxFileSize + 1, ' ')), HasSubstr("exceeds"));
+  for (const std::string& file : list_files_of_one_transfer()) {
+    EXPECT_THAT(read_rows(file, std::string(kMaxRowSize, ' ')), ElementsAre(HasSubstr("exceeds")));
+  }
   for (const std::string root : {"Document", "OFX"}) {
     std::string entries;
     for (size_t index = 0; index <= kMaxRowCount; ++index) {
