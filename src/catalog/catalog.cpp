@@ -1,7 +1,5 @@
 #include "catalog/catalog.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "core/units.hpp"
 #include "session/secret_status.hpp"
 
@@ -9,24 +7,29 @@ namespace larkspur {
 namespace {
 
 constexpr Duration kReadRequestTimeout = 5s;
+constexpr Duration kLockTimeout = 1min;
 // Each conflict is the success of another writer.
 constexpr int kMaxConflictCount = 100;
 constexpr Duration kLeasePollInterval = 250ms;
 // A writer continues without the lease if its holder changes nothing for this long.
 constexpr Duration kLeaseWaitTimeout = 2min;
 
-Task<> renew_lease(EventLoop& loop, const CatalogLog& log, uint64_t lease_id) {
+Task<Result<Semaphore::Permit>> acquire_permit(Semaphore& semaphore) {
+  co_return co_await semaphore.acquire();
+}
+
+Task<> renew_lease(Job& job, const CatalogLog& log, uint64_t lease_id) {
   while (true) {
-    co_await sleep_for(loop, kCatalogLeaseDuration / 3);
-    co_await log.update_lease(lease_id, false);
+    co_await sleep_for(job.get_loop(), kCatalogLeaseDuration / 3);
+    co_await log.update_lease(job, lease_id, false);
   }
 }
 
 // A secret that was assigned and then replaced before its first use has no key record.
-bool has_all_earlier_generations(const Session& session) {
-  const int generation = session.get_secret().get_generation();
+bool has_all_earlier_generations(const RecoveryKit& secrets) {
+  const int generation = secrets.secret.get_generation();
   for (int earlier = 1; earlier < generation; ++earlier) {
-    if (std::ranges::count(session.get_other_secrets(), earlier, &Secret::get_generation) == 0)
+    if (std::ranges::count(secrets.other_secrets, earlier, &Secret::get_generation) == 0)
       return false;
   }
   return generation > 0;
@@ -34,115 +37,164 @@ bool has_all_earlier_generations(const Session& session) {
 
 }  // namespace
 
-Task<Result<Catalog>> Catalog::open_synchronized(Session& session) { return open(session, true); }
+Catalog::Catalog(EventLoop& loop, const RecoveryKit& secrets)
+    : mutex_(loop, 1),
+      index_(secrets.secret),
+      has_all_earlier_generations_(has_all_earlier_generations(secrets)) {}
 
-Task<Result<Catalog>> Catalog::open_for_listing(Session& session) { return open(session, false); }
-
-Task<Result<Catalog>> Catalog::open(Session& session, bool needs_ledger) {
-  CO_ASSIGN_OR_RETURN(CatalogLog log, co_await CatalogLog::load(session));
-  Catalog catalog(session, std::move(log));
-  const bool is_retried = needs_ledger || session.get_options().retry_duration;
-  catalog.synchronization_ = co_await catalog.log_.synchronize(
-      is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
-  CO_RETURN_IF_ERROR(catalog.index_.add_records(catalog.log_.take_new_records()));
-  CO_RETURN_IF_ERROR(co_await catalog.add_missing_keys());
-  catalog.log_.set_catalog_keys(catalog.index_.get_catalog_keys());
-  if (catalog.synchronization_) {
-    const Result<> replication =
-        co_await catalog.log_.replicate_backlog(catalog.index_.get_decrypted_addresses());
-    if (catalog.replication_) catalog.replication_ = replication;
-  } else if (needs_ledger ||
-             catalog.synchronization_.error().code == ErrorCode::kPermissionDenied) {
-    co_return std::unexpected(catalog.synchronization_.error());
-  }
-  session.get_progress().clear_line();
-  if (!catalog.replication_) {
-    Error& error = catalog.replication_.error();
-    error = {ErrorCode::kUnavailable,
-             "the nodes may lack records of the catalog, which a later command stores: " +
-                 error.message};
-    spdlog::warn("{}", error.message);
-  }
-  if (const size_t count = catalog.get_unreadable_count(); count > 0) {
-    spdlog::warn("uploads may be missing: {} of the catalog cannot be read",
-                 format_count(count, "record"));
-  }
-  co_return catalog;
+Task<Result<Semaphore::Permit>> Catalog::try_acquire_lock(EventLoop& loop, Duration timeout) {
+  auto lock = co_await run_with_timeout(loop, timeout, acquire_permit(mutex_));
+  if (lock) co_return std::move(lock);
+  co_return make_error(ErrorCode::kBusy, "another job is using the catalog");
 }
 
-Task<Result<>> Catalog::add_missing_keys() {
-  for (const Secret& secret : session_->get_other_secrets()) {
-    CO_ASSIGN_OR_RETURN(const bool is_added, index_.add_missing_key(secret.derive_catalog_key()));
-    if (is_added && synchronization_ && replication_)
-      replication_ = co_await append_key_record(secret);
-  }
-  co_return index_.add_records(log_.take_new_records());
+Task<Result<Semaphore::Permit>> Catalog::acquire_lock(Job& job) {
+  // To the retry policy, a free lock must not count as an answer of the network.
+  if (auto lock = mutex_.try_acquire()) co_return *std::move(lock);
+  const Duration timeout = limit_attempt_duration(kLockTimeout, job.get_options().retry_duration);
+  co_return co_await job.get_retry_policy().run_with_retries(
+      [&] { return try_acquire_lock(job.get_loop(), timeout); });
 }
 
-Task<Result<>> Catalog::append_key_record(Secret other_secret) {
-  const Secret& secret = session_->get_secret();
-  // A rotation that a restore has lost may be repeated, and no secret may lead to a later one.
-  if (other_secret.get_generation() > secret.get_generation()) {
-    CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_secret_status(*session_, other_secret));
-    if (status != SecretStatus::kReplaced) co_return {};
-  }
-  co_return co_await log_.append_record(encrypt_key_record(secret, other_secret));
-}
-
-Task<Result<>> Catalog::replicate_key_records() {
-  for (const ChunkAddress& address : index_.get_key_record_addresses())
-    CO_RETURN_IF_ERROR(co_await log_.replicate_record(address));
+Task<Result<>> Catalog::synchronize(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await load_records(job, true));
   co_return {};
 }
 
-Task<Result<>> Catalog::replicate_all_records() {
-  log_.clear_replicated_addresses();
-  const Result<> result = co_await log_.replicate_backlog(index_.get_decrypted_addresses());
+Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
+  const auto lock = co_await try_acquire_lock(job.get_loop(), kReadRequestTimeout);
+  if (!lock && !log_) co_return std::unexpected(lock.error());
+  std::optional<Error> error;
+  if (lock) {
+    CO_ASSIGN_OR_RETURN(error, co_await load_records(job, false));
+  } else {
+    error = lock.error();
+  }
+  if (!error) co_return CatalogStatus{true, count_unreadable_records(), check_listing()};
+  co_return CatalogStatus{
+      false, count_unreadable_records(),
+      make_error(
+          error->code == ErrorCode::kTimeout ? ErrorCode::kLedgerUnavailable : error->code,
+          "uploads from other computers may be missing: the ledger's catalog was not read: {}",
+          error->message)};
+}
+
+Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger) {
+  if (!log_) {
+    CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
+    CO_RETURN_IF_ERROR(update_index());
+  }
+  const bool is_retried = needs_ledger || job.get_options().retry_duration;
+  const Result<> exchange = co_await log_->synchronize(
+      job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
+  CO_RETURN_IF_ERROR(update_index());
+  CO_RETURN_IF_ERROR(add_missing_keys(job));
+  if (exchange) {
+    replication_ = co_await replicate_backlog(job);
+    if (!replication_) job.log_warning("{}", replication_.error().message);
+    CO_RETURN_IF_ERROR(update_index());
+  } else if (needs_ledger || exchange.error().code == ErrorCode::kPermissionDenied) {
+    co_return std::unexpected(exchange.error());
+  }
+  if (const size_t count = count_unreadable_records(); count > 0) {
+    job.log_warning("uploads may be missing: {} of the catalog cannot be read",
+                    format_count(count, "record"));
+  }
+  co_return exchange ? std::nullopt : std::optional(exchange.error());
+}
+
+Result<> Catalog::update_index() {
+  if (indexing_) indexing_ = index_.add_records(log_->take_new_records());
+  return indexing_;
+}
+
+Result<> Catalog::add_missing_keys(Job& job) {
+  for (const Secret& secret : job.get_session().get_secrets().other_secrets) {
+    ASSIGN_OR_RETURN(const bool is_added, index_.add_missing_key(secret.derive_catalog_key()));
+    if (is_added) unrecorded_secrets_.push_back(secret);
+  }
+  log_->set_catalog_keys(index_.get_catalog_keys());
+  return {};
+}
+
+Task<Result<>> Catalog::replicate_backlog(Job& job) {
+  Result<> result;
+  while (result && !unrecorded_secrets_.empty()) {
+    result = co_await append_key_record(job, unrecorded_secrets_.back());
+    if (result) unrecorded_secrets_.pop_back();
+  }
+  CO_RETURN_IF_ERROR(update_index());
+  const Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  if (result && stored) co_return {};
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "the nodes may lack records of the catalog, which a later command stores: {}",
+      (result ? stored : result).error().message);
+}
+
+Task<Result<>> Catalog::append_key_record(Job& job, Secret other_secret) {
+  const Secret& secret = job.get_secret();
+  // A rotation that a restore has lost may be repeated, and no secret may lead to a later one.
+  if (other_secret.get_generation() > secret.get_generation()) {
+    CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_secret_status(job, other_secret));
+    if (status != SecretStatus::kReplaced) co_return {};
+  }
+  co_return co_await log_->append_record(job, encrypt_key_record(secret, other_secret));
+}
+
+Task<Result<>> Catalog::replicate_key_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  for (const ChunkAddress& address : index_.get_key_record_addresses())
+    CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, address));
+  co_return {};
+}
+
+Task<Result<>> Catalog::replicate_all_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  log_->clear_replicated_addresses();
+  const Result<> result = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
   if (result) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "a catalog record was not stored again: {}",
                        result.error().message);
 }
 
-Task<Result<>> Catalog::fetch_missing_records() {
+Task<Result<>> Catalog::fetch_missing_records(Job& job) {
   if (list_missing_records().empty()) co_return {};
-  CO_RETURN_IF_ERROR(co_await log_.synchronize());
-  co_return index_.add_records(log_.take_new_records());
+  CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
+  co_return update_index();
 }
 
 std::set<ChunkAddress> Catalog::list_missing_records() const {
-  std::set<ChunkAddress> addresses = log_.get_absent_addresses();
+  std::set<ChunkAddress> addresses = log_->get_absent_addresses();
   std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
   return addresses;
 }
 
-Task<Result<size_t>> Catalog::accept_lost_records() {
+Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   const std::set<ChunkAddress> addresses = list_missing_records();
   for (const ChunkAddress& address : addresses) {
-    const auto probe_record = [&] { return session_->get_client().probe_chunk(address); };
+    const auto probe_record = [&] { return job.get_client().probe_chunk(address); };
     CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
-                        co_await session_->get_retry_policy().run_with_retries(probe_record));
+                        co_await job.get_retry_policy().run_with_retries(probe_record));
     if (!probe.holders.empty()) {
       co_return make_error(ErrorCode::kUnavailable,
                            "catalog record {} is not lost, but on {}; repeat the command",
                            address.to_hex(), format_count(probe.holders.size(), "node"));
     }
   }
-  const CipherKey catalog_key = session_->get_secret().derive_catalog_key();
+  const CipherKey catalog_key = job.get_secret().derive_catalog_key();
   for (const ChunkAddress& address : addresses)
-    CO_RETURN_IF_ERROR(co_await log_.append_record(encrypt_loss_record(catalog_key, address)));
-  CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
-  CO_RETURN_IF_ERROR(co_await log_.replicate_appended_records());
+    CO_RETURN_IF_ERROR(
+        co_await log_->append_record(job, encrypt_loss_record(catalog_key, address)));
+  CO_RETURN_IF_ERROR(update_index());
+  CO_RETURN_IF_ERROR(co_await log_->replicate_appended_records(job));
   co_return addresses.size();
 }
 
 Result<> Catalog::check_listing() const {
-  if (!synchronization_) {
-    const Error& error = synchronization_.error();
-    return make_error(
-        error.code == ErrorCode::kTimeout ? ErrorCode::kLedgerUnavailable : error.code,
-        "uploads from other computers may be missing: the ledger's catalog was not read: {}",
-        error.message);
-  }
+  RETURN_IF_ERROR(indexing_);
   if (const size_t missing_count = list_missing_records().size(); missing_count > 0) {
     return make_error(
         ErrorCode::kUnavailable,
@@ -151,7 +203,7 @@ Result<> Catalog::check_listing() const {
         format_count(missing_count, "record"));
   }
   if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys() ||
-      has_all_earlier_generations(*session_)) {
+      has_all_earlier_generations_) {
     return {};
   }
   return make_error(
@@ -166,13 +218,13 @@ Result<> Catalog::check_complete() const {
   return replication_;
 }
 
-Task<Result<>> Catalog::wait_for_lease(uint64_t lease_id) {
-  EventLoop& loop = session_->get_loop();
+Task<Result<>> Catalog::wait_for_lease(Job& job, uint64_t lease_id) {
+  EventLoop& loop = job.get_loop();
   for (TimePoint change_time = loop.get_time();
        loop.get_time() - change_time < kLeaseWaitTimeout;) {
     const uint64_t revision = index_.get_last_revision();
-    CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_.try_acquire_lease(lease_id));
-    CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+    CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_->try_acquire_lease(job, lease_id));
+    CO_RETURN_IF_ERROR(update_index());
     if (has_lease) break;
     if (index_.get_last_revision() != revision) change_time = loop.get_time();
     co_await sleep_for(loop, kLeasePollInterval);
@@ -180,48 +232,59 @@ Task<Result<>> Catalog::wait_for_lease(uint64_t lease_id) {
   co_return {};
 }
 
-Task<Result<>> Catalog::apply_paid_change(std::function<Task<Change>()> compute_change) {
-  const uint64_t lease_id = SystemRandom()();
-  CO_RETURN_IF_ERROR(co_await wait_for_lease(lease_id));
-  TaskScope renewal(session_->get_loop());
-  renewal.spawn(renew_lease(session_->get_loop(), log_, lease_id));
-  const Result<> result = co_await apply_change(std::move(compute_change));
+Task<Result<>> Catalog::apply_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  const uint64_t lease_id = job.get_random()();
+  CO_RETURN_IF_ERROR(co_await wait_for_lease(job, lease_id));
+  TaskScope renewal(job.get_loop());
+  renewal.spawn(renew_lease(job, *log_, lease_id));
+  const Result<> result = co_await append_change(job, std::move(compute_change));
   renewal.cancel_all();
-  co_await log_.update_lease(lease_id, true);
+  co_await log_->update_lease(job, lease_id, true);
   co_return result;
 }
 
-Task<Result<>> Catalog::apply_change(std::function<Task<Change>()> compute_change) {
-  CO_RETURN_IF_ERROR(co_await fetch_missing_records());
+Task<Result<>> Catalog::apply_change(Job& job, std::function<Task<Change>()> compute_change) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  co_return co_await append_change(job, std::move(compute_change));
+}
+
+Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> compute_change) {
+  CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
     if (!entry) co_return {};
     // Each absent record may have used a revision, and must not override `entry` if it returns.
-    entry->set_revision(index_.get_last_revision() + log_.get_absent_addresses().size() + 1);
+    entry->set_revision(index_.get_last_revision() + log_->get_absent_addresses().size() + 1);
     const std::string link = entry->link();
-    CO_ASSIGN_OR_RETURN(const bool is_appended,
-                        co_await log_.append_if_current(encrypt_catalog_entry(
-                            session_->get_secret().derive_catalog_key(), std::move(*entry))));
-    CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+    const std::set<ChunkAddress> absent_addresses = log_->get_absent_addresses();
+    CO_ASSIGN_OR_RETURN(
+        const bool is_appended,
+        co_await log_->append_if_current(
+            job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry))));
+    CO_RETURN_IF_ERROR(update_index());
     if (!is_appended) continue;
-    written_links_.insert(link);
+    if (!absent_addresses.empty()) superseded_records_[link] = absent_addresses;
     co_return {};
   }
   co_return make_error(ErrorCode::kBusy, "other computers changed the catalog {} times in a row",
                        kMaxConflictCount);
 }
 
-Task<Result<>> Catalog::apply_replicated_change(std::function<Task<Change>()> compute_change) {
-  CO_RETURN_IF_ERROR(co_await apply_change(std::move(compute_change)));
-  Result<> result = co_await log_.replicate_appended_records();
+Task<Result<>> Catalog::apply_replicated_change(Job& job,
+                                                std::function<Task<Change>()> compute_change) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await append_change(job, std::move(compute_change)));
+  Result<> result = co_await log_->replicate_appended_records(job);
   if (!result)
     result.error().message.insert(
         0, "the ledger has the change, and a later command stores it on the nodes: ");
   co_return result;
 }
 
-Task<Result<>> Catalog::modify_upload(std::string link, Modifier modify) {
-  co_return co_await apply_replicated_change([&] { return compute_modification(link, modify); });
+Task<Result<>> Catalog::modify_upload(Job& job, std::string link, Modifier modify) {
+  co_return co_await apply_replicated_change(job,
+                                             [&] { return compute_modification(link, modify); });
 }
 
 Task<Catalog::Change> Catalog::compute_modification(const std::string& link,
@@ -231,17 +294,20 @@ Task<Catalog::Change> Catalog::compute_modification(const std::string& link,
   co_return entry;
 }
 
-Task<Result<>> Catalog::replicate_link(Link link) {
+Task<Result<>> Catalog::replicate_link(Job& job, Link link) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  co_return co_await store_link(job, link);
+}
+
+Task<Result<>> Catalog::store_link(Job& job, Link link) {
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, get_upload(link.to_text()));
-  CO_RETURN_IF_ERROR(co_await log_.replicate_record(index_.get_record_address(entry.link())));
+  CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, index_.get_record_address(entry.link())));
   // Another computer may have forgotten the upload since the previous request.
-  CO_RETURN_IF_ERROR(index_.add_records(log_.take_new_records()));
+  CO_RETURN_IF_ERROR(update_index());
   CO_RETURN_IF_ERROR(get_upload(link.to_text()));
-  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session_->get_options().home));
   // The link depends on the secret, not on the home's copy of the kit.
-  if (const Result<> result = home.ensure_recovery_kit(); !result) {
-    session_->get_progress().clear_line();
-    spdlog::warn(
+  if (const Result<> result = job.get_session().get_home().ensure_recovery_kit(); !result) {
+    job.log_warning(
         "cannot check the recovery kit: {}; make sure that your copy has the key that "
         "`larkspur key export` prints",
         result.error().message);
@@ -249,13 +315,18 @@ Task<Result<>> Catalog::replicate_link(Link link) {
   co_return {};
 }
 
-Task<Result<>> Catalog::confirm_link(Link link) {
-  // The revision of a written entry exceeds those of the missing records.
-  if (written_links_.contains(link.to_text())) co_return co_await replicate_link(link);
-  CO_RETURN_IF_ERROR(co_await fetch_missing_records());
-  CO_RETURN_IF_ERROR(co_await replicate_link(link));
-  if (list_missing_records().empty()) co_return {};
-  co_return check_listing();
+Task<Result<>> Catalog::confirm_link(Job& job, Link link) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  CO_RETURN_IF_ERROR(co_await store_link(job, link));
+  co_return may_be_overridden(link.to_text()) ? check_listing() : Result<>();
+}
+
+bool Catalog::may_be_overridden(const std::string& link) const {
+  const std::set<ChunkAddress> missing = list_missing_records();
+  const auto superseded = superseded_records_.find(link);
+  if (superseded == superseded_records_.end()) return !missing.empty();
+  return !std::ranges::includes(superseded->second, missing);
 }
 
 Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {

@@ -1,82 +1,108 @@
 #pragma once
 
 #include "archive/link.hpp"
+#include "catalog/catalog_index.hpp"
 #include "catalog/catalog_log.hpp"
-#include "home/catalog_index.hpp"
 
 namespace larkspur {
 
-// The list of an account's finished uploads. Calls must not overlap.
+// How far a listing can be trusted.
+struct CatalogStatus {
+  bool is_synchronized = false;
+  size_t unreadable_count = 0;
+  Result<> completeness;  // Fails if the listing may lack an upload.
+};
+
+// The list of an account's finished uploads, which all its jobs share. The calls that return a Task
+// take turns, so a callback of one must not make another.
 class Catalog {
  public:
   // The entry to write, or nullopt if the catalog needs no change.
   using Change = Result<std::optional<wire::CatalogEntry>>;
   using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
+  // It is empty until one of the next two calls has succeeded, which all others require.
+  Catalog(EventLoop& loop, const RecoveryKit& secrets);
+
   // Both also store on the nodes the records that an interrupted command or an earlier release did
   // not. Fails unless the ledger answers.
-  static Task<Result<Catalog>> open_synchronized(Session& session);
+  Task<Result<>> synchronize(Job& job);
   // Uses the home's copy if the ledger does not answer promptly. The copy may lack an upload or
-  // give a project's earlier link, so the caller only shows it, and ends with check_listing.
-  static Task<Result<Catalog>> open_for_listing(Session& session);
+  // give a project's earlier link, so the caller only shows it.
+  Task<Result<CatalogStatus>> synchronize_for_listing(Job& job);
 
   const CatalogIndex& get_index() const { return index_; }
-  bool is_synchronized() const { return synchronization_.has_value(); }
-  size_t get_unreadable_count() const {
-    return list_missing_records().size() + index_.get_undecrypted_count();
-  }
   // Fails if the index may lack an upload.
   Result<> check_listing() const;
   // Also fails if the nodes may lack a record.
   Result<> check_complete() const;
+  // Returns whether a missing record may be a later entry of `link`.
+  bool may_be_overridden(const std::string& link) const;
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.
-  Task<Result<>> apply_change(std::function<Task<Change>()> compute_change);
+  Task<Result<>> apply_change(Job& job, std::function<Task<Change>()> compute_change);
   // The same, and then stores the entry on the nodes.
-  Task<Result<>> apply_replicated_change(std::function<Task<Change>()> compute_change);
+  Task<Result<>> apply_replicated_change(Job& job, std::function<Task<Change>()> compute_change);
   // apply_change for a `compute_change` that pays for chunks. It waits for the catalog's lease, so
   // that concurrent writers do not each pay again.
-  Task<Result<>> apply_paid_change(std::function<Task<Change>()> compute_change);
+  Task<Result<>> apply_paid_change(Job& job, std::function<Task<Change>()> compute_change);
   // Applies `modify` to the listed upload that has `link` or has replaced it.
-  Task<Result<>> modify_upload(std::string link, Modifier modify);
+  Task<Result<>> modify_upload(Job& job, std::string link, Modifier modify);
   // Returns once the recovery key leads to the listed `link` even if the home is lost and the
   // ledger is restored from an older backup.
-  Task<Result<>> replicate_link(Link link);
+  Task<Result<>> replicate_link(Job& job, Link link);
   // replicate_link that also fails if a missing record may have forgotten the upload.
-  Task<Result<>> confirm_link(Link link);
+  Task<Result<>> confirm_link(Job& job, Link link);
   // Sends every decrypted record to the ledger and the nodes again, including superseded ones. It
   // does not wait through an outage.
-  Task<Result<>> replicate_all_records();
+  Task<Result<>> replicate_all_records(Job& job);
   // Stores on the nodes again the records that lead to earlier catalog keys.
-  Task<Result<>> replicate_key_records();
+  Task<Result<>> replicate_key_records(Job& job);
   // Records for all homes that the missing records are lost, so that check_listing ignores them,
   // and returns their count. Fails unless each member and standby answers that it has no copy.
-  Task<Result<size_t>> accept_lost_records();
+  Task<Result<size_t>> accept_lost_records(Job& job);
 
  private:
-  Catalog(Session& session, CatalogLog log)
-      : session_(&session), log_(std::move(log)), index_(session.get_secret()) {}
+  // Waits for the other jobs' calls for as long as `job` would wait through an outage.
+  Task<Result<Semaphore::Permit>> acquire_lock(Job& job);
+  Task<Result<Semaphore::Permit>> try_acquire_lock(EventLoop& loop, Duration timeout);
 
-  static Task<Result<Catalog>> open(Session& session, bool needs_ledger);
-  // Reads the records that only the home's other secrets decrypt, and appends key records, through
-  // which every holder of the current secret reads them too.
-  Task<Result<>> add_missing_keys();
-  Task<Result<>> append_key_record(Secret other_secret);
+  // The following functions require the lock.
+  //
+  // Returns any error of the exchange with the ledger, and fails if the home's copy is unusable
+  // too.
+  Task<Result<std::optional<Error>>> load_records(Job& job, bool needs_ledger);
+  Result<> update_index();
+  Task<Result<>> append_change(Job& job, std::function<Task<Change>()> compute_change);
+  Task<Result<>> store_link(Job& job, Link link);
+  size_t count_unreadable_records() const {
+    return list_missing_records().size() + index_.get_undecrypted_count();
+  }
+  // Reads the records that only the home's other secrets decrypt.
+  Result<> add_missing_keys(Job& job);
+  // Appends key records, through which every holder of the current secret reads those too. Then
+  // stores on the nodes what this home has not stored yet.
+  Task<Result<>> replicate_backlog(Job& job);
+  Task<Result<>> append_key_record(Job& job, Secret other_secret);
   // Returns the absent records whose loss the owner has not accepted.
   std::set<ChunkAddress> list_missing_records() const;
   // Requests the missing records again, because their holders may have returned.
-  Task<Result<>> fetch_missing_records();
-  Task<Result<>> wait_for_lease(uint64_t lease_id);
+  Task<Result<>> fetch_missing_records(Job& job);
+  Task<Result<>> wait_for_lease(Job& job, uint64_t lease_id);
   Task<Change> compute_modification(const std::string& link, const Modifier& modify) const;
   Result<wire::CatalogEntry> get_upload(const std::string& link) const;
 
-  Session* session_;
-  CatalogLog log_;
+  Semaphore mutex_;
+  std::optional<CatalogLog> log_;
   CatalogIndex index_;
-  Result<> synchronization_;
+  bool has_all_earlier_generations_;
+  Result<> indexing_;  // A failure is permanent, because the index has dropped records.
   Result<> replication_;
-  std::set<std::string> written_links_;  // Of the entries that apply_change has appended.
+  std::vector<Secret> unrecorded_secrets_;  // They still need key records.
+  // By the link of each appended entry: the records that were absent then, and so cannot override
+  // it.
+  std::map<std::string, std::set<ChunkAddress>> superseded_records_;
 };
 
 }  // namespace larkspur

@@ -1,7 +1,7 @@
 #include "catalog/catalog_log.hpp"
 
+#include "catalog/catalog_index.hpp"
 #include "catalog/record_storage.hpp"
-#include "home/catalog_index.hpp"
 
 namespace larkspur {
 namespace {
@@ -48,9 +48,9 @@ Result<> migrate_entries(Database& database) {
 
 }  // namespace
 
-Task<Result<CatalogLog>> CatalogLog::load(Session& session) {
-  return session.get_state().run_query(
-      [log = CatalogLog(session)](Database& database) mutable -> Result<CatalogLog> {
+Task<Result<CatalogLog>> CatalogLog::load(Job& job) {
+  return job.get_state().run_query(
+      [log = CatalogLog()](Database& database) mutable -> Result<CatalogLog> {
         RETURN_IF_ERROR(migrate_entries(database));
         RETURN_IF_ERROR(log.read_home(database));
         return std::move(log);
@@ -74,8 +74,7 @@ Result<> CatalogLog::read_home(Database& database) {
         const auto address = ChunkAddress::from_bytes(row.get_bytes(0));
         const bool is_intact = address && add_record(*address, std::string(row.get_bytes(1)));
         if (!is_intact) {
-          // Listing the whole log again replaces the home's damaged copy, or supplies an absent
-          // record that another home has since sent to the ledger.
+          // Listing the whole log again replaces the home's damaged copy.
           cursor_.Clear();
         } else if (row.get_integer(2) != 0) {
           addresses_at_ledger_.insert(*address);
@@ -93,9 +92,11 @@ bool CatalogLog::add_record(const ChunkAddress& address, const std::string& valu
   return true;
 }
 
-Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) {
+Task<Result<>> CatalogLog::synchronize(Job& job, std::optional<Duration> request_timeout) {
   requested_addresses_.clear();
-  CO_RETURN_IF_ERROR(co_await exchange_records({}, request_timeout));
+  // Another home may since have sent an absent record to the ledger, which keeps its old position.
+  if (!absent_addresses_.empty()) cursor_.Clear();
+  CO_RETURN_IF_ERROR(co_await exchange_records(job, {}, request_timeout));
 
   std::vector<wire::SyncCatalogRequest> requests;
   for (const auto& [address, value] : records_) {
@@ -105,103 +106,105 @@ Task<Result<>> CatalogLog::synchronize(std::optional<Duration> request_timeout) 
     requests.back().add_values(value);
   }
   for (const wire::SyncCatalogRequest& request : requests) {
-    CO_RETURN_IF_ERROR(co_await exchange_records(request, request_timeout));
+    CO_RETURN_IF_ERROR(co_await exchange_records(job, request, request_timeout));
     // The ledger does not list again a record of which it had the address.
     for (const std::string& value : request.values()) {
       addresses_at_ledger_.insert(compute_chunk_address(value));
-      submit_record(session_->get_state(), value, true);
+      submit_record(job.get_state(), value, true);
     }
   }
   co_return {};
 }
 
-Task<> CatalogLog::fetch_absent_records() {
-  TaskScope fetches(session_->get_loop());
+Task<> CatalogLog::fetch_absent_records(Job& job) {
+  TaskScope fetches(job.get_loop());
   for (const ChunkAddress& address : std::set(absent_addresses_)) {
     if (!requested_addresses_.insert(address).second) continue;
     co_await fetches.wait_until_fewer_than(kMaxConcurrentFetchCount);
-    fetches.spawn(fetch_absent_record(address));
+    fetches.spawn(fetch_absent_record(job, address));
   }
   co_await fetches.wait_for_all();
 }
 
-Task<> CatalogLog::fetch_absent_record(ChunkAddress address) {
-  const auto chunk = co_await run_with_timeout(session_->get_loop(), kRecordFetchTimeout,
-                                               session_->get_client().fetch_chunk(address));
+Task<> CatalogLog::fetch_absent_record(Job& job, ChunkAddress address) {
+  const auto chunk = co_await run_with_timeout(job.get_loop(), kRecordFetchTimeout,
+                                               job.get_client().fetch_chunk(address));
   if (!chunk) co_return;
   const std::string value(chunk->get_bytes());
   add_record(address, value);
-  submit_record(session_->get_state(), value, false);
+  submit_record(job.get_state(), value, false);
 }
 
-Task<Result<bool>> CatalogLog::append_if_current(std::string value) {
+Task<Result<bool>> CatalogLog::append_if_current(Job& job, std::string value) {
   wire::SyncCatalogRequest request;
   request.add_values(value);
   request.set_is_conditional(true);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
   if (!response.has_proof()) co_return false;
   unused_proofs_[compute_chunk_address(value)] = response.proof();
   co_return true;
 }
 
-Task<Result<>> CatalogLog::append_record(std::string value) {
+Task<Result<>> CatalogLog::append_record(Job& job, std::string value) {
   wire::SyncCatalogRequest request;
   request.add_values(value);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
   unused_proofs_[compute_chunk_address(value)] = response.proof();
   co_return {};
 }
 
-Task<Result<>> CatalogLog::replicate_record(ChunkAddress address) {
+Task<Result<>> CatalogLog::replicate_record(Job& job, ChunkAddress address) {
   if (!unused_proofs_.contains(address))
-    CO_RETURN_IF_ERROR(co_await append_record(records_.at(address)));
+    CO_RETURN_IF_ERROR(co_await append_record(job, records_.at(address)));
   wire::Signed proof = std::move(unused_proofs_.extract(address).mapped());
-  co_return co_await store_record(address, std::move(proof));
+  co_return co_await store_record(job, address, std::move(proof));
 }
 
-Task<Result<>> CatalogLog::replicate_appended_records() {
+Task<Result<>> CatalogLog::replicate_appended_records(Job& job) {
   while (!unused_proofs_.empty())
-    CO_RETURN_IF_ERROR(co_await replicate_record(unused_proofs_.begin()->first));
+    CO_RETURN_IF_ERROR(co_await replicate_record(job, unused_proofs_.begin()->first));
   co_return {};
 }
 
-Task<Result<>> CatalogLog::store_record(ChunkAddress address, wire::Signed proof) {
+Task<Result<>> CatalogLog::store_record(Job& job, ChunkAddress address, wire::Signed proof) {
   CO_RETURN_IF_ERROR(co_await store_record_on_nodes(
-      *session_, list_record_variants(catalog_keys_, records_.at(address)), std::move(proof),
-      std::bind_front(&CatalogLog::fetch_proof, this)));
+      job, list_record_variants(catalog_keys_, records_.at(address)), std::move(proof),
+      std::bind_front(&CatalogLog::fetch_proof, this, std::ref(job))));
   replicated_addresses_.insert(address);
+  unused_proofs_.erase(address);
   // If this write is lost, a later command stores the record again.
-  session_->get_state().submit_mutation([address](Database& database) {
+  job.get_state().submit_mutation([address](Database& database) {
     return database.execute("INSERT OR IGNORE INTO replicated_records VALUES (?)", {address});
   });
   co_return {};
 }
 
-Task<Result<wire::Signed>> CatalogLog::fetch_proof(std::string value) {
+Task<Result<wire::Signed>> CatalogLog::fetch_proof(Job& job, std::string value) {
   // Several of these run at once, so none advances the cursor.
   wire::SyncCatalogRequest request;
   *request.mutable_after() = cursor_;
   request.add_values(std::move(value));
-  CO_ASSIGN_OR_RETURN(const auto response, co_await session_->call_ledger(request));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(request));
   co_return response.proof();
 }
 
-Task<Result<>> CatalogLog::store_backlog_record(ChunkAddress address) {
-  CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await fetch_proof(records_.at(address)));
-  co_return co_await store_record(address, std::move(proof));
+Task<Result<>> CatalogLog::store_backlog_record(Job& job, ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(wire::Signed proof, co_await fetch_proof(job, records_.at(address)));
+  co_return co_await store_record(job, address, std::move(proof));
 }
 
-Task<Result<>> CatalogLog::replicate_backlog(std::set<ChunkAddress> addresses) {
+Task<Result<>> CatalogLog::replicate_backlog(Job& job, std::set<ChunkAddress> addresses) {
   std::erase_if(addresses, [&](const ChunkAddress& address) {
     return replicated_addresses_.contains(address);
   });
-  EventLoop& loop = session_->get_loop();
+  EventLoop& loop = job.get_loop();
   Result<> outcome;
   for (bool has_progress = true; has_progress && !addresses.empty();) {
     std::vector<Task<Result<>>> stores;
     while (!addresses.empty() && stores.size() < kBacklogBatchSize) {
       const ChunkAddress address = addresses.extract(addresses.begin()).value();
-      stores.push_back(run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(address)));
+      stores.push_back(
+          run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(job, address)));
     }
     has_progress = false;
     for (const Result<>& result : co_await gather(loop, std::move(stores))) {
@@ -212,40 +215,39 @@ Task<Result<>> CatalogLog::replicate_backlog(std::set<ChunkAddress> addresses) {
   co_return outcome;
 }
 
-Task<Result<bool>> CatalogLog::try_acquire_lease(uint64_t lease_id) {
+Task<Result<bool>> CatalogLog::try_acquire_lease(Job& job, uint64_t lease_id) {
   wire::SyncCatalogRequest request;
   request.set_lease_id(lease_id);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(std::move(request)));
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
   co_return !response.is_lease_refused();
 }
 
-Task<> CatalogLog::update_lease(uint64_t lease_id, bool releases_lease) const {
+Task<> CatalogLog::update_lease(Job& job, uint64_t lease_id, bool releases_lease) const {
   wire::SyncCatalogRequest request;
   *request.mutable_after() = cursor_;
   request.set_lease_id(lease_id);
   request.set_releases_lease(releases_lease);
-  std::ignore = co_await run_with_timeout(session_->get_loop(), kCatalogLeaseDuration / 3,
-                                          session_->call_ledger(request));
+  std::ignore = co_await run_with_timeout(job.get_loop(), kCatalogLeaseDuration / 3,
+                                          job.call_ledger(request));
 }
 
 Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
-    wire::SyncCatalogRequest request, std::optional<Duration> request_timeout) {
+    Job& job, wire::SyncCatalogRequest request, std::optional<Duration> request_timeout) {
   std::optional<wire::SyncCatalogResponse> first_page;
   for (bool has_more = true; has_more; request.Clear()) {
     *request.mutable_after() = cursor_;
-    auto call = session_->call_ledger(request);
-    if (request_timeout)
-      call = run_with_timeout(session_->get_loop(), *request_timeout, std::move(call));
+    auto call = job.call_ledger(request);
+    if (request_timeout) call = run_with_timeout(job.get_loop(), *request_timeout, std::move(call));
     CO_ASSIGN_OR_RETURN(wire::SyncCatalogResponse page, co_await call);
     if (!first_page) first_page = page;
     has_more = page.has_more();
-    CO_RETURN_IF_ERROR(co_await apply_page(std::move(page)));
+    CO_RETURN_IF_ERROR(co_await apply_page(job, std::move(page)));
   }
-  co_await fetch_absent_records();
+  co_await fetch_absent_records(job);
   co_return *std::move(first_page);
 }
 
-Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {
+Task<Result<>> CatalogLog::apply_page(Job& job, wire::SyncCatalogResponse page) {
   if (page.is_reset() && !addresses_at_ledger_.empty()) {
     addresses_at_ledger_.clear();
   } else if (page.last().digest() == cursor_.digest()) {
@@ -268,7 +270,7 @@ Task<Result<>> CatalogLog::apply_page(wire::SyncCatalogResponse page) {
     return database.execute("UPDATE catalog_cursor SET sequence = ?, digest = ?",
                             {cursor.sequence(), Blob{cursor.digest()}});
   };
-  co_return co_await session_->get_state().submit_mutation(std::move(write)).wait_for_result();
+  co_return co_await job.get_state().submit_mutation(std::move(write)).wait_for_result();
 }
 
 }  // namespace larkspur

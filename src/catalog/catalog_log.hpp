@@ -4,18 +4,18 @@
 #include <set>
 
 #include "rpc/catalog_rpc.hpp"
-#include "session/session.hpp"
+#include "session/job.hpp"
 
 namespace larkspur {
 
 // The encrypted records of an account's catalog, as a set that only grows. The home, the ledger
-// and the nodes each have all records, so any of them restores the others.
+// and the nodes each have all records, so any of them restores the others. Calls must not overlap.
 class CatalogLog {
  public:
   using Records = std::map<ChunkAddress, std::string>;
 
   // Reads the home's copy.
-  static Task<Result<CatalogLog>> load(Session& session);
+  static Task<Result<CatalogLog>> load(Job& job);
 
   // Returns the intact records that no earlier call has returned.
   Records take_new_records() { return std::exchange(new_records_, {}); }
@@ -26,44 +26,43 @@ class CatalogLog {
 
   // Exchanges the records that the home or the ledger lacks, in one request if none does. With
   // `request_timeout`, it does not wait through an outage of the ledger.
-  Task<Result<>> synchronize(std::optional<Duration> request_timeout = {});
+  Task<Result<>> synchronize(Job& job, std::optional<Duration> request_timeout = {});
   // Appends `value`, unless the ledger has records that this object had not seen. Returns whether
   // it did; otherwise those records are now known.
-  Task<Result<bool>> append_if_current(std::string value);
+  Task<Result<bool>> append_if_current(Job& job, std::string value);
   // Appends `value` unless the ledger has it.
-  Task<Result<>> append_record(std::string value);
+  Task<Result<>> append_record(Job& job, std::string value);
   // Returns once the ledger has the known record `address` intact, and a majority of its group has
   // signed receipts.
-  Task<Result<>> replicate_record(ChunkAddress address);
+  Task<Result<>> replicate_record(Job& job, ChunkAddress address);
   // The same for the records that append_if_current has added.
-  Task<Result<>> replicate_appended_records();
+  Task<Result<>> replicate_appended_records(Job& job);
   // Stores on nodes those of the known `addresses` that this home has not stored yet. It does not
   // wait through an outage.
-  Task<Result<>> replicate_backlog(std::set<ChunkAddress> addresses);
+  Task<Result<>> replicate_backlog(Job& job, std::set<ChunkAddress> addresses);
   // Makes replicate_backlog also store the records for which this home has seen receipts.
   void clear_replicated_addresses() { replicated_addresses_.clear(); }
   // Takes the catalog's lease, unless another writer has it, and reads the new records.
-  Task<Result<bool>> try_acquire_lease(uint64_t lease_id);
+  Task<Result<bool>> try_acquire_lease(Job& job, uint64_t lease_id);
   // Renews or releases the lease. If that fails, it expires.
-  Task<> update_lease(uint64_t lease_id, bool releases_lease) const;
+  Task<> update_lease(Job& job, uint64_t lease_id, bool releases_lease) const;
 
  private:
-  explicit CatalogLog(Session& session) : session_(&session) {}
+  CatalogLog() = default;
 
   Result<> read_home(sqlite::Database& database);
   // Returns whether `value` matches `address`.
   bool add_record(const ChunkAddress& address, const std::string& value);
   // Sends `request` and reads all pages. Returns the first one.
   Task<Result<wire::SyncCatalogResponse>> exchange_records(
-      wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
-  Task<Result<>> apply_page(wire::SyncCatalogResponse page);
-  Task<Result<>> store_record(ChunkAddress address, wire::Signed proof);
-  Task<Result<wire::Signed>> fetch_proof(std::string value);
-  Task<Result<>> store_backlog_record(ChunkAddress address);
-  Task<> fetch_absent_records();
-  Task<> fetch_absent_record(ChunkAddress address);
+      Job& job, wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
+  Task<Result<>> apply_page(Job& job, wire::SyncCatalogResponse page);
+  Task<Result<>> store_record(Job& job, ChunkAddress address, wire::Signed proof);
+  Task<Result<wire::Signed>> fetch_proof(Job& job, std::string value);
+  Task<Result<>> store_backlog_record(Job& job, ChunkAddress address);
+  Task<> fetch_absent_records(Job& job);
+  Task<> fetch_absent_record(Job& job, ChunkAddress address);
 
-  Session* session_;
   std::vector<CipherKey> catalog_keys_;
   wire::CatalogCursor cursor_;
   Records records_;

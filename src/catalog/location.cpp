@@ -18,37 +18,29 @@ bool resembles_link(std::string_view text) {
   return text.contains("://") || (word.size() > kMaxQuotedWordLength && word.contains("lark"));
 }
 
-Task<Result<LinkPath>> resolve_link(Session& session, std::string text) {
+Task<Result<LinkPath>> resolve_link(Job& job, std::string text) {
   CO_ASSIGN_OR_RETURN(const LinkPath trimmed, parse_pasted_link(text));
   CO_ASSIGN_OR_RETURN(LinkPath untrimmed, parse_untrimmed_link(text));
-  co_return co_await trim_absent_path(session.get_reader(), std::move(untrimmed),
-                                      trimmed.path.size());
+  co_return co_await trim_absent_path(job.get_reader(), std::move(untrimmed), trimmed.path.size());
 }
 
 }  // namespace
 
-Access choose_access(const SessionOptions& options, std::string_view text) {
-  const auto home = Home::locate(options.home);
-  return !parse_pasted_link(text) && home && home->has_secret() ? Access::kAccount
-                                                                : Access::kReader;
-}
-
-Task<Result<LinkPath>> resolve_location(Session& session, std::string text) {
+Task<Result<LinkPath>> resolve_location(Job& job, Catalog* catalog, std::string text) {
   auto location = parse_pasted_link(text);
-  if (location || !session.has_account()) co_return co_await resolve_link(session, text);
-  const Result<Catalog> catalog = co_await Catalog::open_synchronized(session);
-  if (catalog) co_return co_await resolve_location(session, *catalog, text);
+  if (location || catalog == nullptr) co_return co_await resolve_link(job, text);
+  const Result<> synchronized = co_await catalog->synchronize(job);
+  if (synchronized) co_return co_await resolve_in_catalog(job, *catalog, text);
   if (resembles_link(text)) co_return location;
-  Error error = catalog.error();
+  Error error = synchronized.error();
   if (error.code == ErrorCode::kLedgerUnavailable)
     error.message += "; a name needs the ledger, but a link that `larkspur ls` lists does not";
   co_return std::unexpected(std::move(error));
 }
 
-Task<Result<LinkPath>> resolve_location(Session& session, const Catalog& catalog,
-                                        std::string text) {
+Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::string text) {
   auto location = parse_pasted_link(text);
-  if (location) co_return co_await resolve_link(session, text);
+  if (location) co_return co_await resolve_link(job, text);
   const std::string_view name = get_first_component(text);
   auto match = catalog.get_index().find_name(name);
   if (match && !match->has_value() && resembles_link(text)) co_return location;
@@ -59,11 +51,6 @@ Task<Result<LinkPath>> resolve_location(Session& session, const Catalog& catalog
   co_return make_error(ErrorCode::kInvalidLink,
                        "'{}' is neither a link nor a name that `larkspur ls` lists",
                        name.substr(0, kMaxQuotedWordLength));
-}
-
-Task<Result<Entry>> open_location(Session& session, std::string text) {
-  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(session, std::move(text)));
-  co_return co_await session.get_reader().open_entry(std::move(location));
 }
 
 }  // namespace larkspur

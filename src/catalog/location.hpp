@@ -6,13 +6,10 @@
 // each optionally followed by "/PATH".
 namespace larkspur {
 
-// Returns kAccount if the home has a secret and `text` is no link, so that it may be a name.
-Access choose_access(const SessionOptions& options, std::string_view text);
-
-// Reads the catalog only for a name, which fails if the catalog may lack a record.
-Task<Result<LinkPath>> resolve_location(Session& session, std::string text);
-Task<Result<LinkPath>> resolve_location(Session& session, const Catalog& catalog, std::string text);
-
-Task<Result<Entry>> open_location(Session& session, std::string text);
+// Synchronizes the catalog only for a name, which fails if the catalog may lack a record. Without a
+// `catalog`, `text` must be a link.
+Task<Result<LinkPath>> resolve_location(Job& job, Catalog* catalog, std::string text);
+// The same for a `catalog` that the job has synchronized.
+Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::string text);
 
 }  // namespace larkspur

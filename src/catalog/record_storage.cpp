@@ -9,25 +9,25 @@ constexpr Duration kFirstCheckDelay = 2s;
 constexpr Duration kCheckInterval = 20s;
 constexpr Duration kCheckTimeout = 8s;
 
-Task<Result<>> store_value(Session& session, std::string value, wire::Signed proof) {
+Task<Result<>> store_value(Job& job, std::string value, wire::Signed proof) {
   const Payload chunk = Payload::copy_from(value);
-  CO_RETURN_IF_ERROR(co_await session.get_retry_policy().run_with_retries([&] {
-    return session.get_client().save_paid_chunk(compute_chunk_address(value), chunk, proof);
+  CO_RETURN_IF_ERROR(co_await job.get_retry_policy().run_with_retries([&] {
+    return job.get_client().save_paid_chunk(compute_chunk_address(value), chunk, proof);
   }));
   co_return {};
 }
 
 // Returns only if it succeeds. In an outage no group answers, so the catalog does not grow.
-Task<Result<>> store_other_variant(Session& session, const std::vector<std::string>& variants,
+Task<Result<>> store_other_variant(Job& job, const std::vector<std::string>& variants,
                                    const RecordAppender& append_record) {
-  EventLoop& loop = session.get_loop();
+  EventLoop& loop = job.get_loop();
   for (Duration delay = kFirstCheckDelay;; delay = kCheckInterval) {
     co_await sleep_for(loop, delay);
     std::vector<Task<Result<>>> checks;
     checks.reserve(variants.size());
     for (const std::string& value : variants) {
       checks.push_back(run_with_timeout(
-          loop, kCheckTimeout, session.get_client().check_group(compute_chunk_address(value))));
+          loop, kCheckTimeout, job.get_client().check_group(compute_chunk_address(value))));
     }
     const std::vector<Result<>> results = co_await gather(loop, std::move(checks));
     const auto usable =
@@ -35,17 +35,16 @@ Task<Result<>> store_other_variant(Session& session, const std::vector<std::stri
     if (usable == results.begin() || usable == results.end()) continue;
     const std::string& value = variants[usable - results.begin()];
     const Result<wire::Signed> proof = co_await append_record(value);
-    if (proof && co_await store_value(session, value, *proof)) co_return {};
+    if (proof && co_await store_value(job, value, *proof)) co_return {};
   }
 }
 
 }  // namespace
 
-Task<Result<>> store_record_on_nodes(Session& session, std::vector<std::string> variants,
+Task<Result<>> store_record_on_nodes(Job& job, std::vector<std::string> variants,
                                      wire::Signed proof, RecordAppender append_record) {
-  co_return co_await race(session.get_loop(),
-                          store_value(session, variants.front(), std::move(proof)),
-                          store_other_variant(session, variants, append_record));
+  co_return co_await race(job.get_loop(), store_value(job, variants.front(), std::move(proof)),
+                          store_other_variant(job, variants, append_record));
 }
 
 }  // namespace larkspur

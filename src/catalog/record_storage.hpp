@@ -1,6 +1,6 @@
 #pragma once
 
-#include "session/session.hpp"
+#include "session/job.hpp"
 
 namespace larkspur {
 
@@ -9,7 +9,7 @@ using RecordAppender = std::function<Task<Result<wire::Signed>>(std::string valu
 
 // Stores the first of `variants` on its group, under the `proof` that the ledger signed for it. If
 // that group does not answer while that of another variant does, it appends and stores that one.
-Task<Result<>> store_record_on_nodes(Session& session, std::vector<std::string> variants,
+Task<Result<>> store_record_on_nodes(Job& job, std::vector<std::string> variants,
                                      wire::Signed proof, RecordAppender append_record);
 
 }  // namespace larkspur

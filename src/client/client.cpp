@@ -41,9 +41,8 @@ struct Client::Components {
   client::CoordinatorPool coordinators{context};
   client::GroupCaller caller{context, locator, coordinators};
   client::Quoter quoter{context, locator, caller, beacons, coordinators};
-  client::CostEstimator costs{context, quoter};
   client::ChunkSender sender{context, caller, coordinators, upload_window};
-  client::Uploader uploader{context, beacons, quoter, costs, sender};
+  client::Uploader uploader{context, beacons, quoter, sender};
   client::ChunkReader reader{context, locator, download_window};
   client::Prober prober{context, locator, reader, beacons};
 };
@@ -91,22 +90,16 @@ Task<Result<>> Client::check_group(ChunkAddress address) {
   return components_->quoter.check_group(address);
 }
 
-void Client::stop_payments() { components_->uploader.get_payer().stop_payments(); }
-
-Task<> Client::settle_payments(Duration timeout) {
-  return components_->uploader.get_payer().settle_payments(timeout);
+Task<> Client::settle_payments(const Budget& budget, Duration timeout) {
+  return components_->uploader.get_payer().settle_payments(budget, timeout);
 }
 
 Task<> Client::report_saved_chunks(Duration timeout) {
   return components_->uploader.get_payer().report_saved_chunks(timeout);
 }
 
-Amount Client::get_unconfirmed_amount() const {
-  return components_->uploader.get_payer().get_unconfirmed_amount();
-}
-
-Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count) {
-  return components_->costs.estimate_cost(chunk_count);
+Task<Result<CostEstimate>> Client::estimate_cost(uint64_t chunk_count, const Budget& budget) {
+  return components_->uploader.get_estimator(budget).estimate_cost(chunk_count);
 }
 
 Task<Result<PaymentStatus>> Client::find_payment(ChunkAddress address, Payload payload,

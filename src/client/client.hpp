@@ -54,20 +54,15 @@ class Client {
   // Asks once, and fails unless a majority of the close group signs a quote or a receipt.
   Task<Result<>> check_group(ChunkAddress address);
 
-  // Sends no further payment to the ledger.
-  void stop_payments();
-  // Waits until the ledger has answered the payments that were sent, so that the statistics have
-  // them.
-  Task<> settle_payments(Duration timeout);
+  // Waits until `budget` has no unconfirmed payment.
+  Task<> settle_payments(const Budget& budget, Duration timeout);
   // Tells the ledger of the saved chunks that no payment has reported yet, so that it can tell
   // their loss from a cancelled upload. If that fails, its next census finds them.
   Task<> report_saved_chunks(Duration timeout);
-  // Returns the sum of the payments that were sent, and that the ledger has not answered.
-  Amount get_unconfirmed_amount() const;
 
   // Estimates the cost of `chunk_count` unpaid chunks from free quotes. Fails with kPriceTooHigh if
   // all sampled groups exceed the price cap.
-  Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count);
+  Task<Result<CostEstimate>> estimate_cost(uint64_t chunk_count, const Budget& budget = {});
   // Asks the ledger whether any variant of a chunk is paid. It costs nothing.
   Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,
                                            VariantPolicy policy = {});

@@ -24,12 +24,14 @@ size_t count_answers(const Quoter::PriceSample& sample) {
 
 }  // namespace
 
-CostEstimator::CostEstimator(ClientContext context, Quoter& quoter)
-    : context_(context), quoter_(quoter), other_groups_(context.loop, kOtherGroupLifetime) {}
+CostEstimator::CostEstimator(ClientContext context, Quoter& quoter, std::optional<Amount> max_price)
+    : context_(context),
+      quoter_(quoter),
+      max_price_(max_price),
+      other_groups_(context.loop, kOtherGroupLifetime) {}
 
 Result<> CostEstimator::check_price(Amount price) const {
-  const Amount cap =
-      context_.options.max_price.value_or(get_default_price_cap(context_.get_parameters()));
+  const Amount cap = max_price_.value_or(get_default_price_cap(context_.get_parameters()));
   if (price <= cap) return {};
   return make_error(ErrorCode::kPriceTooHigh, "the price of {} per chunk exceeds the cap of {}",
                     price.value, cap.value);

@@ -4,10 +4,10 @@
 
 namespace larkspur::client {
 
-// Answers questions about cost without paying.
+// Answers questions about cost under one price cap, without paying.
 class CostEstimator {
  public:
-  CostEstimator(ClientContext context, Quoter& quoter);
+  CostEstimator(ClientContext context, Quoter& quoter, std::optional<Amount> max_price);
 
   // Fails with kPriceTooHigh above the price cap.
   Result<> check_price(Amount price) const;
@@ -29,6 +29,7 @@ class CostEstimator {
 
   ClientContext context_;
   Quoter& quoter_;
+  std::optional<Amount> max_price_;
   CachedResult<void> other_groups_;
   bool has_accepted_price_ = false;  // Since the last sample.
 };

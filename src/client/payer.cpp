@@ -36,6 +36,15 @@ Result<std::vector<PaymentOutcome>> verify_payment_results(const StatementCodec&
   return outcomes;
 }
 
+bool fits_limit(const Budget& budget, Amount amount) {
+  return !budget.max_total ||
+         budget.paid_amount + budget.reserved_amount + amount <= *budget.max_total;
+}
+
+Amount get_offered_price(const PaymentOrder& order) {
+  return order.agreement ? order.agreement->price : Amount{0};
+}
+
 // Omits the orders that only ask whether a chunk is paid.
 std::vector<ChunkAddress> list_offered_addresses(const auto& batch) {
   std::vector<ChunkAddress> addresses;
@@ -69,16 +78,17 @@ Task<Result<PaymentOutcome>> Payer::pay_chunk(PaymentOrder request, Duration max
 Task<Result<PaymentOutcome>> Payer::place_order(PaymentOrder request, Duration max_delay) {
   // A reservation is returned if its chunk turns out to be paid, so the limit is final only once
   // there is none.
-  const Amount price = request.agreement ? request.agreement->price : Amount{0};
+  const Amount price = get_offered_price(request);
+  Budget& budget = *request.budget;
   while (pending_addresses_.contains(request.address) ||
-         (!fits_limit(price) && reserved_amount_ > Amount{0})) {
+         (!fits_limit(budget, price) && budget.reserved_amount > Amount{0})) {
     dispatch_time_ = context_.loop.get_time();
     queue_changed_.notify_all();
     co_await order_released_.wait();
   }
-  const bool is_over_limit = !fits_limit(price);
+  const bool is_over_limit = !fits_limit(budget, price);
   if (is_over_limit) request.agreement.reset();
-  if (request.agreement) reserved_amount_ += price;
+  if (request.agreement) budget.reserved_amount += price;
   pending_addresses_.insert(request.address);
 
   const auto order = std::make_shared<Order>(std::move(request), Condition(context_.loop));
@@ -93,7 +103,7 @@ Task<Result<PaymentOutcome>> Payer::place_order(PaymentOrder request, Duration m
   if (is_over_limit && *order->result && !(*order->result)->payment) {
     (*order->result)->payment = make_error(
         ErrorCode::kSpendingLimit, "{} is spent, and a chunk at {} would exceed the limit of {}",
-        context_.statistics.paid_amount.value, price.value, context_.options.max_total->value);
+        budget.paid_amount.value, price.value, budget.max_total->value);
   }
   co_return *order->result;
 }
@@ -103,10 +113,10 @@ std::vector<NodeStatement> Payer::take_quotes(const ChunkAddress& address) {
   return entry ? std::move(entry.mapped()) : std::vector<NodeStatement>();
 }
 
-Task<> Payer::settle_payments(Duration timeout) {
+Task<> Payer::settle_payments(const Budget& budget, Duration timeout) {
   if (is_ledger_unavailable_) co_return;
   co_await wait_until(context_.loop, order_released_, timeout,
-                      [&] { return get_unconfirmed_amount() == Amount(); });
+                      [&] { return budget.unconfirmed_amount == Amount(); });
 }
 
 Task<> Payer::report_saved_chunks(Duration timeout) {
@@ -123,19 +133,6 @@ Task<> Payer::report_saved_chunks(Duration timeout) {
   }
 }
 
-Amount Payer::get_unconfirmed_amount() const {
-  Amount amount = reserved_amount_;
-  for (const auto& order : queue_) {
-    if (order->agreement) amount -= order->agreement->price;
-  }
-  return amount;
-}
-
-bool Payer::fits_limit(Amount amount) const {
-  const std::optional<Amount>& limit = context_.options.max_total;
-  return !limit || context_.statistics.paid_amount + reserved_amount_ + amount <= *limit;
-}
-
 Task<> Payer::dispatch_batches() {
   EventLoop& loop = context_.loop;
   while (true) {
@@ -147,7 +144,10 @@ Task<> Payer::dispatch_batches() {
       co_await queue_changed_.wait_for(dispatch_time_ - loop.get_time());
     } else {
       const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kBatchSize));
-      batches_.spawn(settle_batch({queue_.begin(), end}, make_request()));
+      Batch batch(queue_.begin(), end);
+      for (const auto& order : batch)
+        order->budget->unconfirmed_amount += get_offered_price(*order);
+      batches_.spawn(settle_batch(std::move(batch), make_request()));
       queue_.erase(queue_.begin(), end);
     }
   }
@@ -173,6 +173,7 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
   order_released_.notify_all();
   for (size_t index = 0; index < batch.size(); ++index) {
     Order& order = *batch[index];
+    order.budget->unconfirmed_amount -= get_offered_price(order);
     release_order(order);
     order.finished.notify_all();
     if (!outcomes) {
@@ -185,10 +186,10 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
       charged_quotes_[order.address] = std::move(order.quotes);
       ++context_.statistics.paid_chunk_count;
       context_.statistics.paid_amount += outcome.payment->price;
+      order.budget->paid_amount += outcome.payment->price;
     }
-    if (outcome.payment && order.content && context_.options.on_chunk_paid) {
-      context_.options.on_chunk_paid(outcome.paid_address, outcome.payment->price,
-                                     outcome.is_charged);
+    if (outcome.payment && order.on_paid) {
+      order.on_paid(outcome.paid_address, outcome.payment->price, outcome.is_charged);
     }
   }
   const bool is_answered = outcomes || outcomes.error().code == ErrorCode::kInsufficientFunds ||
@@ -230,7 +231,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
 
 void Payer::release_order(const Order& order) {
   pending_addresses_.erase(order.address);
-  if (order.agreement) reserved_amount_ -= order.agreement->price;
+  order.budget->reserved_amount -= get_offered_price(order);
   order_released_.notify_all();
 }
 

@@ -14,11 +14,13 @@ struct PaymentOrder {
   std::optional<ContentIdentity> content{};  // Without it, only `address` itself counts as paid.
   std::optional<Agreement> agreement{};      // Without it, only an earlier payment is looked up.
   std::vector<NodeStatement> quotes{};       // Those of `agreement`.
+  std::shared_ptr<Budget> budget = std::make_shared<Budget>();
+  PaymentCallback on_paid{};
 };
 
-// Pays for chunks in batches and enforces the spending limit. A batch that has been sent is
+// Pays for chunks in batches and enforces their budgets. A batch that has been sent is
 // repeated under its id until the ledger answers, even if its callers have given up, so the
-// statistics and the limit account for every charge.
+// statistics and the budgets account for every charge.
 class Payer {
  public:
   explicit Payer(ClientContext context);
@@ -33,9 +35,7 @@ class Payer {
   void record_saved_chunk(const ChunkAddress& address) { unreported_addresses_.push_back(address); }
   // These are the methods of Client.
   Task<> report_saved_chunks(Duration timeout);
-  void stop_payments() { dispatcher_.cancel_all(); }
-  Task<> settle_payments(Duration timeout);
-  Amount get_unconfirmed_amount() const;
+  Task<> settle_payments(const Budget& budget, Duration timeout);
 
  private:
   struct Order : PaymentOrder {
@@ -45,7 +45,6 @@ class Payer {
   using Batch = std::vector<std::shared_ptr<Order>>;
 
   Task<Result<PaymentOutcome>> place_order(PaymentOrder request, Duration max_delay);
-  bool fits_limit(Amount amount) const;
   Task<> dispatch_batches();
   // Returns a request without chunks that takes the oldest of unreported_addresses_.
   wire::PayRequest make_request();
@@ -60,7 +59,6 @@ class Payer {
   Condition queue_changed_;
   // Of the orders that are queued or sent.
   std::set<ChunkAddress> pending_addresses_;
-  Amount reserved_amount_;
   std::map<ChunkAddress, std::vector<NodeStatement>> charged_quotes_;
   std::deque<ChunkAddress> unreported_addresses_;
   size_t pending_report_count_ = 0;  // The saved addresses in unanswered requests.

@@ -6,7 +6,8 @@ namespace {
 
 TEST_F(PaymentTest, PaysTheThirdLowestPriceOfVeryUnevenGroups) {
   add_nodes(12, {10, 55, 65, 75, 85});
-  const Chunks chunks = upload(*cluster.start_client(user, {.max_price = {{1000}}}), {"file", 300});
+  const Chunks chunks = upload(*cluster.start_client(user), {"file", 300},
+                               make_save_options({.max_price = {{1000}}}));
   for (const UploadedChunk& chunk : chunks) {
     EXPECT_EQ(chunk.saved.price, compute_true_price(chunk.address));
   }
@@ -41,16 +42,17 @@ TEST_F(PaymentTest, AChunkThatWasPaidButNotSavedStaysPrepaid) {
   const User exact_user = cluster.add_user({}, Amount{50 * 100});
   {
     size_t paid_count = 0;
-    const auto process = cluster.start_client(
-        exact_user, {.on_chunk_paid = [&](const ChunkAddress&, Amount, bool) { ++paid_count; }});
+    const auto process = cluster.start_client(exact_user);
     exact_user.host.link.up_bytes_per_second = 1e6;
-    auto task = upload_file(exact_user.host.loop, process->client, {"file", 50}, variants);
+    auto task = upload_file(exact_user.host.loop, process->client, {"file", 50}, variants,
+                            {.on_paid = [&](const ChunkAddress&, Amount, bool) { ++paid_count; }});
     task.start();
     ASSERT_TRUE(world.run_until([&] { return paid_count == 50; }, 45s));
     ASSERT_LT(process->client.get_statistics().saved_chunk_count, 50);
   }
-  const auto process = cluster.start_client(exact_user, {.max_price = {{1}}, .max_total = {{0}}});
-  const Chunks chunks = upload(*process, {"file", 50});
+  const auto process = cluster.start_client(exact_user);
+  const Chunks chunks =
+      upload(*process, {"file", 50}, make_save_options({.max_price = {{1}}, .max_total = {{0}}}));
   EXPECT_EQ(process->client.get_statistics().paid_chunk_count, 0);
   EXPECT_EQ(chunks.size(), 50);
 }
@@ -88,8 +90,9 @@ TEST_F(PaymentTest, AnotherRunAdoptsThePaidVariantsAlthoughVariantZeroHasAPrice)
   const auto [index, variant] = *variants.begin();
   variants.clear();
 
-  const auto process = cluster.start_client(user, {.max_price = {{1000}}});
-  EXPECT_EQ(list_addresses(upload(*process, file)), list_addresses(chunks));
+  const auto process = cluster.start_client(user);
+  EXPECT_EQ(list_addresses(upload(*process, file, make_save_options({.max_price = {{1000}}}))),
+            list_addresses(chunks));
   EXPECT_EQ(fetch_spent_amount(user), Amount{100 * 100});
   const Payload payload = file.make_payload(index);
   const auto status = world.run_task(
@@ -156,8 +159,9 @@ TEST_F(PaymentTest, AFullNetworkTakesNoMoney) {
 
 TEST_F(PaymentTest, TheSpendingLimitAndTheBalanceHold) {
   cluster.add_nodes(8);
-  const auto limited = cluster.start_client(user, {.max_total = {{1050}}});
-  EXPECT_EQ(get_outcome_name(try_upload(*limited, {"file", 300})), "spending_limit");
+  const auto limited = cluster.start_client(user);
+  const SaveOptions options = make_save_options({.max_total = {{1050}}});
+  EXPECT_EQ(get_outcome_name(try_upload(*limited, {"file", 300}, options)), "spending_limit");
   EXPECT_EQ(fetch_spent_amount(user), Amount{1000});
 
   const auto poor = cluster.start_client(cluster.add_user({}, Amount{99}));
@@ -214,14 +218,13 @@ TEST_F(PaymentTest, ARepeatedCallKeepsItsAddressWithoutAskingTheLedger) {
   cluster.add_nodes(8);
   bool is_failing = true;
   std::vector<ChunkAddress> paid_addresses;
-  const auto process =
-      cluster.start_client(user,
-                           {.on_chunk_paid = [&](const ChunkAddress& address, Amount,
-                                                 bool) { paid_addresses.push_back(address); }},
-                           refuse_transfers(is_failing));
-  ASSERT_FALSE(try_upload(*process, {"file"}));
+  const SaveOptions options{.on_paid = [&](const ChunkAddress& address, Amount, bool) {
+    paid_addresses.push_back(address);
+  }};
+  const auto process = cluster.start_client(user, {}, refuse_transfers(is_failing));
+  ASSERT_FALSE(try_upload(*process, {"file"}, options));
   is_failing = false;
-  const Chunks chunks = upload(*process, {"file"});
+  const Chunks chunks = upload(*process, {"file"}, options);
   EXPECT_EQ(paid_addresses, std::vector{chunks.at(0).address});
 }
 
@@ -239,13 +242,15 @@ TEST_F(PaymentTest, SettledStatisticsIncludeTheBatchesOfCancelledCalls) {
   cluster.add_nodes(8);
   const auto process = cluster.start_client(user);
   Client& client = process->client;
+  const SaveOptions options;
   {
-    auto task = upload_file(user.host.loop, client, {"file", 50}, variants);
+    auto task = upload_file(user.host.loop, client, {"file", 50}, variants, options);
     task.start();
     ASSERT_TRUE(
-        world.run_until([&] { return client.get_unconfirmed_amount() > Amount(); }, 5s, 1ms));
+        world.run_until([&] { return options.budget->unconfirmed_amount > Amount(); }, 5s, 1ms));
   }
-  world.run_task(client.settle_payments(30s));
+  world.run_task(client.settle_payments(*options.budget, 30s));
+  EXPECT_EQ(options.budget->paid_amount, client.get_statistics().paid_amount);
   EXPECT_GT(client.get_statistics().paid_amount, Amount());
   EXPECT_EQ(client.get_statistics().paid_amount, fetch_spent_amount(user));
 }

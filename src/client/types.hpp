@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,11 +14,21 @@
 // The options and results of Client.
 namespace larkspur {
 
-struct ClientOptions {
+// The limits and the payments of one job. Only the Client changes the amounts.
+struct Budget {
   // A chunk that costs more fails with kPriceTooHigh. The default is get_default_price_cap.
-  std::optional<Amount> max_price;
-  // A payment that would take the total of this Client above it fails with kSpendingLimit.
-  std::optional<Amount> max_total;
+  std::optional<Amount> max_price{};
+  // A payment that would take `paid_amount` above it fails with kSpendingLimit.
+  std::optional<Amount> max_total{};
+  Amount paid_amount{};
+  Amount reserved_amount{};     // Of the payments that are queued or unconfirmed.
+  Amount unconfirmed_amount{};  // Of those that were sent, and that the ledger has not answered.
+};
+
+// `is_charged` is false if an earlier call or run has paid for the chunk.
+using PaymentCallback = std::function<void(const ChunkAddress&, Amount price, bool is_charged)>;
+
+struct ClientOptions {
   // How long a chunk is retried in each of the stages quote, payment and transfer; up to five times
   // as long while other chunks succeed. It exceeds the 60 s that a group needs to replace a dead
   // member.
@@ -29,14 +40,12 @@ struct ClientOptions {
   // In each direction. It must leave the transport some connections for other calls. Only a link of
   // several Gbit/s exceeds it.
   size_t max_transfer_count = 224;
-  // Called with each verified payment from the ledger, even if its save_chunk was cancelled.
-  // `is_charged` is false if an earlier run paid for it.
-  std::function<void(const ChunkAddress& address, Amount price, bool is_charged)> on_chunk_paid;
   // Is awaited before a request that may charge for `addresses`. An error fails those payments.
   std::function<Task<Result<>>(const std::string& batch_id,
                                const std::vector<ChunkAddress>& addresses)>
       prepare_payments{};
-  // Is called with the same `addresses`, after on_chunk_paid, if the request's outcome is known.
+  // Is called with the same `addresses`, after SaveOptions::on_paid, if the request's outcome is
+  // known.
   std::function<void(const std::string& batch_id, const std::vector<ChunkAddress>& addresses)>
       on_payments_answered{};
   // Fetches a newer network file. It is called when the ledger states another price range.
@@ -59,6 +68,10 @@ struct VariantPolicy {
 // The functions are optional.
 struct SaveOptions {
   VariantPolicy variants{};
+  std::shared_ptr<Budget> budget = std::make_shared<Budget>();
+  // Gets each verified payment from the ledger, even after save_chunk was cancelled, so it owns
+  // what it uses.
+  PaymentCallback on_paid{};
   // Returns the price of a chunk whose receipts the caller has from an earlier run.
   std::function<std::optional<Amount>(const ChunkAddress&)> find_saved_chunk{};
   // Is called once the chunk is paid, which fixes its variant.

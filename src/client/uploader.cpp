@@ -17,14 +17,18 @@ constexpr Duration kMaxBatchDelay = 20s;
 }  // namespace
 
 Uploader::Uploader(ClientContext context, BeaconSource& beacons, Quoter& quoter,
-                   CostEstimator& costs, ChunkSender& sender)
+                   ChunkSender& sender)
     : context_(context),
       beacons_(beacons),
       quoter_(quoter),
-      costs_(costs),
       sender_(sender),
       payer_(context),
       save_finished_(context.loop) {}
+
+CostEstimator& Uploader::get_estimator(const Budget& budget) {
+  return estimators_.try_emplace(budget.max_price, context_, quoter_, budget.max_price)
+      .first->second;
+}
 
 Task<Result<SavedChunk>> Uploader::save_chunk(ChunkAddress address, Payload payload,
                                               SaveOptions options) {
@@ -106,9 +110,9 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
       } else {
         queue_entry.release_payment_turn();
       }
-      co_await request_payment(upload, job.may_pay);
+      co_await request_payment(upload, job);
     } else if (std::holds_alternative<ChunkUpload::ComparingGroups>(state)) {
-      upload.handle_comparison(co_await costs_.check_other_groups());
+      upload.handle_comparison(co_await get_estimator(*job.options.budget).check_other_groups());
     } else if (std::holds_alternative<ChunkUpload::Delivering>(state)) {
       CO_RETURN_IF_ERROR(co_await deliver_chunk(upload, job, queue_entry));
     } else {
@@ -155,7 +159,7 @@ Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const ChunkUpload::
     round = race(context_.loop, std::move(round), abandon_slow_group(is_abandoned));
   Result<Agreement> agreement = co_await round;
   if (agreement) {
-    const Result<> acceptance = costs_.accept_price(agreement->price);
+    const Result<> acceptance = get_estimator(*job.options.budget).accept_price(agreement->price);
     if (!acceptance) agreement = std::unexpected(acceptance.error());
   }
   const bool is_final = !agreement && (is_abandoned || quoter_.is_outcome_final(view));
@@ -170,10 +174,12 @@ Task<Result<Agreement>> Uploader::abandon_slow_group(bool& is_abandoned) {
   co_return make_error(ErrorCode::kUnavailable, "the group's quotes are late");
 }
 
-Task<> Uploader::request_payment(ChunkUpload& upload, bool may_pay) {
+Task<> Uploader::request_payment(ChunkUpload& upload, const ChunkUpload::Context& job) {
   const Result<Agreement>& agreement = std::get<ChunkUpload::Paying>(upload.get_state()).agreement;
-  PaymentOrder order{.address = upload.get_view().get_address()};
-  if (may_pay) order.content = upload.get_content().get_identity();
+  PaymentOrder order{.address = upload.get_view().get_address(),
+                     .budget = job.options.budget,
+                     .on_paid = job.options.on_paid};
+  if (job.may_pay) order.content = upload.get_content().get_identity();
   Duration max_delay = kMinBatchDelay;
   if (agreement) {
     order.agreement = *agreement;

@@ -12,8 +12,7 @@ namespace larkspur::client {
 // Performs the I/O of each ChunkUpload.
 class Uploader {
  public:
-  Uploader(ClientContext context, BeaconSource& beacons, Quoter& quoter, CostEstimator& costs,
-           ChunkSender& sender);
+  Uploader(ClientContext context, BeaconSource& beacons, Quoter& quoter, ChunkSender& sender);
 
   // These are the methods of Client.
   Task<Result<SavedChunk>> save_chunk(ChunkAddress address, Payload payload, SaveOptions options);
@@ -21,6 +20,7 @@ class Uploader {
                                            std::optional<wire::Signed> proof);
   Task<Result<PaymentStatus>> find_payment(ChunkAddress address, Payload payload,
                                            VariantPolicy policy);
+  CostEstimator& get_estimator(const Budget& budget);
   Payer& get_payer() { return payer_; }
   bool has_running_upload() const { return !running_addresses_.empty(); }
 
@@ -31,12 +31,12 @@ class Uploader {
   Task<Result<>> resume_payment(ChunkUpload& upload, PaymentOutcome payment);
   Task<Result<>> deliver_chunk(ChunkUpload& upload, const ChunkUpload::Context& job,
                                ChunkSender::QueueEntry& queue_entry);
-  Task<> request_payment(ChunkUpload& upload, bool may_pay);
+  Task<> request_payment(ChunkUpload& upload, const ChunkUpload::Context& job);
 
   ClientContext context_;
   BeaconSource& beacons_;
   Quoter& quoter_;
-  CostEstimator& costs_;
+  std::map<std::optional<Amount>, CostEstimator> estimators_;  // By Budget::max_price.
   ChunkSender& sender_;
   Payer payer_;
   std::set<ChunkAddress> running_addresses_;

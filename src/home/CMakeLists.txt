@@ -1,1 +1,1 @@
-larkspur_add_module(home PUBLIC larkspur_archive larkspur_client larkspur_sqlite PRIVATE larkspur_http)
+larkspur_add_module(home PUBLIC larkspur_archive larkspur_sqlite PRIVATE larkspur_http)

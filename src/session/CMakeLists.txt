@@ -1,1 +1,2 @@
-larkspur_add_module(session PUBLIC larkspur_cli larkspur_home larkspur_transport PRIVATE larkspur_http)
+larkspur_add_module(session PUBLIC larkspur_client larkspur_home larkspur_transport
+                    PRIVATE larkspur_http)

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "session/session.hpp"
+#include "session/job.hpp"
 
 // The collections of an account. Each entry is kept at the ledger and in the home, so that it
 // survives the loss of either one.
@@ -11,13 +11,9 @@ namespace larkspur {
 
 using AccountEntries = std::map<std::string, std::string>;
 
-Task<Result<AccountEntries>> read_local_entries(Session& session, wire::Collection collection);
+Task<Result<AccountEntries>> read_local_entries(Job& job, wire::Collection collection);
 
 // Copies to the home and to the ledger the entries that each lacks, and returns all of them.
-Task<Result<AccountEntries>> synchronize_entries(Session& session, wire::Collection collection);
-
-// Stores an entry durably in the home, then at the ledger. An existing entry keeps its value.
-Task<Result<>> append_entry(Session& session, wire::Collection collection, std::string key,
-                            std::string value);
+Task<Result<AccountEntries>> synchronize_entries(Job& job, wire::Collection collection);
 
 }  // namespace larkspur

@@ -22,23 +22,23 @@ struct Diagnosis {
   std::optional<std::string> cause;
 };
 
-Task<Diagnosis> diagnose_session(Session& session) {
-  const Connectivity connectivity = co_await check_connectivity(
-      session.get_loop(), session.get_network(), session.make_probe_options());
-  co_return Diagnosis{session.get_loop().get_time(), connectivity.failure_cause};
+Task<Diagnosis> diagnose_connection(const SocketTransports& transports, Job& job) {
+  const Connectivity connectivity = co_await transports.check_connectivity(job.get_network());
+  co_return Diagnosis{job.get_loop().get_time(), connectivity.failure_cause};
 }
 
 // Keeps `diagnosis` current while the command is stalled, and absent while it makes progress.
-Task<> watch_progress(Session& session, std::optional<Diagnosis>& diagnosis) {
-  EventLoop& loop = session.get_loop();
-  Progress& progress = session.get_progress();
+Task<> watch_progress(const SocketTransports& transports, Job& job,
+                      std::optional<Diagnosis>& diagnosis) {
+  EventLoop& loop = job.get_loop();
+  Progress& progress = job.get_progress();
   while (true) {
     const uint64_t previous_step_count = progress.get_step_count();
     co_await sleep_for(loop, kStallDuration);
-    if (progress.get_step_count() != previous_step_count || !progress.is_delayed()) {
+    if (progress.get_step_count() != previous_step_count || !job.is_delayed()) {
       diagnosis.reset();
     } else if (!diagnosis || loop.get_time() - diagnosis->time >= kCheckInterval) {
-      diagnosis = co_await diagnose_session(session);
+      diagnosis = co_await diagnose_connection(transports, job);
     }
     progress.set_delay_cause(diagnosis ? diagnosis->cause : std::nullopt);
   }
@@ -46,24 +46,25 @@ Task<> watch_progress(Session& session, std::optional<Diagnosis>& diagnosis) {
 
 }  // namespace
 
-Task<> log_delay_causes(Session& session) {
+Task<> log_delay_causes(const SocketTransports& transports, Job& job) {
   while (true) {
-    co_await sleep_for(session.get_loop(), kStallDuration);
-    if (!session.get_client().get_delay_reason()) continue;
-    const Diagnosis diagnosis = co_await diagnose_session(session);
+    co_await sleep_for(job.get_loop(), kStallDuration);
+    if (!job.get_client().get_delay_reason()) continue;
+    const Diagnosis diagnosis = co_await diagnose_connection(transports, job);
     if (diagnosis.cause) spdlog::warn("reads are delayed: {}", escape_text(*diagnosis.cause));
-    co_await sleep_for(session.get_loop(), kCheckInterval);
+    co_await sleep_for(job.get_loop(), kCheckInterval);
   }
 }
 
-Task<Result<>> run_with_diagnosis(Session& session, Task<Result<>> command) {
+Task<Result<>> run_with_diagnosis(const SocketTransports& transports, Job& job,
+                                  Task<Result<>> command) {
   std::optional<Diagnosis> diagnosis;
-  TaskScope watcher(session.get_loop());
-  watcher.spawn(watch_progress(session, diagnosis));
+  TaskScope watcher(job.get_loop());
+  watcher.spawn(watch_progress(transports, job, diagnosis));
   Result<> result = co_await command;
   watcher.cancel_all();
   if (result || !may_be_caused_by_connectivity(result.error().code)) co_return result;
-  if (!diagnosis) diagnosis = co_await diagnose_session(session);
+  if (!diagnosis) diagnosis = co_await diagnose_connection(transports, job);
   if (!diagnosis->cause) co_return result;
   co_return make_error(result.error().code, "{}. As a result, {}", *diagnosis->cause,
                        result.error().message);

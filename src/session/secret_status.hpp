@@ -1,6 +1,6 @@
 #pragma once
 
-#include "session/session.hpp"
+#include "session/job.hpp"
 
 // Only the ledger decides which of a home's secrets is current. No request here changes the books.
 namespace larkspur {
@@ -11,10 +11,10 @@ enum class SecretStatus {
   kUnknown,  // The ledger has not received the rotation to this secret, or has lost it.
 };
 
-Task<Result<SecretStatus>> fetch_secret_status(Session& session, Secret secret);
+Task<Result<SecretStatus>> fetch_secret_status(Job& job, Secret secret);
 
 // Makes `home` use the one of its secrets that the ledger accepts. Returns false if there is none.
-// `session` keeps its secret.
-Task<Result<bool>> adopt_current_secret(Session& session, const Home& home, const SecretLock& lock);
+// `job` keeps its secret.
+Task<Result<bool>> adopt_current_secret(Job& job, const Home& home, const SecretLock& lock);
 
 }  // namespace larkspur

@@ -65,7 +65,7 @@ std::set<int64_t> list_root_times(const CatalogIndex& index, const wire::Catalog
   return times;
 }
 
-Task<Result<bool>> restore_addition(Session& session, const CatalogIndex& index,
+Task<Result<bool>> restore_addition(Job& job, const CatalogIndex& index,
                                     const wire::CatalogEntry& addition, std::string directory_path,
                                     Entry root) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(addition.link()));
@@ -74,9 +74,9 @@ Task<Result<bool>> restore_addition(Session& session, const CatalogIndex& index,
     CO_ASSIGN_OR_RETURN(replaced_link, Link::from_text(addition.replaced_link()));
   }
   CO_ASSIGN_OR_RETURN(GraftPoint point,
-                      co_await GraftPoint::open(session.get_reader(), replaced_link,
-                                                addition.name(), std::move(directory_path)));
-  const CipherKey key = session.get_secret().derive_archive_key();
+                      co_await GraftPoint::open(job.get_reader(), replaced_link, addition.name(),
+                                                std::move(directory_path)));
+  const CipherKey key = job.get_secret().derive_archive_key();
   CO_ASSIGN_OR_RETURN(bool is_restored, co_await point.restore_addition(key, root, link));
   for (const int64_t time_s : list_root_times(index, addition)) {
     if (is_restored) break;
@@ -88,18 +88,18 @@ Task<Result<bool>> restore_addition(Session& session, const CatalogIndex& index,
 
 }  // namespace
 
-Task<Result<>> replay_addition(Session& session, const CatalogIndex& index, const Source& source,
+Task<Result<>> replay_addition(Job& job, const CatalogIndex& index, const Source& source,
                                const std::string& project_path) {
   std::vector<wire::CatalogEntry> additions = list_additions(index, source.get_size());
   if (!source.snapshot || additions.empty()) co_return {};
   // GraftPoint::label_entry adds no bytes.
   std::ranges::move(list_additions(index, 0), std::back_inserter(additions));
-  CO_ASSIGN_OR_RETURN(const auto variants, co_await load_variant_policy(session));
-  CountingSink counter(session, variants, 0);
+  CO_ASSIGN_OR_RETURN(const auto variants, co_await load_variant_policy(job));
+  CountingSink counter(job, variants, 0);
   RootKeepingSink sink(counter);
-  session.get_progress().start_phase("counting", source.get_size());
-  const WriteContext context{session.get_loop(), sink, session.get_secret().derive_archive_key(),
-                             session.get_progress().get_callback()};
+  job.get_progress().start_phase("counting", source.get_size());
+  const WriteContext context{job.get_loop(), sink, job.get_secret().derive_archive_key(),
+                             job.get_progress().get_callback()};
   const Result<Link> link = co_await write_tree(context, *source.snapshot);
   if (counter.get_unpaid_count() > 0) co_return {};
   if (!link) co_return std::unexpected(link.error());
@@ -109,7 +109,7 @@ Task<Result<>> replay_addition(Session& session, const CatalogIndex& index, cons
       project_path.substr(std::min(project_path.find('/'), project_path.size()));
   for (const wire::CatalogEntry& addition : additions) {
     const Result<bool> result =
-        co_await restore_addition(session, index, addition, directory_path, root);
+        co_await restore_addition(job, index, addition, directory_path, root);
     // The addition of another source may have a lost predecessor, or a file at this path.
     if (result || is_missing_chunk(result.error().code) ||
         result.error().code == ErrorCode::kAlreadyExists)

@@ -1,18 +1,20 @@
 #pragma once
 
 #include "upload/upload_destination.hpp"
+#include "upload/upload_sinks.hpp"
 
 namespace larkspur {
 
-// A local tree, a stored tree, or standard input.
+// A local tree, a stored tree, or a stream.
 struct Source {
   std::string path;  // See UnfinishedUpload::source.
   std::string name;
   std::optional<SourceSnapshot> snapshot;
   std::optional<Entry> stored_root;
-  std::optional<uint64_t> stream_size{};  // The expected size of standard input.
-  wire::UploadOptions options{};          // Stored with the upload until it is finished.
-  platform::CommandLine command_line{};   // If not empty, its output replaces standard input.
+  std::optional<uint64_t> stream_size{};  // The expected size of the stream.
+  std::shared_ptr<const File> stream{};
+  wire::UploadOptions options{};         // Stored with the upload until it is finished.
+  platform::CommandLine command_line{};  // If not empty, its output replaces `stream`.
 
   uint64_t get_size() const {
     if (stored_root) return stored_root->get_totals().size;
@@ -20,19 +22,26 @@ struct Source {
   }
 };
 
-// Reads `source`, and adds the cost of its unpaid chunks to `output`.
-Task<Result<>> estimate_upload(Session& session, const Source& source,
-                               const UploadDestination& destination, CommandOutput& output);
+struct UploadEstimate {
+  uint64_t size = 0;
+  uint64_t chunk_count = 0;
+  uint64_t unpaid_chunk_count = 0;
+  CostEstimate cost{};  // Of the unpaid chunks.
+};
 
-// Saves `source` and lists it in `destination`. Adds to `output` what it has saved and spent, also
-// if it fails or is cancelled.
-Task<Result<LinkPath>> upload_source(Session& session, const Source& source,
-                                     UploadDestination& destination, CommandOutput& output);
+// Reads `source`, and pays nothing.
+Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,
+                                             const UploadDestination& destination);
+
+// Saves `source` and lists it in `destination`. It keeps `summary` current, also if it fails or is
+// cancelled.
+Task<Result<LinkPath>> upload_source(Job& job, const Source& source, UploadDestination& destination,
+                                     std::shared_ptr<UploadSummary> summary);
 
 // Applies GraftPoint::label_entry to the copy of `source` at `location` in the project of
-// `destination`, and returns its new location. Adds what it has spent to `output`.
-Task<Result<LinkPath>> label_project_copy(Session& session, const Source& source,
+// `destination`, and returns its new location. `summary` gets what that has cost.
+Task<Result<LinkPath>> label_project_copy(Job& job, const Source& source,
                                           UploadDestination& destination, LinkPath location,
-                                          bool is_verified, CommandOutput& output);
+                                          bool is_verified, std::shared_ptr<UploadSummary> summary);
 
 }  // namespace larkspur

@@ -1,11 +1,8 @@
 #include "upload/upload_destination.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "archive/graft.hpp"
 #include "archive/same_content.hpp"
 #include "core/unicode.hpp"
-#include "session/path_output.hpp"
 
 namespace larkspur {
 namespace {
@@ -13,13 +10,13 @@ namespace {
 // Of an upload of a release up to 0.3.0. It spares the manifests of other cards with the same name.
 constexpr uint64_t kMaxSystemMetadataSize = 64 * kMiB;
 
-Task<Result<GraftPoint>> open_project(Session& session, const wire::CatalogEntry& project,
+Task<Result<GraftPoint>> open_project(Job& job, const wire::CatalogEntry& project,
                                       std::string path) {
   std::optional<Link> link;
   if (!project.link().empty()) {
     CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
   }
-  co_return co_await GraftPoint::open(session.get_reader(), link, project.name(), std::move(path));
+  co_return co_await GraftPoint::open(job.get_reader(), link, project.name(), std::move(path));
 }
 
 // Returns whether `name` is "NAME@ID" with the NAME or the ID of an upload. Any other name of that
@@ -70,10 +67,10 @@ Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
 
 }  // namespace
 
-UploadDestination::UploadDestination(Session& session, Catalog& catalog,
+UploadDestination::UploadDestination(Job& job, Catalog& catalog,
                                      const std::optional<std::string>& project_path,
                                      bool renames_upload)
-    : session_(session), catalog_(catalog), renames_upload_(renames_upload) {
+    : job_(job), catalog_(catalog), renames_upload_(renames_upload) {
   if (!project_path) return;
   project_name_ = project_path->substr(0, project_path->find('/'));
   directory_path_ = project_path->substr(project_name_->size());
@@ -104,12 +101,10 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
 Task<Result<>> UploadDestination::check_project() {
   if (!project_name_) co_return {};
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
-  CO_RETURN_IF_ERROR(co_await open_project(session_, project, directory_path_));
+  CO_RETURN_IF_ERROR(co_await open_project(job_, project, directory_path_));
   if (project.link().empty()) {
     // The name may be mistyped, or another computer may have renamed the project.
-    session_.get_progress().clear_line();
-    spdlog::info("'{}' is not in the catalog, so it will be a NEW project",
-                 escape_text(project.name()));
+    job_.log_notice("'{}' is not in the catalog, so it will be a NEW project", project.name());
   }
   co_return {};
 }
@@ -144,7 +139,7 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
   if (!needs_name && entry->link() != link) co_return std::nullopt;
   if (!entry || entry->link() != link) {
     entry.emplace().set_link(link);
-    entry->set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+    entry->set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
     entry->set_size(source.size);
     entry->set_chunk_count(source.chunk_count);
   }
@@ -158,20 +153,19 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
 
 Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
   CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
-  CO_ASSIGN_OR_RETURN(
-      const auto equal_link,
-      co_await find_equal_upload(session_.get_reader(), catalog_.get_index(), source));
+  CO_ASSIGN_OR_RETURN(const auto equal_link,
+                      co_await find_equal_upload(job_.get_reader(), catalog_.get_index(), source));
   if (equal_link) {
     const auto add_cost = [&](wire::CatalogEntry& entry) -> Result<> {
       add_charge(entry, charge);
       return {};
     };
     if (charge.amount() > 0)
-      CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(equal_link->to_text(), add_cost));
+      CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, equal_link->to_text(), add_cost));
     co_return LinkPath{*equal_link, ""};
   }
   CO_RETURN_IF_ERROR(
-      co_await catalog_.apply_change([&] { return compute_upload_entry(source, charge); }));
+      co_await catalog_.apply_change(job_, [&] { return compute_upload_entry(source, charge); }));
   co_return LinkPath{source.link, ""};
 }
 
@@ -196,7 +190,7 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
     entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
     return {};
   };
-  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(old_link, replace_link));
+  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, old_link, replace_link));
   co_return LinkPath{source.link, ""};
 }
 
@@ -209,7 +203,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
                                              source.copy_location.path)) {
     co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
   }
-  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(session_, project, directory_path_));
+  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
   const auto write_project = [&] {
     return source.is_verified ? point.label_entry(source.context, root, *source.is_verified)
                               : point.add_entry(source.context, root);
@@ -230,7 +224,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   }
   project.set_replaced_link(project.link());
   project.set_link(location.link.to_text());
-  project.set_unix_time_s(to_unix_seconds(session_.get_loop().get_unix_time()));
+  project.set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
   project.set_size(project.size() + source.size);
   project.set_chunk_count(project.chunk_count() + source.chunk_count);
   // A verdict on the whole project does not cover the new source, but its damage remains.
@@ -240,11 +234,11 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
 }
 
 Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
-  CO_ASSIGN_OR_RETURN(Entry root, co_await session_.get_reader().open_entry({source.link, ""}));
+  CO_ASSIGN_OR_RETURN(Entry root, co_await job_.get_reader().open_entry({source.link, ""}));
   root.metadata.name = source.name;
   LinkPath location;
   CO_RETURN_IF_ERROR(co_await catalog_.apply_paid_change(
-      [&] { return compute_project_entry(source, root, location); }));
+      job_, [&] { return compute_project_entry(source, root, location); }));
   project_link_ = location.link.to_text();
   co_return location;
 }

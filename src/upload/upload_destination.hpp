@@ -2,7 +2,7 @@
 
 #include "archive/writer.hpp"
 #include "catalog/catalog.hpp"
-#include "home/upload_log.hpp"
+#include "upload/upload_log.hpp"
 
 namespace larkspur {
 
@@ -25,8 +25,8 @@ struct SavedSource {
 class UploadDestination {
  public:
   // `project_path` is "NAME[/PATH]". With `renames_upload`, a listed source gets its new name.
-  UploadDestination(Session& session, Catalog& catalog,
-                    const std::optional<std::string>& project_path, bool renames_upload);
+  UploadDestination(Job& job, Catalog& catalog, const std::optional<std::string>& project_path,
+                    bool renames_upload);
 
   Catalog& get_catalog() const { return catalog_; }
   // Returns how many chunks add_source usually stores: a project's directories and their mirror.
@@ -51,7 +51,7 @@ class UploadDestination {
   Task<Catalog::Change> compute_project_entry(const SavedSource& source, const Entry& root,
                                               LinkPath& location);
 
-  Session& session_;
+  Job& job_;
   Catalog& catalog_;
   std::optional<std::string> project_name_;
   std::string project_link_;

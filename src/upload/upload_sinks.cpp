@@ -10,9 +10,9 @@ constexpr uint8_t kFormatVersion = 1;
 
 }  // namespace
 
-Task<Result<VariantPolicy>> load_variant_policy(Session& session) {
+Task<Result<VariantPolicy>> load_variant_policy(Job& job) {
   CO_ASSIGN_OR_RETURN(AccountEntries entries,
-                      co_await synchronize_entries(session, wire::COLLECTION_VARIANTS));
+                      co_await synchronize_entries(job, wire::COLLECTION_VARIANTS));
   // A newer entry may select another variant, and ignoring it would pay for its chunk again.
   for (const auto& [key, value] : entries) {
     if (const auto version = static_cast<uint8_t>(value[0]); version > kFormatVersion) {
@@ -22,7 +22,7 @@ Task<Result<VariantPolicy>> load_variant_policy(Session& session) {
                            version, kFormatVersion);
     }
   }
-  const CipherKey key = session.get_secret().derive_variant_key();
+  const CipherKey key = job.get_secret().derive_variant_key();
   VariantPolicy policy{.tag_key = derive_key(key, "payment tags")};
   if (entries.empty()) co_return policy;
   policy.is_abandoned = [key, abandoned = std::make_shared<AccountEntries>(std::move(entries))](
@@ -32,20 +32,19 @@ Task<Result<VariantPolicy>> load_variant_policy(Session& session) {
   co_return policy;
 }
 
-SavingSink::SavingSink(Session& session, const VariantPolicy& variants, const UploadLog& log)
-    : session_(session),
+SavingSink::SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
+                       std::shared_ptr<UploadSummary> summary)
+    : job_(job),
       variants_(variants),
-      log_(log),
-      input_(session.get_client().announce_input()) {
-  session.set_payment_observer(std::bind_front(&SavingSink::record_payment, this));
-}
+      records_(std::make_shared<Records>(std::move(log), std::move(summary))),
+      input_(job.get_client().announce_input()) {}
 
 Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
                                                      ReferenceCallback on_paid) {
   if (const auto saved = saved_references_.find(address); saved != saved_references_.end()) {
     co_return saved->second;
   }
-  const auto [running, is_first] = running_saves_.try_emplace(address, session_.get_loop());
+  const auto [running, is_first] = running_saves_.try_emplace(address, job_.get_loop());
   const SharedResult<ChunkReference> result = running->second;
   if (!is_first) co_return co_await result.wait_for_result();
   const auto reference = co_await save_chunk(address, std::move(chunk), std::move(on_paid));
@@ -60,18 +59,20 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   std::optional<ChunkReference> published;
   const SaveOptions options{
       .variants = variants_,
-      .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &log_),
+      .budget = job_.get_budget(),
+      .on_paid = std::bind_front(&Records::record_payment, records_),
+      .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &get_log()),
       .on_final_address =
           [&](const ChunkReference& reference, Amount price) {
-            // The payment observer has not seen a proof that came from the nodes.
-            if (!prepaid_chunks_.contains(reference.address))
-              record_payment(reference.address, price, false);
+            // SaveOptions::on_paid has not seen a proof that came from the nodes.
+            if (!records_->prepaid_chunks.contains(reference.address))
+              records_->record_payment(reference.address, price, false);
             if (!published) on_paid(published.emplace(reference));
           },
       .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
   CO_ASSIGN_OR_RETURN(SavedChunk saved,
-                      co_await session_.get_retry_policy().run_with_retries(
-                          [&] { return session_.get_client().save_chunk(address, chunk, options); },
+                      co_await job_.get_retry_policy().run_with_retries(
+                          [&] { return job_.get_client().save_chunk(address, chunk, options); },
                           ErrorCode::kNoAgreement));
   const ChunkReference reference = saved.reference;
   if (published != reference) {
@@ -80,46 +81,49 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
                          address.to_hex());
   }
   const Amount price = saved.price;
+  UploadSummary& summary = *records_->summary;
+  if (saved.is_sent) summary.sent_size += chunk.get_size();
   if (!saved.receipts.empty()) {
     if (!saved.is_sent) CO_RETURN_IF_ERROR(co_await settle_charge(reference.address));
-    CO_RETURN_IF_ERROR(
-        co_await log_.record_saved_chunk(reference.address, chunk.get_size(), std::move(saved)));
+    CO_RETURN_IF_ERROR(co_await get_log().record_saved_chunk(reference.address, chunk.get_size(),
+                                                             std::move(saved)));
   }
-  prepaid_chunks_.erase(reference.address);
+  if (const auto prepaid = records_->prepaid_chunks.extract(reference.address))
+    summary.prepaid_amount -= prepaid.mapped();
+  ++summary.chunk_count;
   cost_ += price;
   co_return reference;
 }
 
 Task<Result<>> SavingSink::settle_charge(ChunkAddress address) {
-  CO_ASSIGN_OR_RETURN(const auto batch_ids, co_await log_.list_unanswered_batches(address));
+  CO_ASSIGN_OR_RETURN(const auto batch_ids, co_await get_log().list_unanswered_batches(address));
   for (const std::string& batch_id : batch_ids) {
     // Without quotes, it pays nothing.
     wire::PayRequest request;
     request.set_batch_id(batch_id);
     request.add_chunks()->set_address(address.to_bytes());
     const Semaphore::Permit slot = co_await query_slots_.acquire();
-    CO_ASSIGN_OR_RETURN(const auto response, co_await session_.call_ledger(request));
+    CO_ASSIGN_OR_RETURN(const auto response, co_await job_.call_ledger(request));
     if (std::ranges::any_of(response.results(), &wire::PaymentResult::is_charged))
-      co_return co_await log_.record_transfer(address);
+      co_return co_await get_log().record_transfer(address);
   }
   co_return {};
 }
 
-void SavingSink::record_payment(const ChunkAddress& address, Amount price, bool is_charged) {
-  if (!is_charged && log_.find_saved_chunk(address)) return;
-  prepaid_chunks_[address] = price;
-  log_.record_payment(address, price, is_charged);
-}
-
-Amount SavingSink::get_prepaid_amount() const {
-  Amount sum;
-  for (const auto& [address, price] : prepaid_chunks_) sum += price;
-  return sum;
+void SavingSink::Records::record_payment(const ChunkAddress& address, Amount price,
+                                         bool is_charged) {
+  if (!is_charged && log.find_saved_chunk(address)) return;
+  summary->prepaid_amount += price - std::exchange(prepaid_chunks[address], price);
+  if (is_charged) {
+    ++summary->paid_chunk_count;
+    summary->paid_amount += price;
+  }
+  log.record_payment(address, price, is_charged);
 }
 
 Task<Result<ChunkReference>> CountingSink::store_chunk(ChunkAddress address, Payload chunk,
                                                        ReferenceCallback /*on_paid*/) {
-  const auto [entry, is_first] = results_.try_emplace(address, session_.get_loop());
+  const auto [entry, is_first] = results_.try_emplace(address, job_.get_loop());
   const SharedResult<ChunkReference> result = entry->second;
   if (is_first) result.set_result(co_await count_chunk(address, std::move(chunk)));
   co_return co_await result.wait_for_result();
@@ -127,8 +131,8 @@ Task<Result<ChunkReference>> CountingSink::store_chunk(ChunkAddress address, Pay
 
 Task<Result<ChunkReference>> CountingSink::count_chunk(ChunkAddress address, Payload chunk) {
   CO_ASSIGN_OR_RETURN(const PaymentStatus status,
-                      co_await session_.get_retry_policy().run_with_retries([&] {
-                        return session_.get_client().find_payment(address, chunk, variants_);
+                      co_await job_.get_retry_policy().run_with_retries([&] {
+                        return job_.get_client().find_payment(address, chunk, variants_);
                       }));
   if (!status.is_paid) ++unpaid_count_;
   if (unpaid_count_ <= max_unpaid_count_) co_return status.reference;

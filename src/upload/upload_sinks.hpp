@@ -2,50 +2,68 @@
 
 #include <map>
 
-#include "home/upload_log.hpp"
-#include "session/session.hpp"
+#include "session/job.hpp"
+#include "upload/upload_log.hpp"
 
 namespace larkspur {
 
 // Derives the account's tag key, and reads the addresses that release 0.1.0 abandoned.
-Task<Result<VariantPolicy>> load_variant_policy(Session& session);
+Task<Result<VariantPolicy>> load_variant_policy(Job& job);
+
+// What one run has saved of one source, and has spent on it.
+struct UploadSummary {
+  bool has_started = false;          // False until the funds are checked and the source is locked.
+  std::optional<LinkPath> location;  // Set once every chunk is saved.
+  uint64_t saved_size = 0;
+  uint64_t chunk_count = 0;
+  uint64_t sent_size = 0;  // Of the saved chunks that their groups did not have yet.
+  uint64_t paid_chunk_count = 0;
+  Amount paid_amount;
+  Amount prepaid_amount;  // For the chunks that are not saved yet, whichever run paid.
+  Duration elapsed_time{};
+};
 
 // Saves each distinct chunk once, and returns when its receipts are durable in the home.
 class SavingSink final : public ChunkSink {
  public:
-  SavingSink(Session& session, const VariantPolicy& variants, const UploadLog& log);
-  ~SavingSink() override { session_.set_payment_observer({}); }
+  // A payment that is answered after the sink's destruction still reaches `log` and `summary`.
+  SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
+             std::shared_ptr<UploadSummary> summary);
 
   Task<Semaphore::Permit> reserve_chunk() override {
-    return session_.get_client().acquire_upload_permit(kMaxChunkSize);
+    return job_.get_client().acquire_upload_permit(kMaxChunkSize);
   }
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
                                            ReferenceCallback on_paid) override;
   void end_input() override { input_ = {}; }
 
-  uint64_t get_chunk_count() const { return saved_references_.size(); }
+  const UploadLog& get_log() const { return records_->log; }
   // Returns the sum of the saved chunks' prices, whichever run paid them.
   Amount get_cost() const { return cost_; }
-  // Returns what was paid for chunks that are not saved yet.
-  Amount get_prepaid_amount() const;
 
  private:
+  struct Records {
+    void record_payment(const ChunkAddress& address, Amount price, bool is_charged);
+
+    UploadLog log;
+    std::shared_ptr<UploadSummary> summary;
+    std::map<ChunkAddress, Amount> prepaid_chunks{};
+  };
+
   Task<Result<ChunkReference>> save_chunk(ChunkAddress address, Payload chunk,
                                           ReferenceCallback on_paid);
   // Returns once the payment is durable in the home. Asks the ledger whether a request whose answer
   // was lost has made it.
   Task<Result<>> settle_charge(ChunkAddress address);
-  void record_payment(const ChunkAddress& address, Amount price, bool is_charged);
 
-  Session& session_;
+  Job& job_;
   const VariantPolicy& variants_;
-  const UploadLog& log_;
+  std::shared_ptr<Records> records_;
   Semaphore::Permit input_;
-  Semaphore query_slots_{session_.get_loop(), 4};
+  Semaphore query_slots_{job_.get_loop(), 4};
   // These two are keyed by the address of variant 0.
   std::map<ChunkAddress, ChunkReference> saved_references_;
   std::map<ChunkAddress, SharedResult<ChunkReference>> running_saves_;
-  std::map<ChunkAddress, Amount> prepaid_chunks_;
   Amount cost_;
 };
 
@@ -53,11 +71,11 @@ class SavingSink final : public ChunkSink {
 class CountingSink final : public ChunkSink {
  public:
   // store_chunk fails with kInsufficientFunds once more than `max_unpaid_count` are unpaid.
-  CountingSink(Session& session, const VariantPolicy& variants, uint64_t max_unpaid_count)
-      : session_(session),
+  CountingSink(Job& job, const VariantPolicy& variants, uint64_t max_unpaid_count)
+      : job_(job),
         variants_(variants),
         max_unpaid_count_(max_unpaid_count),
-        window_(session.get_loop(), kWindowChunkCount) {}
+        window_(job.get_loop(), kWindowChunkCount) {}
 
   Task<Semaphore::Permit> reserve_chunk() override { return window_.acquire(); }
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
@@ -71,7 +89,7 @@ class CountingSink final : public ChunkSink {
 
   Task<Result<ChunkReference>> count_chunk(ChunkAddress address, Payload chunk);
 
-  Session& session_;
+  Job& job_;
   const VariantPolicy& variants_;
   uint64_t max_unpaid_count_;
   Semaphore window_;

@@ -14,42 +14,35 @@ constexpr int kWaitedTimePerInterval = 8;
 // More doubtful chunks than this are an outage, which is worth a wait rather than their rebuilding.
 constexpr size_t kMaxDoubtfulCount = 1024;
 
-Json format_node_ids(const std::vector<NodeId>& ids) {
-  Json array = Json::array();
-  for (const NodeId& id : ids) array.push_back(id.to_hex());
-  return array;
-}
+}  // namespace
 
-// A standby's copy counts as much as a member's, so that one bad node cannot deny a verdict.
 size_t count_ranked_holders(const ChunkProbe& probe) {
   return std::ranges::count_if(probe.holders, [&](const NodeId& holder) {
     return std::ranges::count(probe.group, holder) + std::ranges::count(probe.standbys, holder) > 0;
   });
 }
 
-}  // namespace
-
-ChunkProber::ChunkProber(Session& session, bool should_list, Duration settle_duration)
-    : session_(session),
-      should_list_(should_list),
-      settle_deadline_(session.get_loop().get_time() + settle_duration),
-      probes_(session.get_loop()) {}
+ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_duration)
+    : job_(job),
+      on_probed_(std::move(on_probed)),
+      settle_deadline_(job.get_loop().get_time() + settle_duration),
+      probes_(job.get_loop()) {}
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
   if (error_ || !results_.try_emplace(address).second) co_return;
   std::optional<ChunkChallenge> challenge;
   if (const auto unused = unused_challenges_.extract(address)) challenge = unused.mapped();
   if (chunk && has_second_round_) {
-    const ChunkChallenge second = co_await session_.get_client().prepare_challenge(*chunk);
+    const ChunkChallenge second = co_await job_.get_client().prepare_challenge(*chunk);
     unused_challenges_[address] = second;
   }
-  if (chunk) challenge = co_await session_.get_client().prepare_challenge(*std::move(chunk));
+  if (chunk) challenge = co_await job_.get_client().prepare_challenge(*std::move(chunk));
   co_await probes_.wait_until_fewer_than(kMaxConcurrentProbeCount);
   probes_.spawn(run_probe(address, challenge));
 }
 
 void ChunkProber::start_second_round(Duration settle_duration) {
-  settle_deadline_ = session_.get_loop().get_time() + settle_duration;
+  settle_deadline_ = job_.get_loop().get_time() + settle_duration;
   results_.clear();
   summary_ = {};
 }
@@ -77,7 +70,7 @@ std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
 
 Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
     ChunkAddress address, std::optional<ChunkChallenge> challenge) {
-  Result<ChunkProbe> probe = co_await session_.get_client().probe_chunk(address, challenge);
+  Result<ChunkProbe> probe = co_await job_.get_client().probe_chunk(address, challenge);
   if (probe) co_return *std::move(probe);
   const ErrorCode code = probe.error().code;
   if (!collects_doubtful_ || !is_temporary(code) || code == ErrorCode::kLedgerUnavailable ||
@@ -89,10 +82,10 @@ Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
 }
 
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge) {
-  EventLoop& loop = session_.get_loop();
+  EventLoop& loop = job_.get_loop();
   const TimePoint start_time = loop.get_time();
   while (!error_) {
-    const auto probe = co_await session_.get_retry_policy().run_with_retries(
+    const auto probe = co_await job_.get_retry_policy().run_with_retries(
         [&] { return try_probe(address, challenge); });
     if (!probe) {
       error_ = probe.error();
@@ -109,44 +102,34 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge
 }
 
 Task<> ChunkProber::wait_for_replication(TimePoint first_probe_time) {
-  EventLoop& loop = session_.get_loop();
+  EventLoop& loop = job_.get_loop();
   ++waiting_count_;
-  session_.get_progress().set_delay_reason(
+  job_.get_progress().set_delay_reason(
       Error{ErrorCode::kUnderReplicated, "some chunks have too few proved copies"});
   co_await sleep_for(loop, std::clamp((loop.get_time() - first_probe_time) / kWaitedTimePerInterval,
                                       kMinSettleInterval, kMaxSettleInterval));
-  if (--waiting_count_ == 0) session_.get_progress().set_delay_reason(std::nullopt);
+  if (--waiting_count_ == 0) job_.get_progress().set_delay_reason(std::nullopt);
 }
 
 bool ChunkProber::is_replicated(const ChunkProbe& probe) const {
-  return count_ranked_holders(probe) >= session_.get_network().parameters.group_size;
+  return count_ranked_holders(probe) >= job_.get_network().parameters.group_size;
 }
 
 void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
   results_[address] = {probe.holders.size(), is_replicated(probe)};
   ++summary_.chunk_count;
-  if (has_progress_) session_.get_progress().add_completed(1);
-  std::string line;
+  if (has_progress_) job_.get_progress().add_completed(1);
   if (probe.holders.empty()) {
     ++summary_.missing_count;
-    line = fmt::format("chunk {}: MISSING", address.to_hex());
   } else if (!is_replicated(probe)) {
     ++summary_.under_replicated_count;
-    line = fmt::format("chunk {}: on {} members and standbys instead of {}, {} copies in all",
-                       address.to_hex(), count_ranked_holders(probe),
-                       session_.get_network().parameters.group_size, probe.holders.size());
   }
   for (const RepairBacklog& backlog : probe.backlogs) {
     summary_.repair_backlog_bytes = std::max(summary_.repair_backlog_bytes, backlog.byte_count);
     summary_.repair_duration =
         std::max(summary_.repair_duration, backlog.estimated_duration.value_or(0s));
   }
-  if (!should_list_) return;
-  session_.get_report().add_item({{"address", address.to_hex()},
-                                  {"group", format_node_ids(probe.group)},
-                                  {"standbys", format_node_ids(probe.standbys)},
-                                  {"holders", format_node_ids(probe.holders)}},
-                                 line);
+  if (on_probed_) on_probed_(address, probe);
 }
 
 }  // namespace larkspur

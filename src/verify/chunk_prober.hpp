@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "session/session.hpp"
+#include "session/job.hpp"
 
 namespace larkspur {
 
@@ -21,12 +21,17 @@ struct ChunkCopies {
   bool is_replicated = false;
 };
 
+using ProbeCallback = std::function<void(const ChunkAddress&, const ChunkProbe&)>;
+
+// A standby's copy counts as much as a member's, so that one bad node cannot deny a verdict.
+size_t count_ranked_holders(const ChunkProbe& probe);
+
 // Challenges the holders of each distinct chunk, concurrently.
 class ChunkProber {
  public:
-  // With `should_list`, each chunk becomes an item of the report. A chunk that is not on its whole
+  // `on_probed` gets the final result of each chunk. A chunk that is not on its whole
   // group is probed again until `settle_duration` has passed since this call.
-  ChunkProber(Session& session, bool should_list, Duration settle_duration);
+  explicit ChunkProber(Job& job, ProbeCallback on_probed = {}, Duration settle_duration = {});
 
   // Returns once the probe is started. Without `chunk`, the probe has to fetch it.
   Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
@@ -41,7 +46,7 @@ class ChunkProber {
   void set_collects_doubtful(bool value) { collects_doubtful_ = value; }
   // Returns the chunk whose probe has caused the error of wait_for_summary.
   const ChunkAddress& get_failed_address() const { return failed_address_; }
-  // From now on, each finished probe advances the session's progress.
+  // From now on, each finished probe advances the job's progress.
   void enable_progress() { has_progress_ = true; }
   // From now on, a chunk that start_probe is given also yields a challenge for a second round.
   void enable_second_round() { has_second_round_ = true; }
@@ -58,8 +63,8 @@ class ChunkProber {
   bool is_replicated(const ChunkProbe& probe) const;
   void add_result(const ChunkAddress& address, const ChunkProbe& probe);
 
-  Session& session_;
-  bool should_list_;
+  Job& job_;
+  ProbeCallback on_probed_;
   TimePoint settle_deadline_;
   size_t waiting_count_ = 0;
   bool has_progress_ = false;

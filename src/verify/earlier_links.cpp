@@ -1,14 +1,11 @@
 #include "verify/earlier_links.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "core/units.hpp"
-#include "core/utf8.hpp"
 #include "verify/chunk_prober.hpp"
 
 namespace larkspur {
 
-Task<Result<SliceMap>> probe_earlier_links(Session& session, const CatalogIndex& index,
+Task<Result<SliceMap>> probe_earlier_links(Job& job, const CatalogIndex& index,
                                            const wire::CatalogEntry& upload) {
   std::vector<Link> earlier_links;
   for (const wire::CatalogEntry& entry : index.list_uploads(UploadState::kReplaced)) {
@@ -19,10 +16,9 @@ Task<Result<SliceMap>> probe_earlier_links(Session& session, const CatalogIndex&
   }
   if (earlier_links.empty()) co_return SliceMap();
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
-  CO_ASSIGN_OR_RETURN(
-      SliceMap slices,
-      co_await list_replaced_chunks(session.get_loop(), session, link, std::move(earlier_links)));
-  ChunkProber prober(session, false, 0s);
+  CO_ASSIGN_OR_RETURN(SliceMap slices, co_await list_replaced_chunks(job.get_loop(), job, link,
+                                                                     std::move(earlier_links)));
+  ChunkProber prober(job);
   prober.set_collects_doubtful(true);
   for (const auto& [key, slice] : slices) co_await prober.start_probe(key.second, {});
   CO_RETURN_IF_ERROR(co_await prober.wait_for_summary());
@@ -33,11 +29,10 @@ Task<Result<SliceMap>> probe_earlier_links(Session& session, const CatalogIndex&
            (missing.contains(block.chunk.address) && missing.contains(block.mirror->address));
   });
   if (slices.size() < missing.size()) {
-    session.get_progress().clear_line();
-    spdlog::warn(
+    job.log_warning(
         "no node proved possession of {} that only earlier links of '{}' need; `share` gives links "
         "that work",
-        format_count(missing.size() - slices.size(), "chunk"), escape_text(upload.name()));
+        format_count(missing.size() - slices.size(), "chunk"), upload.name());
   }
   co_return slices;
 }

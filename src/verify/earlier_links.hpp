@@ -1,14 +1,14 @@
 #pragma once
 
 #include "archive/chunk_list.hpp"
-#include "home/catalog_index.hpp"
-#include "session/session.hpp"
+#include "catalog/catalog_index.hpp"
+#include "session/job.hpp"
 
 namespace larkspur {
 
 // Probes the chunks that only the earlier links of `upload` need. Returns those that may be missing
 // and have a mirror to be rebuilt from, and logs a warning if others are missing.
-Task<Result<SliceMap>> probe_earlier_links(Session& session, const CatalogIndex& index,
+Task<Result<SliceMap>> probe_earlier_links(Job& job, const CatalogIndex& index,
                                            const wire::CatalogEntry& upload);
 
 }  // namespace larkspur

@@ -1,39 +1,33 @@
 #include "verify/erase_verdict.hpp"
 
-#include <ranges>
-
 #include "archive/compare.hpp"
 #include "core/units.hpp"
 #include "mhl/tree_hasher.hpp"
-#include "session/path_output.hpp"
-#include "verify/tree_probe.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
 namespace {
-
-constexpr size_t kMaxDescribedOmissionCount = 20;
 
 std::string describe_first_path(const FailureList& failures, const std::filesystem::path& root) {
   const auto& [path, error] = failures.listed.front();
   return fmt::format("'{}' {}", (path.empty() ? root : root / path).string(), error.message);
 }
 
-Task<Result<CheckFindings>> compare_source(Session& session, ChunkProber& prober,
-                                           mhl::TreeHasher& hasher, LinkPath location,
-                                           const SourceSnapshot& source, CommandOutput& output) {
+Task<Result<CheckFindings>> compare_source(Job& job, ChunkProber& prober, mhl::TreeHasher& hasher,
+                                           LinkPath location, const SourceSnapshot& source,
+                                           EraseEvidence& evidence) {
   CO_RETURN_IF_ERROR(co_await hasher.read_lists());
-  CO_ASSIGN_OR_RETURN(Entry root, co_await session.get_reader().open_entry(std::move(location)));
-  session.get_progress().start_phase("comparing", source.get_size());
+  CO_ASSIGN_OR_RETURN(Entry root, co_await job.get_reader().open_entry(std::move(location)));
+  job.get_progress().start_phase("comparing", source.get_size());
   // The source reproduces most chunks, so their probes need no download.
   CheckFindings findings;
   CO_ASSIGN_OR_RETURN(findings.differences,
-                      co_await compare_tree(session.get_reader(), std::move(root), source,
-                                            session.get_progress().get_callback(),
+                      co_await compare_tree(job.get_reader(), std::move(root), source,
+                                            job.get_progress().get_callback(),
                                             std::bind_front(&ChunkProber::start_probe, &prober),
                                             std::bind_front(&mhl::TreeHasher::add_piece, &hasher)));
-  if (hasher.get_records().has_lists()) report_mhl_counts(hasher.check_files(findings), output);
-  report_findings(findings, output);
+  if (hasher.get_records().has_lists()) evidence.mhl_counts = hasher.check_files(findings);
+  evidence.findings = findings;
   co_return findings;
 }
 
@@ -64,23 +58,29 @@ CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
   std::unreachable();
 }
 
-Result<> check_replicated(const Session& session, const TreeProbe& probe) {
+TreeProbe keep_damaged_files(TreeProbe probe) {
+  std::erase_if(probe.files, [](const ProbedFile& file) { return !file.chunks.is_damaged(); });
+  probe.files.shrink_to_fit();
+  return probe;
+}
+
+Result<> check_replicated(const Job& job, const TreeProbe& probe) {
   RETURN_IF_ERROR(probe.check_complete());
   if (probe.chunks.under_replicated_count == 0) return {};
   return make_error(ErrorCode::kUnderReplicated,
                     "fewer than {} holders proved possession of {}; verify again later",
-                    session.get_network().parameters.group_size,
+                    job.get_network().parameters.group_size,
                     format_count(probe.chunks.under_replicated_count, "chunk"));
 }
 
-Task<CheckOutcome> check_upload(Session& session, ChunkProber& prober, LinkPath& location,
+Task<CheckOutcome> check_upload(Job& job, ChunkProber& prober, LinkPath& location,
                                 const SourceSnapshot& source,
                                 const EraseVerdict::Options& verdict_options,
-                                CommandOutput& output) {
+                                EraseEvidence& evidence) {
   CO_RETURN_IF_ERROR(check_self_contained(source));
-  mhl::TreeHasher hasher(session.get_loop(), source);
+  mhl::TreeHasher hasher(job.get_loop(), source);
   const Result<CheckFindings> findings =
-      co_await compare_source(session, prober, hasher, location, source, output);
+      co_await compare_source(job, prober, hasher, location, source, evidence);
   const CheckOutcome comparison = summarize_comparison(findings, source);
   if (verdict_options.on_compared && findings) {
     location = co_await verdict_options.on_compared(comparison.get_result());
@@ -89,8 +89,8 @@ Task<CheckOutcome> check_upload(Session& session, ChunkProber& prober, LinkPath&
   TreeProbeOptions options;
   if (!comparison.has_passed() && (findings || !is_temporary(findings.error().code)))
     options.sample_size = 0;
-  const Result<TreeProbe> probe = co_await probe_tree(session, prober, location, options);
-  if (probe) report_probe(*probe, output);
+  const Result<TreeProbe> probe = co_await probe_tree(job, prober, location, options);
+  if (probe) evidence.probe = keep_damaged_files(*probe);
   if (!comparison.has_passed()) co_return comparison;
   if (!probe) co_return std::unexpected(probe.error());
 
@@ -100,14 +100,14 @@ Task<CheckOutcome> check_upload(Session& session, ChunkProber& prober, LinkPath&
     if (hashed != hasher.get_files().end())
       hashes[file.fingerprint] = hashed->second.hashes.at(mhl::HashFormat::kXxh64);
   }
-  record_file_hashes(session.get_state(), std::move(hashes));
+  record_file_hashes(job.get_state(), std::move(hashes));
 
-  co_return CheckOutcome::from_finding(check_replicated(session, *probe));
+  co_return CheckOutcome::from_finding(check_replicated(job, *probe));
 }
 
-Task<> publish_verdict(Session& session, Catalog& catalog, const LinkPath& location,
+Task<> publish_verdict(Job& job, Catalog& catalog, const LinkPath& location,
                        const SourceSnapshot& source, bool is_safe) {
-  return record_verdict(session, catalog, location, is_safe ? "safe_to_erase" : "not_safe_to_erase",
+  return record_verdict(job, catalog, location, is_safe ? "safe_to_erase" : "not_safe_to_erase",
                         is_safe ? source.get_omissions().size() : 0);
 }
 
@@ -133,35 +133,12 @@ std::optional<std::string_view> find_remedy(OmissionReason reason) {
   std::unreachable();
 }
 
-Json format_omission(const Omission& omission) {
-  Json item;
-  set_name_member(item, "path", omission.path);
-  item.update({{"reason", get_omission_name(omission.reason)},
-               {"file_count", omission.file_count},
-               {"bytes", omission.size}});
-  return item;
-}
-
-// Adds all `paths` under `key`, and the line "The NOUN 'PATH' PREDICATE." for the first ones.
-void report_paths(const std::vector<std::string>& paths, const char* key, std::string_view noun,
-                  std::string_view predicate, CommandOutput& output) {
-  Json& items = output.json[key] = Json::array();
-  for (const std::string& path : paths) set_name_member(items.emplace_back(), "path", path);
-  for (const std::string& path : paths | std::views::take(kMaxDescribedOmissionCount)) {
-    output.text += fmt::format("The {} '{}' {}.\n", noun, escape_text(path), predicate);
-  }
-  if (paths.size() > kMaxDescribedOmissionCount) {
-    output.text += fmt::format("The same holds for {} more, which --json lists.\n",
-                               paths.size() - kMaxDescribedOmissionCount);
-  }
-}
-
 }  // namespace
 
-Task<Result<SourceSnapshot>> scan_source_tree(Session& session, std::string path,
+Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
                                               std::vector<std::string> excluded) {
-  CO_ASSIGN_OR_RETURN(const Home home, Home::locate(session.get_options().home));
-  co_return co_await SourceSnapshot::scan_tree(session.get_loop(), path, PathPatterns(excluded),
+  const Home& home = job.get_session().get_home();
+  co_return co_await SourceSnapshot::scan_tree(job.get_loop(), path, PathPatterns(excluded),
                                                get_parent_directory(home.get_state_path()));
 }
 
@@ -197,107 +174,56 @@ std::string describe_source(const SourceSnapshot& source) {
       omission_count == 0 ? "" : ", WITHOUT " + format_count(omission_count, "skipped path"));
 }
 
-void report_source(const SourceSnapshot& source, CommandOutput& output) {
-  output.json["file_count"] = source.get_file_count();
-  Json& items = output.json["skipped"] = Json::array();
-  // The text has room for the largest omissions only.
-  std::vector<Omission> omissions = source.get_omissions();
-  std::ranges::sort(omissions, [](const Omission& left, const Omission& right) {
-    return std::tie(right.size, left.path) < std::tie(left.size, right.path);
-  });
-  for (const Omission& omission : omissions) {
-    items.push_back(format_omission(omission));
-    if (items.size() <= kMaxDescribedOmissionCount)
-      output.text += "Skipped: " + escape_text(describe_omission(omission)) + "\n";
-  }
-  if (items.size() > kMaxDescribedOmissionCount) {
-    output.text += fmt::format("Skipped: {} more, which --json lists\n",
-                               items.size() - kMaxDescribedOmissionCount);
-  }
-  const SourceFindings& findings = source.get_findings();
-  std::ranges::transform(findings.system_metadata, std::back_inserter(items), format_omission);
-  if (!findings.system_metadata.empty()) {
-    output.text += fmt::format("Skipped: {} with metadata of an operating system, such as '{}'\n",
-                               format_count(findings.system_metadata.size(), "path"),
-                               escape_text(findings.system_metadata.front().path));
-  }
-  // Nothing tells these from the mount point of an absent card, or from a link into one.
-  report_paths(findings.empty_directories, "empty_directories", "directory", "is empty", output);
-  report_paths(findings.dangling_links, "dangling_links", "symbolic link", "has no target", output);
-}
-
-void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output) {
-  output.json["mhl_verified_count"] = counts.verified_count;
-  output.json["mhl_size_only_count"] = counts.size_only_count;
-  output.text +=
-      fmt::format("The MHL lists confirm {}{}.\n", format_count(counts.verified_count, "file"),
-                  counts.size_only_count == 0
-                      ? ""
-                      : fmt::format(", and only the size of {} more", counts.size_only_count));
-}
-
-void report_findings(const CheckFindings& findings, CommandOutput& output) {
-  add_failures(output, "difference", findings.differences);
-  if (findings.unchecked.count > 0) output.text += "NOT CHECKED, which is no sign of damage:\n";
-  add_failures(output, "unchecked_path", findings.unchecked);
-}
-
 Error describe_unchecked(const FailureList& unchecked, const std::filesystem::path& root) {
   return {ErrorCode::kNotChecked,
           fmt::format("{} could not be checked; {}", format_count(unchecked.count, "path"),
                       describe_first_path(unchecked, root))};
 }
 
-EraseVerdict::EraseVerdict(Session& session, Catalog& catalog, LinkPath location,
+EraseVerdict::EraseVerdict(Job& job, Catalog& catalog, LinkPath location,
                            const SourceSnapshot& source, Options options)
-    : session_(session),
+    : job_(job),
       catalog_(catalog),
       location_(std::move(location)),
       source_(source),
       options_(std::move(options)),
-      prober_(session, options_.lists_chunks, options_.settle_duration) {
+      prober_(job, options_.on_probed, options_.settle_duration) {
   if (options_.is_reported_later) prober_.enable_second_round();
 }
 
-Task<CheckOutcome> EraseVerdict::run_checks(CommandOutput& output) {
+Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
   const CheckOutcome outcome =
-      co_await check_upload(session_, prober_, location_, source_, options_, output);
+      co_await check_upload(job_, prober_, location_, source_, options_, evidence);
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
-  CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(location_.link));
-  co_return classify_source_error(co_await source_.check_unchanged(session_.get_loop()));
+  CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
+  co_return classify_source_error(co_await source_.check_unchanged(job_.get_loop()));
 }
 
-Task<CheckOutcome> EraseVerdict::check_source(CommandOutput& output) {
-  const CheckOutcome outcome = co_await run_checks(output);
+Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
+  const CheckOutcome outcome = co_await run_checks(evidence);
   if (!outcome.has_passed()) co_return co_await renew_verdict(outcome);
-  co_await publish_verdict(session_, catalog_, location_, source_, true);
+  co_await publish_verdict(job_, catalog_, location_, source_, true);
   // This comes last, because a camera or another program may have written to the source meanwhile.
   co_return co_await confirm_unchanged();
 }
 
-Task<CheckOutcome> EraseVerdict::confirm_holders(CommandOutput& output) {
+Task<CheckOutcome> EraseVerdict::confirm_holders(EraseEvidence& evidence) {
   prober_.start_second_round(options_.settle_duration);
-  const Result<TreeProbe> probe = co_await probe_tree(session_, prober_, location_);
+  const Result<TreeProbe> probe = co_await probe_tree(job_, prober_, location_);
   if (!probe) co_return co_await renew_verdict(std::unexpected(probe.error()));
-  output.json.update(format_counts(probe->chunks));
-  co_return co_await renew_verdict(CheckOutcome::from_finding(check_replicated(session_, *probe)));
+  evidence.probe = keep_damaged_files(*probe);
+  co_return co_await renew_verdict(CheckOutcome::from_finding(check_replicated(job_, *probe)));
 }
 
 Task<CheckOutcome> EraseVerdict::confirm_unchanged() {
-  const Result<> result = co_await source_.check_unchanged(session_.get_loop());
+  const Result<> result = co_await source_.check_unchanged(job_.get_loop());
   co_return co_await renew_verdict(classify_source_error(result));
 }
 
 Task<CheckOutcome> EraseVerdict::renew_verdict(CheckOutcome outcome) {
-  if (!outcome.has_passed())
-    co_await publish_verdict(session_, catalog_, location_, source_, false);
+  if (!outcome.has_passed()) co_await publish_verdict(job_, catalog_, location_, source_, false);
   co_return outcome;
-}
-
-std::string format_verdict_line(bool is_safe, const SourceSnapshot& source) {
-  return fmt::format("{}: '{}' ({})\n", is_safe ? "SAFE TO ERASE" : "NOT SAFE TO ERASE",
-                     escape_text(source.get_root().string()), describe_source(source));
 }
 
 }  // namespace larkspur

@@ -4,13 +4,13 @@
 #include "archive/source.hpp"
 #include "catalog/catalog.hpp"
 #include "mhl/tree_records.hpp"
-#include "verify/chunk_prober.hpp"
+#include "verify/tree_probe.hpp"
 
 // Whether a source may be erased because an upload has all of it.
 namespace larkspur {
 
 // Omits the home, which the command itself changes.
-Task<Result<SourceSnapshot>> scan_source_tree(Session& session, std::string path,
+Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
                                               std::vector<std::string> excluded);
 
 // Fails if a read of `source` may come from a cache instead of its device.
@@ -23,12 +23,15 @@ Result<> check_self_contained(const SourceSnapshot& source);
 
 // Returns, for example, "312 files, 61.0 GiB".
 std::string describe_source(const SourceSnapshot& source);
-// Adds the number of files, and the paths that no upload of `source` contains.
-void report_source(const SourceSnapshot& source, CommandOutput& output);
-void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output);
-void report_findings(const CheckFindings& findings, CommandOutput& output);
 // Requires at least one path, which is relative to `root`.
 Error describe_unchecked(const FailureList& unchecked, const std::filesystem::path& root);
+
+// What the checks of a source have found. A member is absent unless its check has ended.
+struct EraseEvidence {
+  std::optional<CheckFindings> findings;
+  std::optional<mhl::MatchCounts> mhl_counts;  // Also absent if the source has no MHL list.
+  std::optional<TreeProbe> probe;              // Of its files, only the damaged ones.
+};
 
 // The verdict on one source. Each step records it in the catalog. The arguments must outlive it.
 class EraseVerdict {
@@ -36,7 +39,7 @@ class EraseVerdict {
   struct Options {
     bool trusts_cache = false;
     // See ChunkProber.
-    bool lists_chunks = false;
+    ProbeCallback on_probed{};
     Duration settle_duration{};
     // Prepares for confirm_holders.
     bool is_reported_later = false;
@@ -44,29 +47,27 @@ class EraseVerdict {
     std::function<Task<LinkPath>(CheckResult comparison)> on_compared{};
   };
 
-  EraseVerdict(Session& session, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
+  EraseVerdict(Job& job, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
                Options options);
 
-  // Rereads the source, and passes only if it is safe to erase. Adds the evidence to `output`.
-  Task<CheckOutcome> check_source(CommandOutput& output);
+  // Rereads the source, and passes only if it is safe to erase. Fills `evidence` as it proceeds.
+  Task<CheckOutcome> check_source(EraseEvidence& evidence);
   // These two renew a verdict of check_source that has aged: they challenge all holders again, and
   // scan the source again.
-  Task<CheckOutcome> confirm_holders(CommandOutput& output);
+  Task<CheckOutcome> confirm_holders(EraseEvidence& evidence);
   Task<CheckOutcome> confirm_unchanged();
 
  private:
-  Task<CheckOutcome> run_checks(CommandOutput& output);
+  Task<CheckOutcome> run_checks(EraseEvidence& evidence);
   // Withdraws the recorded verdict unless `outcome` has passed.
   Task<CheckOutcome> renew_verdict(CheckOutcome outcome);
 
-  Session& session_;
+  Job& job_;
   Catalog& catalog_;
   LinkPath location_;
   const SourceSnapshot& source_;
   Options options_;
   ChunkProber prober_;
 };
-
-std::string format_verdict_line(bool is_safe, const SourceSnapshot& source);
 
 }  // namespace larkspur

@@ -4,7 +4,6 @@
 
 #include "archive/chunk_list.hpp"
 #include "core/units.hpp"
-#include "session/path_output.hpp"
 
 namespace larkspur {
 namespace {
@@ -96,7 +95,7 @@ Result<> TreeProbe::check_complete() const {
       chunks.missing_count, format_count(chunks.checked_count, "chunk"));
 }
 
-Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPath location,
+Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options) {
   TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};
   std::vector<std::vector<ChunkAddress>> file_addresses;
@@ -119,10 +118,9 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
   // A failed fetch may be an outage. Only the holders' answers show that the manifest is damaged.
   ChunkList list;
   for (int listing_count = 1;; ++listing_count) {
-    CO_ASSIGN_OR_RETURN(list,
-                        co_await list_chunks(session.get_loop(), session, location, add_file));
+    CO_ASSIGN_OR_RETURN(list, co_await list_chunks(job.get_loop(), job, location, add_file));
     if (!list.manifest_error) break;
-    if (options.shows_progress) session.get_progress().start_phase("probing");
+    if (options.shows_progress) job.get_progress().start_phase("probing");
     CO_ASSIGN_OR_RETURN(const bool has_returned, co_await has_returned_chunk(prober, list));
     if (!has_returned) break;
     if (listing_count == kMaxListingCount) co_return std::unexpected(*list.manifest_error);
@@ -133,10 +131,10 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
   std::vector<ChunkAddress> sample;
   std::ranges::sample(list.addresses, std::back_inserter(sample),
                       static_cast<int64_t>(options.sample_size.value_or(list.addresses.size())),
-                      std::mt19937_64(std::random_device()()));
+                      std::mt19937_64(job.get_random()()));
   if (options.shows_progress) {
-    session.get_progress().start_phase("probing", sample.size(), ProgressUnit::kChunks);
-    session.get_progress().add_completed(prober.get_summary().chunk_count);
+    job.get_progress().start_phase("probing", sample.size(), ProgressUnit::kChunks);
+    job.get_progress().add_completed(prober.get_summary().chunk_count);
     prober.enable_progress();
   }
   for (const ChunkAddress& address : sample) co_await prober.start_probe(address, {});
@@ -152,56 +150,6 @@ Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPa
     count_results(prober, file_addresses[index], probe.files[index].chunks);
   }
   co_return probe;
-}
-
-Json format_counts(const ChunkCounts& counts) {
-  return {{"result", counts.get_result()},
-          {"chunk_count", counts.chunk_count},
-          {"checked_chunk_count", counts.checked_count},
-          {"under_replicated_count", counts.under_replicated_count},
-          {"missing_count", counts.missing_count},
-          {"min_copy_count", counts.min_copy_count ? Json(*counts.min_copy_count) : Json()}};
-}
-
-Json format_file(const ProbedFile& file) {
-  Json item;
-  set_name_member(item, "path", file.get_shown_path());
-  item["bytes"] = file.size;
-  item.update(format_counts(file.chunks));
-  return item;
-}
-
-std::string describe_damaged_files(const TreeProbe& probe, const std::string& path_prefix) {
-  std::string text;
-  for (const ProbedFile& file : probe.files) {
-    if (!file.chunks.is_damaged()) continue;
-    text +=
-        fmt::format("DAMAGED: '{}' lacks {}\n", escape_text(path_prefix + file.get_shown_path()),
-                    file.chunks.is_complete ? format_count(file.chunks.missing_count, "chunk")
-                                            : "a part of its manifest");
-  }
-  return text;
-}
-
-std::string describe_counts(const ChunkCounts& counts) {
-  const std::string sample =
-      counts.checked_count < counts.chunk_count ? fmt::format("{} of ", counts.checked_count) : "";
-  return fmt::format("Checked {}{}: {} under-replicated, {} missing.\n", sample,
-                     format_count(counts.chunk_count, "chunk"), counts.under_replicated_count,
-                     counts.missing_count);
-}
-
-void report_probe(const TreeProbe& probe, CommandOutput& output) {
-  const ProbeSummary& summary = probe.summary;
-  output.json.update(format_counts(probe.chunks));
-  output.json.update({{"repair_backlog_bytes", summary.repair_backlog_bytes},
-                      {"repair_estimate_s", to_seconds(summary.repair_duration)}});
-  output.text += describe_damaged_files(probe, "") + describe_counts(probe.chunks);
-  if (summary.under_replicated_count > 0 && summary.repair_duration > 0s) {
-    output.text += fmt::format("The busiest holder has {} left to repair, in about {}.\n",
-                               format_size(summary.repair_backlog_bytes),
-                               format_duration(summary.repair_duration));
-  }
 }
 
 }  // namespace larkspur

@@ -47,15 +47,7 @@ struct TreeProbeOptions {
 };
 
 // Probes those chunks of `location` that `prober` has not seen yet.
-Task<Result<TreeProbe>> probe_tree(Session& session, ChunkProber& prober, LinkPath location,
+Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options = {});
-
-Json format_counts(const ChunkCounts& counts);
-Json format_file(const ProbedFile& file);
-// Returns one line for each file with a missing chunk, whose path follows `path_prefix`.
-std::string describe_damaged_files(const TreeProbe& probe, const std::string& path_prefix);
-std::string describe_counts(const ChunkCounts& counts);
-// Adds the totals, and names the damaged files.
-void report_probe(const TreeProbe& probe, CommandOutput& output);
 
 }  // namespace larkspur

@@ -1,7 +1,6 @@
 #include "verify/verdict_log.hpp"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "archive/same_content.hpp"
 #include "core/async.hpp"
@@ -41,9 +40,9 @@ bool merge_verdict(const wire::Verdict& previous, wire::Verdict& verdict, bool i
 }
 
 // Returns the latest verdict of the catalog or of this home that applies to `upload`.
-Task<Result<wire::Verdict>> find_verdict(Session& session, const CatalogIndex& index,
+Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
                                          const wire::CatalogEntry& upload) {
-  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(session.get_state()));
+  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(job.get_state()));
   wire::Verdict latest = upload.verdict();
   for (const auto& [link, verdict] : verdicts) {
     const auto successor = index.find_link(link);
@@ -57,48 +56,47 @@ Task<Result<wire::Verdict>> find_verdict(Session& session, const CatalogIndex& i
 }
 
 // Also true if the path now leads to another copy of a card, or to none.
-Task<Result<bool>> has_grown(Session& session, const LinkPath& location,
-                             const wire::CatalogEntry& upload) {
+Task<Result<bool>> has_grown(Job& job, const LinkPath& location, const wire::CatalogEntry& upload) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
   if (link == location.link) co_return false;
-  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await session.get_reader().open_entry(location));
-  const Result<Entry> later = co_await session.get_reader().open_entry({link, location.path});
+  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await job.get_reader().open_entry(location));
+  const Result<Entry> later = co_await job.get_reader().open_entry({link, location.path});
   if (!later && later.error().code == ErrorCode::kNotFound) co_return true;
   if (!later) co_return std::unexpected(later.error());
   CO_ASSIGN_OR_RETURN(const bool is_same,
-                      co_await has_same_content(session.get_reader(), earlier, *later));
+                      co_await has_same_content(job.get_reader(), earlier, *later));
   co_return !is_same;
 }
 
-void store_verdict(Session& session, const std::string& link, const wire::Verdict& verdict) {
-  session.get_state().submit_mutation(
+void store_verdict(Job& job, const std::string& link, const wire::Verdict& verdict) {
+  job.get_state().submit_mutation(
       [link, bytes = verdict.SerializeAsString()](sqlite::Database& database) {
         return database.execute("INSERT OR REPLACE INTO verdicts VALUES (?, ?)",
                                 {link, sqlite::Blob{bytes}});
       });
 }
 
-Task<Result<>> apply_verdict(Session& session, Catalog& catalog, LinkPath location,
-                             wire::Verdict verdict, bool is_sampled) {
+Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire::Verdict verdict,
+                             bool is_sampled) {
   const auto upload = catalog.get_index().find_link(location.link.to_text());
   if (!upload) co_return {};
   CO_ASSIGN_OR_RETURN(const wire::Verdict previous,
-                      co_await find_verdict(session, catalog.get_index(), *upload));
+                      co_await find_verdict(job, catalog.get_index(), *upload));
   if (is_good(verdict) || verdict.result() == "under_replicated") {
-    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await has_grown(session, location, *upload));
+    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await has_grown(job, location, *upload));
     if (is_outdated) co_return {};
   }
   if (!merge_verdict(previous, verdict, is_sampled)) co_return {};
   // The later time decides, also between computers whose clocks differ.
   const bool is_same = verdict.result() == previous.result() && verdict.path() == previous.path();
-  verdict.set_unix_time_s(std::max(to_unix_seconds(session.get_loop().get_unix_time()),
+  verdict.set_unix_time_s(std::max(to_unix_seconds(job.get_loop().get_unix_time()),
                                    previous.unix_time_s() + (is_same ? 0 : 1)));
-  store_verdict(session, upload->link(), verdict);
+  store_verdict(job, upload->link(), verdict);
   const bool concerns_damage =
       verdict.result() == "damaged" || upload->verdict().result() == "damaged";
   if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
   // A new entry for a link that a missing record has replaced would list that link again.
-  if (catalog.get_unreadable_count() > 0) CO_RETURN_IF_ERROR(catalog.check_listing());
+  CO_RETURN_IF_ERROR(catalog.check_listing());
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != upload->link() && is_good(verdict)) {
       return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());
@@ -106,36 +104,37 @@ Task<Result<>> apply_verdict(Session& session, Catalog& catalog, LinkPath locati
     *entry.mutable_verdict() = verdict;
     return {};
   };
-  co_return co_await catalog.modify_upload(upload->link(), set_verdict);
+  co_return co_await catalog.modify_upload(job, upload->link(), set_verdict);
 }
 
 }  // namespace
 
-Task<> record_verdict(Session& session, Catalog& catalog, LinkPath location, std::string result,
+Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
                       uint64_t skipped_count, bool is_sampled) {
   wire::Verdict verdict;
   verdict.set_result(result);
   verdict.set_skipped_count(skipped_count);
   verdict.set_path(location.path.substr(0, kMaxPathSize));
   const Result<> outcome = co_await run_with_timeout(
-      session.get_loop(), kVerdictRecordTimeout,
-      apply_verdict(session, catalog, std::move(location), std::move(verdict), is_sampled));
+      job.get_loop(), kVerdictRecordTimeout,
+      apply_verdict(job, catalog, std::move(location), std::move(verdict), is_sampled));
   if (!outcome)
-    spdlog::warn("`ls` on other computers will not show this verdict: {}", outcome.error().message);
+    job.log_warning("`ls` on other computers will not show this verdict: {}",
+                    outcome.error().message);
 }
 
-Task<> record_probe_verdict(Session& session, Catalog& catalog, LinkPath location,
+Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location,
                             const ChunkCounts& chunks) {
-  return record_verdict(session, catalog, std::move(location), std::string(chunks.get_result()), 0,
+  return record_verdict(job, catalog, std::move(location), std::string(chunks.get_result()), 0,
                         chunks.checked_count < chunks.chunk_count);
 }
 
-Task<> record_probe_verdict(Session& session, LinkPath location, ChunkCounts chunks) {
-  if (!session.has_account()) co_return;
-  Result<Catalog> catalog = co_await Catalog::open_for_listing(session);
-  if (catalog)
-    co_return co_await record_probe_verdict(session, *catalog, std::move(location), chunks);
-  spdlog::warn("`ls` will not show this verdict: {}", catalog.error().message);
+Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location,
+                                 ChunkCounts chunks) {
+  if (catalog == nullptr) co_return;
+  const Result<CatalogStatus> status = co_await catalog->synchronize_for_listing(job);
+  if (status) co_return co_await record_probe_verdict(job, *catalog, std::move(location), chunks);
+  job.log_warning("`ls` will not show this verdict: {}", status.error().message);
 }
 
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state) {

@@ -14,12 +14,12 @@ namespace larkspur {
 // Sets the verdict that `ls` shows for the upload of `location`, if it is listed. A good `result`
 // counts only if that part has not grown since its link. "damaged" stays until a result that is not
 // sampled covers its path, and like a verdict on a source it is also recorded in the catalog.
-Task<> record_verdict(Session& session, Catalog& catalog, LinkPath location, std::string result,
+Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
                       uint64_t skipped_count = 0, bool is_sampled = false);
-Task<> record_probe_verdict(Session& session, Catalog& catalog, LinkPath location,
+Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location,
                             const ChunkCounts& chunks);
-// As above, if the session has an account.
-Task<> record_probe_verdict(Session& session, LinkPath location, ChunkCounts chunks);
+// Synchronizes the catalog first. Does nothing if `catalog` is null.
+Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location, ChunkCounts chunks);
 // By link.
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state);
 

@@ -54,11 +54,11 @@ Task<Result<>> VerificationReport::add_upload(std::string name, const TreeProbe&
     fingerprints.push_back(file.fingerprint);
   }
   FileHashes hashes;
-  if (session_.has_account()) {
+  if (job_.get_session().has_secret()) {
     CO_ASSIGN_OR_RETURN(hashes,
-                        co_await read_file_hashes(session_.get_state(), std::move(fingerprints)));
+                        co_await read_file_hashes(job_.get_state(), std::move(fingerprints)));
   }
-  const std::string prefix = format_utc_time(to_unix_seconds(session_.get_loop().get_unix_time())) +
+  const std::string prefix = format_utc_time(to_unix_seconds(job_.get_loop().get_unix_time())) +
                              "," + format_text_field(name);
   std::string& rows = rows_[name];
   rows += fmt::format("{},,{},,\r\n", prefix, format_count_fields(size, probe.chunks));

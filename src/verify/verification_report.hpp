@@ -8,8 +8,8 @@ namespace larkspur {
 // its files. It has no link or key. Without a path, the methods do nothing.
 class VerificationReport {
  public:
-  VerificationReport(Session& session, std::optional<std::filesystem::path> path)
-      : session_(session), path_(std::move(path)) {}
+  VerificationReport(Job& job, std::optional<std::filesystem::path> path)
+      : job_(job), path_(std::move(path)) {}
 
   // Fails if the path's directory is absent, or if it names any file but an earlier report.
   Result<> check_path() const;
@@ -17,7 +17,7 @@ class VerificationReport {
   Result<> write_file() const;
 
  private:
-  Session& session_;
+  Job& job_;
   std::optional<std::filesystem::path> path_;
   std::map<std::string, std::string> rows_;  // By the name of their upload.
 };

@@ -19,13 +19,19 @@ class ClusterTest : public testing::Test {
  protected:
   using Chunks = std::vector<UploadedChunk>;
 
-  Result<Chunks> try_upload(ClientProcess& process, const TestFile& file) {
-    return world.run_task(upload_file(process.context.loop, process.client, file, variants));
+  static SaveOptions make_save_options(Budget budget) {
+    return {.budget = std::make_shared<Budget>(budget)};
+  }
+
+  Result<Chunks> try_upload(ClientProcess& process, const TestFile& file,
+                            const SaveOptions& options = {}) {
+    return world.run_task(
+        upload_file(process.context.loop, process.client, file, variants, options));
   }
 
   // Fails the test and returns no chunks if the upload fails.
-  Chunks upload(ClientProcess& process, const TestFile& file) {
-    Result<Chunks> chunks = try_upload(process, file);
+  Chunks upload(ClientProcess& process, const TestFile& file, const SaveOptions& options = {}) {
+    Result<Chunks> chunks = try_upload(process, file, options);
     if (chunks) return *std::move(chunks);
     ADD_FAILURE() << get_error_name(chunks.error().code) << ": " << chunks.error().message;
     return {};

@@ -10,6 +10,7 @@ struct Upload {
   Client& client;
   TestFile file;
   VariantChoices& variants;
+  SaveOptions options;
   std::vector<UploadedChunk> chunks;
   std::optional<Error> error;
 };
@@ -17,8 +18,8 @@ struct Upload {
 Task<> upload_chunk(Upload& upload, size_t index, Semaphore::Permit /*permit*/) {
   if (upload.error) co_return;
   const Payload payload = upload.file.make_payload(index);
-  Result<SavedChunk> saved =
-      co_await upload.client.save_chunk(compute_chunk_address(payload.get_bytes()), payload);
+  Result<SavedChunk> saved = co_await upload.client.save_chunk(
+      compute_chunk_address(payload.get_bytes()), payload, upload.options);
   if (saved) {
     if (saved->reference.variant > 0) upload.variants[index] = saved->reference.variant;
     upload.chunks[index] = {saved->reference.address, *std::move(saved)};
@@ -42,8 +43,11 @@ Payload TestFile::make_payload(size_t chunk_index, uint8_t variant) const {
 }
 
 Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& client, TestFile file,
-                                                     VariantChoices& variants) {
-  Upload upload{client, file, variants, std::vector<UploadedChunk>(file.chunk_count), std::nullopt};
+                                                     VariantChoices& variants,
+                                                     SaveOptions options) {
+  Upload upload{
+      client,      file, variants, std::move(options), std::vector<UploadedChunk>(file.chunk_count),
+      std::nullopt};
   TaskScope saves(loop);
   Semaphore::Permit input = client.announce_input();
   for (size_t index = 0; index < file.chunk_count && !upload.error; ++index) {

@@ -5,7 +5,8 @@
 
 #include "client/client.hpp"
 
-// Drives a Client over a whole synthetic file, as the command line does over a real one.
+// Drives a Client over size-only chunks, so that a test of links or payments can move gigabytes
+// without encrypting them. Tests of trees and catalogs use Account.
 namespace larkspur::sim {
 
 struct TestFile {
@@ -26,7 +27,8 @@ using VariantChoices = std::map<size_t, int>;
 
 // Returns the chunks in file order, or the first error.
 Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& client, TestFile file,
-                                                     VariantChoices& variants);
+                                                     VariantChoices& variants,
+                                                     SaveOptions options = {});
 
 // Consumes the chunks in file order, with a bounded read-ahead. Returns the first error.
 Task<Result<>> download_file(EventLoop& loop, Client& client, std::vector<ChunkAddress> addresses);

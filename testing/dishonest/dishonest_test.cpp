@@ -49,8 +49,8 @@ INSTANTIATE_TEST_SUITE_P(Behaviors, OneDishonestNodeTest,
 
 TEST_F(DishonestTest, TwoExtremeQuotersAndAMissingQuoteMoveNoPrice) {
   add_nodes(6, {Behavior::kExtremeQuotes, Behavior::kExtremeQuotes, Behavior::kRefusedQuotes});
-  expect_honest_prices_paid_once(
-      upload(*cluster.start_client(user, {.max_price = {{1000}}}), {"file", 500}));
+  expect_honest_prices_paid_once(upload(*cluster.start_client(user), {"file", 500},
+                                        make_save_options({.max_price = {{1000}}})));
 }
 
 TEST_F(DishonestTest, AnUploadCompletesWhileFivePercentOfTheNodesRefuseQuotes) {

@@ -3,8 +3,8 @@
 
 #include <ranges>
 
+#include "catalog/catalog_index.hpp"
 #include "fuzz_target.hpp"
-#include "home/catalog_index.hpp"
 #include "protocol/signing.hpp"
 
 namespace larkspur::fuzz {

@@ -1,5 +1,5 @@
 larkspur_add_module(client_app
-  PUBLIC larkspur_cli larkspur_gateway larkspur_upload larkspur_verify)
+  PUBLIC larkspur_cli larkspur_gateway larkspur_sdk)
 larkspur_add_program(larkspur client_app)
 
 if(LINUX)

@@ -20,26 +20,26 @@ Result<std::string> parse_nonempty_text(std::string_view text) {
 
 void CommandBuilder::add_global_options() {
   root_
-      .add_option("--home", options_.home,
+      .add_option("--home", options_.account.home,
                   "The directory of the secret, catalog and receipts (default: "
                   "~/.local/share/larkspur on Linux)")
       ->envname("LARKSPUR_HOME")
       ->type_name("DIR");
   root_
-      .add_option("--network", options_.network_file,
+      .add_option("--network", options_.account.network_file,
                   "The network file; with it, reading a link needs no home")
       ->type_name("FILE");
-  add_parsed_option(root_, "--bind-address", options_.bind_address, parse_ip_address,
+  add_parsed_option(root_, "--bind-address", options_.sockets.bind_address, parse_ip_address,
                     "The source address of connections")
       ->type_name("IP");
-  const auto set_proxy = [this](const std::string& url) { options_.proxy_url = url; };
+  const auto set_proxy = [this](const std::string& url) { options_.sockets.proxy_url = url; };
   root_
       .add_option_function<std::string>(
           "--proxy", set_proxy,
           "An http://, socks5:// or socks5h:// proxy; '' for none (default: ALL_PROXY)")
       ->type_name("URL");
   root_
-      .add_option("--nat-entries", options_.nat_entry_count,
+      .add_option("--nat-entries", options_.sockets.nat_entry_count,
                   "The most connections to open in any 2 minutes; beyond that, connected "
                   "nodes relay the requests")
       ->check(CLI::Range(kMinNatEntryCount, kMaxNatEntryCount))
@@ -52,14 +52,14 @@ void CommandBuilder::add_global_options() {
 
 Result<CommandOutput> CommandBuilder::run_server(Access access, Duration default_retry_duration,
                                                  const Command& command) const {
-  SessionOptions options = get_session_options();
-  options.retry_duration = options.retry_duration.value_or(default_retry_duration);
+  CommandOptions options = get_command_options();
+  options.account.retry_duration = options.account.retry_duration.value_or(default_retry_duration);
   options.is_server = true;
-  return run_command(options, access, command, StopSignal::kSucceeds);
+  return run_command(options, access, command);
 }
 
-SessionOptions CommandBuilder::get_session_options() const {
-  SessionOptions options = options_;
+CommandOptions CommandBuilder::get_command_options() const {
+  CommandOptions options = options_;
   options.is_json = program_.is_json();
   if (progress_ == "json") options.progress_mode = ProgressMode::kJson;
   if (progress_ == "text") {
@@ -95,12 +95,12 @@ void CommandBuilder::add_spending_options(CLI::App& command) {
 }
 
 void CommandBuilder::add_retry_option(CLI::App& command) {
-  add_duration_option(command, "--retry-for", options_.retry_duration,
+  add_duration_option(command, "--retry-for", options_.account.retry_duration,
                       "How long to keep trying without progress (default: 5m once connected)");
 }
 
 void CommandBuilder::add_transfer_options(CLI::App& command) {
-  add_parsed_option(command, "--bwlimit", options_.bandwidth_limit, parse_rate_limit,
+  add_parsed_option(command, "--bwlimit", options_.sockets.bandwidth_limit, parse_rate_limit,
                     "The highest rate in each direction; 30M is 30 MiB/s")
       ->type_name("RATE");
   add_retry_option(command);

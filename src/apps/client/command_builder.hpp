@@ -17,17 +17,17 @@ class CommandBuilder : public std::enable_shared_from_this<CommandBuilder> {
 
  protected:
   CLI::App& get_root() { return root_; }
-  SessionOptions& get_options() { return options_; }
+  AccountOptions& get_options() { return options_.account; }
 
   template <typename Function, typename... Arguments>
   Result<CommandOutput> run(Access access, Function function, const Arguments&... arguments) const {
-    return run_command(get_session_options(), access,
-                       [&](Session& session) { return function(session, arguments...); });
+    return run_command(get_command_options(), access,
+                       [&](CommandContext& context) { return function(context, arguments...); });
   }
   // A player is better served by an error than by a read that stalls for long.
   Result<CommandOutput> run_server(Access access, Duration default_retry_duration,
                                    const Command& command) const;
-  SessionOptions get_session_options() const;
+  CommandOptions get_command_options() const;
   CLI::App& add_group(const std::string& name, const std::string& description,
                       const std::string& example_command);
   CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description,
@@ -39,7 +39,7 @@ class CommandBuilder : public std::enable_shared_from_this<CommandBuilder> {
  private:
   Program& program_;
   CLI::App& root_;
-  SessionOptions options_;
+  CommandOptions options_;
   std::string progress_ = "text";
 };
 

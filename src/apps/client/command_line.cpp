@@ -15,7 +15,6 @@
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
 #include "apps/client/verify.hpp"
-#include "catalog/location.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -94,7 +93,7 @@ class CommandLine : public CommandBuilder {
                                "/media/CARD_A /media/CARD_B --into Film/Day02 --verify",
                                [this] { return run_put_command(); });
     put.add_option("PATH", put_.paths, "What to save; - is standard input")->required();
-    put.add_flag("--stdin-from-command", put_.runs_command,
+    put.add_flag("--stdin-from-command", runs_command_,
                  "Run the words after -- as a command, and save its output only if it succeeds");
     add_parsed_option(put, "--name", put_.name, parse_name,
                       "The name in the catalog, and the file name of standard input")
@@ -230,8 +229,9 @@ class CommandLine : public CommandBuilder {
     CLI::App& gateway = add_action(
         get_root(), "gateway", "Serve /LINK[/PATH] over HTTP to players, editors and browsers",
         "--listen 127.0.0.1:8080", [this] {
-          return run_server(Access::kReader, 20s,
-                            [&](Session& session) { return run_gateway(session, gateway_); });
+          return run_server(Access::kReader, 20s, [&](CommandContext& context) {
+            return run_gateway(context, gateway_);
+          });
         });
     add_endpoint_option(gateway, "--listen", gateway_.listen_address, "The address to listen on")
         ->default_str(gateway_.listen_address.to_text());
@@ -248,8 +248,9 @@ class CommandLine : public CommandBuilder {
     CLI::App& mount = add_link_action(
         "mount", "Show a link as a read-only file system, until Ctrl-C (Linux only)",
         "LINK ~/footage", [this] {
-          return run_server(choose_access(get_options(), link_), 2min,
-                            [&](Session& session) { return run_mount(session, link_, mount_); });
+          return run_server(
+              choose_access(get_options(), link_), 2min,
+              [&](CommandContext& context) { return run_mount(context, link_, mount_); });
         });
     mount.add_option("DIR", mount_.directory, "An empty or new directory")->required();
     mount.add_flag("--allow-other", mount_.allows_other_users,
@@ -261,12 +262,13 @@ class CommandLine : public CommandBuilder {
  private:
   Result<CommandOutput> run_put_command() {
     if (put_.project_path == "-") {
-      if (!put_.runs_command && std::ranges::count(put_.paths, "-") > 0) {
+      if (!runs_command_ && std::ranges::count(put_.paths, "-") > 0) {
         return make_error(ErrorCode::kInvalidArgument,
                           "--into - and the PATH - cannot both read standard input");
       }
       ASSIGN_OR_RETURN(put_.project_path, read_link_argument("-"));
     }
+    if (runs_command_) put_.command_line = std::exchange(put_.paths, {"-"});
     return run(Access::kAccount, run_put, put_);
   }
 
@@ -294,6 +296,7 @@ class CommandLine : public CommandBuilder {
   std::string recovery_key_file_;
   std::string kit_copy_;
   PutOptions put_;
+  bool runs_command_ = false;  // `put_.paths` is a command line.
   GatewayOptions gateway_;
   MountArguments mount_;
   std::string link_;
@@ -301,7 +304,7 @@ class CommandLine : public CommandBuilder {
   UploadState listed_state_ = UploadState::kListed;
   std::string pattern_;
   std::string new_name_;
-  GetOptions get_;
+  DownloadOptions get_;
   VerifyOptions verify_;
   bool accepts_lost_records_ = false;
   uint64_t offset_ = 0;

@@ -39,16 +39,16 @@ Result<std::string> check_hosts(std::vector<HostProbe> probes, bool is_ledger) {
 }
 
 // A host that has moved is no fault, if the network tells a client where it is.
-Task<Connectivity> check_current_network(Session& session, const TransportOptions& options) {
-  const NetworkConfig network = session.get_network();
-  Connectivity connectivity = co_await check_connectivity(session.get_loop(), network, options);
+Task<Connectivity> check_current_network(CommandContext& context) {
+  const NetworkConfig network = context.account.get_network();
+  Connectivity connectivity = co_await context.transports.check_connectivity(network);
   if (connectivity.failure_cause ||
       (check_hosts(connectivity.probes, true) && check_hosts(connectivity.probes, false))) {
     co_return connectivity;
   }
-  co_await session.refresh_network();
-  if (session.get_network().sequence == network.sequence) co_return connectivity;
-  co_return co_await check_connectivity(session.get_loop(), session.get_network(), options);
+  co_await context.account.refresh_network();
+  if (context.account.get_network().sequence == network.sequence) co_return connectivity;
+  co_return co_await context.transports.check_connectivity(context.account.get_network());
 }
 
 Result<> report_checks(const std::vector<Check>& checks, CommandOutput& output) {
@@ -65,18 +65,17 @@ Result<> report_checks(const std::vector<Check>& checks, CommandOutput& output) 
 
 }  // namespace
 
-Task<Result<>> run_doctor(Session& session) {
-  const SessionOptions& options = session.get_options();
+Task<Result<>> run_doctor(CommandContext& context) {
+  const AccountOptions& options = context.options.account;
   std::vector<Check> checks;
   // A reader with a network file needs no home.
   if (options.network_file.empty()) checks.push_back({"home", check_home(options.home)});
-  const TransportOptions probe_options = session.make_probe_options();
-  const auto [probes, failure_cause] = co_await check_current_network(session, probe_options);
+  const auto [probes, failure_cause] = co_await check_current_network(context);
   if (failure_cause) {
     checks.push_back(
         {"connection", make_error(ErrorCode::kNetworkUnreachable, "{}", *failure_cause)});
   } else {
-    const auto& proxy = probe_options.proxy;
+    const Proxy* proxy = context.transports.get_proxy();
     checks.push_back({"connection", std::ranges::any_of(probes, &HostProbe::is_proxied)
                                         ? "with the proxy " + proxy->get_settings().server.to_text()
                                         : "direct"});
@@ -84,7 +83,7 @@ Task<Result<>> run_doctor(Session& session) {
     checks.push_back({"nodes", check_hosts(probes, false)});
   }
   // Reported directly, because a returned error would be diagnosed a second time.
-  CommandOutput& output = session.get_report().get_output();
+  CommandOutput& output = context.report.get_output();
   if (const Result<> result = report_checks(checks, output); !result) {
     output.error = {result.error().code, escape_text(result.error().message)};
   }

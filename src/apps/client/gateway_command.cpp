@@ -8,19 +8,19 @@
 
 namespace larkspur::client_app {
 
-Task<Result<>> run_gateway(Session& session, GatewayOptions options) {
-  session.get_progress().stop();
-  gateway::RequestHandler handler(session.get_reader(), parse_untrimmed_link);
+Task<Result<>> run_gateway(CommandContext& context, GatewayOptions options) {
+  context.progress.stop();
+  gateway::RequestHandler handler(context.job.get_reader(), parse_untrimmed_link);
   CO_ASSIGN_OR_RETURN(const auto server,
-                      http::Server::create(session.get_loop(), handler,
+                      http::Server::create(context.loop, handler,
                                            {.endpoint = options.listen_address,
                                             .allowed_hosts = options.allowed_hosts,
                                             .allowed_hosts_setting = "--allow-host"}));
   const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
-  session.get_report().get_output().json = {{"url", url}};
+  context.report.get_output().json = {{"url", url}};
   spdlog::info("serving {}LINK[/PATH]", url);
-  TaskScope monitor(session.get_loop());
-  monitor.spawn(log_delay_causes(session));
+  TaskScope monitor(context.job.get_loop());
+  monitor.spawn(log_delay_causes(context.transports, context.job));
   co_await server->run_accept_loop();
   co_return {};
 }

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "session/session.hpp"
+#include "apps/client/command_context.hpp"
 
 namespace larkspur::client_app {
 
@@ -13,6 +13,6 @@ struct GatewayOptions {
 };
 
 // Serves until it is cancelled.
-Task<Result<>> run_gateway(Session& session, GatewayOptions options);
+Task<Result<>> run_gateway(CommandContext& context, GatewayOptions options);
 
 }  // namespace larkspur::client_app

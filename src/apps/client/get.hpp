@@ -2,19 +2,11 @@
 
 #include <string>
 
-#include "session/session.hpp"
+#include "apps/client/command_context.hpp"
 
 namespace larkspur::client_app {
 
-struct GetOptions {
-  std::string output_path;
-  bool is_update = false;
-  std::vector<std::string> included;
-  bool writes_mhl = false;
-  bool trusts_cache = false;
-};
-
 // `link` is an argument of resolve_location.
-Task<Result<>> run_get(Session& session, std::string link, GetOptions options);
+Task<Result<>> run_get(CommandContext& context, std::string link, DownloadOptions options);
 
 }  // namespace larkspur::client_app

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "session/session.hpp"
+#include "apps/client/command_context.hpp"
 
 namespace larkspur::client_app {
 
@@ -12,6 +12,6 @@ struct MountArguments {
 };
 
 // Serves `link` as a file system until that is unmounted or the Task is cancelled.
-Task<Result<>> run_mount(Session& session, std::string link, MountArguments arguments);
+Task<Result<>> run_mount(CommandContext& context, std::string link, MountArguments arguments);
 
 }  // namespace larkspur::client_app

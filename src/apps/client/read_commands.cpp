@@ -4,10 +4,9 @@
 
 #include <array>
 
+#include "apps/client/path_output.hpp"
 #include "archive/range_reader.hpp"
-#include "catalog/location.hpp"
 #include "core/units.hpp"
-#include "session/path_output.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -37,9 +36,9 @@ void add_tree_item(Report& report, const std::string& path, const Entry& entry) 
 
 }  // namespace
 
-Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
+Task<Result<>> run_cat(CommandContext& context, std::string link, uint64_t offset,
                        std::optional<uint64_t> length) {
-  CO_ASSIGN_OR_RETURN(const Entry file, co_await open_location(session, link));
+  CO_ASSIGN_OR_RETURN(const Entry file, co_await context.account.open_location(context.job, link));
   if (file.metadata.type != EntryType::kFile) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "'{}' is not a regular file; see `larkspur ls`", file.metadata.name);
@@ -50,32 +49,32 @@ Task<Result<>> run_cat(Session& session, std::string link, uint64_t offset,
                          offset, size);
   }
   const uint64_t count = std::min(length.value_or(size), size - offset);
-  session.get_report().get_output().json = nullptr;
-  session.get_progress().start_phase("fetching", count);
-  RangeReader range(session.get_reader(), file, offset, count);
+  context.report.get_output().json = nullptr;
+  context.job.get_progress().start_phase("fetching", count);
+  RangeReader range(context.job.get_reader(), file, offset, count);
   while (true) {
     CO_ASSIGN_OR_RETURN(const Payload bytes, co_await range.read_next(kMaxReadAhead));
     if (bytes.get_size() == 0) co_return {};
-    CO_RETURN_IF_ERROR(co_await run_offloaded(session.get_loop(), WorkKind::kBlockingIo, [bytes] {
-      return write_standard_output(bytes.get_bytes());
-    }));
-    session.get_progress().add_completed(bytes.get_size());
+    CO_RETURN_IF_ERROR(
+        co_await run_offloaded(context.job.get_loop(), WorkKind::kBlockingIo,
+                               [bytes] { return write_standard_output(bytes.get_bytes()); }));
+    context.job.get_progress().add_completed(bytes.get_size());
   }
 }
 
-Task<Result<>> run_share(Session& session, std::string link) {
-  CO_ASSIGN_OR_RETURN(const Entry entry, co_await open_location(session, link));
+Task<Result<>> run_share(CommandContext& context, std::string link) {
+  CO_ASSIGN_OR_RETURN(const Entry entry, co_await context.account.open_location(context.job, link));
   const std::string shared_link = Link{entry.record}.to_text();
-  session.get_report().get_output() = {{{"link", shared_link}}, shared_link};
+  context.report.get_output() = {{{"link", shared_link}}, shared_link};
   co_return {};
 }
 
-Task<Result<>> run_list_tree(Session& session, std::string link) {
-  CO_ASSIGN_OR_RETURN(const Entry root, co_await open_location(session, link));
-  Report& report = session.get_report();
-  session.get_progress().start_phase("listing");
+Task<Result<>> run_list_tree(CommandContext& context, std::string link) {
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await context.account.open_location(context.job, link));
+  Report& report = context.report;
+  context.job.get_progress().start_phase("listing");
   report.begin_list("entries");
-  TreeCursor cursor(session.get_reader(), root);
+  TreeCursor cursor(context.job.get_reader(), root);
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
     if (!item) co_return {};

@@ -2,14 +2,12 @@
 
 #include <string>
 
-#include "session/session.hpp"
+#include "apps/client/command_context.hpp"
 
 namespace larkspur::client_app {
 
-// Rebuilds the missing chunks of `link`, or with `repairs_all` of every upload, and stores them
-// again at no cost. A listed upload without parity gets it, and with it a new link.
-// `accepts_lost_records` requires `repairs_all`; see Catalog::accept_lost_records.
-Task<Result<>> run_repair(Session& session, std::optional<std::string> link, bool repairs_all,
-                          bool accepts_lost_records);
+// Repairs `link`, or with `repairs_all` every upload. Only then does `accepts_lost_records` apply.
+Task<Result<>> run_repair(CommandContext& context, std::optional<std::string> link,
+                          bool repairs_all, bool accepts_lost_records);
 
 }  // namespace larkspur::client_app

@@ -31,7 +31,6 @@ std::vector<Option> list_options(const wire::UploadOptions& stored) {
   for (const std::string& pattern : stored.excluded()) options.push_back({"--exclude", pattern});
   if (stored.should_verify()) options.push_back({"--verify"});
   if (stored.trusts_cache()) options.push_back({"--trust-cache"});
-  if (stored.has_stream_size()) options.push_back({"--size", std::to_string(stored.stream_size())});
   if (stored.has_max_price())
     options.push_back({"--max-price", std::to_string(stored.max_price())});
   if (stored.has_max_total())
@@ -42,7 +41,8 @@ std::vector<Option> list_options(const wire::UploadOptions& stored) {
 }  // namespace
 
 std::optional<std::vector<std::string>> list_resume_arguments(const UnfinishedUpload& upload) {
-  if (!upload.options || upload.source.starts_with(kRepairSourcePrefix)) return std::nullopt;
+  if (!upload.options || upload.source == "-" || upload.source.starts_with(kRepairSourcePrefix))
+    return std::nullopt;
   std::vector<std::string> arguments{"put", upload.source};
   for (const auto& [flag, value] : list_options(*upload.options)) {
     arguments.emplace_back(flag);
@@ -53,6 +53,7 @@ std::optional<std::vector<std::string>> list_resume_arguments(const UnfinishedUp
 
 std::string format_resume_hint(const UnfinishedUpload& upload) {
   if (upload.source.starts_with(kRepairSourcePrefix)) return upload.source;
+  if (upload.source == "-") return "repeat the command with the same input";
   if (!upload.options) {
     return fmt::format("repeat the command for {} with all its options, which were not recorded",
                        quote_argument(upload.source));

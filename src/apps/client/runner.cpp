@@ -14,7 +14,6 @@ namespace {
 // One thread encrypts and hashes about 600 MiB/s.
 constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
-constexpr Duration kSettlementTimeout = 3s;
 constexpr Duration kDeferredStopTimeout = 60s;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
@@ -23,51 +22,83 @@ size_t choose_compute_thread_count() {
                     kMaxComputeThreadCount);
 }
 
-Task<Result<>> wait_for_stop(Session& session, StopSignal stop_signal, int& number) {
-  AsioLoop& loop = session.get_loop();
-  number = co_await loop.wait_for_stop_signal();
-  if (stop_signal == StopSignal::kSucceeds) co_return {};
-  if (session.is_stop_deferred()) co_await sleep_for(loop, kDeferredStopTimeout);
-  // The report must include the payments that the ledger has made but not yet answered.
-  session.get_client().stop_payments();
-  co_await session.get_client().settle_payments(kSettlementTimeout);
-  co_return make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes",
-                       number);
+Result<std::optional<Amount>> parse_limit(std::string_view option,
+                                          const std::optional<std::string>& text,
+                                          const Currency& currency) {
+  if (!text) return std::nullopt;
+  const Result<Amount> amount = parse_amount(*text, currency);
+  if (amount) return *amount;
+  return make_error(ErrorCode::kInvalidArgument, "{}: {}", option, amount.error().message);
 }
 
-Task<Result<>> run_with_classification(Session& session, const Command& command) {
-  co_return co_await session.classify_outage(co_await command(session));
+Result<JobOptions> make_job_options(const CommandOptions& options, const Currency& currency,
+                                    ProgressReporter& progress) {
+  JobOptions job{.retry_duration = options.account.retry_duration, .is_server = options.is_server};
+  ASSIGN_OR_RETURN(job.max_price, parse_limit("--max-price", options.max_price, currency));
+  ASSIGN_OR_RETURN(job.max_total, parse_limit("--max-total", options.max_total, currency));
+  job.on_message = [&progress](spdlog::level::level_enum level, const std::string& text) {
+    progress.clear_line();
+    spdlog::log(level, text);
+  };
+  return job;
+}
+
+Task<Result<>> wait_for_stop(CommandContext& context, int& number) {
+  number = co_await context.loop.wait_for_stop_signal();
+  if (context.options.is_server) co_return {};
+  if (context.deferred_signal) co_await sleep_for(context.loop, kDeferredStopTimeout);
+  const auto failure =
+      make_error(ErrorCode::kInterrupted, "stopped by signal {}; the same command resumes", number);
+  co_await context.job.cancel(failure.error());
+  co_return failure;
+}
+
+Task<Result<>> run_with_classification(CommandContext& context, const Command& command) {
+  const Result<> result = co_await context.job.classify_outage(co_await command(context));
+  if (result || result.error().code != ErrorCode::kPermissionDenied ||
+      !context.account.is_secret_outdated()) {
+    co_return result;
+  }
+  co_return make_error(
+      ErrorCode::kBusy,
+      "another command has replaced the secret of this home; the same command resumes");
 }
 
 }  // namespace
 
-Result<CommandOutput> run_command(const SessionOptions& options, Access access,
-                                  const Command& command, StopSignal stop_signal) {
+Result<CommandOutput> run_command(const CommandOptions& options, Access access,
+                                  const Command& command) {
   AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
                  .blocking_io_thread_count = kBlockingIoThreadCount});
+  SystemRandom random;
   // It reports from here on, also while the files of the home are being opened.
-  Progress progress(loop, options.progress_mode);
-  ASSIGN_OR_RETURN(const auto session, Session::open(loop, progress, options, access));
-  Task<Result<>> task = run_with_classification(*session, command);
+  ProgressReporter progress(loop, options.progress_mode);
+  ASSIGN_OR_RETURN(const auto transports, SocketTransports::open(loop, options.sockets));
+  ASSIGN_OR_RETURN(const auto account, Account::open({loop, random, get_ed25519_scheme()},
+                                                     *transports, options.account, access));
+  ASSIGN_OR_RETURN(JobOptions job_options,
+                   make_job_options(options, account->get_network().parameters.currency, progress));
+  std::unique_ptr<Job> job = account->create_job(std::move(job_options));
+  progress.set_job(job.get());
+  CommandContext context{options, loop, *transports, *account, *job, progress};
+
+  Task<Result<>> task = run_with_classification(context, command);
   // A server idles until it is stopped, so it neither stalls nor may keep a laptop awake.
-  if (stop_signal != StopSignal::kSucceeds) {
+  if (!options.is_server) {
     platform::prevent_idle_sleep();
-    task = run_with_diagnosis(*session, std::move(task));
+    task = run_with_diagnosis(*transports, *job, std::move(task));
   }
   int signal_number = 0;
-  Result<> result = loop.run_task(
-      race(loop, wait_for_stop(*session, stop_signal, signal_number), std::move(task)));
-  if (!result && result.error().code == ErrorCode::kPermissionDenied &&
-      session->is_secret_outdated()) {
-    result = make_error(
-        ErrorCode::kBusy,
-        "another command has replaced the secret of this home; the same command resumes");
-  }
+  const Result<> result =
+      loop.run_task(race(loop, wait_for_stop(context, signal_number), std::move(task)));
   if (signal_number == 0 && (result || result.error().code != ErrorCode::kLedgerUnavailable))
-    loop.run_task(session->get_client().report_saved_chunks(kSettlementTimeout));
-  loop.run_task(session->close());
-  const int exit_status = session->get_report().finish(result);
-  if (exit_status == 0) session->run_success_handler();
+    loop.run_task(account->report_saved_chunks());
+  progress.set_job(nullptr);
+  job.reset();
+  loop.run_task(account->close());
+
+  const int exit_status = context.report.finish(result);
+  if (exit_status == 0) context.on_success_reported();
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
   std::_Exit(exit_status);

@@ -1,20 +1,14 @@
 #pragma once
 
-#include <functional>
-
-#include "session/session.hpp"
+#include "apps/client/command_context.hpp"
 
 namespace larkspur::client_app {
 
-using Command = std::function<Task<Result<>>(Session&)>;
-
-// What SIGINT and SIGTERM mean: a failure that can be resumed, or the normal end of a server.
-enum class StopSignal { kInterrupts, kSucceeds };
+using Command = std::function<Task<Result<>>(CommandContext&)>;
 
 // Runs `command` until it ends or a stop signal cancels it, prints its report and ends the process.
-// Returns only if the session cannot be opened.
-Result<CommandOutput> run_command(const SessionOptions& options, Access access,
-                                  const Command& command,
-                                  StopSignal stop_signal = StopSignal::kInterrupts);
+// That signal is the normal end of a server. Returns only if the command cannot start.
+Result<CommandOutput> run_command(const CommandOptions& options, Access access,
+                                  const Command& command);
 
 }  // namespace larkspur::client_app

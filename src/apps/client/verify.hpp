@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "session/session.hpp"
+#include "apps/client/command_context.hpp"
 
 namespace larkspur::client_app {
 
@@ -17,6 +17,6 @@ struct VerifyOptions {
 };
 
 // Fails if a chunk is missing. With a source, fails unless the source is safe to erase.
-Task<Result<>> run_verify(Session& session, VerifyOptions options);
+Task<Result<>> run_verify(CommandContext& context, VerifyOptions options);
 
 }  // namespace larkspur::client_app

@@ -2,7 +2,8 @@
 
 namespace larkspur::client_app {
 
-Task<Result<>> run_mount(Session& /*session*/, std::string /*link*/, MountArguments /*arguments*/) {
+Task<Result<>> run_mount(CommandContext& /*context*/, std::string /*link*/,
+                         MountArguments /*arguments*/) {
   co_return make_error(ErrorCode::kInvalidArgument,
                        "mount needs Linux; run `larkspur gateway` and mount its address as WebDAV");
 }

@@ -7,7 +7,7 @@
 
 #include "core/time.hpp"
 
-namespace larkspur {
+namespace larkspur::client_app {
 
 // Writes progress lines. If the caller's thread blocks, as in a system call on a stalled disk, a
 // thread of its own says so instead of leaving the user with silence.
@@ -37,4 +37,4 @@ class ProgressPrinter {
   std::jthread thread_;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::client_app

@@ -1,9 +1,9 @@
-#include "session/path_output.hpp"
+#include "apps/client/path_output.hpp"
 
 #include "core/bytes.hpp"
 #include "core/units.hpp"
 
-namespace larkspur {
+namespace larkspur::client_app {
 
 void set_name_member(Json& object, const std::string& key, std::string_view bytes) {
   object[key] = bytes;
@@ -32,4 +32,4 @@ Result<> check_no_failures(const FailureList& failures, std::string_view noun,
                     format_count(failures.count, noun), participle, first.message);
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::client_app

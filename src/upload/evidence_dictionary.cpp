@@ -1,4 +1,4 @@
-#include "home/evidence_dictionary.hpp"
+#include "upload/evidence_dictionary.hpp"
 
 #include <map>
 

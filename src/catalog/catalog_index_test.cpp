@@ -1,4 +1,4 @@
-#include "home/catalog_index.hpp"
+#include "catalog/catalog_index.hpp"
 
 #include <gmock/gmock.h>
 

@@ -3,9 +3,9 @@
 #include <string>
 
 #include "apps/cli/command_output.hpp"
-#include "session/progress.hpp"
+#include "apps/client/progress_reporter.hpp"
 
-namespace larkspur {
+namespace larkspur::client_app {
 
 // Blocks. If the reader has gone, as in `larkspur ls | head`, the process ends by SIGPIPE.
 Result<> write_standard_output(std::string_view bytes);
@@ -14,7 +14,7 @@ Result<> write_standard_output(std::string_view bytes);
 // items; the other members follow when the command ends, also if it fails.
 class Report {
  public:
-  Report(bool is_json, Progress& progress) : is_json_(is_json), progress_(progress) {}
+  Report(bool is_json, ProgressReporter& progress) : is_json_(is_json), progress_(progress) {}
 
   CommandOutput& get_output() { return output_; }
 
@@ -31,10 +31,10 @@ class Report {
 
   Result<> write_result_;
   bool is_json_;
-  Progress& progress_;
+  ProgressReporter& progress_;
   CommandOutput output_;
   bool has_list_ = false;
   bool has_item_ = false;
 };
 
-}  // namespace larkspur
+}  // namespace larkspur::client_app

@@ -1,10 +1,10 @@
-#include "session/report.hpp"
+#include "apps/client/report.hpp"
 
 #include "apps/cli/command_output.hpp"
 #include "core/utf8.hpp"
 #include "platform/process.hpp"
 
-namespace larkspur {
+namespace larkspur::client_app {
 
 Result<> write_standard_output(std::string_view bytes) {
   const auto written = platform::write_standard_stream(platform::StandardStream::kOutput, bytes);
@@ -44,4 +44,4 @@ int Report::finish(const Result<>& result) {
   return print_result(CommandOutput{.error = output_.error}, false);
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::client_app

@@ -1,10 +1,10 @@
-#include "home/upload_log.hpp"
+#include "upload/upload_log.hpp"
 
 #include <set>
 
 #include "core/file.hpp"
 #include "core/random.hpp"
-#include "home/evidence_dictionary.hpp"
+#include "upload/evidence_dictionary.hpp"
 
 namespace larkspur {
 namespace {
@@ -74,9 +74,9 @@ struct UploadLog::Run {
     ASSIGN_OR_RETURN(
         id, database.query_integer(
                 "INSERT INTO unfinished_uploads (source, name, unix_time_s, size, token, options)"
-                " VALUES (?, ?, ?, ?, random(), coalesce(?, x'')) RETURNING id",
+                " VALUES (?, ?, ?, ?, ?, coalesce(?, x'')) RETURNING id",
                 {Blob{upload.source}, Blob{upload.name}, upload.unix_time_s, upload.size,
-                 Blob{encode_options()}}));
+                 static_cast<int64_t>(tokens()), Blob{encode_options()}}));
     return *id;
   }
 
@@ -126,19 +126,20 @@ struct UploadLog::Run {
   // A stream's source has a zero byte and a random suffix, which make its row unique.
   UnfinishedUpload upload;
   bool is_file = false;
+  mutable SeededRandom tokens;  // Each new row gets another.
   // By id, for the other uploads of the same path or of at most this size: their chunk count when
   // this run began.
   std::map<int64_t, int64_t> similar_chunk_counts{};
 };
 
-Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, UnfinishedUpload upload,
-                                                bool is_file) {
-  if (upload.source == "-") upload.source += '\0' + SystemRandom().generate_bytes(8);
+Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
+                                                UnfinishedUpload upload, bool is_file) {
+  if (upload.source == "-") upload.source += '\0' + random.generate_bytes(8);
   co_await state.wait_for_commits();
   co_return co_await state.run_query(
-      [log = UploadLog(state), upload, is_file](Database& database) mutable {
+      [log = UploadLog(state), upload, is_file, seed = random()](Database& database) mutable {
         return database.run_transaction([&]() -> Result<UploadLog> {
-          const auto run = std::make_shared<Run>(upload, is_file);
+          const auto run = std::make_shared<Run>(upload, is_file, SeededRandom(seed));
           log.run_ = run;
           ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
           RETURN_IF_ERROR(database.execute(

@@ -1,7 +1,7 @@
-#include "home/state_owner.hpp"
+#include "catalog/state_owner.hpp"
 
+#include "catalog/catalog_index.hpp"
 #include "core/hash.hpp"
-#include "home/catalog_index.hpp"
 
 namespace larkspur {
 namespace {

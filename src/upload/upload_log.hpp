@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/types.hpp"
+#include "core/random.hpp"
 #include "home/state_database.hpp"
 #include "wire/home.pb.h"
 
@@ -31,8 +32,8 @@ struct UnfinishedUpload {
 class UploadLog {
  public:
   // With `is_file`, it replaces the idle uploads of its path, whatever their content.
-  static Task<Result<UploadLog>> begin_upload(StateDatabase& state, UnfinishedUpload upload,
-                                              bool is_file = false);
+  static Task<Result<UploadLog>> begin_upload(StateDatabase& state, Random& random,
+                                              UnfinishedUpload upload, bool is_file = false);
 
   // Returns the price of a chunk that an earlier run of this upload saved, unless the first run
   // began more than a day ago.

@@ -8,7 +8,7 @@
 #include "core/utf8.hpp"
 
 // Paths in the output of commands.
-namespace larkspur {
+namespace larkspur::client_app {
 
 // Sets `key` of `object`. If `bytes` is not UTF-8, also sets "<key>_hex" to the exact bytes.
 void set_name_member(Json& object, const std::string& key, std::string_view bytes);
@@ -20,4 +20,4 @@ void add_failures(CommandOutput& output, const std::string& noun, const FailureL
 Result<> check_no_failures(const FailureList& failures, std::string_view noun,
                            std::string_view participle);
 
-}  // namespace larkspur
+}  // namespace larkspur::client_app

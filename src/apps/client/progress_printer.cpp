@@ -1,4 +1,4 @@
-#include "session/progress_printer.hpp"
+#include "apps/client/progress_printer.hpp"
 
 #include <fmt/core.h>
 
@@ -6,7 +6,7 @@
 
 #include "apps/cli/standard_error.hpp"
 
-namespace larkspur {
+namespace larkspur::client_app {
 namespace {
 
 // A line that wraps cannot be redrawn, so the terminal is told to cut it at its right margin.
@@ -59,4 +59,4 @@ void ProgressPrinter::report_stalls(const std::stop_token& stop_token) {
   }
 }
 
-}  // namespace larkspur
+}  // namespace larkspur::client_app

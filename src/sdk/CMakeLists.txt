@@ -1,0 +1,1 @@
+larkspur_add_module(sdk PUBLIC larkspur_upload larkspur_verify TEST larkspur_cluster)

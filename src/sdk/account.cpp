@@ -1,0 +1,106 @@
+#include "sdk/account.hpp"
+
+#include "catalog/location.hpp"
+#include "catalog/state_owner.hpp"
+#include "core/check.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kReportTimeout = 3s;
+
+Result<NetworkConfig> load_network(const AccountOptions& options, const Home& home) {
+  ASSIGN_OR_RETURN(NetworkConfig network, home.read_network());
+  if (options.network_file.empty()) return network;
+  ASSIGN_OR_RETURN(NetworkConfig given, NetworkConfig::from_file(options.network_file));
+  if (given.id == network.id) return given;
+  return make_error(ErrorCode::kInvalidNetworkFile,
+                    "network file '{}' is for network {}, but the home belongs to network {}",
+                    options.network_file.string(), given.id.to_hex(), network.id.to_hex());
+}
+
+Result<SessionFiles> open_files(EventLoop& loop, const AccountOptions& options, Access access) {
+  SessionFiles files;
+  if (access == Access::kReader && !options.network_file.empty()) {
+    ASSIGN_OR_RETURN(files.network, NetworkConfig::from_file(options.network_file));
+    return files;
+  }
+  ASSIGN_OR_RETURN(files.home, Home::locate(options.home));
+  ASSIGN_OR_RETURN(files.network, load_network(options, *files.home));
+  files.stores_network = options.network_file.empty();
+  if (access == Access::kReader) return files;
+  ASSIGN_OR_RETURN(files.secrets, files.home->read_secrets());
+  ASSIGN_OR_RETURN(files.state, StateDatabase::open(loop, files.home->get_state_path(),
+                                                    std::bind_front(claim_state, *files.secrets)));
+  return files;
+}
+
+// The home learns of each payment request before the ledger does.
+void add_payment_hooks(StateDatabase& state, ClientOptions& options) {
+  using Addresses = std::vector<ChunkAddress>;
+  options.prepare_payments = [&state](const std::string& batch_id, const Addresses& addresses) {
+    return record_payment_batch(state, batch_id, addresses, false).wait_for_result();
+  };
+  options.on_payments_answered = [&state](const std::string& batch_id, const Addresses& addresses) {
+    record_payment_batch(state, batch_id, addresses, true);
+  };
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Account>> Account::open(Environment environment,
+                                               TransportFactory& transports, AccountOptions options,
+                                               Access access) {
+  ASSIGN_OR_RETURN(SessionFiles files, open_files(environment.loop, options, access));
+  ClientOptions client = transports.make_client_options();
+  client.retry_budget = limit_attempt_duration(client.retry_budget, options.retry_duration);
+  client.read_retry_budget =
+      limit_attempt_duration(client.read_retry_budget, options.retry_duration);
+  if (files.state) add_payment_hooks(*files.state, client);
+  ASSIGN_OR_RETURN(auto session,
+                   Session::open(environment, transports, std::move(files), std::move(client)));
+  return std::unique_ptr<Account>(new Account(transports, std::move(options), std::move(session)));
+}
+
+Account::Account(TransportFactory& transports, AccountOptions options,
+                 std::unique_ptr<Session> session)
+    : transports_(transports), options_(std::move(options)), session_(std::move(session)) {
+  if (session_->has_secret())
+    catalog_ = std::make_unique<Catalog>(session_->get_environment().loop, session_->get_secrets());
+}
+
+Task<> Account::report_saved_chunks() {
+  return session_->get_client().report_saved_chunks(kReportTimeout);
+}
+
+bool Account::is_secret_outdated() const {
+  if (!session_->has_secret() || has_changed_secret_) return false;
+  const RecoveryKit& used = session_->get_secrets();
+  const auto kit = get_home().read_secrets();
+  return kit && (kit->secret != used.secret || kit->other_secrets != used.other_secrets);
+}
+
+Catalog& Account::get_catalog() {
+  check_invariant(catalog_ != nullptr, "the Account was opened with Access::kAccount");
+  return *catalog_;
+}
+
+Task<Result<LinkPath>> Account::resolve_location(Job& job, std::string upload) {
+  return larkspur::resolve_location(job, catalog_.get(), std::move(upload));
+}
+
+Task<Result<Entry>> Account::open_location(Job& job, std::string upload) {
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(job, std::move(upload)));
+  co_return co_await job.get_reader().open_entry(std::move(location));
+}
+
+Task<Result<>> Account::run_with_current_secret(
+    Job& job, std::function<Task<Result<>>(Account&, Job&)> operation) {
+  has_changed_secret_ = true;
+  CO_ASSIGN_OR_RETURN(const auto account, open(session_->get_environment(), transports_, options_));
+  const Result<> result = co_await operation(*account, *account->create_job(job.get_options()));
+  co_await account->close();
+  co_return result;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,103 @@
+#include "sdk/listing.hpp"
+
+#include "catalog/location.hpp"
+#include "sdk/account.hpp"
+#include "verify/verdict_log.hpp"
+
+namespace larkspur {
+namespace {
+
+// A project's later link has all content of an earlier one, so a bad result still applies to it.
+void inherit_verdicts(const CatalogIndex& index, std::map<std::string, wire::Verdict>& verdicts) {
+  for (const auto& [link, verdict] : std::map(verdicts)) {
+    if (verdict.result() == "intact" || verdict.result() == "safe_to_erase") continue;
+    const auto upload = index.find_link(link);
+    if (!upload) continue;
+    wire::Verdict& latest = verdicts[upload->link()];
+    if (verdict.unix_time_s() > latest.unix_time_s()) latest = verdict;
+  }
+}
+
+// Returns the listed upload that `link` leads to, or else the unlisted one that has it.
+Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::string& link) {
+  if (auto upload = index.find_link(link)) return std::move(*upload);
+  if (auto upload = index.find_entry(link)) return std::move(*upload);
+  return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
+}
+
+Task<Result<wire::CatalogEntry>> resolve_upload(Job& job, Catalog& catalog, std::string text) {
+  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+  // A new entry for a link that a missing record has replaced would list that link again.
+  CO_RETURN_IF_ERROR(catalog.check_listing());
+  CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));
+  if (!split_path(location.path).empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the catalog lists whole uploads, so their path '{}' cannot be changed",
+                         location.path);
+  }
+  co_return find_upload(catalog.get_index(), location.link.to_text());
+}
+
+Task<Catalog::Change> compute_renamed_entry(const CatalogIndex& index, const std::string& link,
+                                            const std::string& new_name) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, find_upload(index, link));
+  const auto other = index.find_name(new_name);
+  if (!other || (*other && (*other)->link() != entry.link())) {
+    co_return make_error(ErrorCode::kAlreadyExists, "another upload has the name '{}'", new_name);
+  }
+  entry.set_name(new_name);
+  entry.set_is_forgotten(false);
+  co_return entry;
+}
+
+}  // namespace
+
+Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
+  UploadListing listing;
+  CO_ASSIGN_OR_RETURN(listing.status, co_await get_catalog().synchronize_for_listing(job));
+  CO_ASSIGN_OR_RETURN(auto verdicts, co_await read_verdicts(job.get_state()));
+  if (state == UploadState::kListed) {
+    CO_ASSIGN_OR_RETURN(listing.unfinished, co_await list_unfinished_uploads(job.get_state()));
+  }
+  const CatalogIndex& index = get_catalog().get_index();
+  inherit_verdicts(index, verdicts);
+  listing.uploads = index.list_uploads(state);
+  for (wire::CatalogEntry& entry : listing.uploads) {
+    const auto local = verdicts.find(entry.link());
+    if (local != verdicts.end() && local->second.unix_time_s() >= entry.verdict().unix_time_s()) {
+      *entry.mutable_verdict() = local->second;
+    }
+  }
+  co_return listing;
+}
+
+Task<Result<wire::CatalogEntry>> Account::rename_upload(Job& job, std::string upload,
+                                                        std::string new_name) {
+  Catalog& catalog = get_catalog();
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
+                      co_await resolve_upload(job, catalog, upload));
+  CO_RETURN_IF_ERROR(co_await catalog.apply_replicated_change(
+      job, [&] { return compute_renamed_entry(catalog.get_index(), old_entry.link(), new_name); }));
+  co_return old_entry;
+}
+
+Task<Result<std::optional<wire::CatalogEntry>>> Account::forget_upload(Job& job,
+                                                                       std::string upload) {
+  Catalog& catalog = get_catalog();
+  CO_ASSIGN_OR_RETURN(const bool is_unfinished,
+                      co_await forget_unfinished_uploads(job.get_state(), upload));
+  if (is_unfinished) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
+                      co_await resolve_upload(job, catalog, upload));
+  const auto set_forgotten = [&](wire::CatalogEntry& entry) -> Result<> {
+    if (entry.link() != old_entry.link()) {
+      return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());
+    }
+    entry.set_is_forgotten(true);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await catalog.modify_upload(job, old_entry.link(), set_forgotten));
+  co_return old_entry;
+}
+
+}  // namespace larkspur

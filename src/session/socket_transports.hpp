@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/task_scope.hpp"
+#include "session/connectivity.hpp"
+#include "session/transport_factory.hpp"
+
+namespace larkspur {
+
+struct SocketOptions {
+  std::optional<IpAddress> bind_address;
+  std::optional<std::string> proxy_url;  // See open_proxy.
+  size_t nat_entry_count = kDefaultNatEntryCount;
+  std::optional<uint64_t> bandwidth_limit;  // For the traffic with nodes, in each direction.
+};
+
+// The transports of a real process.
+class SocketTransports final : public TransportFactory {
+ public:
+  static Result<std::unique_ptr<SocketTransports>> open(AsioLoop& loop, SocketOptions options);
+
+  Result<std::unique_ptr<Transport>> create_transport(Target target, const KeyPair& key_pair,
+                                                      const NetworkConfig& network) override;
+  ClientOptions make_client_options() const override;
+
+  // Uses an anonymous transport that dials as the others do.
+  Task<Connectivity> check_connectivity(const NetworkConfig& network) const;
+  // Returns null without a proxy.
+  const Proxy* get_proxy() const { return proxy_.get(); }
+
+ private:
+  SocketTransports(AsioLoop& loop, SocketOptions options, std::shared_ptr<Proxy> proxy);
+
+  TransportOptions make_transport_options(const KeyPair& key_pair,
+                                          const NetworkConfig& network) const;
+
+  AsioLoop& loop_;
+  SocketOptions options_;
+  std::shared_ptr<Proxy> proxy_;
+  TaskScope proxy_follower_;
+};
+
+}  // namespace larkspur
