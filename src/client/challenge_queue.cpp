@@ -19,14 +19,16 @@ ChallengeQueue::ChallengeQueue(ClientContext context, GroupLocator& locator)
 
 SharedResult<std::string> ChallengeQueue::add_challenge(const RecordPtr& node,
                                                         const ChunkAddress& address,
-                                                        const Digest& nonce) {
+                                                        const Digest& nonce,
+                                                        bool skips_verification) {
   NodeQueue& queue = queues_[node->id];
   if (queue.sender_count < kMaxCallCountPerNode &&
       queue.challenges.size() >= queue.sender_count * kMaxChallengeCount) {
     ++queue.sender_count;
     senders_.spawn(send_batches(node, queue));
   }
-  return queue.challenges.emplace_back(address, nonce, SharedResult<std::string>(context_.loop))
+  return queue.challenges
+      .emplace_back(address, nonce, skips_verification, SharedResult<std::string>(context_.loop))
       .digest;
 }
 
@@ -62,6 +64,7 @@ Task<Result<wire::ProveChunksResponse>> ChallengeQueue::send_batch(
     wire::ProvePossessionRequest& entry = *request.add_challenges();
     entry.set_address(challenge.address.to_bytes());
     entry.set_nonce(challenge.nonce.to_bytes());
+    entry.set_skips_verification(challenge.skips_verification);
   }
   const TimePoint busy_deadline = context_.loop.get_time() + kProbeCallTimeout / 2;
   Backoff backoff(20ms, 500ms);

@@ -19,12 +19,13 @@ class ChallengeQueue {
   // The result is the node's digest, which is empty if it has no copy, or why it could not be
   // asked.
   SharedResult<std::string> add_challenge(const RecordPtr& node, const ChunkAddress& address,
-                                          const Digest& nonce);
+                                          const Digest& nonce, bool skips_verification);
 
  private:
   struct Challenge {
     ChunkAddress address;
     Digest nonce;
+    bool skips_verification = false;
     SharedResult<std::string> digest;
   };
   struct NodeQueue {

@@ -165,10 +165,18 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
   std::vector<SharedResult<std::string>> digests;
   digests.reserve(nodes.size());
   for (const RecordPtr& node : nodes)
-    digests.push_back(challenges_.add_challenge(node, round.address, challenge.nonce));
+    digests.push_back(challenges_.add_challenge(
+        node, round.address, challenge.nonce, /*skips_verification=*/round.challenge.has_value()));
   for (size_t index = 0; index < nodes.size(); ++index) {
     const NodeId& id = nodes[index]->id;
     Result<std::string> digest = co_await digests[index].wait_for_result();
+    const Digest expected = compute_possession_digest(challenge.content_digest, id);
+    // The node then finds that its copy is corrupt, and fetches another.
+    if (round.challenge && digest && !digest->empty() && *digest != expected.get_view()) {
+      auto repetition = challenges_.add_challenge(nodes[index], round.address, challenge.nonce,
+                                                  /*skips_verification=*/false);
+      digest = (co_await repetition.wait_for_result()).value_or("");
+    }
     if (digest && !nodes[index]->is_relayed()) round.responder = nodes[index];
     if (digest && is_failing(id)) health_.update_health(id).record_success();
     if (digest && !digest->empty() && !round.challenge) {
@@ -177,7 +185,7 @@ Task<> Prober::challenge_nodes(Round& round, std::vector<RecordPtr> nodes) {
           make_error(ErrorCode::kUnavailable, "node {} claims the chunk, but did not supply it",
                      nodes[index]->endpoint.to_text());
     }
-    if (digest && *digest == compute_possession_digest(challenge.content_digest, id).get_view()) {
+    if (digest && *digest == expected.get_view()) {
       round.probe.holders.push_back(id);
     } else if (!digest && std::ranges::count(round.nodes, id, &NodeRecord::id) > 0) {
       round.errors.emplace(id, digest.error());

@@ -223,6 +223,18 @@ TEST_F(ReadTest, ProbeListsOnlyNodesThatProvePossession) {
   EXPECT_EQ(probe.backlogs.size(), 7);
 }
 
+TEST_F(ReadTest, ProbeMakesANodeVerifyOnlyACopyWhoseProofIsWrong) {
+  holders[0]->host.disk.content.replicas.at(address).is_corrupt = true;
+  const uint64_t initial_count = holders[1]->host.disk.verified_read_count;
+  // The corrupt copy's replacement must not be read from the intact holder.
+  world.get_network().set_partition([this](const Host& source, const Host& target) {
+    return &source == &holders[0]->host && &target == &holders[1]->host;
+  });
+  ASSERT_TRUE(world.run_task(process->client.probe_chunk(address, challenge)));
+  EXPECT_EQ(holders[0]->get_replicator().get_status().counters.corrupt_chunk_count, 1);
+  EXPECT_EQ(holders[1]->host.disk.verified_read_count, initial_count);
+}
+
 TEST_F(ReadTest, ProbeFetchesTheChunkIfItIsNotGiven) {
   EXPECT_EQ(world.run_task(process->client.probe_chunk(address)).value().holders,
             list_holder_ids(0));

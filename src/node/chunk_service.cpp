@@ -96,7 +96,8 @@ Task<Result<wire::ProvePossessionResponse>> ChunkService::prove_possession(
                          request.nonce().size(), kPossessionNonceSize);
   }
   CO_ASSIGN_OR_RETURN(StoredChunk chunk,
-                      co_await context_.replicator.read_for_proof(address, incoming.peer_key));
+                      co_await context_.replicator.read_for_proof(address, incoming.peer_key,
+                                                                  request.skips_verification()));
   const Digest digest = co_await offload_possession_digest(
       context_.loop, request.nonce(), context_.identity.id, std::move(chunk.payload));
   ++context_.statistics.possession_proof_count;

@@ -30,7 +30,9 @@ struct Replicator::Components {
                      space.notify_usage_change();
                      if (departure) departure->restart_checks();
                    },
-               .on_health_change = [this] { bands.request_update(); }}),
+               .on_health_change = [this] { bands.request_update(); },
+               .on_stored = [this](const ChunkEntry& entry) { section.add_stored_chunk(entry); }}),
+        saved_slots(context, store, state_store, options.max_unsaved_chunk_count),
         bands(context, state, store, section, reconciler, options.position_count),
         verifier(context, access, sources, server),
         scrubber(context, store, access, state_store),
@@ -92,7 +94,8 @@ struct Replicator::Components {
   MonitoredStore store;
   ChunkAccess access{context, store, pool, std::bind_front(&Components::is_section_peer, this)};
   SourceTracker sources{context};
-  SectionTracker section{context, store, state};
+  SavedSlots saved_slots;
+  SectionTracker section{context, store, state, saved_slots};
   Fetcher fetcher{context, store, pool, access, sources, section};
   Reconciler reconciler{context, store, section, sources, fetcher};
   BandController bands;
@@ -190,8 +193,10 @@ Task<Result<Payload>> Replicator::receive_transit_chunk(ChunkAddress address, wi
   return components_->access.receive_transit_chunk(address, std::move(proof), request);
 }
 
-Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, PublicKey peer) {
-  Result<StoredChunk> chunk = co_await components_->access.read_for_proof(address, peer);
+Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, PublicKey peer,
+                                                     bool skips_verification) {
+  Result<StoredChunk> chunk =
+      co_await components_->access.read_for_proof(address, peer, skips_verification);
   // The ledger repeats its challenge, even to a standby that has counted surplus copies instead.
   if (!chunk && chunk.error().code == ErrorCode::kNotFound &&
       peer == components_->context.network.ledger_key)

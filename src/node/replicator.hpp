@@ -16,6 +16,8 @@ namespace larkspur {
 struct ReplicatorOptions {
   // At most the certificate's position limit.
   size_t position_count = 16;
+  // Bounds the chunks that a start lists because their slots have changed since they were saved.
+  uint64_t max_unsaved_chunk_count = 131'072;
 };
 
 // The holders of an address as this node sees them, nearest first, this node included.
@@ -71,7 +73,8 @@ class Replicator {
                                               IncomingRequest& request);
   bool has_waiting_reader() const;
   // See ChunkAccess::read_for_proof.
-  Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
+  Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer,
+                                           bool skips_verification = false);
   // The same for a copy that this node sends in place of the chunk's coordinator.
   Task<Result<StoredChunk>> read_for_forward(ChunkAddress address, PublicKey peer);
   // Cancels the offer that follows the write_chunk of `sender_key`, because all holders have the

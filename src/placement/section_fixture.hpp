@@ -36,6 +36,23 @@ struct TestSection {
     return history.get_view();
   }
 
+  // Lets a random node join, fail, restart, activate or change its weight.
+  void change_random_node() {
+    const size_t index = 1 + random.generate_below(records.size() - 1);
+    const uint64_t mask = make_position_mask(1 + random.generate_below(64));
+    const uint64_t active_mask = random.generate_below(2) == 0 ? mask : mask & random();
+    const Bands bands{active_mask, mask & ~active_mask};
+    const uint64_t choice = random.generate_below(4);
+    if (choice == 0) {
+      add_node(bands);
+    } else if (choice == 1) {
+      records.erase(records.begin() + static_cast<ptrdiff_t>(index));
+    } else {
+      set_bands(index, bands);
+    }
+    update_view(random.generate_below(8) == 0 ? 30min : 20s);
+  }
+
   SeededRandom random{1};
   NetworkParameters parameters{.slot_count = kMaxSlotCount};
   std::vector<RecordPtr> records;

@@ -74,8 +74,15 @@ ViewChange::ViewChange(ViewPtr previous, ViewPtr current)
     : previous_(std::move(previous)),
       current_(std::move(current)),
       is_reset_(previous_->nodes.empty() != current_->nodes.empty() ||
-                previous_->get_slot_prefix_length() != current_->get_slot_prefix_length()) {
+                previous_->get_slot_prefix_length() != current_->get_slot_prefix_length()),
+      affects_all_(is_reset_ || previous_->known_range != current_->known_range ||
+                   previous_->own_id_prefix != current_->own_id_prefix ||
+                   previous_->parameters.get_copy_count() !=
+                       current_->parameters.get_copy_count()) {
   if (previous_ == current_) return;
+  ranks_serving_nodes_ =
+      !current_->has_restarted &&
+      std::ranges::count(current_->nodes, Presence::kAwaited, &SectionNode::presence) > 0;
   for (const SectionNode& node : previous_->nodes)
     add_node(&node, current_->find_node(node.id_prefix));
   for (const SectionNode& node : current_->nodes) {
@@ -97,23 +104,33 @@ void ViewChange::add_node(const SectionNode* previous, const SectionNode* curren
       !has_ended_restart)
     return;
   Effect effect = has_moved || has_ended_restart ? Effect::kVacancy : Effect::kDisplacement;
+  bool changes_assignments = has_moved || has_ended_restart || ranks_serving_nodes_;
   for (size_t scope = 0; scope < kScopeCount; ++scope) {
     const Bands before = previous_->get_bands(*previous, static_cast<Scope>(scope));
     const Bands after = current_->get_bands(*current, static_cast<Scope>(scope));
+    changes_assignments |= before != after && static_cast<Scope>(scope) != Scope::kServing;
     if ((before.active_mask & ~after.active_mask) != 0 ||
         (before.parent_mask & ~after.parent_mask) != 0 ||
         (before.active_mask != 0 && before.section_depth != after.section_depth)) {
       effect = Effect::kVacancy;
     }
   }
-  changes_.push_back({previous, current, effect});
+  changes_.push_back({previous, current, effect, changes_assignments});
 }
 
 Effect ViewChange::get_effect(AddressRange reach) const {
-  if (is_reset_ || previous_->known_range != current_->known_range) return Effect::kVacancy;
+  return compute_effect(reach, /*counts_all_changes=*/true);
+}
+
+Effect ViewChange::get_assignment_effect(AddressRange reach) const {
+  return compute_effect(reach, /*counts_all_changes=*/false);
+}
+
+Effect ViewChange::compute_effect(AddressRange reach, bool counts_all_changes) const {
+  if (affects_all_) return Effect::kVacancy;
   Effect effect = Effect::kNone;
   for (const NodeChange& change : changes_) {
-    if (change.effect > effect &&
+    if (change.effect > effect && (counts_all_changes || change.changes_assignments) &&
         ((change.previous != nullptr && previous_->has_position_in(*change.previous, reach)) ||
          (change.current != nullptr && current_->has_position_in(*change.current, reach)))) {
       effect = change.effect;

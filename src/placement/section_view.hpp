@@ -91,13 +91,14 @@ class ViewChange {
   ViewChange(ViewPtr previous, ViewPtr current);
 
   const SectionView& get_previous_view() const { return *previous_; }
-  bool is_empty() const {
-    return changes_.empty() && !is_reset_ && previous_->known_range == current_->known_range;
-  }
+  bool is_empty() const { return changes_.empty() && !affects_all_; }
   // Returns whether nothing that was derived from the previous view is valid.
   bool is_reset() const { return is_reset_; }
   // Returns the effect on the rankings whose positions all lie in `reach`.
   Effect get_effect(AddressRange reach) const;
+  // As get_effect, but without the changes that leave every Assignment as it is, such as that of a
+  // returning node's bands from syncing to active.
+  Effect get_assignment_effect(AddressRange reach) const;
   // Returns the nodes whose bands differ in a scope.
   std::vector<uint64_t> list_changed_nodes() const;
 
@@ -106,13 +107,17 @@ class ViewChange {
     const SectionNode* previous;  // Either may be null.
     const SectionNode* current;
     Effect effect;
+    bool changes_assignments = true;
   };
 
   void add_node(const SectionNode* previous, const SectionNode* current);
+  Effect compute_effect(AddressRange reach, bool counts_all_changes) const;
 
   ViewPtr previous_;
   ViewPtr current_;
   bool is_reset_;
+  bool affects_all_;
+  bool ranks_serving_nodes_ = false;  // An Assignment of current_ may depend on Scope::kServing.
   std::vector<NodeChange> changes_;
 };
 

@@ -4,29 +4,16 @@
 #include <map>
 #include <set>
 
-#include "placement/chunk_list.hpp"
+#include "placement/slot_snapshot.hpp"
 
 namespace larkspur::placement {
 
 // By the id prefix of a peer. Contiguous, because an idle node compares them all every few seconds.
 using Fingerprints = boost::container::flat_map<uint64_t, uint64_t>;
 
-// What a stored copy is to its node, from the least useful to the most.
-enum class Role : uint8_t {
-  kDistant,  // A surplus copy that several failures would not make the node a holder of.
-  kSurplus,
-  kRefilledStandby,
-  kStandby,  // In the own share.
-  kSubstituteMember,
-  kMember,  // In the own share.
-};
-inline constexpr size_t kRoleCount = 6;
-
-Role get_own_role(const SectionView& view, const Assignment& assignment);
-
 // Summarizes the stored chunks of each slot under one view: the own roles, and the lists for the
-// peers. It is a function of the store and the view alone, and recomputes only the slots in which
-// one of them has changed.
+// peers. It is a function of the store and the view alone, and lists only the parts of slots in
+// which one of them has changed.
 class SlotIndex {
  public:
   explicit SlotIndex(ChunkStore& store) : store_(store) {}
@@ -36,6 +23,15 @@ class SlotIndex {
   Task<Result<>> update_slots(ViewPtr view, std::set<uint64_t>& gaining_peers);
   // Has the next update report the peers that should hold `address`, which was just stored.
   void announce_address(const ChunkAddress& address);
+  // Saves the next update the listing of the slot of `entry`, which was just stored. A false or
+  // missing call costs only that listing.
+  void add_stored_chunk(const ChunkEntry& entry);
+
+  // Returns how many chunks are in the slots that have changed since the last snapshot.
+  uint64_t count_unsaved_chunks() const { return unsaved_chunk_count_; }
+  // Neither may be called during an update. A snapshot of any age gives the same index after one.
+  SlotSnapshot take_snapshot();
+  void restore_snapshot(SlotSnapshot snapshot);
 
   const ViewPtr& get_view() const { return view_; }
   uint64_t get_byte_count(Role role) const { return byte_counts_.at(std::to_underlying(role)); }
@@ -51,35 +47,49 @@ class SlotIndex {
   uint64_t get_fingerprint(uint64_t id_prefix) const;
 
  private:
-  struct PeerList {
-    uint64_t id_prefix = 0;
-    ListSummary summary;
-    std::pair<uint64_t, ListKey> get_key() const { return {id_prefix, summary.key}; }
-  };
+  // A SlotSummary whose lists are in lists_by_peer_.
   struct Slot {
     RangeSummary content;
-    AddressRange reach;             // Contains those of all its Assignments.
-    Effect effect = Effect::kNone;  // Of the changes of the view since it was ranked.
+    AddressRange reach;
+    Effect effect =
+        Effect::kNone;      // Of the announcements and changes of the view since it was ranked.
+    bool is_stale = false;  // One of those changes affects it.
+    bool is_saved = false;
     std::array<uint64_t, kRoleCount> byte_counts{};
+    std::vector<SlotPart> parts;  // Empty in a small slot, which is always listed whole.
     std::vector<uint64_t> peers;  // Those with a list.
   };
+  // What a slot with parts needs to be current again.
+  struct Patch {
+    std::vector<uint32_t> stale_parts;
+    std::vector<ChunkEntry> added_entries;
+  };
 
+  void remove_all_slots();
+  // Marks the slots that `change` affects as stale, and returns the patches that are possible.
+  std::map<uint32_t, Patch> plan_patches(const ViewChange& change);
+  // Leaves the slot unchanged if the store has other changes in it.
+  Task<Result<>> apply_patch(uint32_t number, Patch patch, const SectionView& previous_view,
+                             std::set<uint64_t>& gaining_peers);
   Task<Result<>> update_ranges(std::vector<AddressRange> ranges, std::set<uint64_t>& gaining_peers);
   bool is_current(AddressRange range, const RangeSummary& content) const;
   void update_range(AddressRange range, std::span<const ChunkEntry> entries,
                     std::set<uint64_t>& gaining_peers);
-  // Appends the lists of the slot to `lists`, in key order.
-  Slot rank_chunks(std::span<const ChunkEntry> entries, SlotRanking& ranking,
-                   std::vector<PeerList>& lists) const;
-  void add_slot(uint32_t number, Slot slot, std::span<const PeerList> lists);
+  SlotSummary get_summary(uint32_t number) const;
+  void replace_slot(uint32_t number, SlotSummary summary, std::set<uint64_t>& gaining_peers);
+  void add_slot(uint32_t number, SlotSummary summary);
+  void mark_as_saved();
   void remove_slot(uint32_t number);
 
   ChunkStore& store_;
   ViewPtr view_ = std::make_shared<const SectionView>();
-  std::map<uint32_t, Slot> slots_;  // Those with chunks.
+  std::map<uint32_t, Slot> slots_;                             // Those with chunks.
+  std::map<uint32_t, std::vector<ChunkEntry>> added_entries_;  // By slot.
   // The greatest effect on any range since the last update. It applies to a slot's first chunks.
   Effect effect_ = Effect::kNone;
   std::array<uint64_t, kRoleCount> byte_counts_{};
+  uint64_t unsaved_chunk_count_ = 0;
+  bool is_restored_ = false;  // The peers have not been told of the lists.
   Fingerprints fingerprints_;
   std::map<uint64_t, std::vector<ListSummary>> lists_by_peer_;
   std::optional<RangeSummary> current_content_;  // Of the whole store, unless a slot has an effect.

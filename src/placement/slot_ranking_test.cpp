@@ -9,24 +9,6 @@
 namespace larkspur::placement {
 namespace {
 
-// Lets a random node join, fail, restart, activate or change its weight.
-void change_section(TestSection& section) {
-  Random& random = section.random;
-  const size_t index = 1 + random.generate_below(section.records.size() - 1);
-  const uint64_t mask = make_position_mask(1 + random.generate_below(64));
-  const uint64_t active_mask = random.generate_below(2) == 0 ? mask : mask & random();
-  const Bands bands{active_mask, mask & ~active_mask};
-  const uint64_t choice = random.generate_below(4);
-  if (choice == 0) {
-    section.add_node(bands);
-  } else if (choice == 1) {
-    section.records.erase(section.records.begin() + static_cast<ptrdiff_t>(index));
-  } else {
-    section.set_bands(index, bands);
-  }
-  section.update_view(random.generate_below(8) == 0 ? 30min : 20s);
-}
-
 TEST(SlotRanking, AnAddressPoolAndItsSubnetsExcludeEachOther) {
   for (const auto& addresses : {std::array{"11.5.0.2", "11.5.9.9", "11.6.0.2"},
                                 std::array{"2001:db8:1::2", "2001:db8:9::9", "2001:db9:1::2"}}) {
@@ -52,7 +34,7 @@ TEST(SlotRanking, AnAddressPoolAndItsSubnetsExcludeEachOther) {
 TEST(SlotRanking, EqualsRankNodesForAnyWeightsAndDepths) {
   TestSection section(60);
   for (size_t step = 0; step < 300; ++step) {
-    change_section(section);
+    section.change_random_node();
     section.set_bands(1 + step % 20, {0x00ff, 0xff00, 0xf'ffff, 1});
     SlotRanking ranking(*section.update_view());
     for (const Position target : {section.random(), section.random()}) {
@@ -71,7 +53,7 @@ TEST(SlotRanking, AssignsAnAddressAlikeWhateverItAssignedBefore) {
     return std::tuple(duty.node, duty.reason, duty.is_member);
   };
   for (int step = 0; step < 100; ++step) {
-    change_section(section);
+    section.change_random_node();
     const SectionView& view = *section.history.get_view();
     SlotRanking ranking(view);
     Position target = section.random();
@@ -113,7 +95,7 @@ TEST(SlotIndex, EqualsANewIndexAfterEachChangeAndReportsEveryPeerThatGains) {
     for (const auto& [peer, fingerprint] : index.get_fingerprints())
       previous_counts[peer] = count_chunks(peer);
 
-    change_section(section);
+    section.change_random_node();
     const std::set<uint64_t> gaining_peers = update_index(index);
     SlotIndex new_index(store);
     update_index(new_index);

@@ -46,6 +46,10 @@ struct RangeSummary {
     fingerprint[1] += other.fingerprint[1];
     return *this;
   }
+  RangeSummary& operator-=(const RangeSummary& other) {
+    return *this +=
+           {-other.chunk_count, -other.byte_count, {-other.fingerprint[0], -other.fingerprint[1]}};
+  }
   bool operator==(const RangeSummary&) const = default;
 };
 
@@ -78,6 +82,9 @@ class ChunkStore {
   // Returns only a payload that hashes to `address`, with an intact proof. Fails with kNotFound,
   // kIoError, or kCorruptData after it has unlisted the damaged chunk.
   virtual Task<Result<StoredChunk>> get_chunk(ChunkAddress address) = 0;
+
+  // As get_chunk, but does not hash the payload, which may therefore be wrong.
+  virtual Task<Result<StoredChunk>> get_unverified_chunk(ChunkAddress address) = 0;
 
   // Returns the proof without reading the payload. Fails as get_chunk does.
   virtual Task<Result<std::string>> get_proof(ChunkAddress address) = 0;

@@ -192,13 +192,15 @@ Task<Result<StoredChunk>> ChunkAccess::read_chunk(ChunkAddress address, PublicKe
   return read_in_class(address, peer, get_read_class(priority), repair_rank);
 }
 
-Task<Result<StoredChunk>> ChunkAccess::read_for_proof(ChunkAddress address, PublicKey peer) {
+Task<Result<StoredChunk>> ChunkAccess::read_for_proof(ChunkAddress address, PublicKey peer,
+                                                      bool skips_verification) {
   return read_in_class(address, peer, PayloadClass::kPossession,
-                       peer == context_.network.ledger_key ? 0 : 1);
+                       peer == context_.network.ledger_key ? 0 : 1, skips_verification);
 }
 
 Task<Result<StoredChunk>> ChunkAccess::read_in_class(ChunkAddress address, PublicKey peer,
-                                                     PayloadClass payload_class, size_t rank) {
+                                                     PayloadClass payload_class, size_t rank,
+                                                     bool skips_verification) {
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));
@@ -207,7 +209,8 @@ Task<Result<StoredChunk>> ChunkAccess::read_in_class(ChunkAddress address, Publi
     if (!acquired) ++context_.counters.busy_count;
     CO_ASSIGN_OR_RETURN(permit, std::move(acquired));
   }
-  Result<StoredChunk> chunk = co_await store_.get_chunk(address);
+  Result<StoredChunk> chunk = co_await (skips_verification ? store_.get_unverified_chunk(address)
+                                                           : store_.get_chunk(address));
   pool_.shrink_permit(*permit, chunk ? chunk->payload.get_size() : 0);
   if (chunk) chunk->payload = chunk->payload.attach_resource(std::move(permit));
   co_return chunk;

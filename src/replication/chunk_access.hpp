@@ -88,9 +88,12 @@ class ChunkAccess {
   Task<Result<StoredChunk>> read_chunk(ChunkAddress address, PublicKey peer, Priority priority,
                                        size_t repair_rank = 0);
   // The same for a proof of possession. Readers cannot delay it, and the ledger's audits go first.
-  Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer);
+  // With `skips_verification` the payload may be wrong, which the proof's verifier then finds.
+  Task<Result<StoredChunk>> read_for_proof(ChunkAddress address, PublicKey peer,
+                                           bool skips_verification = false);
   Task<Result<StoredChunk>> read_in_class(ChunkAddress address, PublicKey peer,
-                                          PayloadClass payload_class, size_t rank);
+                                          PayloadClass payload_class, size_t rank,
+                                          bool skips_verification = false);
 
  private:
   Task<Result<PayloadPool::PermitPtr>> admit_write(const IncomingRequest& request,

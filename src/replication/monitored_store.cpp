@@ -74,12 +74,14 @@ Task<Result<>> MonitoredStore::put_and_verify(ChunkAddress address, StoredChunk 
 }
 
 Task<Result<>> MonitoredStore::put_chunk(ChunkAddress address, StoredChunk chunk) {
+  const ChunkEntry entry{address, static_cast<uint32_t>(chunk.payload.get_size())};
   Task<Result<>> write = verifies_writes_ ? put_and_verify(address, std::move(chunk))
                                           : store_.put_chunk(address, std::move(chunk));
   Result<> result = co_await run_operation(std::move(write));
   if (result) {
     failed_write_count_ = 0;
     schedule_idle_probe();
+    if (listeners_.on_stored) listeners_.on_stored(entry);
   }
   // A timeout is left to the probe, which waits behind the same writes.
   if (is_disk_fault(result) && result.error().code != ErrorCode::kTimeout) ++failed_write_count_;
@@ -89,6 +91,10 @@ Task<Result<>> MonitoredStore::put_chunk(ChunkAddress address, StoredChunk chunk
 
 Task<Result<StoredChunk>> MonitoredStore::get_chunk(ChunkAddress address) {
   return run_read(address, store_.get_chunk(address));
+}
+
+Task<Result<StoredChunk>> MonitoredStore::get_unverified_chunk(ChunkAddress address) {
+  return run_read(address, store_.get_unverified_chunk(address));
 }
 
 Task<Result<std::string>> MonitoredStore::get_proof(ChunkAddress address) {

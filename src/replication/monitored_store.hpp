@@ -19,6 +19,7 @@ class MonitoredStore final : public ChunkStore {
     std::function<void(const ChunkAddress&)> on_read_error;  // Not while the disk has failed.
     std::function<void()> on_write;                          // Also after a failed one.
     std::function<void()> on_health_change;
+    std::function<void(const ChunkEntry&)> on_stored;  // May be empty.
   };
 
   MonitoredStore(EventLoop& loop, ChunkStore& store, Listeners listeners)
@@ -32,6 +33,7 @@ class MonitoredStore final : public ChunkStore {
 
   Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
   Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
+  Task<Result<StoredChunk>> get_unverified_chunk(ChunkAddress address) override;
   Task<Result<std::string>> get_proof(ChunkAddress address) override;
   Task<Result<>> remove_chunk(ChunkAddress address) override;
   Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,

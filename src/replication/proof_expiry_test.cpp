@@ -256,6 +256,19 @@ TEST_F(LeavingNode, HasFiveSiblingsReadEachChunk) {
   EXPECT_LE(count_sibling_reads() - initial_count, 5200);
 }
 
+TEST_F(LeavingNode, HasASiblingVerifyOnlyACopyWhoseProofIsWrong) {
+  network.seed_chunks(200);
+  Machine& sibling = network.nodes[0];
+  const auto corrupt = std::ranges::find_if(network.addresses, [&](const ChunkAddress& address) {
+    return network.rank_holders(address).front() == &sibling;
+  });
+  sibling.get_replicas().at(*corrupt).is_corrupt = true;
+  leaver.get_replicator().start_leaving();
+  ASSERT_TRUE(wait_for_verdict(1min));
+  EXPECT_EQ(get_counters(sibling).corrupt_chunk_count, 1);
+  EXPECT_LT(sibling.host.disk.verified_read_count, 10);
+}
+
 TEST_F(LeavingNode, ProvesBatchesConcurrently) {
   network.seed_chunks(1000);
   leaver.host.link.latency = 400ms;

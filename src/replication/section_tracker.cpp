@@ -29,9 +29,10 @@ bool is_same_presence(placement::RememberedNode left, const placement::Remembere
 }  // namespace
 
 SectionTracker::SectionTracker(ReplicationContext context, ChunkStore& store,
-                               PersistentState& state)
+                               PersistentState& state, SavedSlots& saved_slots)
     : context_(context),
       state_(state),
+      saved_slots_(saved_slots),
       index_(store),
       update_needed_(context.loop),
       update_finished_(context.loop),
@@ -62,6 +63,7 @@ Task<> SectionTracker::run_updates() {
   while (context_.membership.get_own_record()->state == NodeState::kProbing)
     co_await update_needed_.wait();
   while (true) {
+    co_await saved_slots_.restore_if_due(index_);
     is_update_requested_ = false;
     ++started_update_count_;
     if (context_.get_time() >= get_next_view_time()) update_view();
@@ -70,6 +72,7 @@ Task<> SectionTracker::run_updates() {
     update_result_ = co_await index_.update_slots(history_.get_view(), gaining_peers);
     listener_(placement::ViewChange(std::exchange(view_, history_.get_view()), history_.get_view()),
               gaining_peers);
+    saved_slots_.save_if_due(index_);
     ++finished_update_count_;
     update_finished_.notify_all();
 

@@ -5,6 +5,7 @@
 #include "placement/slot_index.hpp"
 #include "replication/persistent_state.hpp"
 #include "replication/replication_context.hpp"
+#include "replication/saved_slots.hpp"
 
 namespace larkspur::replication {
 
@@ -14,7 +15,8 @@ class SectionTracker {
   // The second argument has the id prefixes of the peers that may have new duties.
   using Listener = std::function<void(const placement::ViewChange&, const std::set<uint64_t>&)>;
 
-  SectionTracker(ReplicationContext context, ChunkStore& store, PersistentState& state);
+  SectionTracker(ReplicationContext context, ChunkStore& store, PersistentState& state,
+                 SavedSlots& saved_slots);
 
   // `listener` is called after each update.
   void set_listener(Listener listener) { listener_ = std::move(listener); }
@@ -30,6 +32,7 @@ class SectionTracker {
   Task<Result<>> update_index();
   // Tells the other holders of a chunk that was just stored that this node has it.
   void announce_address(const ChunkAddress& address);
+  void add_stored_chunk(const ChunkEntry& entry) { index_.add_stored_chunk(entry); }
 
  private:
   Task<> run_updates();
@@ -39,6 +42,7 @@ class SectionTracker {
 
   ReplicationContext context_;
   PersistentState& state_;
+  SavedSlots& saved_slots_;
   placement::SectionHistory history_;
   placement::SlotIndex index_;
   placement::ViewPtr view_ = history_.get_view();  // That of the last update.

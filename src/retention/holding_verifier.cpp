@@ -142,7 +142,9 @@ void HoldingVerifier::send_requests(Challenges& challenges, const std::string& n
     while (!challenge.unasked_holders.empty() &&
            proof_count + (is_hedge ? 0 : challenge.pending_count) < required_count) {
       auto& [holder, request] = requests[challenge.unasked_holders.back()->id];
-      holder = challenge.unasked_holders.back();
+      if (!std::exchange(holder, challenge.unasked_holders.back()))
+        request.set_skips_verification(true);
+      if (challenge.suspect_ids.contains(holder->id)) request.set_skips_verification(false);
       request.add_addresses(address.to_bytes());
       challenge.unasked_holders.pop_back();
       ++challenge.pending_count;
@@ -186,8 +188,11 @@ Task<Result<>> HoldingVerifier::check_proofs(ChunkAddress address, std::string n
   }
   for (const Proof& proof : std::exchange(challenge.unchecked_proofs, {})) {
     if (proof.digest ==
-        compute_possession_digest(*challenge.content_digest, proof.holder->id).get_view())
+        compute_possession_digest(*challenge.content_digest, proof.holder->id).get_view()) {
       ++challenge.valid_count;
+    } else if (challenge.suspect_ids.insert(proof.holder->id).second) {
+      challenge.unasked_holders.push_back(proof.holder);
+    }
   }
   co_return {};
 }
@@ -234,7 +239,8 @@ Task<Result<wire::ProveHoldingsResponse>> HoldingVerifier::handle_prove_holdings
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
     std::string& digest = *response.add_digests();
     if (!can_prove(address)) continue;
-    auto chunk = co_await access_.read_for_proof(address, incoming.peer_key);
+    auto chunk =
+        co_await access_.read_for_proof(address, incoming.peer_key, request.skips_verification());
     if (!chunk && chunk.error().code == ErrorCode::kBusy) co_return std::unexpected(chunk.error());
     if (!chunk) continue;
     const Digest content_digest =

@@ -56,6 +56,7 @@ class HoldingVerifier {
     size_t pending_count = 0;                // Of the requests.
     std::vector<Proof> unchecked_proofs;
     size_t valid_count = 0;
+    std::set<NodeId> suspect_ids;  // Each has sent a wrong digest, and must verify its copy.
     std::optional<Digest> content_digest;
   };
   using Challenges = std::map<ChunkAddress, Challenge>;  // The undecided ones.

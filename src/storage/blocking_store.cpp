@@ -7,12 +7,16 @@
 #include <map>
 #include <set>
 
+#include "storage/recovery.hpp"
+
 namespace larkspur::storage {
 namespace {
 
 constexpr const char* kIndexFileName = "index.sqlite";
 // Far more than one change of the index needs.
 constexpr uint64_t kMaxHiddenBytes = kMiB;
+// Bounds the memory for the table of the open segment, whose chunks may be tiny.
+constexpr size_t kMaxSegmentRecordCount = 16'384;
 // A newer empty segment may be one that another program has begun to restore.
 constexpr std::chrono::hours kMinEmptySegmentAge{24};
 
@@ -37,11 +41,13 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
                    recover_index(options.directory / kIndexFileName, segments, damage_log));
   auto store = std::make_unique<BlockingStore>(std::move(options), std::move(segments),
                                                std::move(index), std::move(damage_log));
-  log_failure(store->index_->remove_hidden_records());
   log_failure(store->collect_garbage());
   RETURN_IF_ERROR(store->update_segments(0));
+  log_failure(store->index_->remove_hidden_records());
   ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
+  SegmentSummaryMap summaries = store->index_->list_segments();
   for (const auto& [id, size] : segment_sizes) {
+    if (summaries[id].record_bytes > 0) continue;
     const auto status = store->segments_.get_status(id);
     if (status &&
         std::chrono::sys_seconds(std::chrono::seconds(status->modification_time.seconds)) +
@@ -91,6 +97,10 @@ std::vector<Result<>> BlockingStore::put_chunks(const std::vector<NewChunk>& chu
 
 Result<StoredChunk> BlockingStore::get_chunk(const ChunkAddress& address) {
   return read_or_discard(address, &SegmentDirectory::read_chunk);
+}
+
+Result<StoredChunk> BlockingStore::get_unverified_chunk(const ChunkAddress& address) {
+  return read_or_discard(address, &SegmentDirectory::read_unverified_chunk);
 }
 
 Result<std::string> BlockingStore::get_proof(const ChunkAddress& address) {
@@ -145,7 +155,7 @@ Result<std::vector<ChunkAddress>> BlockingStore::list_corrupt_chunks() {
 Result<> BlockingStore::maintain_index() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(segments_.check_attached());
-  if (index_) index_->verify_next_rows();
+  if (index_) verify_next_rows();
   if (!index_ || index_->is_corrupt()) RETURN_IF_ERROR(rebuild_index());
   RETURN_IF_ERROR(update_segments(1));
   return index_->remove_hidden_records();
@@ -173,6 +183,14 @@ Result<> BlockingStore::check_index() const {
   return make_error(ErrorCode::kIoError, "the chunk index is being rebuilt");
 }
 
+void BlockingStore::verify_next_rows() {
+  const auto verified = index_->verify_next_rows();
+  if (!verified) return;
+  backfill_.add_rows(*verified, *index_, segments_.get_tables(),
+                     writer_.transform(&SegmentWriter::get_id));
+  log_failure(backfill_.write_tables(*index_, segments_.get_tables()));
+}
+
 Result<> BlockingStore::rebuild_index() {
   // During an outage of the disk, a scan would miss intact records.
   if (auto probe = segments_.probe_disk(); !probe && probe.error().code != ErrorCode::kDiskFull)
@@ -185,6 +203,7 @@ Result<> BlockingStore::rebuild_index() {
   index.reset();
   writer_.reset();
   follower_ = {};
+  backfill_ = {};
   ASSIGN_OR_RETURN(index,
                    recover_index(options_.directory / kIndexFileName, segments_, damage_log_));
   lock.lock();
@@ -193,17 +212,20 @@ Result<> BlockingStore::rebuild_index() {
   return {};
 }
 
-Result<> BlockingStore::update_segments(size_t max_ambiguous_count) {
-  ASSIGN_OR_RETURN(const auto change,
-                   follower_.update_index(*index_, segments_, max_ambiguous_count, damage_log_));
-  damage_log_.add_records({});
-  if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
-  lost_chunk_count_ += change.lost_chunk_count;
-  if (change.lost_chunk_count + change.found_chunk_count > 0) {
+Result<> BlockingStore::update_segments(size_t max_deferred_count) {
+  const uint64_t previous_count = index_->get_chunk_count();
+  const Result<uint64_t> found_count = follower_.update_index(get_parts(), max_deferred_count);
+  // An update that fails may have unlisted chunks too.
+  const uint64_t lost_count = previous_count - std::min(previous_count, index_->get_chunk_count());
+  lost_chunk_count_ += lost_count;
+  if (lost_count + found_count.value_or(0) > 0) {
     spdlog::warn("segment files were lost or have returned; {} chunks are stored now",
                  index_->get_chunk_count());
     ++recovery_count_;
   }
+  RETURN_IF_ERROR(found_count);
+  log_damage(get_parts(), {});
+  if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
   unreadable_segment_count_ = follower_.count_unreadable_segments();
   // A copy that the scan has replaced is erased while the replacement is known to be intact.
   log_failure(collect_garbage());
@@ -235,15 +257,13 @@ Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod
 // Repair skips what is listed, so the other records that the same damage has taken are unlisted
 // too. Nothing is erased: the file may be restored, or the disk may return the right bytes later.
 Result<> BlockingStore::discard_record(const RecordLocation& location) {
-  damage_log_.add_records({&location, 1});
+  log_damage(get_parts(), {&location, 1});
   if (!segments_.read_proof(location)) {
-    const auto is_neighbor = [&](const RecordLocation& other) {
-      return other.segment_id == location.segment_id && other != location;
-    };
-    ASSIGN_OR_RETURN(const auto lost_locations,
-                     hide_erased_records(*index_, segments_, damage_log_, is_neighbor));
-    lost_chunk_count_ += lost_locations.size();
-    if (!lost_locations.empty()) ++recovery_count_;
+    const auto is_neighbor = [&](const RecordLocation& other) { return other != location; };
+    ASSIGN_OR_RETURN(const size_t lost_count,
+                     hide_erased_records(get_parts(), {location.segment_id}, is_neighbor));
+    lost_chunk_count_ += lost_count;
+    if (lost_count > 0) ++recovery_count_;
   }
   index_->hide_record(location);
   ++discarded_chunk_count_;
@@ -296,7 +316,12 @@ Result<> BlockingStore::append_chunks(const std::vector<const NewChunk*>& chunks
     close_segment();
     return result;
   }
-  if (writer_->get_size() >= options_.segment_size) close_segment();
+  if (writer_->get_size() >= options_.segment_size ||
+      writer_->get_records().size() >= kMaxSegmentRecordCount) {
+    log_failure(segments_.get_tables().write_table(writer_->get_id(), writer_->get_size(),
+                                                   std::move(writer_->get_records())));
+    close_segment();
+  }
   log_failure(collect_garbage());
   return {};
 }
@@ -304,6 +329,12 @@ Result<> BlockingStore::append_chunks(const std::vector<const NewChunk*>& chunks
 void BlockingStore::close_segment() {
   log_failure(segments_.remove_if_empty(writer_->get_id()));
   writer_.reset();
+}
+
+Result<> BlockingStore::erase_record(const RecordLocation& location) {
+  if (writer_ && writer_->get_id() == location.segment_id)
+    std::erase(writer_->get_records(), location);
+  return segments_.erase_record(location);
 }
 
 // The index changes first, so that it never lists an erased record. Only if it has no space for
@@ -315,7 +346,7 @@ Result<> BlockingStore::remove_record(const RecordLocation& location) {
         index_->get_hidden_size() >= kMaxHiddenBytes) {
       return removed;
     }
-    RETURN_IF_ERROR(segments_.erase_record(location));
+    RETURN_IF_ERROR(erase_record(location));
     index_->hide_record(location);
     remove_segment_if_empty(location.segment_id);
     RETURN_IF_ERROR(index_->remove_hidden_records());
@@ -338,8 +369,8 @@ Result<> BlockingStore::collect_garbage() {
       continue;
     }
     // A record without an intact header is not erased, and a scan could not identify it.
-    if (replacement && !segments_.read_proof(location)) damage_log_.add_records({&location, 1});
-    if (const auto erased = segments_.erase_record(location); !erased) {
+    if (replacement && !segments_.read_proof(location)) log_damage(get_parts(), {&location, 1});
+    if (const auto erased = erase_record(location); !erased) {
       failed_erasures_.push_back(location);
       return std::unexpected(erased.error());
     }

@@ -8,9 +8,10 @@
 #include <vector>
 
 #include "storage/chunk_index.hpp"
-#include "storage/recovery.hpp"
 #include "storage/segment_directory.hpp"
+#include "storage/segment_follower.hpp"
 #include "storage/store_options.hpp"
+#include "storage/table_backfill.hpp"
 
 namespace larkspur::storage {
 
@@ -40,6 +41,7 @@ class BlockingStore {
   // per chunk.
   std::vector<Result<>> put_chunks(const std::vector<NewChunk>& chunks);
   Result<StoredChunk> get_chunk(const ChunkAddress& address);
+  Result<StoredChunk> get_unverified_chunk(const ChunkAddress& address);
   Result<std::string> get_proof(const ChunkAddress& address);
   Result<> remove_chunk(const ChunkAddress& address);
   Result<> probe_disk();
@@ -74,13 +76,16 @@ class BlockingStore {
   // Expects either mutex to be held.
   Result<> check_index() const;
   // These expect write_mutex_ to be held.
+  StoreParts get_parts() { return {*index_, segments_, damage_log_}; }
+  void verify_next_rows();
   Result<> discard_record(const RecordLocation& location);
   Result<> rebuild_index();
-  Result<> update_segments(size_t max_ambiguous_count);
+  Result<> update_segments(size_t max_deferred_count);
   Result<> update_capacity();
   Result<bool> admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes);
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);
   void close_segment();
+  Result<> erase_record(const RecordLocation& location);
   Result<> remove_record(const RecordLocation& location);
   Result<> collect_garbage();
   void remove_segment_if_empty(SegmentId id);
@@ -99,6 +104,7 @@ class BlockingStore {
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
   SegmentFollower follower_;
+  TableBackfill backfill_;
   DamageLog damage_log_;
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;

@@ -1,5 +1,7 @@
 #include "storage/chunk_index.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 #include <utility>
@@ -11,107 +13,137 @@ namespace {
 
 // A read error may be transient.
 constexpr int kMaxFailedVerificationCount = 3;
-
-ChunkAddress get_address(const sqlite::Row& row) {
-  return ChunkAddress::from_bytes(row.get_bytes(0)).value_or(ChunkAddress{});
-}
-
-RecordLocation get_location(const sqlite::Row& row) {
-  return {get_address(row), static_cast<SegmentId>(row.get_integer(1)),
-          static_cast<uint64_t>(row.get_integer(2)), static_cast<uint32_t>(row.get_integer(3)),
-          static_cast<uint32_t>(row.get_integer(4))};
-}
-
-void add_record_size(std::map<SegmentId, int64_t>& sizes, const RecordLocation& location,
-                     int sign) {
-  sizes[location.segment_id] += sign * static_cast<int64_t>(location.get_record_size());
-}
+// A small index is verified at its opening, and so rebuilt before the node serves.
+constexpr size_t kInitiallyVerifiedRowCount = 32'768;
 
 }  // namespace
 
 Result<std::unique_ptr<ChunkIndex>> ChunkIndex::open(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(auto database, open_index_database(path));
   auto index = std::make_unique<ChunkIndex>(std::move(database));
-  RETURN_IF_ERROR(
-      index->database_.for_each_row("SELECT * FROM chunks", {}, [&](const sqlite::Row& row) {
-        const RecordLocation location = get_location(row);
-        index->prefixes_.add_prefix(location.address.get_prefix());
-        add_record_size(index->record_sizes_, location, 1);
-      }));
-  RETURN_IF_ERROR(index->load_totals());
+  RETURN_IF_ERROR(index->load_state());
+  RETURN_IF_ERROR(index->load_summaries());
+  RETURN_IF_ERROR(index->verify_leaves(kInitiallyVerifiedRowCount));
+  index->verification_cursor_ = 0;
+  index->update_totals();
   return index;
 }
 
-ChunkIndex::ChunkIndex(sqlite::Database database)
-    : database_(std::move(database)), summaries_([this](AddressRange range, size_t limit) {
-        return select_entries(range, std::nullopt, limit, 0);
-      }) {}
-
-Result<std::optional<RecordLocation>> ChunkIndex::find_record(const ChunkAddress& address) {
-  const std::scoped_lock lock(mutex_);
-  ASSIGN_OR_RETURN(const auto locations,
-                   select_locations("SELECT * FROM chunks WHERE address = ?", {address}));
-  if (locations.empty() || hidden_records_.contains(address)) return std::nullopt;
-  return locations.front();
+template <typename T>
+Result<T> ChunkIndex::note_corruption(Result<T> result) {
+  has_wrong_rows_ |= !result && result.error().code == ErrorCode::kCorruptData;
+  return result;
 }
 
-Result<std::vector<ChunkEntry>> ChunkIndex::list_chunks(AddressRange range,
-                                                        const std::optional<ChunkAddress>& after,
-                                                        size_t limit, int64_t min_unix_time_s) {
+Result<std::optional<RecordLocation>> ChunkIndex::find_record(const ChunkAddress& address) {
+  ASSIGN_OR_RETURN(const auto rows, list_records({.range = {address.get_prefix(), 64}}));
+  const auto row = std::ranges::find(rows, address, &RecordLocation::address);
+  return row == rows.end() ? std::nullopt : std::optional(*row);
+}
+
+Result<std::vector<RecordLocation>> ChunkIndex::list_records(const RowQuery& query) {
   const std::scoped_lock lock(mutex_);
-  return select_entries(range, after, limit, min_unix_time_s);
+  return note_corruption(select_listed_rows(query));
+}
+
+Result<std::vector<ChunkEntry>> ChunkIndex::list_chunks(const RowQuery& query) {
+  ASSIGN_OR_RETURN(const auto rows, list_records(query));
+  std::vector<ChunkEntry> entries(rows.size());
+  std::ranges::transform(rows, entries.begin(), &RecordLocation::get_entry);
+  return entries;
 }
 
 Result<RangeSummary> ChunkIndex::summarize_range(AddressRange range) {
   const std::scoped_lock lock(mutex_);
-  return summaries_.summarize_range(range);
+  if (std::optional<RangeSummary> summary = ranges_.get_tree().find_summary(range)) {
+    for (const auto& [address, location] : hidden_records_) {
+      if (range.contains(address.get_prefix()))
+        *summary -= RangeSummary::from_entry(location.get_entry());
+    }
+    return *summary;
+  }
+  ASSIGN_OR_RETURN(const auto rows, note_corruption(select_listed_rows({.range = range})));
+  RangeSummary summary;
+  for (const RecordLocation& row : rows) summary += RangeSummary::from_entry(row.get_entry());
+  return summary;
 }
 
-Result<std::vector<RecordLocation>> ChunkIndex::find_records(const RecordFilter& filter) {
+SegmentSummaryMap ChunkIndex::list_segments() {
   const std::scoped_lock lock(mutex_);
-  std::vector<RecordLocation> locations;
-  RETURN_IF_ERROR(database_.for_each_row("SELECT * FROM chunks", {}, [&](const sqlite::Row& row) {
-    const RecordLocation location = get_location(row);
-    if (filter(location) && !hidden_records_.contains(location.address))
-      locations.push_back(location);
+  SegmentSummaryMap segments = segments_.get_segments();
+  for (const auto& [address, location] : hidden_records_)
+    segments[location.segment_id].record_bytes -= location.get_record_size();
+  return segments;
+}
+
+bool ChunkIndex::is_built() {
+  const std::scoped_lock lock(mutex_);
+  return is_built_;
+}
+
+Result<> ChunkIndex::load_records(std::span<const RecordLocation> locations) {
+  const std::scoped_lock lock(mutex_);
+  return run_transaction([&]() -> Result<> {
+    // A crash must not leave a part of the records in an index that counts as built.
+    RETURN_IF_ERROR(database_.execute("UPDATE index_state SET is_built = 0"));
+    is_built_ = false;
+    for (const RecordLocation& location : locations) RETURN_IF_ERROR(insert_row(location));
+    return {};
+  });
+}
+
+Result<> ChunkIndex::finish_build(const std::map<SegmentId, uint64_t>& indexed_sizes) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(run_durable_transaction([&] {
+    for (const auto& [id, size] : indexed_sizes) segments_.change_segment(id).indexed_size = size;
+    return database_.execute("UPDATE index_state SET is_built = 1");
   }));
-  return locations;
+  is_built_ = true;
+  return {};
 }
 
 Result<> ChunkIndex::add_records(SegmentId segment_id, uint64_t indexed_size,
                                  const std::vector<RecordLocation>& locations) {
   const std::scoped_lock lock(mutex_);
   RETURN_IF_ERROR(delete_hidden_rows());
-  RangeSummary added;
-  RETURN_IF_ERROR(run_transaction([&]() -> Result<> {
-    RETURN_IF_ERROR(
-        database_.execute("INSERT INTO segments VALUES (?1, ?2, ?2) ON CONFLICT DO UPDATE "
-                          "SET checksum = checksum - indexed_size + ?2, indexed_size = ?2",
-                          {std::to_underlying(segment_id), indexed_size}));
+  return run_transaction([&]() -> Result<> {
+    segments_.change_segment(segment_id).indexed_size = indexed_size;
     for (const RecordLocation& location : locations) {
-      ASSIGN_OR_RETURN(const bool is_replacement, move_to_garbage(location.address));
-      RETURN_IF_ERROR(
-          change_row("INSERT INTO chunks VALUES (?, ?, ?, ?, ?, ?) RETURNING *",
-                     {location.address, std::to_underlying(segment_id), location.offset,
-                      location.proof_size, location.payload_size, location.payment_unix_time_s},
-                     1));
-      summaries_.invalidate_address(location.address);
-      prefixes_.add_prefix(location.address.get_prefix());
-      if (!is_replacement) added += RangeSummary{1, location.payload_size};
+      RETURN_IF_ERROR(move_to_garbage(location.address));
+      RETURN_IF_ERROR(insert_row(location));
     }
     return {};
-  }));
-  chunk_count_ += added.chunk_count;
-  byte_count_ += added.byte_count;
-  return {};
+  });
+}
+
+Result<> ChunkIndex::remove_record(const RecordLocation& location) {
+  const std::scoped_lock lock(mutex_);
+  return run_durable_transaction([&] { return move_to_garbage(location.address); });
+}
+
+Result<> ChunkIndex::remove_segment(SegmentId id) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(delete_hidden_rows());
+  return run_transaction([&] {
+    segments_.remove_segment(id);
+    return Result<>();
+  });
+}
+
+Result<> ChunkIndex::save_checks(const std::map<SegmentId, SegmentCheck>& checks) {
+  const std::scoped_lock lock(mutex_);
+  RETURN_IF_ERROR(delete_hidden_rows());
+  return run_transaction([&] {
+    for (const auto& [id, check] : checks) segments_.change_segment(id).check = check;
+    return Result<>();
+  });
 }
 
 void ChunkIndex::hide_record(const RecordLocation& location) {
   const std::scoped_lock lock(mutex_);
   if (!hidden_records_.emplace(location.address, location).second) return;
-  summaries_.invalidate_address(location.address);
-  --chunk_count_;
-  byte_count_ -= location.payload_size;
+  hidden_summary_ += RangeSummary::from_entry(location.get_entry());
+  update_totals();
 }
 
 Result<> ChunkIndex::remove_hidden_records() {
@@ -126,194 +158,206 @@ uint64_t ChunkIndex::get_hidden_size() {
   return size;
 }
 
-Result<std::map<SegmentId, int64_t>> ChunkIndex::sum_record_sizes() {
+void ChunkIndex::set_unlogged_damage(std::string entries) {
   const std::scoped_lock lock(mutex_);
-  ASSIGN_OR_RETURN(const auto garbage, select_locations("SELECT * FROM garbage", {}));
-  auto sizes = record_sizes_;
-  for (const RecordLocation& location : garbage) add_record_size(sizes, location, 1);
-  for (const auto& [address, location] : hidden_records_) add_record_size(sizes, location, -1);
-  return sizes;
+  unlogged_damage_ = std::move(entries);
 }
 
-Result<> ChunkIndex::remove_record(const RecordLocation& location) {
+std::string ChunkIndex::get_unlogged_damage() {
   const std::scoped_lock lock(mutex_);
-  RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = FULL"));
-  bool was_listed = false;
-  Result<> result = run_transaction([&]() -> Result<> {
-    ASSIGN_OR_RETURN(was_listed, move_to_garbage(location.address));
-    return {};
-  });
-  if (result && was_listed) {
-    summaries_.invalidate_address(location.address);
-    --chunk_count_;
-    byte_count_ -= location.payload_size;
-  }
-  RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = NORMAL"));
-  return result;
+  return unlogged_damage_;
 }
 
 Result<std::vector<RecordLocation>> ChunkIndex::list_garbage() {
   const std::scoped_lock lock(mutex_);
-  return select_locations("SELECT * FROM garbage", {});
+  std::vector<RecordLocation> locations;
+  RETURN_IF_ERROR(database_.for_each_row("SELECT * FROM garbage", {}, [&](const sqlite::Row& row) {
+    locations.push_back(decode_row(row));
+  }));
+  return locations;
 }
 
 Result<> ChunkIndex::forget_garbage(const RecordLocation& location) {
   const std::scoped_lock lock(mutex_);
-  return database_.execute("DELETE FROM garbage WHERE segment_id = ? AND offset = ?",
-                           {std::to_underlying(location.segment_id), location.offset});
+  return run_transaction([&] {
+    return database_.execute("DELETE FROM garbage WHERE segment_id = ? AND offset = ?",
+                             {std::to_underlying(location.segment_id), location.offset});
+  });
 }
 
-Result<std::map<SegmentId, uint64_t>> ChunkIndex::retain_segments(
-    const std::map<SegmentId, uint64_t>& file_sizes,
-    const std::function<void(const RecordLocation&)>& visit,
-    const std::function<void()>& prepare_removal) {
+Result<ChunkIndex::VerifiedRows> ChunkIndex::verify_next_rows() {
   const std::scoped_lock lock(mutex_);
-  std::map<SegmentId, uint64_t> retained_sizes;
-  std::vector<int64_t> lost_ids;
-  RETURN_IF_ERROR(database_.for_each_row("SELECT * FROM segments", {}, [&](const sqlite::Row& row) {
-    const auto file = file_sizes.find(static_cast<SegmentId>(row.get_integer(0)));
-    if (file == file_sizes.end() || std::cmp_less(file->second, row.get_integer(1))) {
-      lost_ids.push_back(row.get_integer(0));
-    } else {
-      retained_sizes[file->first] = row.get_integer(1);
-    }
-  }));
-  if (lost_ids.empty()) return retained_sizes;
-  const auto has_records = [&](int64_t id) {
-    return record_sizes_[static_cast<SegmentId>(id)] > 0;
-  };
-  if (std::ranges::any_of(lost_ids, has_records)) {
-    RETURN_IF_ERROR(database_.for_each_row("SELECT * FROM chunks", {}, [&](const sqlite::Row& row) {
-      const RecordLocation location = get_location(row);
-      if (!retained_sizes.contains(location.segment_id)) visit(location);
-    }));
-    prepare_removal();
-  }
-  RETURN_IF_ERROR(database_.run_transaction([&]() -> Result<> {
-    for (const int64_t id : lost_ids) {
-      RETURN_IF_ERROR(database_.execute("DELETE FROM segments WHERE id = ?", {id}));
-    }
-    // A replaced record is the last copy once its replacement is lost.
-    RETURN_IF_ERROR(database_.execute(
-        "DELETE FROM garbage WHERE EXISTS (SELECT 1 FROM chunks WHERE address = garbage.address "
-        "AND segment_id NOT IN (SELECT id FROM segments))"));
-    return database_.execute(
-        "DELETE FROM chunks WHERE segment_id NOT IN (SELECT id FROM segments)");
-  }));
-  for (const int64_t id : lost_ids) record_sizes_.erase(static_cast<SegmentId>(id));
-  if (database_.get_changed_row_count() > 0) RETURN_IF_ERROR(load_totals());
-  // A shortened segment must not look like a new one, whose end may be torn.
-  for (const int64_t id : lost_ids) {
-    if (!file_sizes.contains(static_cast<SegmentId>(id))) continue;
-    RETURN_IF_ERROR(database_.execute("INSERT INTO segments VALUES (?, 0, 0)", {id}));
-    retained_sizes[static_cast<SegmentId>(id)] = 0;
-  }
-  return retained_sizes;
-}
-
-Result<> ChunkIndex::load_totals() {
-  verifier_ = {};
-  summaries_.invalidate_all();
-  ASSIGN_OR_RETURN(const RangeSummary total, summaries_.summarize_range({}));
-  chunk_count_ = total.chunk_count;
-  byte_count_ = total.byte_count;
-  return {};
-}
-
-void ChunkIndex::verify_next_rows() {
-  const std::scoped_lock lock(mutex_);
-  failed_verification_count_ =
-      verifier_.verify_next_rows(database_) ? 0 : failed_verification_count_ + 1;
+  Result<VerifiedRows> verified = note_corruption(verify_leaves(kRowBatchSize));
+  failed_verification_count_ = verified ? 0 : failed_verification_count_ + 1;
+  return verified;
 }
 
 bool ChunkIndex::is_corrupt() {
   const std::scoped_lock lock(mutex_);
-  return database_.has_reported_corruption() ||
+  return has_wrong_rows_ || database_.has_reported_corruption() ||
          failed_verification_count_ >= kMaxFailedVerificationCount;
 }
 
-Result<std::vector<RecordLocation>> ChunkIndex::select_locations(
-    std::string_view sql, const sqlite::Parameters& parameters) {
-  std::vector<RecordLocation> locations;
-  RETURN_IF_ERROR(database_.for_each_row(
-      sql, parameters, [&](const sqlite::Row& row) { locations.push_back(get_location(row)); }));
-  return locations;
+Result<> ChunkIndex::load_state() {
+  int row_count = 0;
+  RETURN_IF_ERROR(
+      database_.for_each_row("SELECT * FROM index_state", {}, [&](const sqlite::Row& row) {
+        ++row_count;
+        is_built_ = row.get_integer(0) == 1;
+        unlogged_damage_ = stored_unlogged_damage_ = row.get_bytes(1);
+      }));
+  if (row_count == 1) return {};
+  return make_error(ErrorCode::kCorruptData, "index_state has {} rows, expected 1", row_count);
 }
 
-Result<std::vector<ChunkEntry>> ChunkIndex::select_entries(AddressRange range,
-                                                           const std::optional<ChunkAddress>& after,
-                                                           size_t limit, int64_t min_unix_time_s) {
-  // BLOBs compare as bytes, so an 8-byte prefix sorts before every address that starts with it.
-  const std::string lower_bound =
-      std::max(encode_big_endian(range.first), after ? after->to_bytes() : "");
-  const std::string upper_bound =
-      encode_big_endian(range.get_last()) +
-      std::string(ChunkAddress::kSize - sizeof(Position), static_cast<char>(0xff));
-  std::vector<ChunkEntry> entries;
-  RETURN_IF_ERROR(database_.for_each_row(
-      "SELECT address, payload_size FROM chunks WHERE address > ? AND address <= ? "
-      "AND (payment_unix_time_s = 0 OR payment_unix_time_s >= ?) ORDER BY address LIMIT ?",
-      {sqlite::Blob{lower_bound}, sqlite::Blob{upper_bound}, min_unix_time_s,
-       std::min<size_t>(limit, std::numeric_limits<int32_t>::max()) + hidden_records_.size()},
-      [&](const sqlite::Row& row) {
-        const ChunkAddress address = get_address(row);
-        if (entries.size() < limit && !hidden_records_.contains(address))
-          entries.push_back({address, static_cast<uint32_t>(row.get_integer(1))});
-      }));
-  return entries;
+Result<> ChunkIndex::load_summaries() {
+  ASSIGN_OR_RETURN(const bool are_segments_valid, segments_.load_segments());
+  ASSIGN_OR_RETURN(const bool are_leaves_valid, ranges_.load_leaves());
+  uint64_t checksum = 0;
+  for (const auto& [id, segment] : segments_.get_segments()) checksum += segment.row_checksum;
+  if (are_segments_valid && are_leaves_valid &&
+      checksum == ranges_.get_tree().get_totals().checksum)
+    return {};
+  spdlog::info("computing the summaries of the chunk index");
+  return compute_summaries();
+}
+
+// After an interruption the checksums differ, so the next opening begins again.
+Result<> ChunkIndex::compute_summaries() {
+  RETURN_IF_ERROR(ranges_.delete_leaves());
+  SegmentSummaryMap sums;
+  RETURN_IF_ERROR(visit_all_rows(database_, [&](std::span<const RecordLocation> rows) -> Result<> {
+    for (const RecordLocation& row : rows) {
+      SegmentSummary& sum = sums[row.segment_id];
+      sum.record_bytes += row.get_record_size();
+      sum.row_checksum += compute_row_checksum(row);
+      ranges_.add_change(row, RowChange::kInsertion);
+    }
+    RETURN_IF_ERROR(database_.run_transaction([&] { return ranges_.write_changes(); }));
+    ranges_.finish_changes(/*is_committed=*/true);
+    return ranges_.split_leaves();
+  }));
+  return segments_.rewrite_summaries(std::move(sums));
+}
+
+Result<std::vector<RecordLocation>> ChunkIndex::select_listed_rows(RowQuery query) {
+  const size_t limit = query.limit;
+  if (limit == 0) return {};
+  query.limit += std::min(hidden_records_.size(), SIZE_MAX - limit);
+  ASSIGN_OR_RETURN(auto rows, select_rows(database_, query));
+  RETURN_IF_ERROR(ranges_.ensure_verified(
+      std::max(query.range.first, query.after ? query.after->get_prefix() : 0),
+      rows.size() == query.limit ? rows.back().address.get_prefix() : query.range.get_last()));
+  std::erase_if(rows,
+                [&](const RecordLocation& row) { return hidden_records_.contains(row.address); });
+  rows.resize(std::min(rows.size(), limit));
+  return rows;
+}
+
+Result<ChunkIndex::VerifiedRows> ChunkIndex::verify_leaves(size_t min_row_count) {
+  Position cursor = verification_cursor_;
+  VerifiedRows verified{.is_first = cursor == 0};
+  while (!verified.is_last && verified.rows.size() < min_row_count) {
+    const SummaryTree::Leaf leaf = ranges_.get_tree().find_leaf(cursor);
+    ASSIGN_OR_RETURN(const auto rows, ranges_.verify_leaf(leaf));
+    for (const RecordLocation& row : rows) {
+      prefixes_.add_prefix(row.address.get_prefix());
+      if (!hidden_records_.contains(row.address)) verified.rows.push_back(row);
+    }
+    last_filtered_prefix_ = std::max<Position>(last_filtered_prefix_, leaf.range.get_last());
+    cursor = leaf.range.get_last() + 1;
+    verified.is_last = cursor == 0;
+  }
+  verification_cursor_ = cursor;
+  return verified;
 }
 
 Result<> ChunkIndex::run_transaction(const std::function<Result<>()>& body) {
-  IndexVerifier previous_verifier = verifier_;
-  Result<> result = database_.run_transaction(body);
-  if (!result) verifier_ = std::move(previous_verifier);
-  for (const auto& [id, change] : std::exchange(record_size_changes_, {})) {
-    if (result) record_sizes_[id] += change;
-  }
-  return result;
-}
-
-Result<> ChunkIndex::change_row(std::string_view sql, const sqlite::Parameters& parameters,
-                                int sign) {
-  int64_t segment_id = 0;
-  int64_t checksum = 0;
-  RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
-    segment_id = row.get_integer(1);
-    checksum = sign * compute_row_checksum(row);
-    verifier_.record_change(row.get_bytes(0), checksum);
-    add_record_size(record_size_changes_, get_location(row), sign);
-  }));
-  return database_.execute("UPDATE segments SET checksum = checksum + ? WHERE id = ?",
-                           {checksum, segment_id});
-}
-
-Result<> ChunkIndex::delete_row(const ChunkAddress& address) {
-  return change_row("DELETE FROM chunks WHERE address = ? RETURNING *", {address}, -1);
-}
-
-Result<> ChunkIndex::delete_hidden_rows() {
-  if (hidden_records_.empty()) return {};
-  RETURN_IF_ERROR(run_transaction([&]() -> Result<> {
-    for (const auto& [address, location] : hidden_records_) {
-      RETURN_IF_ERROR(delete_row(address));
-      // A record that the hidden one has replaced may be intact.
-      RETURN_IF_ERROR(database_.execute("DELETE FROM garbage WHERE address = ?", {address}));
-    }
-    return {};
-  }));
-  hidden_records_.clear();
+  const bool has_damage_changed = unlogged_damage_ != stored_unlogged_damage_;
+  const Result<> result = database_.run_transaction([&]() -> Result<> {
+    RETURN_IF_ERROR(body());
+    RETURN_IF_ERROR(ranges_.write_changes());
+    RETURN_IF_ERROR(segments_.write_changes());
+    if (!has_damage_changed) return {};
+    return database_.execute("UPDATE index_state SET unlogged_damage = ?",
+                             {sqlite::Blob{unlogged_damage_}});
+  });
+  ranges_.finish_changes(result.has_value());
+  segments_.finish_changes(result.has_value());
+  RETURN_IF_ERROR(result);
+  if (has_damage_changed) stored_unlogged_damage_ = unlogged_damage_;
+  update_totals();
+  // A leaf that stays too large is only slower, and its next change splits it.
+  std::ignore = note_corruption(ranges_.split_leaves());
   return {};
 }
 
-// Returns whether the address had a record.
-Result<bool> ChunkIndex::move_to_garbage(const ChunkAddress& address) {
+Result<> ChunkIndex::run_durable_transaction(const std::function<Result<>()>& body) {
+  RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = FULL"));
+  Result<> result = run_transaction(body);
+  RETURN_IF_ERROR(database_.execute_script("PRAGMA synchronous = NORMAL"));
+  return result;
+}
+
+void ChunkIndex::add_change(const RecordLocation& location, RowChange change) {
+  ranges_.add_change(location, change);
+  segments_.add_change(location, change);
+}
+
+void ChunkIndex::update_totals() {
+  const RangeSummary& summary = ranges_.get_tree().get_totals().summary;
+  chunk_count_ = summary.chunk_count - hidden_summary_.chunk_count;
+  byte_count_ = summary.byte_count - hidden_summary_.byte_count;
+}
+
+Result<> ChunkIndex::insert_row(const RecordLocation& location) {
+  RETURN_IF_ERROR(database_.execute(
+      "INSERT OR IGNORE INTO chunks VALUES (?, ?, ?, ?, ?, ?)",
+      {location.address, std::to_underlying(location.segment_id), location.offset,
+       location.proof_size, location.payload_size, location.payment_unix_time_s}));
+  if (database_.get_changed_row_count() > 0) add_change(location, RowChange::kInsertion);
+  prefixes_.add_prefix(location.address.get_prefix());
+  return {};
+}
+
+Result<> ChunkIndex::delete_row(const ChunkAddress& address) {
+  return database_.for_each_row(
+      "DELETE FROM chunks WHERE address = ? RETURNING *", {address},
+      [&](const sqlite::Row& row) { add_change(decode_row(row), RowChange::kDeletion); });
+}
+
+Result<> ChunkIndex::move_to_garbage(const ChunkAddress& address) {
   RETURN_IF_ERROR(
       database_.execute("REPLACE INTO garbage SELECT address, segment_id, offset, proof_size, "
                         "payload_size FROM chunks WHERE address = ?",
                         {address}));
-  if (database_.get_changed_row_count() == 0) return false;
-  RETURN_IF_ERROR(delete_row(address));
-  return true;
+  return database_.get_changed_row_count() == 0 ? Result<>() : delete_row(address);
+}
+
+Result<> ChunkIndex::delete_hidden_rows() {
+  if (hidden_records_.empty()) return {};
+  // The commit updates the totals, in which these rows must not be subtracted twice.
+  const RangeSummary summary = std::exchange(hidden_summary_, {});
+  Result<> result = run_transaction([&]() -> Result<> {
+    for (const auto& [address, location] : hidden_records_) {
+      RETURN_IF_ERROR(delete_row(address));
+      // A record that the hidden one has replaced may be intact.
+      RETURN_IF_ERROR(database_.for_each_row("DELETE FROM garbage WHERE address = ? RETURNING *",
+                                             {address}, [&](const sqlite::Row& row) {
+                                               const SegmentId id = decode_row(row).segment_id;
+                                               if (segments_.get_segments().contains(id))
+                                                 segments_.change_segment(id).check.is_complete =
+                                                     false;
+                                             }));
+    }
+    return {};
+  });
+  if (result) {
+    hidden_records_.clear();
+  } else {
+    hidden_summary_ = summary;
+  }
+  return result;
 }
 
 }  // namespace larkspur::storage

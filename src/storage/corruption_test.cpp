@@ -176,7 +176,7 @@ TEST_F(CorruptionTest, InterruptedRemovalIsCompleted) {
 }
 
 TEST_F(CorruptionTest, NewerIndexFormatIsRefused) {
-  execute_on_index("PRAGMA user_version = 4");
+  execute_on_index("PRAGMA user_version = 5; PRAGMA application_id = 5");
   EXPECT_EQ(SegmentStore::open(loop, options).error().code, ErrorCode::kUnsupportedVersion);
 }
 
@@ -223,12 +223,15 @@ TEST_F(CorruptionTest, ChangesDuringAVerificationAreNoCorruption) {
   EXPECT_EQ(store->get_usage().recovery_count, 0);
 }
 
-TEST_F(CorruptionTest, IndexOfVersion2IsMigratedWithoutAScan) {
-  store.reset();
-  ASSERT_TRUE(sqlite::Database::open(index_path)
-                  .value()
-                  .execute_script("ALTER TABLE segments DROP COLUMN checksum; PRAGMA user_version "
-                                  "= 2; PRAGMA application_id = 0"));
+class OldIndexTest : public CorruptionTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Version, OldIndexTest, testing::Values(1, 2, 3),
+                         testing::PrintToStringParamName());
+
+TEST_P(OldIndexTest, IsMigratedWithoutAScan) {
+  downgrade_index(GetParam());
+  // An interrupted migration leaves this file.
+  ASSERT_TRUE(write_file(index_path.string() + ".new", "partial", Overwrite::kNo));
   options.sync_segment = [](const File& file) {
     EXPECT_NE(file.get_path().extension(), ".segment");
     return Result<>();
@@ -237,6 +240,9 @@ TEST_F(CorruptionTest, IndexOfVersion2IsMigratedWithoutAScan) {
     reopen_store();
     expect_exact_content({first, middle, last});
   }
+  store.reset();
+  EXPECT_EQ(sqlite::Database::open(index_path)->query_integer("PRAGMA page_size").value(),
+            16 * kKiB);
 }
 
 TEST_F(CorruptionTest, RunningStoreFollowsASegmentThatIsLostAndRestoredInSteps) {

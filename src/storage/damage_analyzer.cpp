@@ -18,7 +18,7 @@ DamageAnalyzer::DamageAnalyzer(const SegmentDirectory& segments, const DamageLog
       record_end_(range.start_offset) {}
 
 void DamageAnalyzer::add_record(const RecordLocation& location) {
-  record_end_ = location.offset + location.get_record_size();
+  record_end_ = location.get_end_offset();
   zero_size_ = 0;
 }
 

@@ -40,14 +40,7 @@ DamageLog::DamageLog(PinnedDirectory directory) : directory_(std::move(directory
   const std::filesystem::path path = directory_.get_path() / kFileName;
   const Result<std::string> bytes = read_file(path, kGiB);
   is_complete_ = bytes || bytes.error().code == ErrorCode::kNotFound;
-  for (size_t offset = 0; bytes && offset + kEntrySize <= bytes->size(); offset += kEntrySize) {
-    const std::string_view entry = std::string_view(*bytes).substr(offset, kEntrySize);
-    if (const RecordLocation location = decode_entry(entry); encode_entry(location) == entry) {
-      insert_entry(location);
-    } else {
-      is_complete_ = false;
-    }
-  }
+  for (const RecordLocation& location : decode_entries(bytes.value_or(""))) insert_entry(location);
   if (!is_complete_) spdlog::warn("'{}' is unreadable or has a wrong checksum", path.string());
 }
 
@@ -71,6 +64,19 @@ size_t DamageLog::count_missing_segments(const std::map<SegmentId, uint64_t>& fi
            const auto file = file_sizes.find(segment.first);
            return file == file_sizes.end() || file->second < segment.second;
          });
+}
+
+std::vector<RecordLocation> DamageLog::decode_entries(std::string_view bytes) {
+  std::vector<RecordLocation> locations;
+  for (; bytes.size() >= kEntrySize; bytes.remove_prefix(kEntrySize)) {
+    const std::string_view entry = bytes.substr(0, kEntrySize);
+    if (const RecordLocation location = decode_entry(entry); encode_entry(location) == entry) {
+      locations.push_back(location);
+    } else {
+      is_complete_ = false;
+    }
+  }
+  return locations;
 }
 
 bool DamageLog::insert_entry(const RecordLocation& location) {

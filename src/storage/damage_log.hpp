@@ -19,6 +19,9 @@ class DamageLog {
   // An entry that cannot be written stays in memory, and each later call writes it again.
   // Until then the file ends with an invalid entry, so that the next process knows of the gap.
   void add_records(std::span<const RecordLocation> locations);
+  // Returns those entries, for add_encoded_entries of the next process.
+  const std::string& get_pending_entries() const { return pending_bytes_; }
+  void add_encoded_entries(std::string_view bytes) { add_records(decode_entries(bytes)); }
   // Returns an entry that stands for all records of a segment of `size` bytes.
   static RecordLocation make_segment_entry(SegmentId id, uint64_t size) { return {{}, id, size}; }
 
@@ -32,6 +35,8 @@ class DamageLog {
   bool is_complete() const { return is_complete_; }
 
  private:
+  // Omits each entry with a wrong checksum, which makes the log incomplete.
+  std::vector<RecordLocation> decode_entries(std::string_view bytes);
   // Returns whether the entry is new.
   bool insert_entry(const RecordLocation& location);
   Result<> write_pending_bytes();

@@ -5,7 +5,6 @@
 #include "platform/server_file.hpp"
 #include "storage/damage_analyzer.hpp"
 #include "storage/store_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::storage {
 namespace {
@@ -126,8 +125,7 @@ TEST_F(DamageReportTest, OmitsTheTornFirstWriteOfAnEmptyStore) {
                          std::string(kBlockSize, 0) + std::string(kBlockSize, 'x'),
                          Overwrite::kNo));
   reopen_store();
-  EXPECT_KNOWN_BUG(store->get_usage().unreadable_segment_count == 0 &&
-                   loop.run_task(store->list_corrupt_chunks()).value().empty());
+  expect_report({});
 }
 
 TEST_F(DamageReportTest, HasAMissingSegmentAfterTheLogCouldNotBeOpened) {
@@ -140,8 +138,9 @@ TEST_F(DamageReportTest, HasAMissingSegmentAfterTheLogCouldNotBeOpened) {
   store.reset();
   fs::remove(log_path);
   reopen_store();
-  EXPECT_KNOWN_BUG(store->get_usage().unreadable_segment_count > 0 ||
-                   loop.run_task(store->list_corrupt_chunks()).value().size() == 3);
+  expect_report({first.address, full.address, last.address});
+  reopen_without_index();
+  expect_report({first.address, full.address, last.address});
 }
 
 TEST_F(DamageReportTest, OmitsHolesThatACopyOrLargeBlocksHaveFilled) {

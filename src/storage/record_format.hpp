@@ -31,12 +31,14 @@ struct RecordLocation {
   uint64_t offset = 0;
   uint32_t proof_size = 0;
   uint32_t payload_size = 0;
-  // From the proof. It is 0 in a location that the index returns, and is not compared.
+  // From the proof. It is 0 in garbage, and is not compared.
   int64_t payment_unix_time_s = 0;
 
   size_t get_proof_end() const { return kRecordHeaderSize + proof_size; }
   // Includes the padding.
   size_t get_record_size() const { return round_up_to_block(get_proof_end() + payload_size); }
+  uint64_t get_end_offset() const { return offset + get_record_size(); }
+  ChunkEntry get_entry() const { return {address, payload_size}; }
   bool operator==(const RecordLocation& other) const {
     return address == other.address && segment_id == other.segment_id && offset == other.offset &&
            proof_size == other.proof_size && payload_size == other.payload_size;

@@ -68,11 +68,12 @@ Result<> write_gathered(const File& file, uint64_t offset, std::string_view head
   return file.write_at(offset + head.size() + tail_count, tail.substr(tail_count));
 }
 
-// Writes to a file that was deleted while it was open succeed, but do not survive the process.
+// Writes to a file that was deleted, moved or replaced while it was open succeed, but no read finds
+// them.
 Result<> check_is_linked(const File& file) {
-  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
-  if (status.link_count > 0) return {};
-  return make_error(ErrorCode::kIoError, "'{}' was deleted", file.get_path().string());
+  if (platform::is_same_file(file.get_handle(), file.get_path())) return {};
+  return make_error(ErrorCode::kIoError, "'{}' was deleted, moved or replaced",
+                    file.get_path().string());
 }
 
 }  // namespace
@@ -124,6 +125,7 @@ Result<std::vector<RecordLocation>> SegmentWriter::append_chunks(
   RETURN_IF_ERROR(flush({}));
   RETURN_IF_ERROR(sync_(file_));
   RETURN_IF_ERROR(check_is_linked(file_));
+  records_.insert(records_.end(), locations.begin(), locations.end());
   return locations;
 }
 
@@ -151,9 +153,9 @@ Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
   return sizes;
 }
 
-Result<std::map<uint64_t, uint64_t>> SegmentDirectory::list_extents(SegmentId id) const {
+Result<Extents> SegmentDirectory::list_extents(SegmentId id) const {
   ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
-  std::map<uint64_t, uint64_t> extents;
+  Extents extents;
   for (uint64_t end = 0;;) {
     ASSIGN_OR_RETURN(const auto start, describe_failure(platform::find_data(file.get_handle(), end),
                                                         "seek in", file.get_path()));
@@ -207,17 +209,22 @@ Result<> SegmentDirectory::remove_if_empty(SegmentId id) const {
   if (!file && file.error().code == ErrorCode::kNotFound) return {};
   if (!file) return std::unexpected(file.error());
   ASSIGN_OR_RETURN(const auto data_offset, find_data_block(*file, 0));
-  return data_offset ? Result<>() : directory_.remove_file(get_segment_name(id));
+  if (data_offset) return {};
+  tables_.remove_table(id);
+  return directory_.remove_file(get_segment_name(id));
 }
 
 Result<StoredChunk> SegmentDirectory::read_chunk(const RecordLocation& location) const {
+  Result<StoredChunk> chunk = read_unverified_chunk(location);
+  if (!chunk || compute_chunk_address(chunk->payload.get_bytes()) == location.address) return chunk;
+  return make_error(ErrorCode::kCorruptData, "the payload at offset {} has a wrong hash",
+                    location.offset);
+}
+
+Result<StoredChunk> SegmentDirectory::read_unverified_chunk(const RecordLocation& location) const {
   ASSIGN_OR_RETURN(const Payload record, read_record(location, location.get_record_size()));
   const size_t payload_offset = get_payload_offset(location, record.get_bytes());
   Payload payload = record.get_slice(payload_offset, location.payload_size);
-  if (compute_chunk_address(payload.get_bytes()) != location.address) {
-    return make_error(ErrorCode::kCorruptData, "the payload at offset {} has a wrong hash",
-                      location.offset);
-  }
   return StoredChunk{std::move(payload), std::string(record.get_bytes().substr(
                                              kRecordHeaderSize, location.proof_size))};
 }
@@ -271,6 +278,7 @@ std::optional<RecordLocation> SegmentDirectory::guess_record(SegmentId id, uint6
 }
 
 Result<> SegmentDirectory::erase_record(const RecordLocation& location) const {
+  tables_.mark_removed(location);
   if (const auto proof = read_proof(location); !proof) {
     if (proof.error().code == ErrorCode::kCorruptData) return {};
     return std::unexpected(proof.error());

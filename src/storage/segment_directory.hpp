@@ -8,6 +8,7 @@
 #include "core/file.hpp"
 #include "storage/pinned_directory.hpp"
 #include "storage/record_format.hpp"
+#include "storage/table_directory.hpp"
 
 namespace larkspur::storage {
 
@@ -18,6 +19,14 @@ static_assert(kMaxBatchSize >= kMaxRecordSize);
 
 constexpr bool may_be_torn(uint64_t offset, uint64_t file_size) {
   return offset + kMaxBatchSize >= file_size;
+}
+
+// Maps the end of each range of a segment that is not a hole to its start.
+using Extents = std::map<uint64_t, uint64_t>;
+
+inline bool overlaps_hole(const RecordLocation& location, const Extents& extents) {
+  const auto extent = extents.lower_bound(location.get_end_offset());
+  return extent == extents.end() || extent->second > location.offset;
 }
 
 // The temporary file of SegmentDirectory::probe_disk.
@@ -51,12 +60,15 @@ class SegmentWriter {
   bool is_truncated() const;
   SegmentId get_id() const { return id_; }
   uint64_t get_size() const { return size_; }
+  // The records for the segment's table.
+  std::vector<RecordLocation>& get_records() { return records_; }
 
  private:
   SegmentId id_;
   File file_;
   SyncFunction sync_;
   uint64_t size_ = 0;
+  std::vector<RecordLocation> records_;
 };
 
 // Blocking, thread-safe access to the segment files of one directory.
@@ -69,11 +81,12 @@ class SegmentDirectory {
       : directory_(std::move(directory)), sync_(std::move(sync)), min_block_size_(min_block_size) {}
 
   Result<> check_attached() const { return directory_.check_attached(); }
+  const PinnedDirectory& get_directory() const { return directory_; }
+  const TableDirectory& get_tables() const { return tables_; }
 
   // Returns the size of each segment.
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
-  // Maps the end of each range of a segment that is not a hole to its start.
-  Result<std::map<uint64_t, uint64_t>> list_extents(SegmentId id) const;
+  Result<Extents> list_extents(SegmentId id) const;
   // Returns a lower and an upper bound of a segment's size without its holes. They differ if blocks
   // exceed kBlockSize, as on ZFS, where an erasure leaves zeros on each side of a hole.
   Result<std::pair<uint64_t, uint64_t>> count_data_bytes(SegmentId id) const;
@@ -81,12 +94,14 @@ class SegmentDirectory {
   Result<uint64_t> get_hole_margin(SegmentId id) const;
   Result<platform::FileStatus> get_status(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
-  // Deletes the segment file if all of it is a hole.
+  // Deletes the segment file, and its table, if all of it is a hole.
   Result<> remove_if_empty(SegmentId id) const;
 
   // Both return kCorruptData unless `location` holds the intact record that it describes.
   Result<StoredChunk> read_chunk(const RecordLocation& location) const;
   Result<std::string> read_proof(const RecordLocation& location) const;
+  // As read_chunk, without hashing the payload.
+  Result<StoredChunk> read_unverified_chunk(const RecordLocation& location) const;
 
   // Syncs the segment, then visits each record from `offset` on whose header is intact, and the
   // bytes or the read error of each other block that is not a hole.
@@ -109,6 +124,7 @@ class SegmentDirectory {
   Result<Payload> read_record(const RecordLocation& location, size_t size) const;
 
   PinnedDirectory directory_;
+  TableDirectory tables_{directory_};
   SyncFunction sync_;
   uint64_t min_block_size_;
 };

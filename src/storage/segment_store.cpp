@@ -63,6 +63,10 @@ Task<Result<StoredChunk>> SegmentStore::get_chunk(ChunkAddress address) {
   return readers_.run([store = store_, address] { return store->get_chunk(address); });
 }
 
+Task<Result<StoredChunk>> SegmentStore::get_unverified_chunk(ChunkAddress address) {
+  return readers_.run([store = store_, address] { return store->get_unverified_chunk(address); });
+}
+
 Task<Result<std::string>> SegmentStore::get_proof(ChunkAddress address) {
   if (!store_->may_contain(address)) {
     co_return storage::make_not_stored_error(address);
@@ -79,7 +83,8 @@ Task<Result<std::vector<ChunkEntry>>> SegmentStore::list_chunks(AddressRange ran
                                                                 std::optional<ChunkAddress> after,
                                                                 size_t limit) {
   return readers_.run([store = store_, range, after, limit] {
-    return store->query_index([&](auto& index) { return index.list_chunks(range, after, limit); });
+    return store->query_index(
+        [&](auto& index) { return index.list_chunks({range, after, limit}); });
   });
 }
 
@@ -87,7 +92,7 @@ Task<Result<std::vector<ChunkEntry>>> SegmentStore::list_paid_since(
     int64_t min_unix_time_s, AddressRange range, std::optional<ChunkAddress> after, size_t limit) {
   return readers_.run([store = store_, min_unix_time_s, range, after, limit] {
     return store->query_index(
-        [&](auto& index) { return index.list_chunks(range, after, limit, min_unix_time_s); });
+        [&](auto& index) { return index.list_chunks({range, after, limit, min_unix_time_s}); });
   });
 }
 

@@ -26,6 +26,7 @@ class SegmentStore final : public ChunkStore {
 
   Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
   Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
+  Task<Result<StoredChunk>> get_unverified_chunk(ChunkAddress address) override;
   Task<Result<std::string>> get_proof(ChunkAddress address) override;
   Task<Result<>> remove_chunk(ChunkAddress address) override;
   Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "storage/range_summaries.hpp"
 #include "storage/store_fixture.hpp"
-#include "storage/summary_tree.hpp"
 #include "wire/signed.pb.h"
 
 namespace larkspur::storage {
@@ -94,7 +94,7 @@ TEST_F(SegmentStoreTest, MatchesModelUnderRandomOperations) {
     if (step % 70 == 0) reopen_without_index();
     compare_with_model();
   }
-  EXPECT_GT(model.size(), 4 * SummaryTree::kMaxLeafSize);
+  EXPECT_GT(model.size(), 4 * RangeSummaries::kMaxLeafSize);
 }
 
 TEST_F(SegmentStoreTest, StoresEmptyAndLargestChunksAndRefusesLargerOnes) {
@@ -178,35 +178,21 @@ TEST_F(SegmentStoreTest, NeverAcknowledgesWriteToDeletedSegment) {
   EXPECT_EQ(put_chunk(make_chunk(2)).error().code, ErrorCode::kIoError);
 }
 
+TEST_F(SegmentStoreTest, NeverAcknowledgesWriteToSegmentThatACopyHasReplaced) {
+  ASSERT_TRUE(put_chunk(make_chunk(1)));
+  const std::filesystem::path path = list_segments().at(0);
+  std::filesystem::rename(path, directory.get_path() / "backup");
+  std::filesystem::copy(directory.get_path() / "backup", path);
+  EXPECT_FALSE(put_chunk(make_chunk(2)));
+  ASSERT_TRUE(put_chunk(make_chunk(3)));
+  expect_exact_content({make_chunk(1), make_chunk(3)});
+}
+
 TEST_F(SegmentStoreTest, DropsPutThatIsCancelledWhileQueued) {
   const NewChunk cancelled = make_chunk(1);
   store->put_chunk(cancelled.address, cancelled.chunk).start();
   ASSERT_TRUE(put_chunk(make_chunk(2)));
   expect_exact_content({make_chunk(2)});
-}
-
-TEST(SummaryTreeTest, ListsOneLeafPerChange) {
-  Model model;
-  SeededRandom random(1);
-  while (model.size() < 5000) {
-    auto address = random.generate_id<ChunkAddress>();
-    address.bytes[0] = address.bytes[1] = 0;
-    model[address] = {};
-  }
-  size_t listed_count = 0;
-  SummaryTree tree([&](AddressRange range, size_t limit) {
-    const auto entries = list_model(model, range, {}, limit);
-    listed_count += entries.size();
-    return Result<std::vector<ChunkEntry>>(entries);
-  });
-  const AddressRange range{0, 15};
-  ASSERT_EQ(tree.summarize_range(range), summarize_model(model, range));
-
-  listed_count = 0;
-  tree.invalidate_address(model.extract(model.begin()).key());
-  EXPECT_EQ(tree.summarize_range(range), summarize_model(model, range));
-  EXPECT_EQ(tree.summarize_range({}), summarize_model(model, {}));
-  EXPECT_LE(listed_count, SummaryTree::kMaxLeafSize);
 }
 
 TEST_F(SegmentStoreTest, ListsRecentPaymentsAlsoAfterIndexIsRebuilt) {

@@ -9,6 +9,7 @@
 #include "core/async.hpp"
 #include "core/random.hpp"
 #include "storage/segment_store.hpp"
+#include "storage/sqlite/database.hpp"
 #include "testing/support/temporary_directory.hpp"
 #include "testing/support/virtual_loop.hpp"
 
@@ -37,6 +38,20 @@ class StoreFixture : public testing::Test {
     store.reset();
     std::filesystem::remove(index_path);
     reopen_store();
+  }
+
+  // Closes the store, and gives its index the format `version`.
+  void downgrade_index(int version) {
+    store.reset();
+    std::string script = fmt::format(
+        "DROP TABLE range_summaries; DROP TABLE segment_summaries; DROP TABLE index_state;"
+        "PRAGMA user_version = {}; PRAGMA application_id = {};",
+        version, version == 3 ? 3 : 0);
+    if (version < 3) script += "ALTER TABLE segments DROP COLUMN checksum;";
+    if (version < 2) script += "ALTER TABLE chunks DROP COLUMN payment_unix_time_s;";
+    script +=
+        "PRAGMA journal_mode = DELETE; PRAGMA page_size = 4096; VACUUM; PRAGMA journal_mode = WAL";
+    ASSERT_TRUE(sqlite::Database::open(index_path).value().execute_script(script));
   }
 
   Result<> put_chunk(const NewChunk& chunk) {

@@ -6,57 +6,55 @@ namespace larkspur::storage {
 namespace {
 
 constexpr int kMaxDepth = std::numeric_limits<Position>::digits;
-constexpr size_t kNoLimit = std::numeric_limits<size_t>::max();
 
 unsigned get_bit(Position position, int depth) { return position >> (kMaxDepth - 1 - depth) & 1; }
 
-RangeSummary sum_entries(const std::vector<ChunkEntry>& entries) {
-  RangeSummary summary;
-  for (const ChunkEntry& entry : entries) summary += RangeSummary::from_entry(entry);
-  return summary;
-}
-
 }  // namespace
 
-Result<RangeSummary> SummaryTree::summarize_range(AddressRange range) {
-  Node* node = &root_;
-  for (int depth = 0; depth < range.prefix_length; ++depth) {
-    if (!node->children) {
-      // This splits a leaf that has outgrown kMaxLeafSize.
-      RETURN_IF_ERROR(refresh_node(*node, AddressRange::from_prefix(range.first, depth)));
-    }
-    if (!node->children) {
-      ASSIGN_OR_RETURN(const auto entries, list_entries_(range, kNoLimit));
-      return sum_entries(entries);
-    }
+template <typename TreeNode>
+std::pair<TreeNode*, int> SummaryTree::find_node(TreeNode& root, AddressRange range) {
+  TreeNode* node = &root;
+  int depth = 0;
+  for (; depth < range.prefix_length && node->children; ++depth)
     node = &(*node->children)[get_bit(range.first, depth)];
-  }
-  return refresh_node(*node, range);
+  return {node, depth};
 }
 
-void SummaryTree::invalidate_address(const ChunkAddress& address) {
+SummaryTree::Leaf SummaryTree::find_leaf(Position position) const {
+  const auto [node, depth] = find_node(root_, {position, kMaxDepth});
+  return {AddressRange::from_prefix(position, depth), node->totals, node->is_verified};
+}
+
+std::optional<RangeSummary> SummaryTree::find_summary(AddressRange range) const {
+  const auto [node, depth] = find_node(root_, range);
+  if (depth < range.prefix_length && node->totals.summary.chunk_count > 0) return std::nullopt;
+  return node->totals.summary;
+}
+
+bool SummaryTree::insert_leaf(const Leaf& leaf) {
+  auto [node, depth] = find_node(root_, leaf.range);
+  if (node->children || node->totals != RowTotals{}) return false;
+  for (; depth < leaf.range.prefix_length; ++depth) {
+    node->children = std::make_unique<std::array<Node, 2>>();
+    for (Node& child : *node->children) child.is_verified = node->is_verified;
+    node = &(*node->children)[get_bit(leaf.range.first, depth)];
+  }
+  node->is_verified = leaf.is_verified;
+  add_totals(leaf.range.first, leaf.totals);
+  return true;
+}
+
+void SummaryTree::add_totals(Position position, const RowTotals& change) {
   Node* node = &root_;
   for (int depth = 0; node->children; ++depth) {
-    node->summary.reset();
-    node = &(*node->children)[get_bit(address.get_prefix(), depth)];
+    node->totals += change;
+    node = &(*node->children)[get_bit(position, depth)];
   }
-  node->summary.reset();
+  node->totals += change;
 }
 
-Result<RangeSummary> SummaryTree::refresh_node(Node& node, AddressRange range) {
-  if (node.summary) return *node.summary;
-  if (!node.children) {
-    const size_t limit = range.prefix_length < kMaxDepth ? kMaxLeafSize + 1 : kNoLimit;
-    ASSIGN_OR_RETURN(const auto entries, list_entries_(range, limit));
-    if (entries.size() < limit) return node.summary.emplace(sum_entries(entries));
-    node.children = std::make_unique<std::array<Node, 2>>();
-  }
-  RangeSummary summary;
-  for (const unsigned bit : {0U, 1U}) {
-    ASSIGN_OR_RETURN(const auto half, refresh_node((*node.children)[bit], range.get_half(bit)));
-    summary += half;
-  }
-  return node.summary.emplace(summary);
+void SummaryTree::set_verified(Position position, bool is_verified) {
+  find_node(root_, {position, kMaxDepth}).first->is_verified = is_verified;
 }
 
 }  // namespace larkspur::storage

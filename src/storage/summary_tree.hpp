@@ -1,40 +1,58 @@
 #pragma once
 
 #include <array>
-#include <functional>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "protocol/chunk_store.hpp"
 
 namespace larkspur::storage {
 
-// Caches RangeSummary values in a binary trie that is as deep as the chunks are dense. A query
-// costs one descent, and one listing of at most kMaxLeafSize entries per leaf that changed.
+// Sums over rows of the index. All wrap around, so a value can also be a difference.
+struct RowTotals {
+  RangeSummary summary;
+  uint64_t checksum = 0;
+
+  RowTotals& operator+=(const RowTotals& other) {
+    summary += other.summary;
+    checksum += other.checksum;
+    return *this;
+  }
+  RowTotals operator-() const { return {RangeSummary{} -= summary, -checksum}; }
+  bool operator==(const RowTotals&) const = default;
+};
+
+// The RowTotals of address ranges, as a binary trie whose leaves cover the key space.
 class SummaryTree {
  public:
-  static constexpr size_t kMaxLeafSize = 256;
+  struct Leaf {
+    AddressRange range;
+    RowTotals totals;
+    bool is_verified = false;  // Its rows have been compared with `totals`.
+  };
 
-  // Returns the first `limit` entries of a range.
-  using ListFunction = std::function<Result<std::vector<ChunkEntry>>(AddressRange, size_t limit)>;
+  const RowTotals& get_totals() const { return root_.totals; }
+  Leaf find_leaf(Position position) const;
+  // Returns nothing if `range` is a part of a leaf with rows.
+  std::optional<RangeSummary> find_summary(AddressRange range) const;
 
-  explicit SummaryTree(ListFunction list_entries) : list_entries_(std::move(list_entries)) {}
-
-  Result<RangeSummary> summarize_range(AddressRange range);
-  // Call this when the chunk at `address` is added or removed.
-  void invalidate_address(const ChunkAddress& address);
-  void invalidate_all() { root_ = {}; }
+  // Splits the empty leaf that contains `leaf`. Returns false if there is none.
+  bool insert_leaf(const Leaf& leaf);
+  // Both apply to the leaf that contains `position`.
+  void add_totals(Position position, const RowTotals& change);
+  void set_verified(Position position, bool is_verified);
 
  private:
   struct Node {
-    std::optional<RangeSummary> summary;
+    RowTotals totals;
     std::unique_ptr<std::array<Node, 2>> children;
+    bool is_verified = false;
   };
 
-  Result<RangeSummary> refresh_node(Node& node, AddressRange range);
+  // Returns the node of `range`, or else the leaf that contains it, and its depth.
+  template <typename TreeNode>
+  static std::pair<TreeNode*, int> find_node(TreeNode& root, AddressRange range);
 
-  ListFunction list_entries_;
   Node root_;
 };
 

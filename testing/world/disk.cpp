@@ -38,6 +38,14 @@ Task<Result<>> SimulatedStore::put_chunk(ChunkAddress address, StoredChunk chunk
 }
 
 Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
+  return read_chunk(address, /*is_verified=*/true);
+}
+
+Task<Result<StoredChunk>> SimulatedStore::get_unverified_chunk(ChunkAddress address) {
+  return read_chunk(address, /*is_verified=*/false);
+}
+
+Task<Result<StoredChunk>> SimulatedStore::read_chunk(ChunkAddress address, bool is_verified) {
   if (disk_.read_duration > 0s) {
     read_end_time_ = std::max(read_end_time_, loop_.get_time()) + disk_.read_duration;
     co_await sleep_for(loop_, read_end_time_ - loop_.get_time());
@@ -46,8 +54,10 @@ Task<Result<StoredChunk>> SimulatedStore::get_chunk(ChunkAddress address) {
   const auto entry = disk_.content.replicas.find(address);
   if (entry == disk_.content.replicas.end()) co_return make_not_found("the chunk");
   ++disk_.chunk_read_count;
+  if (is_verified) ++disk_.verified_read_count;
   if (entry->second.is_unreadable) co_return make_system_error(EIO, "read");
   if (!entry->second.is_corrupt) co_return entry->second.chunk;
+  if (!is_verified) co_return StoredChunk{Payload::copy_from("corrupt"), entry->second.chunk.proof};
   erase_replica(address);
   corrupt_addresses_.insert(address);
   co_return make_error(ErrorCode::kCorruptData, "chunk {} was corrupt", address.to_hex());
@@ -77,7 +87,9 @@ Task<Result<std::vector<ChunkEntry>>> SimulatedStore::list_chunks(AddressRange r
                                                                   size_t limit) {
   co_await wait_while_stalled();
   if (disk_.has_unreadable_index) co_return make_system_error(EIO, "read");
-  co_return list_entries(range, after, limit);
+  auto entries = list_entries(range, after, limit);
+  disk_.listed_chunk_count += entries.size();
+  co_return entries;
 }
 
 Task<Result<std::vector<ChunkEntry>>> SimulatedStore::list_paid_since(

@@ -44,7 +44,9 @@ struct Disk {
   uint64_t put_count = 0;  // Completed writes, duplicates included.
   uint64_t put_bytes = 0;
   uint64_t proof_read_count = 0;
+  uint64_t listed_chunk_count = 0;
   uint64_t chunk_read_count = 0;
+  uint64_t verified_read_count = 0;  // Those of them that hash the payload.
 };
 
 // The stores of one process. A write becomes durable when its sync completes; destroying this
@@ -56,6 +58,7 @@ class SimulatedStore final : public ChunkStore, public StateStore, public ledger
 
   Task<Result<>> put_chunk(ChunkAddress address, StoredChunk chunk) override;
   Task<Result<StoredChunk>> get_chunk(ChunkAddress address) override;
+  Task<Result<StoredChunk>> get_unverified_chunk(ChunkAddress address) override;
   Task<Result<std::string>> get_proof(ChunkAddress address) override;
   Task<Result<>> remove_chunk(ChunkAddress address) override;
   Task<Result<std::vector<ChunkEntry>>> list_chunks(AddressRange range,
@@ -81,6 +84,7 @@ class SimulatedStore final : public ChunkStore, public StateStore, public ledger
   // Applies `write` after the sync latency, even if the returned Task is cancelled.
   Task<Result<>> sync_write(Write write);
   Task<> run_writer();
+  Task<Result<StoredChunk>> read_chunk(ChunkAddress address, bool is_verified);
   Task<> wait_while_stalled();
   Result<> add_replica(const ChunkAddress& address, StoredChunk chunk);
   void erase_replica(const ChunkAddress& address);

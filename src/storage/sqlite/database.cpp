@@ -111,12 +111,13 @@ Result<Database> Database::open(const std::filesystem::path& path, const Options
     RETURN_IF_ERROR(database.writer_lock_->acquire());
   }
   // Without fullfsync, a commit on macOS stays in the drive's volatile cache.
-  RETURN_IF_ERROR(database.execute_script(
-      fmt::format("PRAGMA busy_timeout = {}; PRAGMA locking_mode = {}; PRAGMA journal_mode = WAL;"
-                  "PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON;"
-                  "PRAGMA fullfsync = ON",
-                  options.busy_timeout / 1ms, options.is_exclusive ? "EXCLUSIVE" : "NORMAL",
-                  options.is_commit_durable ? "FULL" : "NORMAL", options.cache_size / kKiB)));
+  RETURN_IF_ERROR(database.execute_script(fmt::format(
+      "PRAGMA page_size = {};"
+      "PRAGMA busy_timeout = {}; PRAGMA locking_mode = {}; PRAGMA journal_mode = WAL;"
+      "PRAGMA synchronous = {}; PRAGMA cache_size = -{}; PRAGMA foreign_keys = ON;"
+      "PRAGMA fullfsync = ON",
+      options.page_size, options.busy_timeout / 1ms, options.is_exclusive ? "EXCLUSIVE" : "NORMAL",
+      options.is_commit_durable ? "FULL" : "NORMAL", options.cache_size / kKiB)));
   if (database.writer_lock_) database.writer_lock_->release();
   return database;
 }

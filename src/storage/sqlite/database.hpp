@@ -67,6 +67,7 @@ struct Options {
   // Only reads, without any lock or side file. The file must have no log and must not change.
   bool is_immutable = false;
   size_t cache_size = 2 * kMiB;
+  size_t page_size = 4 * kKiB;  // Of a new file, and of the result of VACUUM INTO.
   // How long a statement waits for the lock of another connection.
   Duration busy_timeout = 10s;
 };

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <set>
+
+#include "storage/chunk_index.hpp"
+#include "storage/damage_log.hpp"
+#include "storage/segment_directory.hpp"
+
+// Unlists the records that their segment files no longer have.
+namespace larkspur::storage {
+
+// The parts of a store that a recovery brings into agreement.
+struct StoreParts {
+  ChunkIndex& index;
+  const SegmentDirectory& segments;
+  DamageLog& log;
+};
+
+using RecordFilter = std::function<bool(const RecordLocation&)>;
+
+// Adds `locations` to the log, and has the index keep the entries that the log cannot write.
+void log_damage(StoreParts store, std::span<const RecordLocation> locations);
+
+// Logs and hides those records of the segments `ids` that pass `is_suspect` and have no intact
+// header. Returns their number.
+Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& ids,
+                                   const RecordFilter& is_suspect);
+
+// Forgets each segment, with its records, that `file_sizes` lacks or lists as shorter than its
+// indexed size. It first logs the records that the files lack.
+Result<> forget_lost_segments(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes);
+
+}  // namespace larkspur::storage
