@@ -40,3 +40,8 @@ The ledger reads all earlier deposits of a row's account and amount once per bat
 | 30,000 | 8.9 s; 1.6 s | 36 s; 35 s |
 
 I accepted the second row. Avoiding it would repeat the matching rules in SQL.
+
+## Fuzzing and mutation
+
+Each of the four fuzz targets ran for 200 s under ASan and UBSan without a finding: about 1 million inputs for each statement format, and 33,000 for CSV.
+I removed seven rules, one at a time. Three removals passed all tests: of ids that may repeat, of swapped day and month, and of an id reused for another amount. `CsvImportTest` now fails for each.

@@ -248,6 +248,31 @@ TEST(StatementImportTest, EqualTransferInNextStatementOfTheDayIsHeldBack) {
   EXPECT_EQ(ledger.import_file(make_export(Format::kMt940, {{1}}, 1)), "H");
 }
 
+// Imports one file for each of `rows`.
+std::string import_csv_rows(const std::vector<std::string>& rows) {
+  TestLedger ledger;
+  std::vector<CsvProfile> profiles;
+  std::string letters;
+  for (const std::string& row : rows) {
+    const std::string text = insert_code("Date,ID,Text,Amount\n" + row);
+    confirm_profile(profiles, text).value();
+    letters += ledger.import_file(read_csv(profiles, text).value());
+  }
+  return letters;
+}
+
+TEST(CsvImportTest, OnlyUniqueIdAndSameDateIdentifyAChangedRow) {
+  EXPECT_EQ(import_csv_rows({"2027-01-04,A1,@,5.00", "1/4/2027,A1,Film @,5"}), "NR");
+  EXPECT_EQ(import_csv_rows({"2027-01-04,1,@,5.00", "2027-01-04,1,Film @,5.00"}), "NH");
+  EXPECT_EQ(import_csv_rows({"02/01/2027,A1,@,5.00", "01/02/2027,A1,@,5.00"}), "NH");
+}
+
+TEST(CsvImportTest, IdOfAnotherAmountIsInDoubtOnlyNearItsDate) {
+  EXPECT_EQ(import_csv_rows({"2027-01-04,A1,@,5.00", "2027-01-05,A1,@,7.00", "2027-02-04,A1,@,7.00",
+                             "2027-02-04,A1,@,7.00"}),
+            "NHNR");
+}
+
 TEST(StatementImportTest, StatementThatAFileHasTwiceIsCreditedOnce) {
   for (const std::string id : {"", "//A1"}) {
     const std::string text = insert_code(format_mt940(":61:270104C5,NTRF@" + id, "5,"));
