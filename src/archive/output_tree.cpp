@@ -92,7 +92,7 @@ Result<> OutputTree::open_device(const File& directory, bool evicts_cache) {
   const std::scoped_lock lock(sync_mutex_);
   const auto [item, is_new] = devices_.try_emplace(status.file_system_id);
   if (!is_new) return {};
-  const auto path = platform::find_mounted_device(directory.get_handle());
+  const auto path = platform::find_fuse_device(directory.get_handle());
   if (!path) return {};
   Result<File> device = File::open(*path, FileAccess::kReadRegular);
   if (!device) {

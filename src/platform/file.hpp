@@ -119,8 +119,8 @@ SystemResult<> evict_cached_pages(const FileHandle& file, uint64_t offset = 0, u
 // loop device. Fails with not_supported if they come through a cache that no file stands for, such
 // as that of a file server, or through a layer that this process cannot examine.
 SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file);
-// Returns the device or image from which the file system of `file` is mounted. Only Linux tells.
-std::optional<std::filesystem::path> find_mounted_device(const FileHandle& file);
+// Returns the device or image that the FUSE driver of `file` has mounted. Only Linux tells.
+std::optional<std::filesystem::path> find_fuse_device(const FileHandle& file);
 
 // Takes an exclusive advisory lock until the file is closed. Returns false if another handle has
 // it. Only on Linux and macOS can `file` be a directory.

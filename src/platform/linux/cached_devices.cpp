@@ -111,9 +111,10 @@ SystemResult<> CacheSearch::visit_device(const std::filesystem::path& sysfs_path
 
 }  // namespace
 
-std::optional<std::filesystem::path> find_mounted_device(const FileHandle& file) {
+std::optional<std::filesystem::path> find_fuse_device(const FileHandle& file) {
   const std::optional<Mount> mount = find_mount(file);
-  return mount && examine_source(*mount) ? std::optional(mount->source) : std::nullopt;
+  if (!mount || !mount->type.starts_with("fuse") || !examine_source(*mount)) return std::nullopt;
+  return mount->source;
 }
 
 SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {

@@ -49,6 +49,7 @@ std::vector<Mount> read_mounts() {
     mounts.push_back({.id = fields.at(0),
                       .root = unescape_mount_field(fields.at(3)),
                       .mount_point = unescape_mount_field(fields.at(4)),
+                      .type = fields[fields.size() - 3],
                       .source = unescape_mount_field(fields[fields.size() - 2]),
                       .layers = parse_layers(fields.back())});
   }

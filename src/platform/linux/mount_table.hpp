@@ -13,6 +13,7 @@ struct Mount {
   std::string id;
   std::filesystem::path root;  // The directory of the file system that is at `mount_point`.
   std::filesystem::path mount_point;
+  std::string type;
   std::filesystem::path source;
   // Of an overlay, as the process that mounted it has spelled them.
   std::vector<std::filesystem::path> layers;

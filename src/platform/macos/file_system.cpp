@@ -68,7 +68,7 @@ SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileH
   return {};
 }
 
-std::optional<std::filesystem::path> find_mounted_device(const FileHandle& /*file*/) { return {}; }
+std::optional<std::filesystem::path> find_fuse_device(const FileHandle& /*file*/) { return {}; }
 
 int rename_exclusively(int old_directory, const char* old_name, int new_directory,
                        const char* new_name) {

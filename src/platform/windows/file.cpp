@@ -224,7 +224,7 @@ SystemResult<> evict_cached_pages(const FileHandle& /*file*/, uint64_t /*offset*
   return {};
 }
 
-std::optional<std::filesystem::path> find_mounted_device(const FileHandle& /*file*/) { return {}; }
+std::optional<std::filesystem::path> find_fuse_device(const FileHandle& /*file*/) { return {}; }
 
 SystemResult<std::vector<std::filesystem::path>> list_cached_devices(const FileHandle& file) {
   // The final path of a file on a mapped drive names its server too.
