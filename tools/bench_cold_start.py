@@ -150,11 +150,27 @@ def measure_start(stack: ExitStack, directory: Path, chunk_count: int, page_size
     # The crash finds the slots of these chunks unsaved.
     source = write_random_file(directory / "clip", 4 * MIB)
     network.create_client("client", BALANCE).run_command("put", source, "--max-price", 1000)
+    time.sleep(1)
     network.stop_nodes([0])
-    with count_cold_requests(disk) as figures:
+    figures = {"start": measure_activation(network)}
+    time.sleep(30)
+    cpu_s = get_cpu_seconds([network.nodes[0].pid])
+    time.sleep(30)
+    figures["idle"] = {
+        "cpu_s_per_minute": round(2 * (get_cpu_seconds([network.nodes[0].pid]) - cpu_s), 2)
+    }
+    # The node then ranks all chunks, as it does if many siblings have changed meanwhile.
+    network.stop_nodes([0])
+    (disk / "state/slots").unlink(missing_ok=True)
+    figures["start_without_slots"] = measure_activation(network)
+    return figures
+
+
+def measure_activation(network: FaultNetwork) -> Json:
+    with count_cold_requests(network.get_data_directory(0)) as figures:
         network.nodes[0].start()
         wait_for_active_nodes(network, 1200)
-        figures["cpu_s"] = get_cpu_seconds([network.nodes[0].pid])
+        figures["cpu_s"] = round(get_cpu_seconds([network.nodes[0].pid]), 2)
         figures["peak_rss_mib"] = round(get_memory_mib(network.nodes[0].pid, "VmHWM"))
     return figures
 

@@ -15,12 +15,15 @@ namespace {
 constexpr int kMaxFailedVerificationCount = 3;
 // A small index is verified at its opening, and so rebuilt before the node serves.
 constexpr size_t kInitiallyVerifiedRowCount = 32'768;
+// Listings that have read a tenth of the pages one by one have cost as much as reading the whole
+// file in order does.
+constexpr uint64_t kPrefetchDivisor = 10;
 
 }  // namespace
 
 Result<std::unique_ptr<ChunkIndex>> ChunkIndex::open(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(auto database, open_index_database(path));
-  auto index = std::make_unique<ChunkIndex>(std::move(database));
+  auto index = std::make_unique<ChunkIndex>(std::move(database), path);
   RETURN_IF_ERROR(index->load_state());
   RETURN_IF_ERROR(index->load_summaries());
   RETURN_IF_ERROR(index->verify_leaves(kInitiallyVerifiedRowCount));
@@ -47,6 +50,7 @@ Result<std::vector<RecordLocation>> ChunkIndex::list_records(const RowQuery& que
 }
 
 Result<std::vector<ChunkEntry>> ChunkIndex::list_chunks(const RowQuery& query) {
+  prefetch_if_due();
   ASSIGN_OR_RETURN(const auto rows, list_records(query));
   std::vector<ChunkEntry> entries(rows.size());
   std::ranges::transform(rows, entries.begin(), &RecordLocation::get_entry);
@@ -198,6 +202,16 @@ bool ChunkIndex::is_corrupt() {
          failed_verification_count_ >= kMaxFailedVerificationCount;
 }
 
+void ChunkIndex::prefetch_if_due() {
+  std::unique_lock lock(mutex_);
+  const uint64_t max_count =
+      std::max<uint64_t>(chunk_count_ / kPrefetchDivisor, kInitiallyVerifiedRowCount);
+  if (prefetched_file_ || ranges_.get_first_use_count() < max_count) return;
+  const Result<File>& file = prefetched_file_.emplace(File::open(path_, FileAccess::kRead));
+  lock.unlock();
+  if (file) prefetch_index_file(*file);
+}
+
 Result<> ChunkIndex::load_state() {
   int row_count = 0;
   RETURN_IF_ERROR(
@@ -247,7 +261,8 @@ Result<std::vector<RecordLocation>> ChunkIndex::select_listed_rows(RowQuery quer
   ASSIGN_OR_RETURN(auto rows, select_rows(database_, query));
   RETURN_IF_ERROR(ranges_.ensure_verified(
       std::max(query.range.first, query.after ? query.after->get_prefix() : 0),
-      rows.size() == query.limit ? rows.back().address.get_prefix() : query.range.get_last()));
+      rows.size() == query.limit ? rows.back().address.get_prefix() : query.range.get_last(),
+      query.min_unix_time_s == 0 ? rows : std::span<const RecordLocation>()));
   std::erase_if(rows,
                 [&](const RecordLocation& row) { return hidden_records_.contains(row.address); });
   rows.resize(std::min(rows.size(), limit));

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/file.hpp"
 #include "storage/prefix_filter.hpp"
 #include "storage/range_summaries.hpp"
 #include "storage/segment_summaries.hpp"
@@ -28,7 +29,8 @@ class ChunkIndex {
   // Reads only the summaries of a large database, unless it must compute them. Fails if it finds
   // damage.
   static Result<std::unique_ptr<ChunkIndex>> open(const std::filesystem::path& path);
-  explicit ChunkIndex(sqlite::Database database) : database_(std::move(database)) {}
+  ChunkIndex(sqlite::Database database, std::filesystem::path path)
+      : path_(std::move(path)), database_(std::move(database)) {}
 
   Result<std::optional<RecordLocation>> find_record(const ChunkAddress& address);
   Result<std::vector<RecordLocation>> list_records(const RowQuery& query);
@@ -81,6 +83,7 @@ class ChunkIndex {
   uint64_t get_byte_count() const { return byte_count_; }
 
  private:
+  void prefetch_if_due();
   // These expect mutex_ to be held, or the index to be unshared.
   Result<> load_state();
   Result<> load_summaries();
@@ -100,6 +103,9 @@ class ChunkIndex {
   Result<> delete_hidden_rows();
 
   std::mutex mutex_;
+  std::filesystem::path path_;
+  // It stays open, because closing any descriptor of the file would release SQLite's lock.
+  std::optional<Result<File>> prefetched_file_;
   sqlite::Database database_;
   // Both include the hidden records.
   RangeSummaries ranges_{database_};

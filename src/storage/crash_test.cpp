@@ -60,6 +60,9 @@ TEST_F(CrashTest, SigkillLosesNoAcknowledgedOperation) {
     reopen_store();
     expect_completed_steps(step_count);
   }
+  // Most segments are full, and so have tables.
+  reopen_without_index();
+  expect_completed_steps(step_count);
 }
 
 // Before each sync, records what a power loss could leave: the synced bytes of the segment, and a

@@ -4,8 +4,8 @@
 
 #include <bit>
 
-#include "core/file.hpp"
 #include "core/scope_exit.hpp"
+#include "platform/process.hpp"
 #include "storage/chunk_rows.hpp"
 
 namespace larkspur::storage {
@@ -122,6 +122,8 @@ Result<> rewrite_pages(std::optional<sqlite::Database> database,
   const uint64_t required_bytes = 2 * std::filesystem::file_size(path, error);
   if (std::filesystem::space(path, error).available < required_bytes)
     return make_error(ErrorCode::kDiskFull, "that needs {} bytes of free space", required_bytes);
+  ASSIGN_OR_RETURN(const File original, File::open(path, FileAccess::kRead));
+  prefetch_index_file(original);
   RETURN_IF_ERROR(database->execute("VACUUM INTO ?", {("." / copy_path).string()}));
   ASSIGN_OR_RETURN(const File copy, File::open(copy_path, FileAccess::kUpdate));
   RETURN_IF_ERROR(copy.sync());
@@ -144,6 +146,13 @@ Result<sqlite::Database> open_with_large_pages(const std::filesystem::path& path
 }
 
 }  // namespace
+
+void prefetch_index_file(const File& file) {
+  const auto status = file.get_status();
+  if (!status || status->size > platform::get_physical_memory_bytes() / 2) return;
+  std::string buffer(kMiB, '\0');
+  for (uint64_t offset = 0; file.read_at(offset, buffer) == buffer.size();) offset += buffer.size();
+}
 
 Result<sqlite::Database> open_index_database(const std::filesystem::path& path) {
   ASSIGN_OR_RETURN(auto database, open_with_large_pages(path));

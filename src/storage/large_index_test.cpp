@@ -1,6 +1,10 @@
 // An index that is too large to be verified at its opening.
 
+#include <sys/wait.h>
+
+#include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "storage/chunk_index.hpp"
 #include "storage/record_sorter.hpp"
@@ -79,6 +83,23 @@ TEST_F(LargeIndexTest, ComputesItsSummariesOnceInAMigration) {
   EXPECT_TRUE(index->list_records({}).value() == records);
 }
 
+TEST_F(LargeIndexTest, MigrationSurvivesSigkill) {
+  downgrade_index(2);
+  for (Duration delay = 1ms; delay < 500ms; delay = delay * 3 / 2) {
+    const pid_t child = fork();
+    ASSERT_GE(child, 0);
+    if (child == 0) _exit(ChunkIndex::open(index_path) ? 0 : 1);
+    std::this_thread::sleep_for(delay);
+    kill(child, SIGKILL);
+    int status = 0;
+    waitpid(child, &status, 0);
+    ASSERT_TRUE(status == 0 || status == SIGKILL);
+  }
+  reopen_index();
+  expect_cheap_opening();
+  EXPECT_TRUE(index->list_records({}).value() == records);
+}
+
 TEST_F(LargeIndexTest, ReadsAtMostOneLeafForASummaryAfterAChange) {
   reopen_index();
   ASSERT_TRUE(index->remove_record(records.back()));
@@ -93,7 +114,8 @@ TEST_F(LargeIndexTest, ReadsAtMostOneLeafForASummaryAfterAChange) {
 TEST_F(LargeIndexTest, NeverAnswersFromALeafThatHasLostARow) {
   const ChunkAddress address = records[80'000].address;
   execute_script(fmt::format("DELETE FROM chunks WHERE address = x'{}'", address.to_hex()));
-  const std::array<std::function<bool()>, 3> queries = {
+  const std::array<std::function<bool()>, 4> queries = {
+      [&] { return index->list_chunks({}).has_value(); },
       [&] { return index->find_record(address).has_value(); },
       [&] {
         return index->list_chunks({.after = records[79'999].address, .limit = 1}).has_value();

@@ -109,12 +109,25 @@ Result<std::vector<RecordLocation>> RangeSummaries::verify_leaf(const Leaf& leaf
   return rows;
 }
 
-Result<> RangeSummaries::ensure_verified(Position first, Position last) {
-  while (true) {
-    const Leaf leaf = tree_.find_leaf(first);
-    if (!leaf.is_verified) RETURN_IF_ERROR(verify_leaf(leaf));
+Result<> RangeSummaries::ensure_verified(Position first, Position last,
+                                         std::span<const RecordLocation> rows) {
+  for (Position position = first;;) {
+    const Leaf leaf = tree_.find_leaf(position);
+    if (!leaf.is_verified) {
+      first_use_count_ += leaf.totals.summary.chunk_count;
+      const auto leaf_rows =
+          std::ranges::equal_range(rows, leaf.range, {}, [&](const RecordLocation& row) {
+            return AddressRange::from_prefix(row.address.get_prefix(), leaf.range.prefix_length);
+          });
+      if (first < leaf.range.first && leaf.range.get_last() < last && !rows.empty() &&
+          sum_rows(leaf_rows) == leaf.totals) {
+        tree_.set_verified(position, true);
+      } else {
+        RETURN_IF_ERROR(verify_leaf(leaf));
+      }
+    }
     if (leaf.range.get_last() >= last) return {};
-    first = leaf.range.get_last() + 1;
+    position = leaf.range.get_last() + 1;
   }
 }
 

@@ -30,7 +30,10 @@ class RangeSummaries {
   // Returns the rows of `leaf`, or kCorruptData if they differ from its totals.
   Result<std::vector<RecordLocation>> verify_leaf(const SummaryTree::Leaf& leaf);
   // Verifies those leaves from `first` to `last` that this process has not verified.
-  Result<> ensure_verified(Position first, Position last);
+  // `rows` are empty, or all rows between the two positions.
+  Result<> ensure_verified(Position first, Position last, std::span<const RecordLocation> rows);
+  // Returns the number of rows in the leaves that ensure_verified has found unverified.
+  uint64_t get_first_use_count() const { return first_use_count_; }
 
  private:
   Result<> write_leaf(AddressRange range, const RowTotals& totals);
@@ -38,6 +41,7 @@ class RangeSummaries {
 
   sqlite::Database& database_;
   SummaryTree tree_;
+  uint64_t first_use_count_ = 0;
   std::map<AddressRange, RowTotals> changes_;  // By leaf.
   std::vector<AddressRange> oversized_leaves_;
 };
