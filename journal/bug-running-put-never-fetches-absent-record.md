@@ -13,3 +13,5 @@ It was a regression of the [check for missing records](bug-incomplete-catalog-re
 repeated. No fix was tried; a retry must skip the records whose loss was accepted.
 
 **Tests:** `tests/faults/client/test_running_put_never_fetches_absent_record.py`.
+
+**Since fixed:** see [unknown catalog entries](bugs/client/unknown-catalog-entries.md).

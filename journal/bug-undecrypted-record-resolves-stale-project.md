@@ -1,4 +1,4 @@
-# A name resolves despite records under an unknown secret (open)
+# A name resolves despite records under an unknown secret
 
 **Found by:** a developer (a model).
 
@@ -10,3 +10,5 @@
 as for [lost records](bug-lost-catalog-record-blocks-names.md), could replace the warning; it was not tried.
 
 **Test:** `test_undecrypted_record_resolves_stale_project`, expected to fail.
+
+**Since fixed:** see [unknown catalog entries](bugs/client/unknown-catalog-entries.md).

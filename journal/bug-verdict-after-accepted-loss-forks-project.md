@@ -1,4 +1,4 @@
-# A verdict after an accepted loss lists a project twice (open)
+# A verdict after an accepted loss lists a project twice
 
 **Found by:** an independent tester (a model), clients.
 
@@ -10,3 +10,5 @@
 [skip the revisions of absent records](bug-safe-to-erase-with-missing-forget-record.md). The index would have to distinguish a verdict from a `put --name` that lists an earlier link deliberately.
 
 **Test:** `test_verdict_after_accepted_loss_does_not_fork_project`, expected to fail.
+
+**Since fixed:** see [unknown catalog entries](bugs/client/unknown-catalog-entries.md).

@@ -1,5 +1,6 @@
 #include "catalog/catalog.hpp"
 
+#include "core/scope_exit.hpp"
 #include "core/units.hpp"
 #include "session/secret_status.hpp"
 
@@ -8,6 +9,9 @@ namespace {
 
 constexpr Duration kReadRequestTimeout = 5s;
 constexpr Duration kLockTimeout = 1min;
+constexpr Duration kRecordRetryDelay = 2s;
+// The revisions that entries use and skip never catch up with those of the clock.
+constexpr uint64_t kRevisionsPerSecond = uint64_t{1} << 24;
 // Each conflict is the success of another writer.
 constexpr int kMaxConflictCount = 100;
 constexpr Duration kLeasePollInterval = 250ms;
@@ -62,14 +66,18 @@ Task<Result<>> Catalog::synchronize(Job& job) {
   co_return {};
 }
 
-Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
+Task<Result<std::optional<Error>>> Catalog::load_for_listing(Job& job) {
   const auto lock = co_await try_acquire_lock(job.get_loop(), kReadRequestTimeout);
-  if (!lock && !log_) co_return std::unexpected(lock.error());
-  std::optional<Error> error;
-  if (lock) {
-    CO_ASSIGN_OR_RETURN(error, co_await load_records(job, false));
-  } else {
-    error = lock.error();
+  if (lock) co_return co_await load_records(job, false);
+  if (!log_) co_return std::unexpected(lock.error());
+  co_return std::optional(lock.error());
+}
+
+Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
+  CO_ASSIGN_OR_RETURN(std::optional<Error> error, co_await load_for_listing(job));
+  if (!error) {
+    if (const Result<> retried = co_await retry_missing_records(job); !retried)
+      error = retried.error();
   }
   if (!error) co_return CatalogStatus{true, count_unreadable_records(), check_listing()};
   co_return CatalogStatus{
@@ -171,10 +179,34 @@ std::set<ChunkAddress> Catalog::list_missing_records() const {
   return addresses;
 }
 
+std::set<ChunkAddress> Catalog::list_unknown_entries() const {
+  std::set<ChunkAddress> addresses = log_->get_absent_addresses();
+  addresses.merge(index_.list_undecrypted_entries());
+  return addresses;
+}
+
+std::set<ChunkAddress> Catalog::list_blocking_records() const {
+  std::set<ChunkAddress> addresses = list_unknown_entries();
+  std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
+  return addresses;
+}
+
+Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) const {
+  // An unknown entry has either taken the next revision, or that of an earlier time.
+  const uint64_t next_revision = index_.get_last_revision() + unknown_count + 1;
+  if (unknown_count == 0) co_return next_revision;
+  CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(wire::GetBeaconRequest()));
+  CO_ASSIGN_OR_RETURN(
+      const auto beacon,
+      job.get_session().get_codec().verify_from_ledger<wire::Beacon>(response.beacon()));
+  co_return std::max(next_revision,
+                     static_cast<uint64_t>(beacon.unix_time_s()) * kRevisionsPerSecond);
+}
+
 Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  const std::set<ChunkAddress> addresses = list_missing_records();
-  for (const ChunkAddress& address : addresses) {
+  const std::set<ChunkAddress> addresses = list_blocking_records();
+  for (const ChunkAddress& address : list_missing_records()) {
     const auto probe_record = [&] { return job.get_client().probe_chunk(address); };
     CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
                         co_await job.get_retry_policy().run_with_retries(probe_record));
@@ -213,8 +245,40 @@ Result<> Catalog::check_listing() const {
       format_count(index_.get_undecrypted_count(), "record"));
 }
 
-Result<> Catalog::check_complete() const {
+Result<> Catalog::check_current() const {
   RETURN_IF_ERROR(check_listing());
+  const size_t count = list_blocking_records().size();
+  if (count == 0) return {};
+  return make_error(
+      ErrorCode::kCorruptData,
+      "uploads may be missing or outdated: no secret of this home decrypts {} of the catalog; run "
+      "`larkspur init --recovery-key` with the kit of the computer that has made them, or, if that "
+      "was a thief's or is gone, `larkspur repair --all --accept-lost-records`; links still work",
+      format_count(count, "record"));
+}
+
+Task<Result<>> Catalog::retry_missing_records(Job& job) {
+  // Unlike an outage, a loss is often final, so there is no default duration.
+  const Duration duration = job.get_options().retry_duration.value_or(0s);
+  RunningClock clock(job.get_loop());
+  while (!list_missing_records().empty() &&
+         clock.read_elapsed_time() + kRecordRetryDelay < duration) {
+    job.get_progress().set_delay_reason(check_listing().error());
+    const ScopeExit clear_reason([&] { job.get_progress().set_delay_reason(std::nullopt); });
+    co_await sleep_for(job.get_loop(), kRecordRetryDelay);
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::wait_until_current(Job& job) {
+  CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
+  co_return check_current();
+}
+
+Result<> Catalog::check_complete() const {
+  RETURN_IF_ERROR(check_current());
   return replication_;
 }
 
@@ -254,17 +318,22 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
     if (!entry) co_return {};
-    // Each absent record may have used a revision, and must not override `entry` if it returns.
-    entry->set_revision(index_.get_last_revision() + log_->get_absent_addresses().size() + 1);
+    const std::set<ChunkAddress> unknown_entries = list_unknown_entries();
+    CO_ASSIGN_OR_RETURN(const uint64_t revision,
+                        co_await choose_revision(job, unknown_entries.size()));
+    entry->set_revision(revision);
     const std::string link = entry->link();
-    const std::set<ChunkAddress> absent_addresses = log_->get_absent_addresses();
+    if (const auto listed = index_.find_link(link);
+        listed && listed->link() == link && listed->name() == entry->name()) {
+      entry->set_amendment_revision(revision);
+    }
     CO_ASSIGN_OR_RETURN(
         const bool is_appended,
         co_await log_->append_if_current(
             job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry))));
     CO_RETURN_IF_ERROR(update_index());
     if (!is_appended) continue;
-    if (!absent_addresses.empty()) superseded_records_[link] = absent_addresses;
+    if (!unknown_entries.empty()) superseded_records_[link] = unknown_entries;
     co_return {};
   }
   co_return make_error(ErrorCode::kBusy, "other computers changed the catalog {} times in a row",
@@ -316,17 +385,18 @@ Task<Result<>> Catalog::store_link(Job& job, Link link) {
 }
 
 Task<Result<>> Catalog::confirm_link(Job& job, Link link) {
+  if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
   CO_RETURN_IF_ERROR(co_await store_link(job, link));
-  co_return may_be_overridden(link.to_text()) ? check_listing() : Result<>();
+  co_return may_be_overridden(link.to_text()) ? check_current() : Result<>();
 }
 
 bool Catalog::may_be_overridden(const std::string& link) const {
-  const std::set<ChunkAddress> missing = list_missing_records();
+  const std::set<ChunkAddress> blocking = list_blocking_records();
   const auto superseded = superseded_records_.find(link);
-  if (superseded == superseded_records_.end()) return !missing.empty();
-  return !std::ranges::includes(superseded->second, missing);
+  if (superseded == superseded_records_.end()) return !blocking.empty();
+  return !std::ranges::includes(superseded->second, blocking);
 }
 
 Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {

@@ -34,10 +34,17 @@ class Catalog {
   const CatalogIndex& get_index() const { return index_; }
   // Fails if the index may lack an upload.
   Result<> check_listing() const;
-  // Also fails if the nodes may lack a record.
+  // Also fails for an undecrypted entry, which may be a thief's or the owner's. Whoever acts on a
+  // name or an entry needs this.
+  Result<> check_current() const;
+  // Requests the missing records until they arrive, or JobOptions::retry_duration has passed.
+  Task<Result<>> retry_missing_records(Job& job);
+  // retry_missing_records, and then check_current.
+  Task<Result<>> wait_until_current(Job& job);
+  // check_current that also fails if the nodes may lack a record.
   Result<> check_complete() const;
-  // Returns whether a missing record may be a later entry of `link`.
-  bool may_be_overridden(const std::string& link) const;
+  // Also true if the owner has accepted their loss, since they may return.
+  bool has_unknown_entries() const { return !list_unknown_entries().empty(); }
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
   // catalog meanwhile, it updates the index and calls `compute_change` again.
@@ -52,21 +59,24 @@ class Catalog {
   // Returns once the recovery key leads to the listed `link` even if the home is lost and the
   // ledger is restored from an older backup.
   Task<Result<>> replicate_link(Job& job, Link link);
-  // replicate_link that also fails if a missing record may have forgotten the upload.
+  // replicate_link that also fails if an unreadable record may have forgotten the upload.
   Task<Result<>> confirm_link(Job& job, Link link);
   // Sends every decrypted record to the ledger and the nodes again, including superseded ones. It
   // does not wait through an outage.
   Task<Result<>> replicate_all_records(Job& job);
   // Stores on the nodes again the records that lead to earlier catalog keys.
   Task<Result<>> replicate_key_records(Job& job);
-  // Records for all homes that the missing records are lost, so that check_listing ignores them,
-  // and returns their count. Fails unless each member and standby answers that it has no copy.
+  // Records for all homes that the blocking records are lost, so that check_current ignores them,
+  // and returns their count. Fails unless each member and standby of a missing one answers that it
+  // has no copy.
   Task<Result<size_t>> accept_lost_records(Job& job);
 
  private:
   // Waits for the other jobs' calls for as long as `job` would wait through an outage.
   Task<Result<Semaphore::Permit>> acquire_lock(Job& job);
   Task<Result<Semaphore::Permit>> try_acquire_lock(EventLoop& loop, Duration timeout);
+
+  Task<Result<std::optional<Error>>> load_for_listing(Job& job);
 
   // The following functions require the lock.
   //
@@ -87,6 +97,14 @@ class Catalog {
   Task<Result<>> append_key_record(Job& job, Secret other_secret);
   // Returns the absent records whose loss the owner has not accepted.
   std::set<ChunkAddress> list_missing_records() const;
+  // Returns the absent records and the undecrypted entries.
+  std::set<ChunkAddress> list_unknown_entries() const;
+  // Returns those of them whose loss the owner has not accepted.
+  std::set<ChunkAddress> list_blocking_records() const;
+  // Returns whether an unreadable record may be a later entry of `link`.
+  bool may_be_overridden(const std::string& link) const;
+  // Returns a revision above that of every earlier entry, also of the `unknown_count` unknown ones.
+  Task<Result<uint64_t>> choose_revision(Job& job, size_t unknown_count) const;
   // Requests the missing records again, because their holders may have returned.
   Task<Result<>> fetch_missing_records(Job& job);
   Task<Result<>> wait_for_lease(Job& job, uint64_t lease_id);
@@ -100,7 +118,7 @@ class Catalog {
   Result<> indexing_;  // A failure is permanent, because the index has dropped records.
   Result<> replication_;
   std::vector<Secret> unrecorded_secrets_;  // They still need key records.
-  // By the link of each appended entry: the records that were absent then, and so cannot override
+  // By the link of each appended entry: the records that were unknown then, and so cannot override
   // it.
   std::map<std::string, std::set<ChunkAddress>> superseded_records_;
 };

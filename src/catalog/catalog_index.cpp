@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/hash.hpp"
 #include "core/unicode.hpp"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 2;
 constexpr uint32_t kRecordVariantCount = 8;
+// With an accepted loss and a variant, a key record has 104 bytes. A link alone is longer.
+constexpr size_t kMaxKeyRecordSize = 112;
 constexpr size_t kUploadIdLength = 8;
 constexpr size_t kMaxSuggestionCount = 5;
 
@@ -172,6 +175,10 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   last_revision_ = std::max(last_revision_, entry.revision());
   wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
   if (entry.revision() < first_entry.revision()) first_entry = entry;
+  Item& item = items_[entry.link()];
+  if (entry.amendment_revision() != entry.revision() || !entry.replaced_link().empty())
+    item.listing_revision = std::max(item.listing_revision, entry.revision());
+  entry.clear_amendment_revision();
   if (!entry.replaced_link().empty()) {
     auto& successor = successors_[entry.replaced_link()];
     successor = std::max(successor, {entry.revision(), entry.link()});
@@ -185,24 +192,51 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   if (entry.verdict().result() == "safe_to_erase") {
     verified_links_[entry.verdict().path()].insert(entry.link());
   }
-  Item& item = items_[entry.link()];
   if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
-    item = {address, std::move(entry)};
+    item.address = address;
+    item.entry = std::move(entry);
   }
 }
 
-const wire::CatalogEntry* CatalogIndex::find_successor(const wire::CatalogEntry& entry) const {
-  const auto found = successors_.find(entry.link());
+const CatalogIndex::Item* CatalogIndex::find_successor(const Item& item) const {
+  const auto found = successors_.find(item.entry.link());
   if (found == successors_.end()) return nullptr;
   const auto& [revision, link] = found->second;
-  return revision > entry.revision() ? &items_.at(link).entry : nullptr;
+  return revision > item.listing_revision ? &items_.at(link) : nullptr;
+}
+
+const CatalogIndex::Item& CatalogIndex::find_current_item(const Item& item) const {
+  std::vector<const Item*> chain{&item};
+  while (const Item* successor = find_successor(*chain.back())) chain.push_back(successor);
+  const Item* current = chain.back();
+  // A `forget` does not hide an earlier link that has had a verdict since.
+  for (const Item* earlier : chain | std::views::reverse) {
+    if (current->entry.is_forgotten() && earlier->entry.revision() > current->entry.revision())
+      current = earlier;
+  }
+  return *current;
+}
+
+bool CatalogIndex::is_replaced(const Item& item) const {
+  if (find_successor(item) == nullptr) return false;
+  // The first case keeps a listing linear in the number of a project's links.
+  return successors_.at(item.entry.link()).first > item.entry.revision() ||
+         &find_current_item(item) != &item;
+}
+
+std::set<ChunkAddress> CatalogIndex::list_undecrypted_entries() const {
+  std::set<ChunkAddress> addresses;
+  for (const auto& [address, record] : undecrypted_records_) {
+    if (record.size() > kMaxKeyRecordSize) addresses.insert(address);
+  }
+  return addresses;
 }
 
 std::vector<wire::CatalogEntry> CatalogIndex::list_uploads(UploadState state) const {
   std::vector<wire::CatalogEntry> uploads;
   for (const auto& [link, item] : items_) {
     auto item_state = item.entry.is_forgotten() ? UploadState::kForgotten : UploadState::kListed;
-    if (find_successor(item.entry) != nullptr) item_state = UploadState::kReplaced;
+    if (is_replaced(item)) item_state = UploadState::kReplaced;
     if (item_state == state) uploads.push_back(item.entry);
   }
   std::ranges::sort(uploads, {}, [](const wire::CatalogEntry& entry) {
@@ -220,10 +254,9 @@ std::optional<wire::CatalogEntry> CatalogIndex::find_entry(const std::string& li
 std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& link) const {
   const auto found = items_.find(link);
   if (found == items_.end()) return std::nullopt;
-  const wire::CatalogEntry* entry = &found->second.entry;
-  while (const wire::CatalogEntry* successor = find_successor(*entry)) entry = successor;
-  if (entry->is_forgotten()) return std::nullopt;
-  return *entry;
+  const wire::CatalogEntry& entry = find_current_item(found->second).entry;
+  if (entry.is_forgotten()) return std::nullopt;
+  return entry;
 }
 
 bool CatalogIndex::was_safe_to_erase(const std::string& link, const std::string& path) const {

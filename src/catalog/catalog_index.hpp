@@ -43,6 +43,8 @@ class CatalogIndex {
   // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
   Result<bool> add_missing_key(const CipherKey& key);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
+  // Returns the undecrypted records that are too long to hold only a key or an accepted loss.
+  std::set<ChunkAddress> list_undecrypted_entries() const;
   const std::vector<CipherKey>& get_catalog_keys() const { return catalog_keys_; }
   uint64_t get_last_revision() const { return last_revision_; }
   // Returns whether the secret was rotated, and all its earlier keys are known. A record that does
@@ -84,11 +86,15 @@ class CatalogIndex {
   struct Item {
     ChunkAddress address;
     wire::CatalogEntry entry;
+    uint64_t listing_revision = 0;  // The highest among the entries that are no amendments.
   };
 
   void add_entry(const ChunkAddress& address, wire::CatalogEntry entry);
-  // Returns the entry that has replaced `entry`, or null.
-  const wire::CatalogEntry* find_successor(const wire::CatalogEntry& entry) const;
+  // Returns the item that has replaced `item` since it was last listed, or null.
+  const Item* find_successor(const Item& item) const;
+  // Returns the item that stands for `item` now, which may be itself.
+  const Item& find_current_item(const Item& item) const;
+  bool is_replaced(const Item& item) const;
 
   int generation_;
   std::vector<CipherKey> catalog_keys_;

@@ -60,6 +60,38 @@ TEST(CatalogIndex, ListsBothBranchesOfForkedProjectInAnyOrderOfRecords) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+wire::CatalogEntry make_amendment(uint64_t revision, const std::string& link) {
+  wire::CatalogEntry entry = make_entry(revision, link, "film");
+  entry.set_amendment_revision(revision);
+  return entry;
+}
+
+TEST(CatalogIndex, AmendmentListsReplacedLinkOnlyAgainstEarlierForget) {
+  for (const auto& [forget_revision, expected] :
+       std::map<uint64_t, std::vector<std::string>>{{0, {"film=b"}}, {3, {"film=a"}}, {5, {}}}) {
+    std::vector entries = {make_entry(1, "a", "film"), make_entry(2, "b", "film", "a"),
+                           make_amendment(4, "a"), make_amendment(forget_revision, "b")};
+    entries.back().set_is_forgotten(true);
+    std::array order = {0, 1, 2, 3};
+    do {
+      CatalogIndex index(kSecret);
+      for (const int entry_index : order) add_entry(index, entries[entry_index]);
+      EXPECT_EQ(describe_uploads(index), expected);
+      EXPECT_EQ(index.find_link("a").has_value(), !expected.empty());
+    } while (std::ranges::next_permutation(order).found);
+  }
+}
+
+TEST(CatalogIndex, AmendmentThatAnEarlierReleaseHasCopiedListsItsLinkAgain) {
+  wire::CatalogEntry copy = make_amendment(2, "a");
+  copy.set_revision(4);
+  copy.set_name("earlier");
+  CatalogIndex index(kSecret);
+  for (const auto& entry : {make_entry(1, "a", "film"), make_entry(3, "b", "film", "a"), copy})
+    add_entry(index, entry);
+  EXPECT_THAT(describe_uploads(index), ElementsAre("earlier=a", "film=b"));
+}
+
 TEST(CatalogIndex, AVerdictForADirectoryCoversOnlyEarlierAdditions) {
   CatalogIndex index(kSecret);
   wire::CatalogEntry verified = make_entry(2, "b", "film", "a");

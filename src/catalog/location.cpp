@@ -42,11 +42,11 @@ Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::strin
   auto location = parse_pasted_link(text);
   if (location) co_return co_await resolve_link(job, text);
   const std::string_view name = get_first_component(text);
-  auto match = catalog.get_index().find_name(name);
+  const auto match = catalog.get_index().find_name(name);
   if (match && !match->has_value() && resembles_link(text)) co_return location;
   // A missing record can be the cause of an ambiguous name, so its error takes precedence.
-  CO_RETURN_IF_ERROR(catalog.check_listing());
-  CO_ASSIGN_OR_RETURN(const auto upload, std::move(match));
+  CO_RETURN_IF_ERROR(co_await catalog.wait_until_current(job));
+  CO_ASSIGN_OR_RETURN(const auto upload, catalog.get_index().find_name(name));
   if (upload) co_return LinkPath::from_text(upload->link() + text.substr(name.size()));
   co_return make_error(ErrorCode::kInvalidLink,
                        "'{}' is neither a link nor a name that `larkspur ls` lists",

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "rpc/forwarding_transport.hpp"
 #include "sdk/account.hpp"
 #include "testing/cluster/cluster.hpp"
 #include "testing/cluster/test_accounting.hpp"
@@ -12,16 +13,47 @@
 // Runs Account, with real files and a real home, on a simulated network.
 namespace larkspur {
 
+// Gets only the addresses of `absent_records` from the ledger, as after a restore.
+class RecordDroppingTransport final : public ForwardingTransport {
+ public:
+  RecordDroppingTransport(std::unique_ptr<Transport> transport,
+                          const std::set<ChunkAddress>& absent_records)
+      : ForwardingTransport(*transport),
+        owned_transport_(std::move(transport)),
+        absent_records_(absent_records) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    CO_ASSIGN_OR_RETURN(CallResult result, co_await ForwardingTransport::call(
+                                               destination, method, std::move(request), options));
+    if (method != Rpc<wire::SyncCatalogRequest>::kMethod) co_return result;
+    CO_ASSIGN_OR_RETURN(auto page, parse_message<wire::SyncCatalogResponse>(result.message.body));
+    for (wire::CatalogRecord& record : *page.mutable_records()) {
+      if (absent_records_.contains(compute_chunk_address(record.value()))) record.clear_value();
+    }
+    result.message.body = page.SerializeAsString();
+    co_return result;
+  }
+
+ private:
+  std::unique_ptr<Transport> owned_transport_;
+  const std::set<ChunkAddress>& absent_records_;
+};
+
 class SimulatedTransports final : public TransportFactory {
  public:
   SimulatedTransports(sim::World& world, sim::Host& host) : world_(world), host_(host) {}
 
   Result<std::unique_ptr<Transport>> create_transport(Target /*target*/, const KeyPair& key_pair,
                                                       const NetworkConfig& /*network*/) override {
-    return std::make_unique<sim::SimulatedTransport>(world_.get_network(), host_,
-                                                     key_pair.public_key, std::nullopt);
+    return std::make_unique<RecordDroppingTransport>(
+        std::make_unique<sim::SimulatedTransport>(world_.get_network(), host_, key_pair.public_key,
+                                                  std::nullopt),
+        absent_records);
   }
   ClientOptions make_client_options() const override { return {}; }
+
+  std::set<ChunkAddress> absent_records;
 
  private:
   sim::World& world_;

@@ -28,7 +28,7 @@ Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::str
 Task<Result<wire::CatalogEntry>> resolve_upload(Job& job, Catalog& catalog, std::string text) {
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   // A new entry for a link that a missing record has replaced would list that link again.
-  CO_RETURN_IF_ERROR(catalog.check_listing());
+  CO_RETURN_IF_ERROR(co_await catalog.wait_until_current(job));
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));
   if (!split_path(location.path).empty()) {
     co_return make_error(ErrorCode::kInvalidArgument,

@@ -47,7 +47,7 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
   Source source{.path = fmt::format("{}'{}@{}'", kRepairSourcePrefix, upload->name(),
                                     compute_upload_id(*upload)),
                 .name = upload->name()};
-  CO_RETURN_IF_ERROR(catalog->check_listing());
+  CO_RETURN_IF_ERROR(catalog->check_current());
   CO_ASSIGN_OR_RETURN(source.stored_root, co_await job.get_reader().open_entry(location));
   UploadDestination destination(job, *catalog, std::nullopt, false);
   CO_RETURN_IF_ERROR(co_await upload_source(job, source, destination, repair.parity_upload));
@@ -95,6 +95,8 @@ Task<Result<>> repair_catalog(Job& job, Catalog& catalog, bool accepts_lost_reco
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   if (accepts_lost_records) {
     CO_ASSIGN_OR_RETURN(outcome.lost_record_count, co_await catalog.accept_lost_records(job));
+  } else {
+    CO_RETURN_IF_ERROR(co_await catalog.retry_missing_records(job));
   }
   const std::vector<wire::CatalogEntry> uploads = catalog.get_index().list_uploads();
   const std::vector<std::string> names = list_unique_names(uploads);

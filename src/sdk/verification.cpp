@@ -26,6 +26,7 @@ class CatalogVerifier {
   Task<Result<CatalogVerification>> verify_uploads() {
     CO_RETURN_IF_ERROR(report_.check_path());
     CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+    CO_RETURN_IF_ERROR(co_await catalog_.retry_missing_records(job_));
     const std::vector<wire::CatalogEntry> uploads = catalog_.get_index().list_uploads();
     const std::vector<std::string> names = list_unique_names(uploads);
     uint64_t probe_count = 0;

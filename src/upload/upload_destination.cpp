@@ -78,7 +78,7 @@ UploadDestination::UploadDestination(Job& job, Catalog& catalog,
 
 Result<wire::CatalogEntry> UploadDestination::find_project() {
   // A missing record may have a later link of the project, which an addition would fork.
-  RETURN_IF_ERROR(catalog_.check_listing());
+  RETURN_IF_ERROR(catalog_.check_current());
   const CatalogIndex& index = catalog_.get_index();
   // Once found, the project is followed by its link: its name or its ID may change during the run.
   const auto link = Link::from_text(*project_name_);
@@ -100,6 +100,7 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
 
 Task<Result<>> UploadDestination::check_project() {
   if (!project_name_) co_return {};
+  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
   CO_RETURN_IF_ERROR(co_await open_project(job_, project, directory_path_));
   if (project.link().empty()) {
@@ -135,7 +136,10 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
                                                               const wire::UploadCharge& charge) {
   const std::string link = source.link.to_text();
   std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
-  const bool needs_name = !entry || (renames_upload_ && entry->name() != source.name);
+  // An unreadable record may have given the upload another name.
+  const bool needs_name =
+      !entry || (renames_upload_ && (entry->name() != source.name ||
+                                     (entry->link() == link && catalog_.has_unknown_entries())));
   if (!needs_name && entry->link() != link) co_return std::nullopt;
   if (!entry || entry->link() != link) {
     entry.emplace().set_link(link);
@@ -237,8 +241,14 @@ Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& sour
   CO_ASSIGN_OR_RETURN(Entry root, co_await job_.get_reader().open_entry({source.link, ""}));
   root.metadata.name = source.name;
   LinkPath location;
-  CO_RETURN_IF_ERROR(co_await catalog_.apply_paid_change(
-      job_, [&] { return compute_project_entry(source, root, location); }));
+  const auto compute_entry = [&] { return compute_project_entry(source, root, location); };
+  Result<> result = co_await catalog_.apply_paid_change(job_, compute_entry);
+  // A restore of the ledger during the upload shows only now.
+  if (!result && !catalog_.check_current()) {
+    CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
+    result = co_await catalog_.apply_paid_change(job_, compute_entry);
+  }
+  CO_RETURN_IF_ERROR(result);
   project_link_ = location.link.to_text();
   co_return location;
 }

@@ -95,8 +95,8 @@ Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire
   const bool concerns_damage =
       verdict.result() == "damaged" || upload->verdict().result() == "damaged";
   if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
-  // A new entry for a link that a missing record has replaced would list that link again.
-  CO_RETURN_IF_ERROR(catalog.check_listing());
+  // A new entry would undo a `rename` or `forget` in an unreadable record.
+  CO_RETURN_IF_ERROR(catalog.check_current());
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != upload->link() && is_good(verdict)) {
       return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());

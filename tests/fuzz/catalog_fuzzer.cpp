@@ -36,6 +36,7 @@ std::vector<std::string> generate_seeds() {
     entry.set_unix_time_s(1);
     entry.set_link(std::to_string(revision));
     if (revision == 2) entry.set_replaced_link("1");
+    if (revision == 3) entry.set_amendment_revision(revision);
     seed += entry.SerializeAsString().append(kSeparator);
   }
   return {seed};

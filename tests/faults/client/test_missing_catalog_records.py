@@ -122,7 +122,6 @@ def test_returned_record_does_not_override_later_verdict(account):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug("a verdict after an accepted loss lists a replaced link again")
 def test_verdict_after_accepted_loss_does_not_fork_project(account):
     account.add_card("B")
     account.lose_new_records()

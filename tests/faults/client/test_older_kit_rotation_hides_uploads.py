@@ -5,8 +5,6 @@ In the control, the recovery starts from the newest kit.
 
 import shutil
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_clips, write_random_file
@@ -68,7 +66,6 @@ def test_disabled_kit_replaces_valid_secret(stack, directory):
     )
 
 
-@pytest.mark.known_bug
 def test_undecrypted_record_resolves_stale_project(stack, directory):
     network = start_network(stack, directory, 5)
     desktop = network.create_client("desktop", BALANCE)

@@ -39,7 +39,6 @@ def test_running_put_never_fetches_absent_record(account, directory):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_absent_record_ignores_retry_for(account, directory):
     network, laptop, editor, backup = account
     if not IS_CONTROL:
