@@ -1,4 +1,4 @@
-# A put shows no delay reason during local work (open)
+# A put shows no delay reason during local work
 
 **Found by:** a developer (a model), with `forwarder-failures` at `61c85c7` on two saturated cores.
 
@@ -13,3 +13,11 @@ chunk by 359 s, and created its catalog entry at 369 s. The likely work in betwe
 (`P5.endings`, `P5.success`). The P3 checks had undecided cases and no violation. 0.2.0 was not run on two cores for comparison.
 
 **Test:** `resumed-uploads`, in `tests/scenarios/test_open_bugs.py`, had the same symptom on four cores, for 11.1 s.
+
+**Since fixed:** A reason in `check_unchanged` would have covered one guess, and left the scan, the MHL lists and the home's database unexplained. All local work
+passes through `offload_work`, so the account now counts it there. An unchanged line gets a reason only if such work ran or was pending since the previous line. A hung
+coroutine offloads nothing, so `P5.silence` still detects it. Also, `add_completed(0)` restarted the 7 s without changing the line, and no longer does.
+Tests: `OnlyLocalWorkExplainsUnchangedProgress`, `test_put_gives_a_reason_while_its_source_is_silent`.
+
+**Not fixed:** No line at all for 12 to 15 s on a machine without free memory. A separate thread already prints after 3 s without a report, so the whole process
+had probably stopped on page faults. It was not reproduced.

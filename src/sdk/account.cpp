@@ -51,20 +51,26 @@ void add_payment_hooks(StateDatabase& state, ClientOptions& options) {
 Result<std::unique_ptr<Account>> Account::open(Environment environment,
                                                TransportFactory& transports, AccountOptions options,
                                                Access access) {
-  ASSIGN_OR_RETURN(SessionFiles files, open_files(environment.loop, options, access));
+  auto loop = std::make_unique<WorkCountingLoop>(environment.loop);
+  ASSIGN_OR_RETURN(SessionFiles files, open_files(*loop, options, access));
   ClientOptions client = transports.make_client_options();
   client.retry_budget = limit_attempt_duration(client.retry_budget, options.retry_duration);
   client.read_retry_budget =
       limit_attempt_duration(client.read_retry_budget, options.retry_duration);
   if (files.state) add_payment_hooks(*files.state, client);
   ASSIGN_OR_RETURN(auto session,
-                   Session::open(environment, transports, std::move(files), std::move(client)));
-  return std::unique_ptr<Account>(new Account(transports, std::move(options), std::move(session)));
+                   Session::open({*loop, environment.random, environment.signatures}, *loop,
+                                 transports, std::move(files), std::move(client)));
+  return std::unique_ptr<Account>(
+      new Account(transports, std::move(options), std::move(loop), std::move(session)));
 }
 
 Account::Account(TransportFactory& transports, AccountOptions options,
-                 std::unique_ptr<Session> session)
-    : transports_(transports), options_(std::move(options)), session_(std::move(session)) {
+                 std::unique_ptr<WorkCountingLoop> loop, std::unique_ptr<Session> session)
+    : transports_(transports),
+      options_(std::move(options)),
+      loop_(std::move(loop)),
+      session_(std::move(session)) {
   if (session_->has_secret())
     catalog_ = std::make_unique<Catalog>(session_->get_environment().loop, session_->get_secrets());
 }

@@ -97,7 +97,8 @@ class Account {
   Task<Result<KeyRotation>> rotate_key(Job& job, std::filesystem::path kit_copy);
 
  private:
-  Account(TransportFactory& transports, AccountOptions options, std::unique_ptr<Session> session);
+  Account(TransportFactory& transports, AccountOptions options,
+          std::unique_ptr<WorkCountingLoop> loop, std::unique_ptr<Session> session);
 
   // Runs `operation` on a second Account, with the secret that the home has now.
   Task<Result<>> run_with_current_secret(Job& job,
@@ -108,6 +109,7 @@ class Account {
 
   TransportFactory& transports_;
   AccountOptions options_;
+  std::unique_ptr<WorkCountingLoop> loop_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<Catalog> catalog_;  // Null with Access::kReader.
   bool has_changed_secret_ = false;

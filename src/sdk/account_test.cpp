@@ -45,6 +45,20 @@ TEST_F(AccountTest, UploadResumesAfterCrashWithoutPayingTwice) {
   EXPECT_EQ(listing.uploads.at(0).cost(), listing.uploads.at(0).chunk_count() * 100);
 }
 
+TEST_F(AccountTest, OnlyLocalWorkExplainsUnchangedProgress) {
+  const auto job = laptop.account->create_job();
+  job->get_progress().start_phase("saving");
+  job->sample_progress();
+  world.run_for(8s);
+  EXPECT_FALSE(job->sample_progress().delay_reason);
+  // As for an empty file.
+  job->get_progress().add_completed(0);
+  ASSERT_TRUE(world.run_task(scan_source_tree(*job, write_card("A001", 1), {})));
+  EXPECT_TRUE(job->sample_progress().delay_reason);
+  world.run_for(1min);
+  EXPECT_FALSE(job->sample_progress().delay_reason);
+}
+
 class ConcurrentJobsTest : public AccountTest {
  protected:
   struct RunningPut {

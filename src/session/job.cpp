@@ -25,6 +25,18 @@ Job::Job(Session& session, JobOptions options)
       retry_policy_(get_loop(), get_random(), options_.retry_duration),
       reader_(get_loop(), *this) {}
 
+ProgressSnapshot Job::sample_progress() {
+  ProgressStatus status = get_status();
+  const WorkCountingLoop& work = session_.get_work_counts();
+  // Without such work there is no reason, so that a hang still shows as one.
+  if (!status.stall_reason && work.get_started_count() > finished_work_count_) {
+    status.stall_reason = {ErrorCode::kBusy,
+                           "this machine is reading, writing or hashing local data"};
+  }
+  finished_work_count_ = work.get_finished_count();
+  return progress_.take_snapshot(status);
+}
+
 Task<> Job::cancel(Error reason) {
   cancellation_reason_ = std::move(reason);
   cancellation_changed_.notify_all();

@@ -36,7 +36,7 @@ class Job final : public ChunkSource {
   Job(Session& session, JobOptions options);
 
   // For the job's owner.
-  ProgressSnapshot sample_progress() { return progress_.take_snapshot(get_status()); }
+  ProgressSnapshot sample_progress();
   bool is_delayed() const { return progress_.is_delayed() || get_status().delay_reason; }
   const std::shared_ptr<Budget>& get_budget() const { return budget_; }
   Duration get_elapsed_time() const { return get_loop().get_time() - start_time_; }
@@ -130,6 +130,7 @@ class Job final : public ChunkSource {
   TimePoint start_time_;
   std::shared_ptr<Budget> budget_;
   bool has_ledger_answered_ = false;
+  uint64_t finished_work_count_ = 0;  // Of the session, at the previous sample_progress.
   std::optional<Error> cancellation_reason_;
   size_t cancellable_count_ = 0;
   Condition cancellation_changed_;

@@ -41,7 +41,7 @@ class Progress {
   void start_phase(std::string phase, uint64_t total = 0, ProgressUnit unit = ProgressUnit::kBytes);
   void add_completed(uint64_t count) {
     state_.completed += count;
-    record_step();
+    if (count > 0) record_step();
   }
   // Grows with each phase and each completed unit.
   uint64_t get_step_count() const { return step_count_; }

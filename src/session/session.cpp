@@ -13,15 +13,18 @@ constexpr size_t kMaxPeerCacheSize = 64 * kMiB;
 }  // namespace
 
 Result<std::unique_ptr<Session>> Session::open(Environment environment,
+                                               const WorkCountingLoop& loop,
                                                TransportFactory& transports, SessionFiles files,
                                                ClientOptions options) {
-  std::unique_ptr<Session> session(new Session(environment, transports, std::move(files)));
+  std::unique_ptr<Session> session(new Session(environment, loop, transports, std::move(files)));
   RETURN_IF_ERROR(session->connect(std::move(options)));
   return session;
 }
 
-Session::Session(Environment environment, TransportFactory& transports, SessionFiles files)
+Session::Session(Environment environment, const WorkCountingLoop& loop,
+                 TransportFactory& transports, SessionFiles files)
     : environment_(environment),
+      loop_(loop),
       transports_(transports),
       files_(std::move(files)),
       records_(get_codec(), files_.network.parameters, kRecordCacheSize) {}

@@ -8,6 +8,7 @@
 #include "home/state_database.hpp"
 #include "session/network_follower.hpp"
 #include "session/transport_factory.hpp"
+#include "session/work_counting_loop.hpp"
 
 namespace larkspur {
 
@@ -24,12 +25,14 @@ struct SessionFiles {
 // What the jobs of one account share: its files, its connections and the network file.
 class Session {
  public:
-  // `transports` must outlive the result.
+  // `environment` runs on `loop`. That and `transports` must outlive the result.
   static Result<std::unique_ptr<Session>> open(Environment environment,
+                                               const WorkCountingLoop& loop,
                                                TransportFactory& transports, SessionFiles files,
                                                ClientOptions options);
 
   const Environment& get_environment() const { return environment_; }
+  const WorkCountingLoop& get_work_counts() const { return loop_; }
   const NetworkConfig& get_network() const { return files_.network; }
   StatementCodec get_codec() const { return {environment_.signatures, files_.network}; }
   // Asks the ledger and the bootstrap nodes for a newer network file.
@@ -54,11 +57,13 @@ class Session {
   Task<> close();
 
  private:
-  Session(Environment environment, TransportFactory& transports, SessionFiles files);
+  Session(Environment environment, const WorkCountingLoop& loop, TransportFactory& transports,
+          SessionFiles files);
 
   Result<> connect(ClientOptions options);
 
   Environment environment_;
+  const WorkCountingLoop& loop_;
   TransportFactory& transports_;
   SessionFiles files_;
   RecordVerifier records_;

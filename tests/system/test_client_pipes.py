@@ -1,5 +1,6 @@
-"""Standard streams that another process has made non-blocking."""
+"""Standard streams that another process has made non-blocking, or leaves empty."""
 
+import itertools
 import json
 import os
 import subprocess
@@ -30,3 +31,13 @@ def test_put_and_cat_wait_for_a_non_blocking_pipe(client):
             time.sleep(1)
             assert first_byte + output.read() == content
     assert process.returncode == 0
+
+
+def test_put_gives_a_reason_while_its_source_is_silent(client):
+    command = client.build_command("--progress", "json", "put", "-")
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        events = (json.loads(line) for line in process.stderr if line.startswith(b"{"))
+        saving_events = itertools.dropwhile(lambda event: event["phase"] != "saving", events)
+        has_reason = any(event["delay"] for event in itertools.islice(saving_events, 9))
+        process.kill()
+    assert has_reason
