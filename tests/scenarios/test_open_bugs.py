@@ -1,4 +1,4 @@
-"""The scenarios that are known to break a promise. Each needs the machine's cores for itself.
+"""The scenarios whose last run failed. Each needs the machine's cores for itself.
 
 Only the named checks may fail. Any other failure is a failure of the test.
 """
@@ -21,6 +21,8 @@ SIMULATION_TIMEOUT_S = 4 * 3600
 
 KNOWN_FAILED_CHECKS = {
     "absent-holders": {"P1.group"},
+    "disk-faults": set(),
+    "forwarder-failures": set(),
     "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
     "overload-churn": {"P5.goodput"},
     "partitions": {"admission.withdrawal"},

@@ -115,6 +115,8 @@ def _list_honest_quotes(run: Run) -> Iterator[tuple[Chunk, Node, Attestation]]:
 def _had_full_disk(run: Run, node: Node, chunk: Chunk, quote: Attestation) -> bool:
     """Whether a fault filled the node's disk between the quote's beacon and the chunk's save."""
     beacon_s = quote.expiry_unix_time_s - QUOTE_LIFETIME_S - run.record.summary["start_time"]
+    if beacon_s < chunk.earliest_s - QUOTE_LIFETIME_S:
+        return False
     conditions = node.conditions.list_values(beacon_s - CAPACITY_REFRESH_S, chunk.saved_s)
     return any(condition.has_full_disk for condition in conditions)
 

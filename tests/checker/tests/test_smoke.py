@@ -292,21 +292,28 @@ def test_lost_host_exempts_only_evictions_of_its_nodes(
 
 
 @pytest.mark.parametrize(
-    ("is_refusal", "recovery_age_s", "expected_status"),
-    [(True, 0, "passed"), (True, 11, "failed"), (False, 0, "failed")],
-    ids=["full_disk", "recovered_disk", "no_refusal"],
+    ("changes", "recovery_age_s", "expected_status"),
+    [
+        ({}, 0, "passed"),
+        ({}, 11, "failed"),
+        ({"is_refusal": False}, 0, "failed"),
+        ({"price": 500}, 0, "failed"),
+        ({"expiry_unix_time_s": 0}, 11, "failed"),
+    ],
+    ids=["full_disk", "recovered_disk", "no_refusal", "below_ceiling", "expired"],
 )
 def test_only_a_full_disk_justifies_a_refusal(
-    copied_directory, is_refusal, recovery_age_s, expected_status
+    copied_directory, changes, recovery_age_s, expected_status
 ):
     run = Run(Record(copied_directory))
     chunk = next(chunk for chunk in run.chunks.values() if chunk.evidence[0].quotes)
     quotes = chunk.evidence[0].quotes
-    quotes[0] = replace(quotes[0], price=run.parameters.price_ceiling, is_refusal=is_refusal)
-    node = run.truth.nodes_by_id[quotes[0].node_id]
-    node.conditions = Series(replace(node.conditions.values[1], has_full_disk=True))
     beacon_s = quotes[0].expiry_unix_time_s - 600 - run.record.summary["start_time"]
     assert 0 < beacon_s <= chunk.saved_s
+    refusal = replace(quotes[0], price=run.parameters.price_ceiling, is_refusal=True)
+    quotes[0] = replace(refusal, **changes)
+    node = run.truth.nodes_by_id[refusal.node_id]
+    node.conditions = Series(replace(node.conditions.values[1], has_full_disk=True))
     node.change_condition(beacon_s - recovery_age_s, has_full_disk=False)
     assert run_check(run, "P4.surplus_price").status == expected_status
 
