@@ -50,7 +50,7 @@ Result<std::vector<RecordLocation>> ChunkIndex::list_records(const RowQuery& que
 }
 
 Result<std::vector<ChunkEntry>> ChunkIndex::list_chunks(const RowQuery& query) {
-  prefetch_if_due();
+  if (is_prefetch_due()) prefetch_once();
   ASSIGN_OR_RETURN(const auto rows, list_records(query));
   std::vector<ChunkEntry> entries(rows.size());
   std::ranges::transform(rows, entries.begin(), &RecordLocation::get_entry);
@@ -202,14 +202,16 @@ bool ChunkIndex::is_corrupt() {
          failed_verification_count_ >= kMaxFailedVerificationCount;
 }
 
-void ChunkIndex::prefetch_if_due() {
-  std::unique_lock lock(mutex_);
-  const uint64_t max_count =
-      std::max<uint64_t>(chunk_count_ / kPrefetchDivisor, kInitiallyVerifiedRowCount);
-  if (prefetched_file_ || ranges_.get_first_use_count() < max_count) return;
-  const Result<File>& file = prefetched_file_.emplace(File::open(path_, FileAccess::kRead));
-  lock.unlock();
-  if (file) prefetch_index_file(*file);
+bool ChunkIndex::is_prefetch_due() {
+  const std::scoped_lock lock(mutex_);
+  return ranges_.get_first_use_count() >=
+         std::max<uint64_t>(chunk_count_ / kPrefetchDivisor, kInitiallyVerifiedRowCount);
+}
+
+void ChunkIndex::prefetch_once() {
+  if (has_prefetched_.exchange(true)) return;
+  if (auto file = File::open(path_, FileAccess::kRead))
+    prefetch_index_file(prefetched_file_.emplace(*std::move(file)));
 }
 
 Result<> ChunkIndex::load_state() {
@@ -233,6 +235,7 @@ Result<> ChunkIndex::load_summaries() {
       checksum == ranges_.get_tree().get_totals().checksum)
     return {};
   spdlog::info("computing the summaries of the chunk index");
+  prefetch_once();
   return compute_summaries();
 }
 

@@ -83,7 +83,8 @@ class ChunkIndex {
   uint64_t get_byte_count() const { return byte_count_; }
 
  private:
-  void prefetch_if_due();
+  bool is_prefetch_due();
+  void prefetch_once();
   // These expect mutex_ to be held, or the index to be unshared.
   Result<> load_state();
   Result<> load_summaries();
@@ -105,7 +106,8 @@ class ChunkIndex {
   std::mutex mutex_;
   std::filesystem::path path_;
   // It stays open, because closing any descriptor of the file would release SQLite's lock.
-  std::optional<Result<File>> prefetched_file_;
+  std::optional<File> prefetched_file_;
+  std::atomic<bool> has_prefetched_ = false;
   sqlite::Database database_;
   // Both include the hidden records.
   RangeSummaries ranges_{database_};
