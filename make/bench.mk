@@ -24,4 +24,4 @@ BASELINE_COMMIT ?= 02ebdfc3
 BASELINE_BIN := build/$(BASELINE_COMMIT)/build/release/bin
 $(BASELINE_BIN): COMMIT := $(BASELINE_COMMIT)
 bench-links: release packages-test $(BASELINE_BIN)
-	$(PYTHON) tools/bench_links.py --programs $(BASELINE_BIN) build/release/bin $(BENCH_OPTIONS)
+	$(PYTHON) tools/compare_builds.py --programs $(BASELINE_BIN) build/release/bin $(BENCH_OPTIONS)
