@@ -162,7 +162,6 @@ void Admission::record_dial(const NodeRecord& record, Duration duration, const R
   const bool suspects_overload = view_.suspects_overload(record.id.get_prefix());
   if (!record.is_relayed()) {
     view_.health.record_dial(record.endpoint.address, duration, suspects_overload);
-    if (result) view_.health.record_live_peer_dial(duration);
   }
   const bool is_late = duration > 2 * (kMaxQueueingDelay + view_.health.get_path_delay());
   if (!result || (is_late && suspects_overload)) {

@@ -8,9 +8,13 @@
 
 namespace larkspur::membership {
 
+// Returns whether the host accepted the connection, and the process then did not answer in time.
+inline bool is_stall(wire::DialOutcome outcome) {
+  return outcome == wire::DIAL_OUTCOME_STALLED || outcome == wire::DIAL_OUTCOME_UNANSWERED;
+}
+
 inline bool is_timeout(wire::DialOutcome outcome) {
-  return outcome == wire::DIAL_OUTCOME_DROPPED || outcome == wire::DIAL_OUTCOME_STALLED ||
-         outcome == wire::DIAL_OUTCOME_UNANSWERED;
+  return outcome == wire::DIAL_OUTCOME_DROPPED || is_stall(outcome);
 }
 
 inline bool is_refusal(wire::DialOutcome outcome) {

@@ -5,161 +5,188 @@
 namespace larkspur::membership {
 namespace {
 
-bool has_failed(const RoundReport& report) {
-  return is_timeout(report.outcome) || is_refusal(report.outcome);
-}
-
-bool is_clear_drop(const RoundReport& report) {
-  return report.outcome == wire::DIAL_OUTCOME_DROPPED && !report.has_stalled_dial;
-}
-
-bool may_be_nat(const RoundReport& report) {
-  return report.has_uncontacted_witnesses && is_clear_drop(report);
-}
+constexpr size_t kMaxFailedWitnessCount = 4;
 
 }  // namespace
 
-Dialability::Dialability(TimePoint now, wire::NatVerdict stored_verdict)
-    : nat_verdict_(stored_verdict), start_time_(now) {
-  if (stored_verdict != wire::NAT_VERDICT_STATEFUL) return;
-  record_coverage<"self_check.restart_behind_nat">();
-  inherit_nat(now);
+Dialability::Dialability(TimePoint now, wire::NatVerdict stored_nat)
+    : complete_log_time_(now + kMaxNatTimeout) {
+  if (stored_nat == wire::NAT_VERDICT_STATEFUL) record_coverage<"self_check.restart_behind_nat">();
+  inherit_nat_state(stored_nat);
 }
 
-void Dialability::inherit_nat(TimePoint now) {
-  state_ = Undialable{Filter::kStateful, now};
-  nat_verdict_ = wire::NAT_VERDICT_STATEFUL;
-  has_inherited_nat_ = true;
+void Dialability::inherit_nat_state(wire::NatVerdict state) {
+  nat_state_ = state;
+  is_successor_ |= state != wire::NAT_VERDICT_UNKNOWN;
+  if (state != wire::NAT_VERDICT_STATEFUL) return;
+  state_ = BehindNat{complete_log_time_};
   backoff_ = kUndialableBackoff;
 }
 
 // A relayed node contacts its whole section, so a joining one first concludes the test for NAT.
 bool Dialability::may_use_relays(TimePoint now) const {
-  const auto* state = std::get_if<Undialable>(&state_);
-  if (state == nullptr) return false;
-  const bool is_testing =
-      state->filter == Filter::kUntested ||
-      (state->filter == Filter::kProbablyStateful && nat_verdict_ == wire::NAT_VERDICT_UNKNOWN);
-  return !is_testing || state->has_dropped_contact || now - state->start_time >= kDropDeferral;
+  const auto* suspected = std::get_if<NatSuspected>(&state_);
+  if (suspected == nullptr) return is_undialable();
+  return nat_state_ != wire::NAT_VERDICT_UNKNOWN || now - suspected->start_time >= kDropDeferral;
 }
 
 void Dialability::forget_nat() {
-  if (auto* state = std::get_if<Undialable>(&state_)) state->filter = Filter::kAll;
-  if (nat_verdict_ == wire::NAT_VERDICT_STATEFUL) nat_verdict_ = wire::NAT_VERDICT_UNKNOWN;
-  has_inherited_nat_ = false;
+  if (is_undialable()) state_ = Closed();
+  if (nat_state_ == wire::NAT_VERDICT_STATEFUL) nat_state_ = wire::NAT_VERDICT_UNKNOWN;
 }
 
-WitnessChoice Dialability::choose_witnesses() const {
-  const auto* probing = std::get_if<Probing>(&state_);
-  if (probing != nullptr && probing->suspects_nat) return WitnessChoice::kUncontacted;
-  const auto* state = std::get_if<Undialable>(&state_);
-  if (state == nullptr || state->filter == Filter::kAll) return WitnessChoice::kPreferUncontacted;
-  return state->filter == Filter::kUntested ? WitnessChoice::kContacted
-                                            : WitnessChoice::kUncontacted;
+void Dialability::add_failed_witnesses(const std::vector<RecordPtr>& witnesses) {
+  for (const RecordPtr& witness : witnesses) {
+    if (witness->is_relayed()) continue;
+    std::erase_if(failed_witnesses_,
+                  [&](const RecordPtr& other) { return other->id == witness->id; });
+    failed_witnesses_.insert(failed_witnesses_.begin(), witness);
+  }
+  failed_witnesses_.resize(std::min(failed_witnesses_.size(), kMaxFailedWitnessCount));
 }
 
-Duration Dialability::apply_round(const RoundReport& report, TimePoint now) {
+std::optional<RoundOptions> Dialability::choose_options(const RoundPlan& plan,
+                                                        const Evidence& evidence) const {
+  const auto* nat = std::get_if<BehindNat>(&state_);
+  if (plan.servers.empty() || (nat != nullptr && (plan.uncontacted_witnesses.empty() ||
+                                                  evidence.now < nat->min_round_time))) {
+    return std::nullopt;
+  }
+  RoundOptions options{.has_unknown_contacts =
+                           nat_state_ != wire::NAT_VERDICT_ABSENT && has_short_log(evidence.now)};
+  if (nat != nullptr || std::holds_alternative<Closed>(state_)) options.failure_limit = 1;
+  // Sequential attempts spare handshakes.
+  if (options.failure_limit == 1 || (evidence.is_overloaded && !failures_))
+    options.attempt_interval += kWitnessDialTimeout;
+  return options;
+}
+
+Duration Dialability::apply_round(const RoundResult& result, const Evidence& evidence) {
   // Until this process joins, what its peers remember replaces a lost disk.
-  if (nat_verdict_ == wire::NAT_VERDICT_UNKNOWN && !may_use_relays(now)) {
-    nat_verdict_ = report.remembered_verdict;
-    if (nat_verdict_ == wire::NAT_VERDICT_STATEFUL) {
-      record_coverage<"self_check.remembered_nat">();
-      inherit_nat(now);
-      return backoff_.take_delay();
-    }
+  if (nat_state_ == wire::NAT_VERDICT_UNKNOWN && !may_use_relays(evidence.now)) {
+    is_successor_ |= result.remembered_nat != wire::NAT_VERDICT_UNKNOWN;
+    if (result.outcome != RoundOutcome::kPassed) inherit_nat_state(result.remembered_nat);
   }
-  if (auto* state = std::get_if<Undialable>(&state_))
-    return apply_to_undialable(*state, report, now);
-  if (report.outcome == wire::DIAL_OUTCOME_ANSWERED) return become_dialable();
-  if (!has_failed(report)) {
-    // A deferred drop counts once no witness is left to repeat it.
-    if (choose_witnesses() == WitnessChoice::kUncontacted && !report.has_uncontacted_witnesses) {
-      state_ = Undialable{Filter::kUntested, now};
-      backoff_ = kUndialableBackoff;
-      return 0s;
-    }
-    return backoff_.take_delay();
+  switch (result.outcome) {
+    case RoundOutcome::kPassed:
+      return apply_pass();
+    case RoundOutcome::kUnproven:
+      return apply_unproven_round(result, evidence);
+    case RoundOutcome::kUncontactedFailed:
+      // A few witnesses cannot outweigh a nonce at a node that has been found dialable.
+      if (!is_dialable() || !result.dialled_address || result.reporters.size() >= kFailureQuorum)
+        return apply_failure(result, evidence);
+      if (result.uncontacted_count < kFailureQuorum && failed_witnesses_.empty())
+        return become_dialable();
+      break;
+    case RoundOutcome::kFailed:
+      return apply_failure(result, evidence);
+    case RoundOutcome::kInconclusive:
+      // In a small network, a round that timed out counts toward the wait for a witness.
+      if (result.server_count > 0 && result.uncontacted_count < kFailureQuorum && !unproven_time_)
+        unproven_time_ = evidence.now - result.duration;
+      // A round among dead contacts can take a minute, which counts toward the delay.
+      if (is_undialable()) return std::max<Duration>(backoff_.take_delay() - result.duration, 0s);
+      break;
   }
-  if (defer_failure(report, now)) {
-    record_coverage<"self_check.failure_deferred">();
-    if (auto* probing = std::get_if<Probing>(&state_)) probing->suspects_nat |= may_be_nat(report);
-    return backoff_.take_delay();
-  }
-  auto* dialable = std::get_if<Dialable>(&state_);
-  if (dialable != nullptr && !std::exchange(dialable->has_failed_round, true)) return 0s;
-  state_ = Undialable{may_be_nat(report) ? Filter::kUntested : Filter::kAll, now};
-  backoff_ = kUndialableBackoff;
-  return may_be_nat(report) ? 0s : backoff_.take_delay();
+  return is_dialable() && evidence.is_overloaded && !failures_ ? kSelfCheckInterval
+                                                               : backoff_.take_delay();
 }
 
-// A stateful NAT shows in three rounds: uncontacted witnesses fail, a contacted one passes, and
-// uncontacted ones fail again. The third rules out a firewall that has just opened.
-Duration Dialability::apply_to_undialable(Undialable& state, const RoundReport& report,
-                                          TimePoint now) {
-  const bool has_passed = report.outcome == wire::DIAL_OUTCOME_ANSWERED;
-  switch (state.filter) {
-    case Filter::kUntested:
-      // Load can fail a contacted witness too, and a false verdict would later accept its pass.
-      if (is_refusal(report.outcome) ||
-          (is_clear_drop(report) && std::exchange(state.has_dropped_contact, true))) {
-        state.filter = Filter::kAll;
-      }
-      if (!has_passed) break;
-      state.filter = Filter::kProbablyStateful;
-      return 0s;
-    case Filter::kProbablyStateful:
-      return has_passed ? become_dialable() : conclude_nat_test(state, report, now);
-    case Filter::kStateful:
-      // A witness can be wrong, so a second one must pass too, unless none is left.
-      if (has_failed(report)) state.has_passed_round = false;
-      if (state.has_passed_round && !report.has_uncontacted_witnesses) return become_dialable();
-      if (!has_passed) break;
-      return std::exchange(state.has_passed_round, true) ? become_dialable() : 0s;
-    case Filter::kAll:
-      if (has_passed) return become_dialable();
+// A witness can be wrong about its contacts, so it takes a second one to refute a NAT.
+Duration Dialability::apply_pass() {
+  failed_witnesses_.clear();
+  if (!std::holds_alternative<BehindNat>(state_)) return become_dialable();
+  state_ = Reopening();
+  return 0s;
+}
+
+// Where every node has been contacted, an open port and a NAT differ only in their history.
+Duration Dialability::apply_unproven_round(const RoundResult& result, const Evidence& evidence) {
+  const bool has_no_witness = result.uncontacted_count == 0;
+  if (nat_state_ == wire::NAT_VERDICT_STATEFUL) {
+    return std::holds_alternative<Reopening>(state_) && has_no_witness ? become_dialable()
+                                                                       : backoff_.take_delay();
+  }
+  if (nat_state_ == wire::NAT_VERDICT_ABSENT || (has_no_witness && !evidence.may_be_behind_nat))
+    return become_dialable();
+  record_coverage<"self_check.unproven_pass">();
+  // The next round has other witnesses, and the initial nodes of a network may yet arrive.
+  if (!unproven_time_) unproven_time_ = evidence.now;
+  if ((is_probing() || !has_no_witness) && evidence.now - *unproven_time_ < kWitnessWaitTime)
+    return std::min(backoff_.take_delay(), kRedialDelay);
+  return std::holds_alternative<NatSuspected>(state_) ? confirm_nat() : become_dialable();
+}
+
+Duration Dialability::apply_failure(const RoundResult& result, const Evidence& evidence) {
+  unproven_time_.reset();
+  const bool suggests_nat = result.outcome == RoundOutcome::kUncontactedFailed;
+  const bool was_undialable = is_undialable();
+  if (!was_undialable && !accumulate_failure(result, evidence)) return backoff_.take_delay();
+  add_failed_witnesses(result.failed_witnesses);
+  if (!was_undialable) {
+    failures_.reset();
+    backoff_ = kUndialableBackoff;
+    state_ = NatSuspected{evidence.now};
+    // A second round rules out a firewall that has opened during the first.
+    if (suggests_nat) return 0s;
+  }
+  if (std::holds_alternative<Reopening>(state_)) return confirm_nat();
+  if (std::holds_alternative<NatSuspected>(state_)) {
+    if (suggests_nat && result.dialled_address) return confirm_nat();
+    if (!suggests_nat) state_ = Closed();
   }
   return backoff_.take_delay();
 }
 
-// In a small network the third round may have no witness. Then the first failure was a NAT, unless
-// the node has been dialable or a stranger has called it.
-Duration Dialability::conclude_nat_test(Undialable& state, const RoundReport& report,
-                                        TimePoint now) {
-  const bool was_dialable = nat_verdict_ == wire::NAT_VERDICT_ABSENT;
-  if (!has_failed(report)) {
-    if ((report.has_uncontacted_witnesses || was_dialable) &&
-        now - state.start_time < kDropDeferral) {
-      return backoff_.take_delay();
-    }
-    if (was_dialable || report.has_unsolicited_request) {
-      state.filter = Filter::kAll;
-      return 0s;
-    }
+bool Dialability::accumulate_failure(const RoundResult& result, const Evidence& evidence) {
+  if (!failures_)
+    failures_ = Failures{evidence.now - result.duration, evidence.blocked_handshake_count};
+  Failures& failures = *failures_;
+  if (failures.reporters.size() < kFailureQuorum)
+    failures.reporters.insert(result.reporters.begin(), result.reporters.end());
+  const size_t report_count = result.reporters.size();
+  const bool is_late = result.late_count > 0 && report_count - result.late_count < 2;
+  Duration min_duration{};
+  // A member whose handshakes are prompt and whose answers are missing does not serve.
+  if (result.failure == wire::DIAL_OUTCOME_STALLED ||
+      (result.failure == wire::DIAL_OUTCOME_UNANSWERED && (is_late || is_probing()))) {
+    if (is_late) failures.start_time = evidence.now;
+    // If this process was waiting for the diallers' bytes, the cause is a firewall and not load.
+    const bool is_blocked =
+        !evidence.is_overloaded && !is_late &&
+        evidence.blocked_handshake_count >= failures.blocked_handshake_count + kFailureQuorum;
+    if (!is_blocked) min_duration = kMaxGracePeriod;
+  } else if (result.failure == wire::DIAL_OUTCOME_DROPPED && !result.dialled_address) {
+    const bool are_most_silent =
+        result.server_count == kMaxWitnessCount && result.silent_count > report_count;
+    if (is_late || are_most_silent) min_duration = kDropDeferral;
   }
-  record_coverage<"self_check.stateful_nat">();
-  state.filter = Filter::kStateful;
-  nat_verdict_ = wire::NAT_VERDICT_STATEFUL;
-  return backoff_.take_delay();
-}
-
-bool Dialability::defer_failure(const RoundReport& report, TimePoint now) {
-  // Two rounds of prompt handshakes without an answer show a process that does not serve.
-  const bool may_be_overload =
-      report.has_stalled_dial ||
-      (report.outcome == wire::DIAL_OUTCOME_UNANSWERED && (report.has_late_report || is_probing()));
-  if (!deferral_time_ || (may_be_overload && report.has_late_report)) deferral_time_ = now;
-  if (may_be_overload) return now - *deferral_time_ < kMaxGracePeriod;
-  return report.outcome == wire::DIAL_OUTCOME_DROPPED &&
-         (report.has_late_report || report.has_few_reports) &&
-         now - *deferral_time_ < kDropDeferral;
+  if (is_dialable()) {
+    const size_t quorum = std::clamp<size_t>(evidence.dialable_peer_count, 1, kFailureQuorum);
+    if (++failures.round_count < 2 || failures.reporters.size() < quorum) return false;
+    if (failures.reporters.size() == 1) min_duration = std::max(min_duration, kDropDeferral);
+  }
+  if (evidence.now - failures.start_time >= min_duration) return true;
+  record_coverage<"self_check.failure_deferred">();
+  return false;
 }
 
 Duration Dialability::become_dialable() {
-  state_ = Dialable{false};
-  nat_verdict_ = wire::NAT_VERDICT_ABSENT;
+  state_ = Dialable();
+  nat_state_ = wire::NAT_VERDICT_ABSENT;
   backoff_ = kJoinBackoff;
-  deferral_time_.reset();
+  failures_.reset();
+  unproven_time_.reset();
+  failed_witnesses_.clear();
   return kSelfCheckInterval;
+}
+
+Duration Dialability::confirm_nat() {
+  record_coverage<"self_check.stateful_nat">();
+  state_ = BehindNat();
+  nat_state_ = wire::NAT_VERDICT_STATEFUL;
+  return backoff_.take_delay();
 }
 
 }  // namespace larkspur::membership

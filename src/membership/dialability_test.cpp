@@ -5,69 +5,98 @@
 namespace larkspur::membership {
 namespace {
 
-constexpr RoundReport kPass{wire::DIAL_OUTCOME_ANSWERED, true};
-constexpr RoundReport kContactedPass{wire::DIAL_OUTCOME_ANSWERED, false};
-constexpr RoundReport kDrop{wire::DIAL_OUTCOME_DROPPED, true};
+RoundResult make_result(RoundOutcome outcome, size_t uncontacted_count, bool has_nonce,
+                        uint8_t report_count = 0) {
+  RoundResult result{.outcome = outcome, .server_count = 3, .uncontacted_count = uncontacted_count};
+  if (has_nonce) result.dialled_address = IpAddress::from_v4(1);
+  for (uint8_t index = 0; index < report_count; ++index) result.reporters.insert(NodeId{{index}});
+  return result;
+}
 
 struct DialabilityTest : testing::Test {
-  void apply_rounds(std::initializer_list<RoundReport> reports) {
-    for (const RoundReport& report : reports) now += state.apply_round(report, now);
+  DialabilityTest() { stall.failure = wire::DIAL_OUTCOME_STALLED; }
+
+  void apply_rounds(std::initializer_list<RoundResult> results) {
+    for (const RoundResult& result : results) evidence.now += state.apply_round(result, evidence);
   }
 
-  TimePoint now;
-  Dialability state{now, wire::NAT_VERDICT_UNKNOWN};
+  const RoundResult pass = make_result(RoundOutcome::kPassed, 3, true);
+  const RoundResult contacted_pass = make_result(RoundOutcome::kUnproven, 0, true);
+  const RoundResult drop = make_result(RoundOutcome::kFailed, 3, false, 3);
+  const RoundResult uncontacted_drop = make_result(RoundOutcome::kUncontactedFailed, 3, true, 3);
+  RoundResult stall = drop;
+  Dialability::Evidence evidence;
+  Dialability state{evidence.now, wire::NAT_VERDICT_UNKNOWN};
 };
 
 TEST_F(DialabilityTest, WithdrawsOnlyAfterTwoFailedRoundsInARow) {
-  apply_rounds({kPass, kDrop, kPass, kDrop});
+  apply_rounds({pass, drop, pass, drop});
   EXPECT_TRUE(state.is_dialable());
-  apply_rounds({kDrop});
+  apply_rounds({drop});
   EXPECT_FALSE(state.is_dialable());
 }
 
-TEST_F(DialabilityTest, PassOfAContactedWitnessBetweenTwoDropsShowsAStatefulNat) {
-  apply_rounds({kDrop});
-  EXPECT_FALSE(state.may_use_relays(now));
-  apply_rounds({kContactedPass});
-  EXPECT_FALSE(state.is_dialable());
-  EXPECT_FALSE(state.may_use_relays(now));
-  apply_rounds({kDrop});
-  EXPECT_TRUE(state.may_use_relays(now));
-  EXPECT_EQ(state.get_nat_verdict(), wire::NAT_VERDICT_STATEFUL);
+TEST_F(DialabilityTest, TwoServersCannotMakeANodeWithdraw) {
+  apply_rounds({pass});
+  for (int index = 0; index < 100; ++index)
+    apply_rounds({make_result(RoundOutcome::kFailed, 3, false, 2)});
+  EXPECT_TRUE(state.is_dialable());
 }
 
-TEST_F(DialabilityTest, OneLostDialOfAContactedWitnessDoesNotRuleOutANat) {
-  apply_rounds({kDrop, {wire::DIAL_OUTCOME_DROPPED, false}});
-  EXPECT_TRUE(state.may_use_relays(now));
-  apply_rounds({kContactedPass});
+TEST_F(DialabilityTest, TwoRoundsInWhichOnlyContactedNodesPassShowAStatefulNat) {
+  apply_rounds({uncontacted_drop});
   EXPECT_FALSE(state.is_dialable());
-  EXPECT_TRUE(state.may_use_relays(now));
+  EXPECT_FALSE(state.may_use_relays(evidence.now));
+  apply_rounds({uncontacted_drop});
+  EXPECT_TRUE(state.may_use_relays(evidence.now));
+  EXPECT_EQ(state.get_nat_state(), wire::NAT_VERDICT_STATEFUL);
+}
+
+TEST_F(DialabilityTest, MissingResultsOfContactedNodesDoNotRuleOutANat) {
+  apply_rounds({make_result(RoundOutcome::kUncontactedFailed, 3, false, 3)});
+  EXPECT_TRUE(state.may_use_relays(evidence.now + kDropDeferral));
+  apply_rounds({contacted_pass});
+  EXPECT_FALSE(state.is_dialable());
+  EXPECT_TRUE(state.may_use_relays(evidence.now));
 }
 
 TEST_F(DialabilityTest, StoredNatRequiresTwoPassesByUncontactedWitnesses) {
-  state = Dialability(now, wire::NAT_VERDICT_STATEFUL);
-  EXPECT_EQ(state.choose_witnesses(), WitnessChoice::kUncontacted);
-  EXPECT_FALSE(state.trusts_contact_log(now + kMaxNatTimeout - 1s));
-  apply_rounds({kPass, kDrop, kPass});
+  state = Dialability(evidence.now, wire::NAT_VERDICT_STATEFUL);
+  RoundPlan plan;
+  plan.servers.resize(1);
+  EXPECT_FALSE(state.choose_options(plan, {evidence.now + kMaxNatTimeout}));
+  plan.uncontacted_witnesses.resize(1);
+  EXPECT_FALSE(state.choose_options(plan, {evidence.now + kMaxNatTimeout - 1s}));
+  EXPECT_TRUE(state.choose_options(plan, {evidence.now + kMaxNatTimeout}));
+  apply_rounds({pass, drop, pass});
   EXPECT_FALSE(state.is_dialable());
-  apply_rounds({kPass});
+  apply_rounds({pass});
   EXPECT_TRUE(state.is_dialable());
 }
 
 TEST_F(DialabilityTest, PassOfTheLastUncontactedWitnessRefutesANat) {
-  constexpr RoundReport kNoWitness{};
-  apply_rounds({kDrop, kContactedPass, kDrop, kNoWitness, kPass});
+  apply_rounds({uncontacted_drop, uncontacted_drop, contacted_pass, pass});
   EXPECT_FALSE(state.is_dialable());
-  apply_rounds({kNoWitness});
+  apply_rounds({contacted_pass});
   EXPECT_TRUE(state.is_dialable());
 }
 
 TEST_F(DialabilityTest, StalledHandshakesCountOnlyAfterTheGracePeriod) {
-  constexpr RoundReport kStall{.outcome = wire::DIAL_OUTCOME_STALLED, .has_stalled_dial = true};
-  apply_rounds({kPass, kStall, kStall, kStall});
+  apply_rounds({pass, stall, stall, stall});
   EXPECT_TRUE(state.is_dialable());
-  now += kMaxGracePeriod;
-  apply_rounds({kStall, kStall});
+  evidence.now += kMaxGracePeriod;
+  apply_rounds({stall, stall});
+  EXPECT_FALSE(state.is_dialable());
+}
+
+TEST_F(DialabilityTest, StallsCountAtOnceIfAnIdleListenerAwaitedTheDiallers) {
+  apply_rounds({pass, stall});
+  evidence.blocked_handshake_count = 6;
+  evidence.is_overloaded = true;
+  apply_rounds({stall});
+  EXPECT_TRUE(state.is_dialable());
+  evidence.is_overloaded = false;
+  apply_rounds({stall});
   EXPECT_FALSE(state.is_dialable());
 }
 

@@ -1,147 +1,151 @@
 #include "membership/failure_detector.hpp"
 
+#include <array>
+#include <utility>
+
 #include "core/coverage_probe.hpp"
 
 namespace larkspur::membership {
+namespace {
 
-using Verdict = FailureDetector::Verdict;
+using enum ProbeOutcome;
+using Action = FailureDetector::Action;
+using Evidence = FailureDetector::Evidence;
+using Load = FailureDetector::Load;
+using Probe = FailureDetector::Probe;
+using Reports = FailureDetector::Reports;
 
-TimePoint FailureDetector::get_probe_time() const {
-  const auto* check = std::get_if<Checking>(&state_);
-  if (check == nullptr) return std::get<Idle>(state_).check_time;
-  // Probes never overlap at a peer that lacks CPU time, because each costs it a handshake.
-  return pending_count_ > 0 && check->is_excused ? TimePoint::max() : check->probe_time;
+// A stopped process and a busy one look alike, because the kernel accepts connections for both.
+bool is_stall(ProbeOutcome outcome) { return outcome == kStalled || outcome == kUnanswered; }
+
+Duration get_report_delay(ProbeOutcome failure, Load load) {
+  if (failure != kDropped && load == Load::kSaturated) return kMaxGracePeriod;
+  return failure == kDetached ? kMaxRelayRecoveryTime : kReportDelay;
 }
+
+// Returns after how long this node's probes alone evict the peer. Each ambiguity lengthens that,
+// and it is shorter for a peer whose failure no report can confirm.
+Duration get_eviction_delay(ProbeOutcome failure, const Evidence& evidence) {
+  constexpr std::array kDelays = {kEvictionDelay, kEvictionDelay, kMaxGracePeriod, Duration::max()};
+  const std::array conditions = {is_stall(failure), evidence.load != Load::kNormal,
+                                 evidence.reports != Reports::kUnavailable};
+  return kDelays.at(std::ranges::count(conditions, true));
+}
+
+Action judge_timeout(ProbeOutcome failure, TimePoint start_time, const Probe& probe,
+                     const Evidence& evidence) {
+  if (probe.start.now - evidence.contact_time > kMaxGracePeriod) return Action::kEvict;
+  const Duration duration = evidence.now - start_time;
+  const bool is_report_due = duration >= get_report_delay(failure, evidence.load);
+  // A timeout counts only if this node was online, as a message or a report shows.
+  const bool was_online = evidence.contact_time > probe.start.now;
+  if (evidence.reports == Reports::kConfirmed || evidence.reports == Reports::kDisputed) {
+    const bool is_due = is_report_due || failure == kDropped || evidence.load != Load::kSaturated;
+    return is_due && (was_online || probe.start.reports == evidence.reports) ? Action::kEvict
+                                                                             : Action::kNone;
+  }
+  // The last probe must have started after the end of an outage that may have failed the first.
+  if (duration >= get_eviction_delay(failure, evidence) &&
+      probe.start.contact_time > start_time + kProbeTimeout) {
+    record_coverage<"failure_detector.unconfirmed_eviction">();
+    return Action::kEvict;
+  }
+  return is_report_due && was_online ? Action::kReport : Action::kNone;
+}
+
+}  // namespace
 
 void FailureDetector::schedule_check(TimePoint time) {
-  if (auto* idle = std::get_if<Idle>(&state_)) idle->check_time = std::min(idle->check_time, time);
+  if (!is_checking()) probe_time_ = std::min(probe_time_, time);
 }
 
-void FailureDetector::raise_suspicion(TimePoint time) {
-  schedule_check(std::max(time, suspicion_time_));
-  if (auto* idle = std::get_if<Idle>(&state_)) idle->has_suspicion = true;
+void FailureDetector::request_check(TimePoint time) {
+  schedule_check(std::max(time, min_request_time_));
+  if (!is_checking()) state_ = Requested();
 }
 
 void FailureDetector::cancel_routine_check() {
-  auto* idle = std::get_if<Idle>(&state_);
-  if (idle != nullptr && !idle->has_suspicion) idle->check_time = TimePoint::max();
+  if (std::holds_alternative<Idle>(state_)) probe_time_ = TimePoint::max();
 }
 
-FailureDetector::Probe FailureDetector::start_probe(const Evidence& evidence) {
-  const TimePoint now = evidence.now;
-  const bool is_routine = !is_checking() && !std::get<Idle>(state_).has_suspicion;
-  if (!is_checking()) state_ = Checking{now};
-  auto& check = std::get<Checking>(state_);
-  check.is_excused = evidence.is_overloaded && (check.has_stalled || !check.first_failure_time);
-  // Without signs of load, packet loss is the likely cause, which more attempts overcome.
-  const bool suspects_loss =
-      check.first_failure_time &&
-      (!check.has_stalled || (!evidence.is_overloaded && evidence.hedge_delay < kProbeTimeout));
-  check.probe_time =
-      now + probe_duration_.get_timeout(suspects_loss ? kProbeHedgeDelay / 2 : evidence.hedge_delay,
-                                        kProbeTimeout);
+Probe FailureDetector::start_probe(const Evidence& evidence) {
+  ProbeKind kind = ProbeKind::kRepeated;
+  if (!is_checking()) {
+    kind = std::holds_alternative<Idle>(state_) ? ProbeKind::kRoutine : ProbeKind::kRequested;
+    state_ = Checking{{evidence.now}};
+  }
   ++pending_count_;
-  // The failures so far may be this node's own outage, unless it has heard a node since.
-  const bool is_online =
-      (check.first_failure_time && evidence.contact_time > check.first_failure_time) ||
-      now - evidence.contact_time > kMaxGracePeriod;
-  const bool is_last = now + kProbeTimeout - check.start_time >= kEvictionDelay;
-  return {now, ++check.probe_count > 1, evidence.is_confirmed || (is_online && is_last),
-          is_routine};
+  const Check check = *find_check();
+  const bool has_failed = check.last_failure != kInconclusive;
+  if (evidence.load != Load::kNormal && (!has_failed || is_stall(check.last_failure))) {
+    // Probes never overlap at a peer that lacks CPU time, because each costs it a handshake.
+    // The first one lasts until the report is due instead.
+    probe_time_ = TimePoint::max();
+    const bool is_long = !has_failed && evidence.load == Load::kOverloaded &&
+                         evidence.reports == Reports::kUnconfirmed;
+    return {kind, evidence, is_long ? kReportDelay : kProbeTimeout};
+  }
+  // Otherwise packet loss is the likely cause, which more attempts overcome.
+  const Duration min_delay = has_failed ? evidence.hedge_delay / 2 : evidence.hedge_delay;
+  probe_time_ = evidence.now + probe_duration_.get_timeout(min_delay, kProbeTimeout);
+  if (kind == ProbeKind::kRepeated) state_ = Suspect{check};
+  return {kind, evidence};
 }
 
-Verdict FailureDetector::finish_probe(const Probe& probe, wire::DialOutcome outcome,
-                                      const Evidence& evidence) {
-  const TimePoint now = evidence.now;
+Action FailureDetector::finish_probe(const Probe& probe, ProbeOutcome outcome,
+                                     const Evidence& evidence) {
   --pending_count_;
-  const bool was_paused = now - probe.start_time > kProbeTimeout + kProbeHedgeDelay;
-  if (was_paused) {
-    record_coverage<"failure_detector.own_pause">();
-    outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;
+  const TimePoint now = evidence.now;
+  if (outcome == kAnswered)
+    probe_duration_.add_sample(std::min(now - probe.start.now, kProbeTimeout), now);
+  Check* check = find_check();
+  if (check == nullptr || probe.start.now < check->start_time) return Action::kNone;
+  if (outcome == kAnswered) return end_check(now);
+  // A probe that ends long after its timeout has spanned a pause of this process.
+  if (outcome == kInconclusive || now - probe.start.now > probe.timeout * 3 / 2) {
+    state_ = Requested();
+    probe_time_ = now + (outcome == kInconclusive ? kProbeHedgeDelay : kRedialDelay);
+    return Action::kNone;
   }
-  if (outcome == wire::DIAL_OUTCOME_ANSWERED)
-    probe_duration_.add_sample(now - probe.start_time, now);
-  auto* check = std::get_if<Checking>(&state_);
-  if (check == nullptr || probe.start_time < check->start_time) return Verdict::kNone;
-  if (outcome == wire::DIAL_OUTCOME_ANSWERED) return end_check(now);
-  if (is_refusal(outcome)) return judge_refusal(*check, evidence);
-  if (!is_timeout(outcome)) {
-    state_ = Idle{now + (was_paused ? kRedialDelay : kProbeHedgeDelay), true};
-    return Verdict::kNone;
-  }
-  check->has_stalled = outcome != wire::DIAL_OUTCOME_DROPPED;
-  check->is_excused = evidence.is_overloaded && check->has_stalled;
-  // The accepted connection shows that the peer is dialable, and a message or record that it runs.
-  if (((outcome == wire::DIAL_OUTCOME_STALLED || check->is_excused) && check->has_message) ||
-      (check->has_stalled && evidence.is_disputed)) {
+  // Without load, a peer that completes handshakes and sends pings must also answer them.
+  const bool is_running = message_time_ >= check->start_time &&
+                          (outcome != kUnanswered || evidence.load != Load::kNormal);
+  if (outcome != kRefused && outcome != kDropped &&
+      (is_running || evidence.reports == Reports::kDisputed)) {
     record_coverage<"failure_detector.stalled_but_alive">();
     return end_check(now);
   }
-  if (!check->first_failure_time) check->first_failure_time = now;
-  return judge_timeout(*check, probe, evidence);
-}
-
-Verdict FailureDetector::end_check(TimePoint now) {
-  relay_restart_time_.reset();
-  state_ = Idle{TimePoint::max()};
-  suspicion_time_ = now + kProbeInterval / 2;
-  return Verdict::kAlive;
-}
-
-Verdict FailureDetector::judge_refusal(Checking& check, const Evidence& evidence) {
-  if (evidence.is_confirmed || std::exchange(check.was_refused, true)) return Verdict::kEvict;
-  check.probe_time = evidence.now + kRedialDelay;
-  return Verdict::kNone;
-}
-
-Verdict FailureDetector::judge_timeout(Checking& check, const Probe& probe,
-                                       const Evidence& evidence) const {
-  const Duration duration = evidence.now - check.start_time;
-  const bool excuses_silence = evidence.has_slow_dials && !evidence.is_overload_isolated;
-  const Duration grace_period = excuses_silence ? kMaxGracePeriod : kReportDelay;
-  if (check.is_excused && duration < grace_period) {
-    record_coverage<"failure_detector.overload_grace">();
-    // A routine probe may have used an open connection, on which a dead host looks the same.
-    check.probe_time =
-        std::min(evidence.now + (probe.is_routine || !excuses_silence ? 0s : duration),
-                 check.start_time + kMaxGracePeriod);
-    return Verdict::kNone;
+  const ProbeOutcome previous_failure = std::exchange(check->last_failure, outcome);
+  if (outcome == kRefused) {
+    probe_time_ = now + kRedialDelay;
+    return previous_failure == kRefused || evidence.reports == Reports::kConfirmed ? Action::kEvict
+                                                                                   : Action::kNone;
   }
-  // Without hedges, one stall in a burst of load would evict a peer that others reported wrongly.
-  if (check.has_stalled && !probe.is_repeated && evidence.hedge_delay >= kProbeTimeout &&
-      evidence.has_slow_dials)
-    return Verdict::kNone;
-  const bool was_online = evidence.contact_time > probe.start_time;
-  // At the onset of saturation no slow dial has ended yet, so overload requires a confirmation.
-  const bool awaits_confirmation = check.is_excused && !evidence.is_overload_isolated &&
-                                   !evidence.is_confirmed && duration < kMaxGracePeriod;
-  if ((probe.is_decisive && !awaits_confirmation) || (evidence.is_confirmed && was_online)) {
-    if (!evidence.is_confirmed) record_coverage<"failure_detector.unconfirmed_eviction">();
-    return Verdict::kEvict;
+  // Under saturation the probes back off exponentially.
+  if (probe_time_ == TimePoint::max() && pending_count_ == 0) {
+    const bool backs_off = evidence.load == Load::kSaturated && outcome != kDropped &&
+                           probe.kind != ProbeKind::kRoutine;
+    probe_time_ = now + (backs_off ? std::min(now - check->start_time, kEvictionDelay) : 0s);
   }
-  const bool is_report_due = duration >= kReportDelay && was_online;
-  return is_report_due && !std::exchange(check.is_reported, true) ? Verdict::kReport
-                                                                  : Verdict::kNone;
-}
-
-wire::DialOutcome FailureDetector::record_relay_restart(TimePoint now) {
-  if (!relay_restart_time_) relay_restart_time_ = now;
-  return now - *relay_restart_time_ < kMaxRelayRecoveryTime ? wire::DIAL_OUTCOME_INCONCLUSIVE
-                                                            : wire::DIAL_OUTCOME_REJECTED;
-}
-
-void FailureDetector::record_message() {
-  relay_restart_time_.reset();
-  if (auto* check = std::get_if<Checking>(&state_)) check->has_message = true;
-}
-
-bool FailureDetector::is_suspect() const {
-  const auto* check = std::get_if<Checking>(&state_);
-  return check != nullptr && check->probe_count > 1 && (!check->is_excused || check->is_reported);
+  const Action action = judge_timeout(outcome, check->start_time, probe, evidence);
+  if (action == Action::kReport) state_ = Suspect{*check};
+  return action;
 }
 
 bool FailureDetector::is_disposable(TimePoint now) const {
-  return pending_count_ == 0 && get_probe_time() == TimePoint::max() && now >= suspicion_time_;
+  return pending_count_ == 0 && probe_time_ == TimePoint::max() && now >= min_request_time_;
+}
+
+FailureDetector::Check* FailureDetector::find_check() {
+  if (auto* checking = std::get_if<Checking>(&state_)) return checking;
+  return std::get_if<Suspect>(&state_);
+}
+
+Action FailureDetector::end_check(TimePoint now) {
+  state_ = Idle();
+  probe_time_ = TimePoint::max();
+  min_request_time_ = now + kProbeInterval / 2;
+  return Action::kKeep;
 }
 
 }  // namespace larkspur::membership

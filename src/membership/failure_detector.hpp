@@ -1,90 +1,96 @@
 #pragma once
 
-#include <optional>
 #include <variant>
 
 #include "core/rtt_estimator.hpp"
-#include "membership/dial_outcome.hpp"
 #include "membership/timers.hpp"
 
 namespace larkspur::membership {
 
-// Decides, without I/O, when to probe one peer, and when to report and evict it. It evicts only
-// after a failed probe of this node; the reports of others merely decide how many it takes.
+enum class ProbeOutcome {
+  kAnswered,
+  kInconclusive,  // A local limit, or the peer's route has changed meanwhile.
+  kRefused,       // The port is closed, or another program answers there.
+  kDropped,       // No host accepted the connection.
+  kStalled,       // The host accepted it, and the handshake timed out.
+  kUnanswered,    // The request timed out on an established connection.
+  kDetached,      // The peer's relays have restarted, and await its reservations.
+};
+
+// The state machine that decides when to probe one peer, and when to report and evict it. It does
+// no I/O. See "Failure detector" in docs/design/membership.md.
 class FailureDetector {
  public:
+  // What the section's failure reports say about the peer.
+  enum class Reports {
+    kUnconfirmed,
+    kConfirmed,    // By two nodes.
+    kDisputed,     // The peer has signed a newer record since.
+    kUnavailable,  // The peer is in another section.
+  };
+  enum class Load {
+    kNormal,
+    kOverloaded,  // Answers are late, at either end.
+    kSaturated,   // Probes of live peers time out.
+  };
   // What the node knows apart from its probes of this peer.
   struct Evidence {
     TimePoint now;
-    TimePoint contact_time;                   // When it last heard from any node.
-    bool is_confirmed = false;                // Two nodes have reported the peer.
-    bool is_overloaded = false;               // See LocalView::suspects_overload.
+    TimePoint contact_time;  // When it last heard from any node.
+    Reports reports = Reports::kUnconfirmed;
+    Load load = Load::kNormal;
     Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
-    // Only the peer's own announcement suggests overload, which does not explain its silence.
-    bool is_overload_isolated = false;
-    bool has_slow_dials = true;  // See LocalHealth::has_slow_dials.
-    bool is_disputed = false;    // See Monitor::is_disputed.
   };
+  enum class ProbeKind { kRoutine, kRequested, kRepeated };
   struct Probe {
-    TimePoint start_time;
-    bool is_repeated = false;  // An earlier probe of the same check is late or has failed.
-    bool is_decisive = false;  // Its failure evicts.
-    bool is_routine = false;   // Nothing suggests a failure.
+    ProbeKind kind;
+    Evidence start;
+    Duration timeout = kProbeTimeout;
   };
-  enum class Verdict { kNone, kAlive, kReport, kEvict };
+  // kEvict includes a report.
+  enum class Action { kNone, kKeep, kReport, kEvict };
 
   // Returns when the next probe is due, or TimePoint::max().
-  TimePoint get_probe_time() const;
-  // Brings the next check forward to `time`. Has no effect during a check.
+  TimePoint get_probe_time() const { return probe_time_; }
+  // Brings the next routine check forward to `time`. Has no effect during a check.
   void schedule_check(TimePoint time);
-  // The same for a check that hearsay asks for, which must not cause a flood of dials.
-  void raise_suspicion(TimePoint time);
-  // Cancels a scheduled check, unless raise_suspicion asked for it.
+  // The same for a check that an unverified report asks for, at a limited rate.
+  void request_check(TimePoint time);
   void cancel_routine_check();
 
   Probe start_probe(const Evidence& evidence);
-  // Requires one call for each started probe. After kAlive no check is scheduled.
-  Verdict finish_probe(const Probe& probe, wire::DialOutcome outcome, const Evidence& evidence);
+  // Requires one call for each started probe. After kKeep no check is scheduled.
+  Action finish_probe(const Probe& probe, ProbeOutcome outcome, const Evidence& evidence);
   // Records a message from the peer, on any connection.
-  void record_message();
-  // Returns the outcome of a probe that only restarted relays answered: inconclusive for
-  // kMaxRelayRecoveryTime, in which a live peer renews its reservations, and then a refusal.
-  wire::DialOutcome record_relay_restart(TimePoint now);
+  void record_message(TimePoint time) { message_time_ = time; }
 
-  bool is_checking() const { return std::holds_alternative<Checking>(state_); }
+  bool is_checking() const { return std::holds_alternative<Checking>(state_) || is_suspect(); }
   // Returns whether a probe of the running check is late or has failed, and not by overload.
-  bool is_suspect() const;
+  bool is_suspect() const { return std::holds_alternative<Suspect>(state_); }
+  TimePoint get_message_time() const { return message_time_; }
   bool has_pending_probe() const { return pending_count_ > 0; }
   // Returns whether a new detector would behave alike, apart from its latency estimate.
   bool is_disposable(TimePoint now) const;
 
  private:
-  struct Idle {
-    TimePoint check_time;
-    bool has_suspicion = false;
-  };
-  struct Checking {
+  struct Idle {};
+  struct Requested {};
+  struct Check {
     TimePoint start_time;
-    TimePoint probe_time{};
-    std::optional<TimePoint> first_failure_time{};
-    int probe_count = 0;
-    bool was_refused = false;
-    bool has_stalled = false;  // The peer's host accepted a connection, but the probe timed out.
-    bool is_excused = false;   // Overload can explain all that has happened.
-    bool has_message = false;
-    bool is_reported = false;
+    ProbeOutcome last_failure = ProbeOutcome::kInconclusive;
   };
+  struct Checking : Check {};
+  struct Suspect : Check {};
 
-  Verdict end_check(TimePoint now);
-  Verdict judge_refusal(Checking& check, const Evidence& evidence);
-  Verdict judge_timeout(Checking& check, const Probe& probe, const Evidence& evidence) const;
+  Check* find_check();
+  Action end_check(TimePoint now);
 
-  std::variant<Idle, Checking> state_ = Idle{TimePoint::max()};
+  std::variant<Idle, Requested, Checking, Suspect> state_;
+  TimePoint probe_time_ = TimePoint::max();
+  TimePoint message_time_;
+  TimePoint min_request_time_;
   RttEstimator probe_duration_;
-  TimePoint suspicion_time_;  // Hearsay starts no check before it.
   int pending_count_ = 0;
-  // The first answer of restarted relays since the last answer or message of the peer.
-  std::optional<TimePoint> relay_restart_time_;
 };
 
 }  // namespace larkspur::membership

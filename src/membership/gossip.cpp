@@ -1,5 +1,6 @@
 #include "membership/gossip.hpp"
 
+#include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 
 namespace larkspur::membership {
@@ -24,6 +25,13 @@ Gossip::Gossip(LocalView& view, Admission& admission, RpcServer& server)
 
 void Gossip::spread_record(RecordPtr record) {
   const uint64_t id_prefix = record->id.get_prefix();
+  // An active node with a new record has not restarted, so it ran while it was reported.
+  const auto accuses_node = [&](const Report& report) {
+    return report.accuses(id_prefix, view_.get_time()) &&
+           report.subject_sequence < record->sequence;
+  };
+  if (record->has_active_positions() && std::ranges::any_of(reports_, accuses_node))
+    view_.health.record_starvation();
   unsent_records_[id_prefix] = std::move(record);
   woken_.notify_all();
 }
@@ -41,10 +49,14 @@ void Gossip::report_failure(const NodeRecord& subject) {
   }
 }
 
-bool Gossip::is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence) const {
+int64_t Gossip::count_reports(uint64_t id_prefix, uint64_t min_subject_sequence) const {
   return std::ranges::count_if(reports_, [&, now = view_.get_time()](const Report& report) {
-           return report.accuses(id_prefix, now) && report.subject_sequence >= min_subject_sequence;
-         }) >= kConfirmationCount;
+    return report.accuses(id_prefix, now) && report.subject_sequence >= min_subject_sequence;
+  });
+}
+
+bool Gossip::is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence) const {
+  return count_reports(id_prefix, min_subject_sequence) >= kConfirmationCount;
 }
 
 bool Gossip::is_confirmed_by_relays(const NodeRecord& subject) const {
@@ -242,10 +254,12 @@ Task<> Gossip::send_news() {
     const std::string body = request.SerializeAsString();
     for (RecordPtr& receiver : list_receivers())
       scope_.spawn(send_request(std::move(receiver), body));
-    // A message costs more than the news in it, so a delayed node sends larger batches.
-    co_await sleep_for(view_.context.loop, view_.health.is_delayed()
-                                               ? kProbeHedgeDelay
-                                               : bucket.get_delay(1, view_.get_time()));
+    co_await sleep_for(view_.context.loop, bucket.get_delay(1, view_.get_time()));
+    // A message costs more than the records in it, so a delayed node sends larger batches.
+    if (view_.health.is_delayed()) {
+      co_await wait_until(view_.context.loop, woken_, kProbeHedgeDelay,
+                          [this] { return !unsent_reports_.empty(); });
+    }
   }
 }
 

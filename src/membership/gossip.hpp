@@ -19,8 +19,9 @@ class Gossip {
 
   void spread_record(RecordPtr record);
   void report_failure(const NodeRecord& subject);
-  // Returns whether two nodes have recently reported a record of the node with at least
-  // `min_subject_sequence`.
+  // Counts the recent reports about records of the node with at least `min_subject_sequence`.
+  int64_t count_reports(uint64_t id_prefix, uint64_t min_subject_sequence) const;
+  // Returns whether there are two.
   bool is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence = 0) const;
   // Returns whether the relays of the node, at least two and all that this node has not evicted,
   // have recently reported this very record. A node that hears any report refutes it with a new

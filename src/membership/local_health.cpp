@@ -2,15 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include "membership/timers.hpp"
-
 namespace larkspur::membership {
 namespace {
 
 constexpr int kMinLateDialCount = 5;
 // A dial and its first answer need about a dozen turns of the event loops at both ends.
 constexpr Duration kMaxLag = kMaxQueueingDelay / 12;
-constexpr Duration kSlowDialDuration = kProbeTimeout * 2 / 3;
+constexpr Duration kStarvationLag = kProbeTimeout * 2 / 3;
 constexpr size_t kMaxPathCount = 8192;
 constexpr size_t kMaxConditionCount = 32;
 constexpr double kMinWindowSize = 2;
@@ -63,6 +61,9 @@ void LocalHealth::record_peer_condition(uint64_t id_prefix, bool is_overloaded) 
 void LocalHealth::record_lag(RttEstimator& estimator, Duration lag) {
   estimator.add_sample(std::min(lag, 4 * kMaxLag), loop_.get_time());
   if (is_lagging()) extend_overload();
+  if (lag <= kStarvationLag) return;
+  starvation_end_time_ = loop_.get_time() + kOverloadHoldTime;
+  record_starvation();
 }
 
 bool LocalHealth::is_lagging() const {
@@ -122,10 +123,6 @@ void LocalHealth::record_dial(const IpAddress& address, Duration duration,
     dial_window_size_ = std::min(dial_window_size_ + increase, kMaxWindowSize);
   }
   dial_slots_.set_capacity(static_cast<uint64_t>(dial_window_size_));
-}
-
-void LocalHealth::record_live_peer_dial(Duration duration) {
-  if (duration > kSlowDialDuration) slow_dial_expiry_time_ = loop_.get_time() + kMaxGracePeriod;
 }
 
 Duration LocalHealth::get_path_delay() const {

@@ -7,6 +7,7 @@
 #include "core/endpoint.hpp"
 #include "core/rtt_estimator.hpp"
 #include "core/semaphore.hpp"
+#include "membership/timers.hpp"
 
 namespace larkspur::membership {
 
@@ -29,8 +30,8 @@ class LocalHealth {
   void record_dial(const IpAddress& address, Duration duration, bool is_peer_overloaded = false);
   // The same for an open connection. It counts only if it would be late even as a dial.
   void record_ping(const IpAddress& address, Duration duration);
-  // Requires that the peer has shown that it runs, and has no relays, one of which may be stopped.
-  void record_live_peer_dial(Duration duration);
+  // Records that a running node has been silent for about as long as a probe waits.
+  void record_starvation() { saturation_end_time_ = loop_.get_time() + kMaxGracePeriod; }
   // Unlike the lag of a running loop, that of a timer includes the wait for a core.
   void record_timer_lag(Duration lag) { record_lag(timer_lag_, lag); }
 
@@ -56,9 +57,16 @@ class LocalHealth {
   bool is_overload_shared() const {
     return (is_overloaded() || overloaded_peer_count_ > 2) && has_measured_delay();
   }
-  // Returns whether a recent dial of a live peer has taken most of kProbeTimeout. Otherwise
-  // answers are at most late, and overload does not explain a peer's silence.
-  bool has_slow_dials() const { return loop_.get_time() < slow_dial_expiry_time_; }
+  // Returns whether the event loop has recently been late by most of kProbeTimeout.
+  bool is_starved() const { return loop_.get_time() < starvation_end_time_; }
+  // Returns whether this node is overloaded, or has measured a delay while a peer is.
+  bool has_measured_overload() const {
+    return is_overloaded() || (is_near_overload() && has_measured_delay());
+  }
+  // Returns whether overload has recently made a running node look like a stopped one.
+  bool is_saturated() const {
+    return loop_.get_time() < saturation_end_time_ && has_measured_overload();
+  }
 
   // Bounds the concurrent admission dials by additive increase and multiplicative decrease.
   // Otherwise handshakes that queue for a CPU time out, and their repetitions sustain the queue.
@@ -95,7 +103,8 @@ class LocalHealth {
   TimePoint prompt_dial_time_;
   TimePoint overload_end_time_;
   TimePoint late_answer_expiry_time_;
-  TimePoint slow_dial_expiry_time_;
+  TimePoint starvation_end_time_;
+  TimePoint saturation_end_time_;
   std::vector<PeerCondition> peer_conditions_;  // One per peer, the oldest first.
   size_t overloaded_peer_count_ = 0;
   double dial_window_size_;

@@ -128,9 +128,9 @@ void LocalView::apply_record(const RecordPtr& record) {
   if (table.is_sibling(*record)) on_news(record);
 }
 
-void LocalView::evict_peer(RecordPtr record, std::string_view reason) {
-  spdlog::info("evicting peer {} at {}: {}", record->id.to_hex(), record->endpoint.to_text(),
-               reason);
+void LocalView::evict_peer(RecordPtr record, EvictionReason reason, std::string_view detail) {
+  spdlog::info("evicting peer {} at {} reason={}: {}", record->id.to_hex(),
+               record->endpoint.to_text(), get_reason_name(reason), detail);
   ++eviction_count;
   if (table.is_sibling(*record)) evicted_peers.record_eviction(*record, get_time());
   evicted_keys.insert_key(record->key.get_prefix());

@@ -8,6 +8,7 @@
 #include "dht/revocation_list.hpp"
 #include "membership/change_notifier.hpp"
 #include "membership/evicted_peers.hpp"
+#include "membership/eviction_reason.hpp"
 #include "membership/local_health.hpp"
 #include "membership/own_record.hpp"
 #include "membership/undialable_peers.hpp"
@@ -69,7 +70,7 @@ class LocalView {
   // Applies a peer's newer record, unless it has another route. It is no evidence that the peer is
   // alive.
   void apply_record(const RecordPtr& record);
-  void evict_peer(RecordPtr record, std::string_view reason);
+  void evict_peer(RecordPtr record, EvictionReason reason, std::string_view detail);
 
   NetworkContext context;
   ChangeNotifier changes;
@@ -87,7 +88,7 @@ class LocalView {
   std::optional<int> known_depth;
   std::optional<int> dense_depth;
   // The self-check sets both.
-  wire::NatVerdict nat_verdict = wire::NAT_VERDICT_UNKNOWN;
+  wire::NatVerdict nat_state = wire::NAT_VERDICT_UNKNOWN;
   TimePoint self_check_pass_time;
   uint64_t admission_count = 0;
   uint64_t eviction_count = 0;

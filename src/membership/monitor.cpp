@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/coverage_probe.hpp"
+#include "membership/dial_outcome.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -25,7 +26,18 @@ uint64_t compute_ring_position(uint64_t id_prefix, size_t ring_index) {
   return SeededRandom(id_prefix + ring_index)();
 }
 
+EvictionReason get_eviction_reason(ProbeOutcome failure) {
+  if (failure == ProbeOutcome::kRefused) return EvictionReason::kRefused;
+  if (failure == ProbeOutcome::kDropped) return EvictionReason::kDropped;
+  return failure == ProbeOutcome::kStalled ? EvictionReason::kStalled : EvictionReason::kSilent;
+}
+
 }  // namespace
+
+using Action = FailureDetector::Action;
+using Load = FailureDetector::Load;
+using ProbeKind = FailureDetector::ProbeKind;
+using Reports = FailureDetector::Reports;
 
 Monitor::Monitor(LocalView& view, Pinger& pinger, Gossip& gossip)
     : view_(view),
@@ -48,7 +60,7 @@ std::vector<RecordPtr> Monitor::list_subjects() {
 
 void Monitor::raise_suspicion(uint64_t id_prefix, Duration delay) {
   if (!view_.find_peer(id_prefix)) return;
-  detectors_[id_prefix].raise_suspicion(view_.get_time() + delay);
+  detectors_[id_prefix].request_check(view_.get_time() + delay);
   woken_.notify_all();
 }
 
@@ -57,7 +69,7 @@ void Monitor::raise_suspicion(uint64_t id_prefix, Duration delay) {
 void Monitor::handle_report(uint64_t id_prefix) {
   const RecordPtr peer = view_.find_peer(id_prefix);
   if (!peer) return;
-  if (is_subject(id_prefix) || has_relay(*peer, view_.get_own_record()->key)) {
+  if (is_observer_of(*peer)) {
     raise_suspicion(id_prefix);
   } else if (gossip_.is_confirmed(id_prefix)) {
     const auto is_relay = [&](const RecordPtr& other) { return has_relay(*peer, other->key); };
@@ -83,14 +95,14 @@ void Monitor::resend_missed_reports(const RecordPtr& peer, const std::vector<Rec
 
 void Monitor::record_message(uint64_t id_prefix) {
   const auto entry = detectors_.find(id_prefix);
-  if (entry != detectors_.end()) entry->second.record_message();
+  if (entry != detectors_.end()) entry->second.record_message(view_.get_time());
 }
 
 Task<> Monitor::run_checks() {
   while (true) {
     select_peers();
     const TimePoint next_time = start_due_probes();
-    if (has_new_suspects_) continue;
+    if (!selected_table_version_) continue;
     if (next_time == TimePoint::max()) {
       co_await woken_.wait();
     } else if (!co_await woken_.wait_for(next_time - view_.get_time())) {
@@ -104,9 +116,7 @@ Task<> Monitor::ping_monitors_while_overloaded() {
   const uint64_t own_id_prefix = view_.get_own_record()->id.get_prefix();
   while (true) {
     co_await sleep_for(view_.context.loop, kProbeTimeout);
-    if (!view_.health.is_overloaded() ||
-        (view_.health.is_overload_widespread() && view_.health.has_slow_dials()))
-      continue;
+    if (!view_.health.is_overloaded()) continue;
     std::set<uint64_t> monitors;
     const auto siblings = view_.table.get_index().get_id_prefixes(view_.table.get_sibling_range());
     for (size_t ring_index = 0; ring_index < kSubjectCount && !siblings.empty(); ++ring_index) {
@@ -122,8 +132,7 @@ Task<> Monitor::ping_monitors_while_overloaded() {
 
 void Monitor::select_peers() {
   const uint64_t version = view_.get_table_version();
-  if (std::exchange(selected_table_version_, version) == version && !has_new_suspects_) return;
-  has_new_suspects_ = false;
+  if (std::exchange(selected_table_version_, version) == version) return;
   const dht::PeerTable& table = view_.table;
   const uint64_t own_id_prefix = view_.get_own_record()->id.get_prefix();
   const std::vector<uint64_t> old_subjects = std::exchange(subjects_, {});
@@ -184,7 +193,8 @@ void Monitor::schedule_bucket_checks() {
   for (int index = 0; index < table.get_depth(); ++index) {
     for (const RecordPtr& peer : table.get_index().get_records(table.get_bucket_range(index))) {
       FailureDetector& detector = detectors_[peer->id.get_prefix()];
-      if (detector.get_probe_time() == TimePoint::max()) schedule_next_check(*peer, detector);
+      if (detector.get_probe_time() == TimePoint::max())
+        schedule_next_check(*peer, detector, view_.get_time());
     }
   }
 }
@@ -206,21 +216,21 @@ TimePoint Monitor::start_due_probes() {
   for (const auto& [probe_time, id_prefix] : queue) {
     if (probe_time > now) return std::min(next_time, probe_time);
     FailureDetector& detector = detectors_.at(id_prefix);
-    RecordPtr record = view_.find_peer(id_prefix);
+    const RecordPtr record = view_.find_peer(id_prefix);
     const size_t limit = detector.has_pending_probe() && gossip_.is_confirmed(id_prefix)
                              ? kMaxProbeCountForHedges
                              : kMaxProbeCount;
     if (!record) continue;
-    if (!is_subject(id_prefix) && !has_relay(*record, view_.get_own_record()->key) &&
-        gossip_.is_confirmed_by_relays(*record)) {
+    if (!is_observer_of(*record) && gossip_.is_confirmed_by_relays(*record)) {
       record_coverage<"monitor.confirmed_by_relays">();
-      view_.evict_peer(record, "its relays report that it has failed");
+      view_.evict_peer(record, EvictionReason::kRelayReports,
+                       "its relays report that it has failed");
       continue;
     }
     if (probe_count_ >= limit) continue;
     ++probe_count_;
-    scope_.spawn(run_probe(std::move(record), detector.start_probe(get_evidence(id_prefix))));
-    has_new_suspects_ |= detector.is_suspect() && is_subject(id_prefix);
+    scope_.spawn(run_probe(record, detector.start_probe(get_evidence(record))));
+    if (detector.is_suspect() && is_subject(id_prefix)) selected_table_version_.reset();
     next_time = std::min(next_time, detector.get_probe_time());
   }
   return next_time;
@@ -242,60 +252,88 @@ PingOptions Monitor::choose_ping_options(const NodeRecord& record, bool is_routi
 
 Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   const uint64_t id_prefix = record->id.get_prefix();
-  use_open_connection(record, probe);
+  const bool is_routine = probe.kind == ProbeKind::kRoutine;
   // Under overload, the dial of a new route can wait for longer than the old route works.
-  const RecordPtr target = probe.is_routine ? record : find_newest_record(record);
-  const PingOptions options = choose_ping_options(*record, probe.is_routine);
+  const RecordPtr target = is_routine ? record : find_newest_record(record);
+  PingOptions options = choose_ping_options(*record, is_routine);
+  options.timeout = probe.timeout;
+  if (options.use_fresh_connection) use_open_connection(record, probe);
   const Result<> result = co_await pinger_.ping_node(target, options);
-  wire::DialOutcome outcome =
-      result ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(result.error());
-  const auto have_relays_answered = [&](ErrorCode code) {
-    return !result && result.error().code == code && !result.error().is_answer &&
-           record->is_relayed();
-  };
-  const bool have_relays_restarted = have_relays_answered(ErrorCode::kSyncing);
-  // The section's probes of a silent node occupy all call slots of its relays.
-  if ((have_relays_restarted || have_relays_answered(ErrorCode::kBusy)) &&
-      gossip_.is_confirmed(id_prefix)) {
-    record_coverage<"monitor.relays_saturated">();
-    outcome = wire::DIAL_OUTCOME_UNANSWERED;
-  } else if (have_relays_restarted) {
-    outcome = detectors_.at(id_prefix).record_relay_restart(view_.get_time());
-  }
-  const RecordPtr peer = view_.find_peer(id_prefix);
-  if (!peer || !dht::has_same_route(*record, *peer)) outcome = wire::DIAL_OUTCOME_INCONCLUSIVE;
-
   --probe_count_;
   woken_.notify_all();
+  if (result && options.use_fresh_connection) handshake_time_ = view_.get_time();
+
+  const ProbeOutcome outcome = classify_probe(*record, result);
+  if (RecordPtr peer = view_.find_peer(id_prefix)) record = std::move(peer);
   FailureDetector& detector = detectors_.at(id_prefix);
+  if (!is_routine && find_newest_record(record)->sequence > target->sequence)
+    detector.record_message(view_.get_time());
   const bool was_suspect = detector.is_suspect();
-  if (!probe.is_routine && peer && find_newest_record(peer)->sequence > target->sequence)
-    detector.record_message();
-  const auto verdict = detector.finish_probe(probe, outcome, get_evidence(id_prefix));
-  if (detector.is_checking() && (is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED))
-    view_.undialable_peers.record_failure(peer);
-  has_new_suspects_ |= was_suspect != detector.is_suspect();
-  if (verdict == FailureDetector::Verdict::kAlive) {
-    record_probe_duration(*record, options, view_.get_time() - probe.start_time);
+  const Action action = detector.finish_probe(probe, outcome, get_evidence(record));
+  if (was_suspect != detector.is_suspect()) selected_table_version_.reset();
+  if (detector.is_checking() &&
+      (outcome == ProbeOutcome::kRefused || outcome == ProbeOutcome::kDropped)) {
+    view_.undialable_peers.record_failure(record);
+  }
+  if (action == Action::kKeep) {
+    record_probe_duration(*record, options, view_.get_time() - probe.start.now);
     gossip_.refute_reports(id_prefix);
-    schedule_next_check(*peer, detector);
-  } else if (verdict != FailureDetector::Verdict::kNone && view_.table.is_sibling(*peer)) {
+    schedule_next_check(*record, detector, probe.start.now);
+  } else if (action != Action::kNone && view_.table.is_sibling(*record)) {
     gossip_.report_failure(*target);
   }
-  if (verdict == FailureDetector::Verdict::kEvict) view_.evict_peer(peer, result.error().message);
+  if (action == Action::kEvict)
+    view_.evict_peer(record, get_eviction_reason(outcome), result.error().message);
+}
+
+ProbeOutcome Monitor::classify_probe(const NodeRecord& record, const Result<>& result) const {
+  const RecordPtr peer = view_.find_peer(record.id);
+  if (!peer || !dht::has_same_route(record, *peer)) return ProbeOutcome::kInconclusive;
+  if (result) return ProbeOutcome::kAnswered;
+  const Error& error = result.error();
+  if (record.is_relayed() && !error.is_answer) {
+    if (error.code == ErrorCode::kSyncing) return ProbeOutcome::kDetached;
+    // The section's probes of a silent node occupy all call slots of its relays.
+    if (error.code == ErrorCode::kBusy && gossip_.is_confirmed(record.id.get_prefix())) {
+      record_coverage<"monitor.relays_saturated">();
+      return ProbeOutcome::kUnanswered;
+    }
+  }
+  switch (get_dial_outcome(error)) {
+    case wire::DIAL_OUTCOME_ANSWERED:
+      return ProbeOutcome::kAnswered;
+    case wire::DIAL_OUTCOME_INCONCLUSIVE:
+      return ProbeOutcome::kInconclusive;
+    case wire::DIAL_OUTCOME_DROPPED:
+      // A peer may have lost two relays, while the third one is merely slow.
+      return record.is_relayed() && view_.health.is_saturated() ? ProbeOutcome::kUnanswered
+                                                                : ProbeOutcome::kDropped;
+    case wire::DIAL_OUTCOME_STALLED:
+      return ProbeOutcome::kStalled;
+    case wire::DIAL_OUTCOME_UNANSWERED:
+      return ProbeOutcome::kUnanswered;
+    default:
+      return ProbeOutcome::kRefused;
+  }
 }
 
 void Monitor::use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe) {
   if (!view_.context.transport.is_connected(record->key)) return;
-  if (probe.is_repeated) scope_.spawn(ping_open_connection(record));
+  if (probe.kind == ProbeKind::kRepeated || probe.start.load == Load::kOverloaded)
+    scope_.spawn(ping_open_connection(record));
   // A live peer may be unable to receive the reports in any other way.
   const std::set subjects{record->id.get_prefix()};
-  if (!is_disputed(record->id.get_prefix())) gossip_.resend_reports(record, &subjects);
+  if (classify_reports(record) != Reports::kDisputed) gossip_.resend_reports(record, &subjects);
 }
 
 void Monitor::record_probe_duration(const NodeRecord& record, const PingOptions& options,
                                     Duration duration) {
-  if (!record.is_relayed()) view_.health.record_live_peer_dial(duration);
+  // One stopped relay suffices to stall the probe of a relayed peer, and an early message can be
+  // the last one of a peer that has stopped.
+  const Duration silence =
+      view_.get_time() - detectors_.at(record.id.get_prefix()).get_message_time();
+  if (!record.is_relayed() && duration >= kProbeTimeout && silence < duration - kProbeHedgeDelay)
+    view_.health.record_starvation();
   if (options.use_fresh_connection) {
     view_.health.record_dial(record.endpoint.address, duration);
   } else {
@@ -308,16 +346,12 @@ Task<> Monitor::ping_open_connection(RecordPtr record) {
   std::ignore = co_await pinger_.ping_node(std::move(record), {.use_fresh_connection = false});
 }
 
-void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& detector) {
+void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& detector,
+                                  TimePoint last_time) {
   const uint64_t id_prefix = record.id.get_prefix();
   if (view_.table.is_sibling(record) && !is_subject(id_prefix)) return;
-  // The first rings suffice for a single failure, so under overload the others keep only their
-  // connections.
-  const bool is_shed = find_ring_index(id_prefix) >= kDiallingRingCount &&
-                       (view_.health.is_overloaded() || view_.overloaded_peers.contains(id_prefix));
-  const Duration interval = is_subject(id_prefix) && !is_shed ? kProbeInterval : kKeepAliveInterval;
-  detector.schedule_check(view_.get_time() + interval -
-                          draw_delay(view_.context.random, interval / 8));
+  const Duration interval = is_subject(id_prefix) ? kProbeInterval : kKeepAliveInterval;
+  detector.schedule_check(last_time + interval - draw_delay(view_.context.random, interval / 8));
 }
 
 RecordPtr Monitor::find_newest_record(const RecordPtr& peer) const {
@@ -325,10 +359,35 @@ RecordPtr Monitor::find_newest_record(const RecordPtr& peer) const {
   return moved && moved->sequence > peer->sequence ? moved : peer;
 }
 
-bool Monitor::is_disputed(uint64_t id_prefix) const {
-  const RecordPtr peer = view_.find_peer(id_prefix);
-  return peer && gossip_.is_confirmed(id_prefix) &&
-         !gossip_.is_confirmed(id_prefix, find_newest_record(peer)->sequence);
+Reports Monitor::classify_reports(const RecordPtr& peer) const {
+  const uint64_t id_prefix = peer->id.get_prefix();
+  if (!view_.table.is_sibling(*peer)) return Reports::kUnavailable;
+  if (!gossip_.is_confirmed(id_prefix)) return Reports::kUnconfirmed;
+  const uint64_t sequence = find_newest_record(peer)->sequence;
+  if (gossip_.count_reports(id_prefix, sequence) == 0) return Reports::kDisputed;
+  return gossip_.is_confirmed(id_prefix, sequence) ? Reports::kConfirmed : Reports::kUnconfirmed;
+}
+
+Load Monitor::classify_load(const NodeRecord& peer) const {
+  if (view_.health.is_saturated()) return Load::kSaturated;
+  const uint64_t id_prefix = peer.id.get_prefix();
+  const bool is_overloaded = view_.suspects_overload(id_prefix);
+  const Load load = is_overloaded ? Load::kOverloaded : Load::kNormal;
+  if (gossip_.is_confirmed(id_prefix)) return load;
+  const TimePoint now = view_.get_time();
+  // If no other peer's handshake completes either, the cause is at this end.
+  if (!is_overloaded && now - handshake_time_ > kReportDelay) return Load::kSaturated;
+  if (is_suspect(id_prefix) || (!is_overloaded && !view_.health.has_measured_overload()))
+    return load;
+  // Overload stalls handshakes long before it silences an open connection. So a node without one
+  // awaits the reports of the peer's monitors and relays.
+  const bool has_connection = peer.is_relayed() || detectors_.at(id_prefix).get_message_time() >
+                                                       now - kMaxFailureDetectionTime;
+  return is_observer_of(peer) && has_connection ? load : Load::kSaturated;
+}
+
+bool Monitor::is_observer_of(const NodeRecord& peer) const {
+  return is_subject(peer.id.get_prefix()) || has_relay(peer, view_.get_own_record()->key);
 }
 
 bool Monitor::is_suspect(uint64_t id_prefix) const {
@@ -336,19 +395,9 @@ bool Monitor::is_suspect(uint64_t id_prefix) const {
   return entry != detectors_.end() && entry->second.is_suspect();
 }
 
-FailureDetector::Evidence Monitor::get_evidence(uint64_t id_prefix) const {
-  // The reporters know of the peer's overload, but not of the section's probes that they cause.
-  const bool is_confirmed = gossip_.is_confirmed(id_prefix);
-  return {view_.get_time(),
-          view_.health.get_contact_time(),
-          is_confirmed,
-          is_confirmed ? view_.health.is_overload_widespread() && view_.health.has_slow_dials()
-                       : view_.suspects_overload(id_prefix),
-          is_confirmed && view_.health.is_overload_shared() ? kProbeTimeout
-                                                            : view_.health.get_hedge_delay(),
-          !view_.health.is_overload_widespread() && !view_.health.is_delayed(),
-          view_.health.has_slow_dials(),
-          is_disputed(id_prefix)};
+FailureDetector::Evidence Monitor::get_evidence(const RecordPtr& peer) const {
+  return {view_.get_time(), view_.health.get_contact_time(), classify_reports(peer),
+          classify_load(*peer), view_.health.get_hedge_delay()};
 }
 
 }  // namespace larkspur::membership

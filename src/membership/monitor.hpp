@@ -42,17 +42,20 @@ class Monitor {
   TimePoint start_due_probes();
   PingOptions choose_ping_options(const NodeRecord& record, bool is_routine) const;
   Task<> run_probe(RecordPtr record, FailureDetector::Probe probe);
+  ProbeOutcome classify_probe(const NodeRecord& record, const Result<>& result) const;
   void use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe);
   void record_probe_duration(const NodeRecord& record, const PingOptions& options,
                              Duration duration);
   Task<> ping_open_connection(RecordPtr record);
-  void schedule_next_check(const NodeRecord& record, FailureDetector& detector);
-  FailureDetector::Evidence get_evidence(uint64_t id_prefix) const;
+  void schedule_next_check(const NodeRecord& record, FailureDetector& detector,
+                           TimePoint last_time);
+  FailureDetector::Evidence get_evidence(const RecordPtr& peer) const;
   // Returns the peer's record or, if that is newer, one whose route awaits its dial.
   RecordPtr find_newest_record(const RecordPtr& peer) const;
-  // Returns whether a failure is confirmed, but the peer has signed a record since those reports.
-  // That shows that it runs, though not that it is reachable.
-  bool is_disputed(uint64_t id_prefix) const;
+  FailureDetector::Reports classify_reports(const RecordPtr& peer) const;
+  FailureDetector::Load classify_load(const NodeRecord& peer) const;
+  // Returns whether this node is a monitor or a relay of the peer, and so keeps a connection to it.
+  bool is_observer_of(const NodeRecord& peer) const;
   bool is_suspect(uint64_t id_prefix) const;
   // Returns the ring on which the peer is the subject, or the number of subjects.
   size_t find_ring_index(uint64_t id_prefix) const {
@@ -67,9 +70,10 @@ class Monitor {
   Gossip& gossip_;
   std::map<uint64_t, FailureDetector> detectors_;  // By id prefix; most siblings have none.
   std::vector<uint64_t> subjects_;
-  uint64_t selected_table_version_ = 0;
-  bool has_new_suspects_ = false;
+  // Of the table from which the subjects were selected. A new or cleared suspect resets it.
+  std::optional<uint64_t> selected_table_version_ = 0;
   size_t probe_count_ = 0;
+  TimePoint handshake_time_;  // Of the last probe that was answered on a new connection.
   Condition woken_;
   TaskScope scope_;
 };

@@ -114,8 +114,9 @@ wire::NodeCondition Pinger::get_own_condition() const {
   wire::NodeCondition condition;
   condition.set_revocation_count(view_.revocations.get_envelopes().size());
   condition.set_is_overloaded(view_.health.is_overloaded());
+  condition.set_is_starved(view_.health.is_starved());
   if (view_.dense_depth) condition.set_dense_depth(*view_.dense_depth);
-  condition.set_nat_verdict(view_.nat_verdict);
+  condition.set_nat_verdict(view_.nat_state);
   condition.set_is_self_check_stale(view_.get_time() - view_.self_check_pass_time >
                                     kMaxSelfCheckAge);
   return condition;

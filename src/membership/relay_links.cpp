@@ -138,8 +138,12 @@ Task<Result<>> RelayLinks::try_options(std::vector<RecordPtr> options) {
 
 Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
   std::vector<Task<Result<Link>>> attempts;
-  attempts.push_back(
-      reserve_relay(relay, view_.context.random.generate_fraction() < kRedialFraction));
+  // Dial-backs need new connections, so the open ones keep a node relayed only while it can dial.
+  const bool needs_dial =
+      !view_.health.is_near_overload() &&
+      view_.undialable_peers.get_success_time() < view_.get_time() - kRelayRenewalInterval;
+  attempts.push_back(reserve_relay(
+      relay, needs_dial || view_.context.random.generate_fraction() < kRedialFraction));
   if (!view_.health.is_near_overload()) attempts.push_back(reserve_relay(relay, true));
   const Duration hedge_delay = view_.health.get_hedge_delay();
   const Duration timeout = kProbeTimeout + view_.health.get_path_delay();

@@ -29,9 +29,20 @@ void Revocations::apply_list() {
   const size_t count = view_.revocations.get_envelopes().size();
   if (std::exchange(applied_count_, count) == count) return;
   for (RecordPtr& peer : dht::copy_records(view_.table.get_index().get_records())) {
-    if (view_.revocations.is_revoked(peer->id)) view_.evict_peer(std::move(peer), "revoked");
+    if (!view_.revocations.is_revoked(peer->id)) continue;
+    revoked_keys_.insert(peer->key);
+    view_.evict_peer(std::move(peer), EvictionReason::kRevoked, "the ledger has revoked it");
+  }
+  for (const RecordPtr& peer : withdrawn_peers_) {
+    if (view_.revocations.is_revoked(peer->id)) revoked_keys_.insert(peer->key);
   }
   view_.changes.report_own_change();
+}
+
+void Revocations::record_withdrawal(RecordPtr peer) {
+  constexpr size_t kMaxWithdrawnPeerCount = 64;
+  if (withdrawn_peers_.size() == kMaxWithdrawnPeerCount) withdrawn_peers_.pop_front();
+  withdrawn_peers_.push_back(std::move(peer));
 }
 
 void Revocations::observe_count(const RecordPtr& peer, uint64_t revocation_count) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <set>
+
 #include "core/task_scope.hpp"
 #include "membership/local_view.hpp"
 
@@ -16,6 +19,10 @@ class Revocations {
   bool extend_list(const google::protobuf::RepeatedPtrField<wire::Signed>& revocations);
   // Fetches from `peer` in the background if `revocation_count` exceeds the list.
   void observe_count(const RecordPtr& peer, uint64_t revocation_count);
+  // A revoked peer can withdraw before this node learns of its revocation.
+  void record_withdrawal(RecordPtr peer);
+  // Returns whether `key` is that of a revoked former peer. A revocation names only a node id.
+  bool is_revoked_key(const PublicKey& key) const { return revoked_keys_.contains(key); }
 
  private:
   Task<Result<wire::ListRevocationsResponse>> list_revocations(
@@ -25,6 +32,8 @@ class Revocations {
   Task<> poll_ledger();
 
   LocalView& view_;
+  std::deque<RecordPtr> withdrawn_peers_;
+  std::set<PublicKey> revoked_keys_;
   LedgerClient ledger_;
   size_t applied_count_ = 0;
   size_t fetch_count_ = 0;

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "dht/group_finder.hpp"
-#include "membership/admission_survey.hpp"
+#include "membership/admission_probe.hpp"
 #include "membership/delivery_service.hpp"
 #include "membership/lookup_service.hpp"
 #include "membership/paced_transport.hpp"
@@ -29,12 +29,11 @@ struct Router::Components {
         lookups(view.context, view.revocations),
         revocations(view, server),
         seeds(view, server),
-        rounds(view, seeds, server),
-        self_check(view, seeds, rounds, options),
+        self_check(view, seeds, server, options),
         witness(view, self_check, server),
         pinger(view, server),
         admission(view, pinger),
-        survey(view, pinger),
+        admission_probe(view, pinger),
         subnet_check(view, admission, server),
         gossip(view, admission, server),
         monitor(view, pinger, gossip),
@@ -66,12 +65,11 @@ struct Router::Components {
   dht::LookupRunner lookups;
   Revocations revocations;
   SeedList seeds;
-  WitnessRounds rounds;
   SelfCheck self_check;
   WitnessService witness;
   Pinger pinger;
   Admission admission;
-  AdmissionSurvey survey;
+  AdmissionProbe admission_probe;
   SubnetCheck subnet_check;
   Gossip gossip;
   Monitor monitor;
@@ -106,6 +104,7 @@ void Router::Components::connect_table() {
   };
   // A sibling that cannot dial out is unable to announce its return.
   view.on_withdrawal = [this](RecordPtr record) {
+    revocations.record_withdrawal(record);
     if (view.table.is_sibling(*record)) recovery.record_eviction(std::move(record));
   };
   view.own.on_change = [this] {
@@ -129,15 +128,17 @@ void Router::Components::connect_table() {
     const uint64_t id_prefix = peer->id.get_prefix();
     view.overloaded_peers.erase_key(id_prefix);
     if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
-    if (view.find_peer(peer->id))
+    if (view.find_peer(peer->id)) {
       view.health.record_peer_condition(id_prefix, condition.is_overloaded());
+      if (condition.is_starved()) view.health.record_starvation();
+    }
     view.undialable_peers.record_ping(*peer, condition.has_is_self_check_stale()
                                                  ? std::optional(condition.is_self_check_stale())
                                                  : std::nullopt);
     if (view.is_outbound_blocked || !view.find_peer(peer->id)) update_outbound_state();
     monitor.record_message(id_prefix);
     discovery.record_dense_depth(*peer, condition);
-    witness.record_verdict(*peer, condition.nat_verdict());
+    witness.record_nat_state(*peer, condition.nat_verdict());
   };
   pinger.verify_subnet = std::bind_front(&SubnetCheck::verify_subnet, &subnet_check);
   pinger.on_subject_depth = [this](int depth) { discovery.record_subject_depth(depth); };
@@ -153,13 +154,14 @@ void Router::Components::connect_reachability() {
   };
   // A round's own task must not stop the checks, so the listener handles a revocation.
   self_check.on_round = [this, update_relays] {
-    snapshot_writer.save_changed_verdict();
+    snapshot_writer.save_changed_nat_state();
     if (!is_revoked()) update_relays();
   };
   view.changes.add_listener([this, update_relays] {
     if (is_revoked()) update_relays();
     seeds.remove_revoked_contacts();
   });
+  transport.is_revoked = std::bind_front(&Revocations::is_revoked_key, &revocations);
   transport.list_known_records = [this] { return seeds.list_records(); };
   transport.on_call = [this](const IpAddress& address) { seeds.record_dial(address); };
   delivery_service.is_relay = std::bind_front(&RelayLinks::is_relay, &relay_links);
@@ -188,10 +190,10 @@ void Router::Components::connect_reachability() {
 }
 
 void Router::Components::connect_mutual_admission() {
-  pinger.on_admission_status = std::bind_front(&AdmissionSurvey::record_answer, &survey);
+  pinger.on_admission_status = std::bind_front(&AdmissionProbe::record_answer, &admission_probe);
   pinger.on_probe_request = [this](uint64_t id_prefix) { monitor.raise_suspicion(id_prefix); };
-  self_check.on_partial_pass = [this] { survey.suggest_survey(); };
-  survey.on_rejection = [this](const std::vector<RecordPtr>& siblings) {
+  self_check.on_partial_pass = [this] { admission_probe.suggest_probe(); };
+  admission_probe.on_rejection = [this](const std::vector<RecordPtr>& siblings) {
     if (!self_check.get_state().is_dialable()) return;
     self_check.add_failed_witnesses(siblings);
     self_check.expedite_check();
@@ -287,7 +289,7 @@ Result<> Router::check_mutual_admission() const {
                       "this node cannot dial most other nodes, although they run; allow outbound "
                       "TCP connections to all ports, and give the host an IPv4 route");
   }
-  if (!components_->survey.is_rejected()) return {};
+  if (!components_->admission_probe.is_rejected()) return {};
   return make_error(ErrorCode::kSyncing,
                     "many nodes of the section cannot reach this node, and have not admitted it; "
                     "check that no firewall filters by address, and that all its connections "

@@ -7,6 +7,7 @@ namespace larkspur::membership {
 namespace {
 
 constexpr size_t kSampleSize = 12;
+constexpr size_t kPeerSampleSize = 8;
 constexpr size_t kSourceCount = 6;
 constexpr size_t kSparedWitnessCount = 3;
 
@@ -103,6 +104,29 @@ std::vector<RecordPtr> SeedList::list_usable_records() const {
     if (!contact.has_failed) records.push_back(contact.record);
   }
   return records;
+}
+
+std::vector<RoundCandidate> SeedList::list_round_candidates() const {
+  std::vector<RoundCandidate> candidates;
+  // An open connection saves a handshake, and the bootstrap nodes must not serve every joiner.
+  const auto add_candidate = [&](const RecordPtr& record, bool is_bootstrap) {
+    if (record->is_relayed() || std::ranges::count(candidates, record, &RoundCandidate::record) > 0)
+      return;
+    const uint64_t server_rank =
+        view_.context.transport.is_connected(record->key) ? 0 : get_call_rank(*record) | 1;
+    candidates.push_back(
+        {record, get_contact_time(record->endpoint.address), get_witness_rank(*record),
+         is_bootstrap && contacts_.size() > kMaxWitnessCount + 3 ? UINT64_MAX : server_rank});
+  };
+  for (const Contact& contact : contacts_) {
+    const RecordPtr peer = view_.find_peer(contact.record->id);
+    if (!contact.has_failed) add_candidate(peer ? peer : contact.record, contact.is_bootstrap);
+  }
+  Random& random = view_.context.random;
+  for (const RecordPtr& peer : view_.table.get_index().sample_dialable(random, kPeerSampleSize))
+    add_candidate(peer, false);
+  std::ranges::shuffle(candidates, random);
+  return candidates;
 }
 
 Task<Result<wire::ListContactsResponse>> SeedList::list_contacts(

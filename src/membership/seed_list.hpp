@@ -6,6 +6,7 @@
 
 #include "core/condition.hpp"
 #include "membership/local_view.hpp"
+#include "membership/round_plan.hpp"
 
 namespace larkspur::membership {
 
@@ -34,6 +35,8 @@ class SeedList {
   const std::vector<Contact>& get_contacts() const { return contacts_; }
   std::vector<RecordPtr> list_records() const;
   std::vector<RecordPtr> list_usable_records() const;
+  // Returns the usable contacts and a sample of the table, in random order.
+  std::vector<RoundCandidate> list_round_candidates() const;
   void remove_revoked_contacts();
 
   // Returns when this process last sent a packet to `address`, if within a NAT's timeout.

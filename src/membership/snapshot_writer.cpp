@@ -30,8 +30,8 @@ SnapshotWriter::SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& re
   scope_.spawn(run());
 }
 
-void SnapshotWriter::save_changed_verdict() {
-  if (self_check_.get_state().get_nat_verdict() != stored_verdict_) woken_.notify_all();
+void SnapshotWriter::save_changed_nat_state() {
+  if (self_check_.get_state().get_nat_state() != stored_nat_) woken_.notify_all();
 }
 
 Task<> SnapshotWriter::run() {
@@ -40,13 +40,13 @@ Task<> SnapshotWriter::run() {
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
     spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
   }
-  self_check_.start_checks(stored_verdict_);
+  self_check_.start_checks(stored_nat_);
   // The list changes fast after a start and slowly later.
   for (Backoff backoff = kSnapshotBackoff;;) {
-    if (self_check_.get_state().get_nat_verdict() == stored_verdict_) {
+    if (self_check_.get_state().get_nat_state() == stored_nat_) {
       co_await woken_.wait_for(backoff.take_delay(view_.context.random));
     }
-    stored_verdict_ = self_check_.get_state().get_nat_verdict();
+    stored_nat_ = self_check_.get_state().get_nat_state();
     const wire::RoutingSnapshot state = make_state();
     if (state.records().empty()) continue;
     const auto saved = co_await store_.save_value(kValueName, state.SerializeAsString());
@@ -71,7 +71,7 @@ Task<Result<>> SnapshotWriter::load_state() {
   }
   view_.own.supersede_record(state.own_record());
   revocations_.extend_list(state.revocations());
-  if (wire::NatVerdict_IsValid(state.nat_verdict())) stored_verdict_ = state.nat_verdict();
+  if (wire::NatVerdict_IsValid(state.nat_verdict())) stored_nat_ = state.nat_verdict();
   co_return Result<>();
 }
 
@@ -85,7 +85,7 @@ wire::RoutingSnapshot SnapshotWriter::make_state() const {
   wire::RoutingSnapshot state = dht::make_snapshot(view_.context, records);
   for (const RecordPtr& peer : recovery_.get_evicted_peers())
     state.add_evicted_records(peer->encoded);
-  state.set_nat_verdict(stored_verdict_);
+  state.set_nat_verdict(stored_nat_);
   state.set_own_record(view_.get_own_record()->encoded);
   for (const wire::Signed& revocation : view_.revocations.get_envelopes()) {
     *state.add_revocations() = revocation;

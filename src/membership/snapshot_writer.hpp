@@ -18,8 +18,8 @@ class SnapshotWriter {
   SnapshotWriter(LocalView& view, SeedList& seeds, Revocations& revocations, SelfCheck& self_check,
                  PartitionRecovery& recovery, StateStore& store);
 
-  // Saves now if the self-check's verdict is not the stored one.
-  void save_changed_verdict();
+  // Saves now if the self-check's NAT state is not the stored one.
+  void save_changed_nat_state();
 
  private:
   Task<> run();
@@ -32,7 +32,7 @@ class SnapshotWriter {
   SelfCheck& self_check_;
   PartitionRecovery& recovery_;
   StateStore& store_;
-  wire::NatVerdict stored_verdict_ = wire::NAT_VERDICT_UNKNOWN;
+  wire::NatVerdict stored_nat_ = wire::NAT_VERDICT_UNKNOWN;
   Condition woken_;
   TaskScope scope_;
 };

@@ -39,7 +39,7 @@ inline constexpr Backoff kCandidateBackoff(20s, 40s);
 inline constexpr Backoff kJoinBackoff(100ms, 8s);
 inline constexpr Backoff kRefreshBackoff(250ms, 1min);
 inline constexpr Backoff kNotificationBackoff(100ms, 3200ms);
-inline constexpr Duration kMinSurveyInterval = 2min;
+inline constexpr Duration kMinAdmissionProbeInterval = 2min;
 inline constexpr Duration kRecoveryInterval = 8s;
 inline constexpr Duration kBootstrapVisitInterval = 1min;
 inline constexpr Duration kSeedFailureLifetime = 3min;

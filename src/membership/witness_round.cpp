@@ -1,271 +1,204 @@
 #include "membership/witness_round.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "core/hedge.hpp"
-#include "core/scope_exit.hpp"
-#include "membership/pass_evidence.hpp"
+#include <algorithm>
+#include <ranges>
 
 namespace larkspur::membership {
 namespace {
 
-constexpr size_t kMaxAttemptCount = 6;
-constexpr size_t kPeerSampleSize = 8;
-constexpr TimePoint kNever = TimePoint::min();
+// One failed dial can be a lost packet, or the fault of its witness.
+constexpr size_t kMinFailureCount = 2;
 
-std::unexpected<Error> make_undecided_error() {
-  return make_error(ErrorCode::kUnavailable, "the round is undecided");
-}
-
-struct Option {
-  RecordPtr record;
-  bool is_bootstrap = false;
-  TimePoint contact_time = kNever;
-};
-
-// Removes the options that satisfy `predicate`, unless all do.
-template <typename Predicate>
-void avoid_options(std::vector<Option>& options, Predicate predicate) {
-  if (!std::ranges::all_of(options, predicate)) std::erase_if(options, predicate);
-}
-
-// Returns the usable nodes, the least recently contacted first. Sets `plan.omits_neighbors`.
-std::vector<Option> list_options(const LocalView& view, const SeedList& seeds, bool uses_v4,
-                                 bool uses_neighbors, RoundPlan& plan) {
-  Random& random = view.context.random;
-  std::vector<Option> options;
-  for (const SeedList::Contact& contact : seeds.get_contacts()) {
-    if (contact.has_failed) continue;
-    const RecordPtr peer = view.find_peer(contact.record->id);
-    if (peer && peer->is_relayed()) continue;
-    options.push_back({peer ? peer : contact.record, contact.is_bootstrap});
-  }
-  for (RecordPtr& peer : view.table.get_index().sample_dialable(random, kPeerSampleSize)) {
-    if (std::ranges::find(options, peer, &Option::record) == options.end()) {
-      options.push_back({std::move(peer)});
-    }
-  }
-  const IpAddress own_address = view.get_own_record()->endpoint.address;
-  avoid_options(options, [&](const Option& option) {
-    return option.record->endpoint.address.is_v4() != uses_v4;
-  });
-  avoid_options(options, [&](const Option& option) {
-    return option.record->endpoint.address == own_address;
-  });
-  // A node in the own subnet is probably behind the same perimeter firewall.
-  const auto is_neighbor = [&](const Option& option) {
-    return option.record->endpoint.address.get_subnet() == own_address.get_subnet();
-  };
-  if (!uses_neighbors && std::ranges::count_if(options, std::not_fn(is_neighbor)) > 1)
-    plan.omits_neighbors = std::erase_if(options, is_neighbor) > 0;
-  // Nobody has verified that a node without positions is dialable.
-  const auto is_member = [](const Option& option) { return option.record->has_positions(); };
-  if (std::cmp_greater(std::ranges::count_if(options, is_member), kMaxAttemptCount)) {
-    std::erase_if(options, std::not_fn(is_member));
-  }
-  for (Option& option : options) {
-    option.contact_time = seeds.get_contact_time(option.record->endpoint.address).value_or(kNever);
-  }
-  std::ranges::sort(options, {}, [&](const Option& option) {
-    return std::pair(option.contact_time, seeds.get_witness_rank(*option.record));
-  });
-  return options;
+// STATEFUL overrides ABSENT.
+void merge_nat_state(wire::NatVerdict& state, wire::NatVerdict other) {
+  if (wire::NatVerdict_IsValid(other)) state = std::max(state, other);
 }
 
 }  // namespace
 
-bool RoundPlan::is_full() const {
-  std::set<NodeId> server_ids;
-  for (const RoundAttempt& attempt : attempts) server_ids.insert(attempt.server->id);
-  return server_ids.size() == kMaxAttemptCount;
+WitnessRound::WitnessRound(RoundPlan plan, RoundOptions options)
+    : plan_(std::move(plan)),
+      options_(options),
+      result_{.server_count = plan_.servers.size(),
+              .uncontacted_count = plan_.uncontacted_witnesses.size()} {}
+
+TimePoint WitnessRound::get_attempt_time() const {
+  return choose_next_test() ? attempt_time_ : TimePoint::max();
 }
 
-bool RoundPlan::needs_neighbor_round() const {
-  return omits_neighbors && (!has_uncontacted_witnesses || attempts.size() < kMaxAttemptCount);
+WitnessRound::Attempt WitnessRound::start_attempt(TimePoint now) {
+  const Obstacle obstacle = choose_next_test().value_or(Obstacle::kClosedPort);
+  const size_t count = count_dials(obstacle);
+  const RecordPtr& server = plan_.servers[count % plan_.servers.size()];
+  Attempt attempt{dials_.size(), server, server};
+  if (obstacle == Obstacle::kNat) attempt.witness = plan_.uncontacted_witnesses[count];
+  if (obstacle == Obstacle::kAddressFilter) attempt.witness = plan_.failed_witnesses[count];
+  attempt_time_ = now + options_.attempt_interval;
+  return dials_.emplace_back(attempt, obstacle).attempt;
 }
 
-RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4) {
-  RoundPlan plan;
-  std::vector<Option> options = list_options(view, seeds, uses_v4, false, plan);
-  avoid_options(options, [](const Option& option) { return option.contact_time == kNever; });
-  options.resize(std::min(options.size(), kMaxAttemptCount));
-  for (const Option& option : options) plan.attempts.push_back({option.record, nullptr});
-  return plan;
-}
-
-RoundPlan plan_recent_contact_round(const LocalView& view, const SeedList& seeds, bool uses_v4) {
-  RoundPlan plan;
-  std::vector<Option> options = list_options(view, seeds, uses_v4, false, plan);
-  std::ranges::sort(options, std::greater(), [&](const Option& option) {
-    return std::tuple(view.context.transport.is_connected(option.record->key), option.contact_time,
-                      seeds.get_witness_rank(*option.record));
-  });
-  for (const Option& option : options) {
-    if (option.contact_time != kNever && plan.attempts.size() < kMaxAttemptCount)
-      plan.attempts.push_back({option.record, nullptr});
+void WitnessRound::record_nonce(const PublicKey& witness_key, const IpAddress& dialled_address,
+                                const wire::DeliverNonceRequest& request, bool is_contacted) {
+  Nonce nonce = Nonce::kUncontacted;
+  if (options_.has_unknown_contacts && request.has_short_log()) nonce = Nonce::kShortLog;
+  if (is_contacted || (options_.has_unknown_contacts && request.has_recent_contact()))
+    nonce = Nonce::kContacted;
+  for (Dial& dial : dials_) {
+    if (dial.attempt.witness->key != witness_key || dial.nonce != Nonce::kMissing) continue;
+    dial.nonce = nonce;
+    result_.dialled_address = dialled_address;
+    merge_nat_state(result_.remembered_nat, request.remembered_verdict());
   }
-  plan.has_recent_contacts = true;
-  return plan;
 }
 
-RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses) {
-  RoundPlan plan;
-  for (const RecordPtr& witness : witnesses) plan.attempts.push_back({witness, nullptr});
-  return plan;
-}
-
-RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4,
-                     bool uses_neighbors) {
-  RoundPlan plan;
-  const std::vector<Option> options = list_options(view, seeds, uses_v4, uses_neighbors, plan);
-  const size_t uncontacted_count = std::ranges::count(options, kNever, &Option::contact_time);
-  if (uncontacted_count == 0 || options.size() == 1)
-    return plan_contacted_round(view, seeds, uses_v4);
-  const size_t witness_count = std::min({uncontacted_count, kMaxAttemptCount, options.size() - 1});
-  std::vector<Option> servers(options.rbegin(), options.rend() - static_cast<int>(witness_count));
-  if (servers.size() > 3)
-    avoid_options(servers, [](const Option& server) { return server.is_bootstrap; });
-  // An open connection saves a handshake, and an uncontacted server is lost as a witness.
-  std::ranges::shuffle(servers, view.context.random);
-  std::ranges::sort(servers, {}, [&](const Option& server) {
-    return std::pair(!view.context.transport.is_connected(server.record->key),
-                     seeds.get_call_rank(*server.record));
-  });
-  for (size_t index = 0; index < witness_count; ++index) {
-    plan.attempts.push_back({servers[index % servers.size()].record, options[index].record});
-  }
-  plan.has_uncontacted_witnesses = true;
-  return plan;
-}
-
-struct WitnessRounds::Round {
-  RoundPlan plan;
-  Endpoint endpoint;
-  size_t failure_limit;
-  uint64_t nonce;
-  std::set<IpAddress> awaited_addresses{};
-  std::set<NodeId> reporting_servers{};
-  size_t started_count = 0;
-  size_t finished_count = 0;
-  PassEvidence evidence{};
-  RoundResult result{};
-};
-
-WitnessRounds::WitnessRounds(LocalView& view, SeedList& seeds, RpcServer& server)
-    : view_(view), seeds_(seeds) {
-  server.add_method(this, &WitnessRounds::receive_nonce);
-}
-
-Task<RoundResult> WitnessRounds::run_round(RoundPlan plan, Endpoint endpoint,
-                                           size_t failure_limit) {
-  Round round{std::move(plan), endpoint, failure_limit, view_.context.random() | 1};
-  round_ = &round;
-  const ScopeExit end_round([this] { round_ = nullptr; });
-  std::vector<Task<Result<>>> attempts;
-  attempts.reserve(round.plan.attempts.size());
-  for (const RoundAttempt& attempt : round.plan.attempts) attempts.push_back(run_attempt(attempt));
-  // Under overload, or if one report suffices, an attempt waits for the previous dial's timeout.
-  // Recent contacts are exempt from the first rule, because a round has already been inconclusive.
-  const bool is_sequential =
-      failure_limit == 1 || (view_.health.is_overloaded() && !round.plan.has_recent_contacts);
-  const Duration hedge_delay = kSeedHedgeDelay + (is_sequential ? kWitnessDialTimeout : 0s);
-  std::ignore = co_await run_hedged(view_.context.loop, hedge_delay, std::move(attempts));
-  round.result.is_proven |= round.evidence.has_proof(true);
-  if (!round.result.is_proven && round.evidence.has_dropped_dial()) {
-    round.result.dialled_address.reset();
-  }
-  round.result.remembered_verdict = round.evidence.get_remembered_verdict();
-  co_return round.result;
-}
-
-bool WitnessRounds::is_reserved(const IpAddress& address) const {
-  return round_ != nullptr && !round_->result.is_proven &&
-         round_->awaited_addresses.contains(address);
-}
-
-Task<Result<>> WitnessRounds::run_attempt(RoundAttempt attempt) {
-  Round& round = *round_;
-  Transport& transport = view_.context.transport;
-  wire::CheckReachabilityRequest request;
-  if (attempt.witness) {
-    if (seeds_.get_contact_time(attempt.witness->endpoint.address)) {
-      co_return make_undecided_error();
-    }
-    request.set_witness_record(attempt.witness->encoded);
-    round.awaited_addresses.insert(attempt.witness->endpoint.address);
-  }
-  request.set_sender_record(view_.get_own_record()->encoded);
-  if (!round.endpoint.address.is_unspecified()) {
-    request.set_expected_address(round.endpoint.address.to_bytes());
-  }
-  request.set_port(round.endpoint.port);
-  request.set_nonce(round.nonce);
-  const Duration path_delay = view_.health.get_path_delay();
-  request.set_path_delay_ms(static_cast<uint32_t>(path_delay / 1ms));
-  const TimePoint start_time = view_.get_time();
-  const size_t index = round.started_count++;
-  const auto reply = co_await call_rpc(transport, get_destination(*attempt.server), request,
-                                       {.timeout = 3 * (kWitnessDialTimeout + path_delay)});
-  if (attempt.witness) round.awaited_addresses.erase(attempt.witness->endpoint.address);
-  if (reply) round.evidence.add_remembered_verdict(reply->body.remembered_verdict());
-  // Earlier attempts that are still running may be dropped dials. Where witnesses are scarce, one
-  // suffices, because each dial also costs its witness an uncontacted address.
-  const bool awaits_drops = index >= round.finished_count++ + PassEvidence::kDecisiveDropCount;
-  if (!awaits_drops && reply && reply->body.outcome() == wire::DIAL_OUTCOME_ANSWERED) {
-    round.result.is_proven |=
-        round.evidence.has_proof(round.plan.attempts.size() < kMaxAttemptCount);
-  }
-  round.result.has_skipped_attempt = index > 0;
-  if (round.result.is_proven) co_return {};
-  if (reply)
-    co_return apply_report(attempt, reply->body, view_.get_time() - start_time - 3 * path_delay);
-  if (reply.error().code != ErrorCode::kBusy) seeds_.mark_failed(attempt.server->id);
-  co_return make_undecided_error();
-}
-
-Result<> WitnessRounds::apply_report(const RoundAttempt& attempt,
-                                     const wire::CheckReachabilityResponse& report,
-                                     Duration duration) {
+void WitnessRound::finish_attempt(size_t index, const wire::CheckReachabilityResponse& report,
+                                  Duration duration) {
+  Dial& dial = dials_.at(index);
+  dial.status = Status::kEnded;
+  attempt_time_ = {};
+  merge_nat_state(result_.remembered_nat, report.remembered_verdict());
   const wire::DialOutcome outcome = report.outcome();
-  spdlog::debug("self-check through {} by {}: {}", attempt.server->endpoint.to_text(),
-                (attempt.witness ? attempt.witness : attempt.server)->endpoint.to_text(),
-                wire::DialOutcome_Name(outcome));
-  if (outcome == wire::DIAL_OUTCOME_WITNESS_SILENT && attempt.witness) {
-    seeds_.mark_failed(attempt.witness->id);
-  }
   const auto observed_address = IpAddress::from_bytes(report.observed_address());
-  const bool counts = is_refusal(outcome) || outcome == wire::DIAL_OUTCOME_DROPPED ||
-                      (is_timeout(outcome) && !view_.health.is_delayed());
-  if (!counts || !observed_address) return make_undecided_error();
-  if (outcome == wire::DIAL_OUTCOME_DROPPED) round_->evidence.add_dropped_dial();
-  RoundResult& result = round_->result;
-  result.has_stalled_dial |= outcome == wire::DIAL_OUTCOME_STALLED;
-  if (round_->reporting_servers.insert(attempt.server->id).second) {
-    ++result.failure_count;
-    if (is_timeout(outcome) && duration > kMaxWitnessRoundTime) ++result.late_count;
+  if (dial.has_passed()) return;
+  if (!observed_address || (!is_refusal(outcome) && !is_timeout(outcome))) {
+    ++result_.silent_count;
+    return;
   }
-  result.failure = outcome;
-  result.failed_witnesses.push_back(attempt.witness ? attempt.witness : attempt.server);
-  result.observed_address = *observed_address;
-  // After a stalled dial, the remaining witnesses may well get through.
-  if (result.failure_count >= round_->failure_limit && !result.has_stalled_dial) return {};
-  return make_undecided_error();
+  dial.status = is_refusal(outcome) ? Status::kRefused : Status::kStalled;
+  if (outcome == wire::DIAL_OUTCOME_DROPPED) dial.status = Status::kDropped;
+  if (dial.status != Status::kStalled) options_.attempt_interval = kSeedHedgeDelay;
+  if (result_.failure != wire::DIAL_OUTCOME_STALLED) result_.failure = outcome;
+  result_.observed_address = *observed_address;
+  result_.failed_witnesses.push_back(dial.attempt.witness);
+  if (result_.reporters.insert(dial.attempt.server->id).second && is_timeout(outcome) &&
+      duration > kMaxWitnessRoundTime) {
+    ++result_.late_count;
+  }
 }
 
-Task<Result<wire::DeliverNonceResponse>> WitnessRounds::receive_nonce(
-    const wire::DeliverNonceRequest& request, IncomingRequest& incoming) {
-  const auto address = IpAddress::from_bytes(request.dialled_address());
-  // A concurrent call can open a stateful NAT to a witness after the round was planned.
-  if (round_ != nullptr && request.nonce() == round_->nonce && address &&
-      !(round_->plan.has_uncontacted_witnesses &&
-        seeds_.has_dialled(incoming.peer_endpoint.address)) &&
-      (round_->endpoint.address.is_unspecified() ? !address->is_unspecified()
-                                                 : round_->endpoint.address == *address)) {
-    round_->result.dialled_address = address;
-    round_->result.is_proven |= !round_->plan.has_unknown_contacts;
-    round_->evidence.add_pass(incoming.peer_key, request);
+std::optional<RoundResult> WitnessRound::find_result() const {
+  const RoundOutcome outcome = judge_dials();
+  const bool has_passed = outcome == RoundOutcome::kPassed && is_filter_ruled_out();
+  // Whether the servers' own dials fail too tells a closed port from a NAT.
+  const bool has_failed =
+      has_reached_failure_limit() && (outcome == RoundOutcome::kFailed ||
+                                      count_dials(Obstacle::kClosedPort, Status::kPending) == 0);
+  if (!has_passed && !has_failed &&
+      (choose_next_test() || std::ranges::count(dials_, Status::kPending, &Dial::status) > 0)) {
+    return std::nullopt;
   }
-  co_return wire::DeliverNonceResponse();
+  RoundResult result = result_;
+  result.outcome = outcome;
+  result.skipped_count = std::ranges::find_if(dials_, &Dial::has_passed) - dials_.begin();
+  return result;
+}
+
+size_t WitnessRound::count_dials(Obstacle obstacle, std::optional<Status> status) const {
+  return std::ranges::count_if(dials_, [&](const Dial& dial) {
+    return dial.obstacle == obstacle && dial.status == status.value_or(dial.status);
+  });
+}
+
+size_t WitnessRound::count_failures(Obstacle obstacle) const {
+  return count_dials(obstacle, Status::kDropped) + count_dials(obstacle, Status::kRefused);
+}
+
+size_t WitnessRound::count_nat_passes(Nonce nonce) const {
+  return std::ranges::count_if(dials_, [&](const Dial& dial) {
+    return dial.obstacle == Obstacle::kNat && dial.has_passed() && dial.nonce == nonce;
+  });
+}
+
+bool WitnessRound::is_port_open() const {
+  return std::ranges::any_of(dials_, [&](const Dial& dial) {
+    return dial.has_passed() &&
+           dial.attempt.witness->endpoint.address.get_subnet() != plan_.neighbor_subnet;
+  });
+}
+
+// A witness does not know of a lost packet that opened a mapping to it, so dropped dials can
+// outweigh its nonce. So can earlier dials that are still pending.
+bool WitnessRound::is_nat_ruled_out() const {
+  size_t drop_count = count_dials(Obstacle::kNat, Status::kDropped);
+  size_t pending_count = 0;
+  for (const Dial& dial : dials_) {
+    if (dial.obstacle != Obstacle::kNat) continue;
+    if (dial.status == Status::kPending && dial.nonce == Nonce::kMissing) ++pending_count;
+    if (dial.has_passed()) drop_count += std::exchange(pending_count, 0);
+  }
+  if (count_nat_passes(Nonce::kUncontacted) > 0)
+    return !options_.has_unknown_contacts || drop_count < kMinFailureCount;
+  // A witness with a short log needs a second one, unless witnesses are scarce: each dial also
+  // costs the witness an uncontacted address.
+  const bool is_scarce = result_.uncontacted_count < kMaxWitnessCount ||
+                         count_dials(Obstacle::kNat, Status::kEnded) == kMaxWitnessCount;
+  const size_t required_count = is_scarce && count_nat_passes(Nonce::kContacted) == 0 ? 1 : 2;
+  return count_nat_passes(Nonce::kShortLog) >= required_count && drop_count == 0 &&
+         result_.remembered_nat != wire::NAT_VERDICT_STATEFUL;
+}
+
+bool WitnessRound::is_filter_ruled_out() const {
+  return plan_.failed_witnesses.size() < kMinFailureCount ||
+         std::ranges::any_of(
+             dials_,
+             [&](const Dial& dial) {
+               return dial.has_passed() &&
+                      std::ranges::count(plan_.failed_witnesses, dial.attempt.witness->id,
+                                         &NodeRecord::id) > 0;
+             });
+}
+
+// A witness without a route to this node's address family also reports a refusal.
+bool WitnessRound::suggests_nat() const {
+  return (count_dials(Obstacle::kNat, Status::kDropped) > 0 ||
+          count_failures(Obstacle::kNat) >= kFailureQuorum) &&
+         !is_nat_ruled_out();
+}
+
+// After a stalled dial, the remaining witnesses may well get through.
+bool WitnessRound::has_reached_failure_limit() const {
+  return result_.reporters.size() >= options_.failure_limit &&
+         result_.failure != wire::DIAL_OUTCOME_STALLED && (!is_port_open() || suggests_nat());
+}
+
+std::optional<WitnessRound::Obstacle> WitnessRound::choose_next_test() const {
+  if (has_reached_failure_limit()) return std::nullopt;
+  const size_t nat_count = count_dials(Obstacle::kNat);
+  const size_t port_count = count_dials(Obstacle::kClosedPort);
+  const bool tests_nat = nat_count < result_.uncontacted_count && !is_nat_ruled_out();
+  const bool tests_port =
+      port_count < std::max(plan_.servers.size(), kMinFailureCount) && !is_port_open();
+  // The two alternate, because during a partition the uncontacted nodes are the unreachable ones.
+  if (tests_nat && (!tests_port || nat_count <= port_count)) return Obstacle::kNat;
+  if (tests_port) return Obstacle::kClosedPort;
+  const RoundOutcome outcome = judge_dials();
+  if ((outcome == RoundOutcome::kPassed || outcome == RoundOutcome::kUnproven) &&
+      !is_filter_ruled_out() &&
+      count_dials(Obstacle::kAddressFilter) < plan_.failed_witnesses.size()) {
+    return Obstacle::kAddressFilter;
+  }
+  return std::nullopt;
+}
+
+RoundOutcome WitnessRound::judge_dials() const {
+  if (!is_port_open()) {
+    if (result_.reporters.empty()) return RoundOutcome::kInconclusive;
+    if (!suggests_nat() || count_failures(Obstacle::kClosedPort) >= kMinFailureCount ||
+        result_.failure == wire::DIAL_OUTCOME_STALLED) {
+      return RoundOutcome::kFailed;
+    }
+  }
+  if (suggests_nat()) return RoundOutcome::kUncontactedFailed;
+  if (count_dials(Obstacle::kAddressFilter) == plan_.failed_witnesses.size() &&
+      count_failures(Obstacle::kAddressFilter) >= kMinFailureCount && !is_filter_ruled_out()) {
+    return RoundOutcome::kFailed;
+  }
+  if (is_nat_ruled_out()) return RoundOutcome::kPassed;
+  // One or two witnesses can stay without a result for good, but more than that suggest overload.
+  const size_t pass_count =
+      count_nat_passes(Nonce::kContacted) + count_nat_passes(Nonce::kShortLog);
+  return pass_count > 0 || result_.uncontacted_count < kFailureQuorum ? RoundOutcome::kUnproven
+                                                                      : RoundOutcome::kInconclusive;
 }
 
 }  // namespace larkspur::membership

@@ -1,97 +1,106 @@
 #pragma once
 
-#include <optional>
 #include <set>
-#include <vector>
 
-#include "membership/dialability.hpp"
-#include "membership/seed_list.hpp"
+#include "membership/dial_outcome.hpp"
+#include "membership/round_plan.hpp"
+#include "membership/timers.hpp"
 
 namespace larkspur::membership {
 
-// One request of a self-check. The dial-back server has `witness` dial this node, or if
-// that is null dials it itself.
-struct RoundAttempt {
-  RecordPtr server;
-  RecordPtr witness;
-};
+// This many servers must report a failure before a dialable node withdraws.
+inline constexpr size_t kFailureQuorum = 3;
 
-struct RoundPlan {
-  std::vector<RoundAttempt> attempts;
-  // Whether the witnesses are at addresses that this node has not contacted recently. Otherwise a
-  // NAT mapping can let their dials pass.
-  bool has_uncontacted_witnesses = false;
-  // Whether an earlier process may have contacted them, so that a pass needs their own statement.
+struct RoundOptions {
+  size_t failure_limit = kFailureQuorum;        // The reporting servers that end the round.
+  Duration attempt_interval = kSeedHedgeDelay;  // Until the first failure.
+  // Whether an earlier process may have opened a NAT to the uncontacted witnesses.
   bool has_unknown_contacts = false;
-  // Whether usable neighbors, which are the nodes in this node's subnet, were excluded.
-  bool omits_neighbors = false;
-  // Whether the servers were chosen for their recent contact, so that only a failure is evidence.
-  bool has_recent_contacts = false;
-
-  // Returns whether there are as many attempts as a round allows, each with a server of its own.
-  bool is_full() const;
-  // Returns whether the exclusion of neighbors has left too few witnesses to rule out a NAT.
-  bool needs_neighbor_round() const;
 };
 
-// Uses uncontacted witnesses if there are any, and otherwise returns plan_contacted_round. Both
-// prefer nodes of one address family: IPv4 if `uses_v4`, because every peer can dial that.
-RoundPlan plan_round(const LocalView& view, const SeedList& seeds, bool uses_v4,
-                     bool uses_neighbors = false);
-// Asks contacted nodes, the least recently contacted first, to dial this node themselves.
-RoundPlan plan_contacted_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
-// Asks the most recently contacted nodes, connected ones first. The two plans above prefer nodes
-// without recent contact, which during a partition are the unreachable ones.
-RoundPlan plan_recent_contact_round(const LocalView& view, const SeedList& seeds, bool uses_v4);
-
-// Asks each of `witnesses` to dial this node itself.
-RoundPlan plan_round_with(const std::vector<RecordPtr>& witnesses);
+enum class RoundOutcome {
+  kInconclusive,
+  kPassed,
+  kUnproven,           // A nonce arrived, but a stateful NAT would have admitted it too.
+  kUncontactedFailed,  // Other dials have passed, or have no result.
+  kFailed,
+};
 
 struct RoundResult {
-  // The address at which the nonce arrived, if it did and no dropped dial outweighs that.
-  std::optional<IpAddress> dialled_address;
-  // Whether it cannot have passed through a mapping of an earlier process.
-  bool is_proven = false;
-  // Whether an earlier attempt had not passed by then, so that its dial may have been dropped.
-  bool has_skipped_attempt = false;
+  RoundOutcome outcome = RoundOutcome::kInconclusive;
+  Duration duration{};
+  size_t server_count = 0;
+  size_t uncontacted_count = 0;
+  std::optional<IpAddress> dialled_address{};  // At which a nonce arrived.
+  size_t skipped_count = 0;                    // The attempts before the first that passed.
+  size_t silent_count = 0;  // The attempts that ended without a nonce or a failure.
   // What the servers and witnesses remember of a peer at this endpoint.
-  wire::NatVerdict remembered_verdict = wire::NAT_VERDICT_UNKNOWN;
-  // The number of distinct servers that reported a failure, and the last such report.
-  size_t failure_count = 0;
+  wire::NatVerdict remembered_nat = wire::NAT_VERDICT_UNKNOWN;
+
+  std::set<NodeId> reporters{};  // The servers that reported a failure.
+  std::vector<RecordPtr> failed_witnesses{};
+  // STALLED if any report says so, and otherwise the last report.
   wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
-  IpAddress observed_address;
-  std::vector<RecordPtr> failed_witnesses;
-  // Whether any witness had its TCP connection accepted, and then the handshake timed out.
-  bool has_stalled_dial = false;
-  // The reports of a timeout that took seconds to arrive, so that load may explain both.
-  size_t late_count = 0;
+  IpAddress observed_address{};
+  size_t late_count = 0;  // The reports of a timeout that were themselves late.
 };
 
-// Runs rounds of dial-back requests, and receives their nonces.
-class WitnessRounds {
+// The state machine of one round of the self-check. It does no I/O. A nonce rules out only the
+// obstacles that would have stopped its witness, and the round passes once none is left.
+class WitnessRound {
  public:
-  WitnessRounds(LocalView& view, SeedList& seeds, RpcServer& server);
+  // A request to `server`, which has `witness` dial this node. They can be the same node.
+  struct Attempt {
+    size_t index;
+    RecordPtr server;
+    RecordPtr witness;
+  };
 
-  // Ends when the nonce arrives, `failure_limit` servers have reported a failure, or the attempts
-  // are exhausted. With a wildcard address in `endpoint`, the observed address is dialled.
-  Task<RoundResult> run_round(RoundPlan plan, Endpoint endpoint, size_t failure_limit);
+  // Requires a server in `plan`.
+  WitnessRound(RoundPlan plan, RoundOptions options);
 
-  // Returns whether the running round relies on `address` staying uncontacted.
-  bool is_reserved(const IpAddress& address) const;
+  // Returns when start_attempt is due, or TimePoint::max().
+  TimePoint get_attempt_time() const;
+  Attempt start_attempt(TimePoint now);
+  // `is_contacted` says whether this process has called the address that the nonce came from.
+  void record_nonce(const PublicKey& witness_key, const IpAddress& dialled_address,
+                    const wire::DeliverNonceRequest& request, bool is_contacted);
+  // Without an answer, `report` is empty. `duration` excludes the delay of the path.
+  void finish_attempt(size_t index, const wire::CheckReachabilityResponse& report,
+                      Duration duration);
+  // Returns nullopt until the round has ended.
+  std::optional<RoundResult> find_result() const;
 
  private:
-  struct Round;
+  enum class Obstacle { kClosedPort, kNat, kAddressFilter };
+  enum class Status { kPending, kEnded, kDropped, kRefused, kStalled };
+  // What is known of the contacts between this node's address and the witness that sent a nonce.
+  enum class Nonce { kMissing, kContacted, kShortLog, kUncontacted };
+  struct Dial {
+    Attempt attempt;
+    Obstacle obstacle;
+    Status status = Status::kPending;
+    Nonce nonce = Nonce::kMissing;
 
-  // Both succeed if the attempt ends the round.
-  Task<Result<>> run_attempt(RoundAttempt attempt);
-  Result<> apply_report(const RoundAttempt& attempt, const wire::CheckReachabilityResponse& report,
-                        Duration duration);
-  Task<Result<wire::DeliverNonceResponse>> receive_nonce(const wire::DeliverNonceRequest& request,
-                                                         IncomingRequest& incoming);
+    bool has_passed() const { return nonce != Nonce::kMissing && status != Status::kPending; }
+  };
 
-  LocalView& view_;
-  SeedList& seeds_;
-  Round* round_ = nullptr;
+  size_t count_dials(Obstacle obstacle, std::optional<Status> status = {}) const;
+  size_t count_failures(Obstacle obstacle) const;
+  size_t count_nat_passes(Nonce nonce) const;
+  bool is_port_open() const;
+  bool is_nat_ruled_out() const;
+  bool is_filter_ruled_out() const;
+  bool suggests_nat() const;
+  bool has_reached_failure_limit() const;
+  std::optional<Obstacle> choose_next_test() const;
+  RoundOutcome judge_dials() const;
+
+  RoundPlan plan_;
+  RoundOptions options_;
+  std::vector<Dial> dials_;
+  TimePoint attempt_time_;
+  RoundResult result_;
 };
 
 }  // namespace larkspur::membership

@@ -17,26 +17,25 @@ WitnessService::WitnessService(const LocalView& view, SelfCheck& self_check, Rpc
   server.add_method(this, &WitnessService::dial_node);
 }
 
-void WitnessService::record_verdict(const NodeRecord& peer, wire::NatVerdict verdict) {
+void WitnessService::record_nat_state(const NodeRecord& peer, wire::NatVerdict state) {
   const RecordPtr admitted = view_.find_peer(peer.id);
   if (!admitted || admitted->endpoint != peer.endpoint || !peer.has_positions()) return;
-  std::erase_if(verdicts_, [&](const PeerVerdict& entry) {
+  std::erase_if(nat_states_, [&](const PeerNatState& entry) {
     return entry.endpoint == peer.endpoint || entry.id_prefix == peer.id.get_prefix();
   });
   // A relayed peer that has been dialable may yet find that it is now behind a NAT.
-  if (verdict != (peer.is_relayed() ? wire::NAT_VERDICT_STATEFUL : wire::NAT_VERDICT_ABSENT))
-    return;
-  if (verdicts_.size() == dht::kMaxPeerCount) verdicts_.erase(verdicts_.begin());
-  verdicts_.push_back({peer.id.get_prefix(), peer.endpoint, verdict});
+  if (state != (peer.is_relayed() ? wire::NAT_VERDICT_STATEFUL : wire::NAT_VERDICT_ABSENT)) return;
+  if (nat_states_.size() == dht::kMaxPeerCount) nat_states_.erase(nat_states_.begin());
+  nat_states_.push_back({peer.id.get_prefix(), peer.endpoint, state});
 }
 
 // A node that was behind a NAT may have a new address that its record did not name yet.
-wire::NatVerdict WitnessService::find_verdict(const NodeId& id, const Endpoint& endpoint) const {
-  const auto entry = std::ranges::find_if(verdicts_, [&](const PeerVerdict& candidate) {
+wire::NatVerdict WitnessService::find_nat_state(const NodeId& id, const Endpoint& endpoint) const {
+  const auto entry = std::ranges::find_if(nat_states_, [&](const PeerNatState& candidate) {
     return candidate.endpoint == endpoint || (candidate.id_prefix == id.get_prefix() &&
-                                              candidate.verdict == wire::NAT_VERDICT_STATEFUL);
+                                              candidate.state == wire::NAT_VERDICT_STATEFUL);
   });
-  return entry == verdicts_.end() ? wire::NAT_VERDICT_UNKNOWN : entry->verdict;
+  return entry == nat_states_.end() ? wire::NAT_VERDICT_UNKNOWN : entry->state;
 }
 
 Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability(
@@ -51,7 +50,7 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
   }
   wire::CheckReachabilityResponse response;
   response.set_observed_address(endpoint.address.to_bytes());
-  response.set_remembered_verdict(find_verdict(sender->id, endpoint));
+  response.set_remembered_verdict(find_nat_state(sender->id, endpoint));
   if (!request.expected_address().empty() &&
       request.expected_address() != response.observed_address()) {
     response.set_outcome(wire::DIAL_OUTCOME_WRONG_ADDRESS);
@@ -114,7 +113,7 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint
   request.set_dialled_address(endpoint.address.to_bytes());
   request.set_has_recent_contact(self_check_.may_have_contacted(endpoint.address));
   request.set_has_short_log(self_check_.get_state().has_short_log(view_.get_time()));
-  request.set_remembered_verdict(find_verdict(target->id, endpoint));
+  request.set_remembered_verdict(find_nat_state(target->id, endpoint));
   const bool was_peer = view_.find_peer(target->id) != nullptr;
   const Destination destination{endpoint, target->key};
   const auto reply =
@@ -123,8 +122,8 @@ Task<wire::DialOutcome> WitnessService::deliver_nonce(RecordPtr target, Endpoint
   // An eviction aborts all calls to the node, which looks like a refusal.
   if (!reply && was_peer && !view_.find_peer(target->id)) co_return wire::DIAL_OUTCOME_INCONCLUSIVE;
   const auto outcome = reply ? wire::DIAL_OUTCOME_ANSWERED : get_dial_outcome(reply.error());
-  co_return is_timeout(outcome) && view_.health.is_delayed() ? wire::DIAL_OUTCOME_INCONCLUSIVE
-                                                             : outcome;
+  co_return is_stall(outcome) && view_.health.is_delayed() ? wire::DIAL_OUTCOME_INCONCLUSIVE
+                                                           : outcome;
 }
 
 Task<wire::DialOutcome> WitnessService::run_admitted(const IncomingRequest& incoming,

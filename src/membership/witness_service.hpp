@@ -12,17 +12,18 @@ class WitnessService {
  public:
   WitnessService(const LocalView& view, SelfCheck& self_check, RpcServer& server);
 
-  // Remembers the verdict of an admitted peer, for a later process at its endpoint without a disk.
-  void record_verdict(const NodeRecord& peer, wire::NatVerdict verdict);
+  // Remembers the NAT state of an admitted peer, for a later process at its endpoint without a
+  // disk.
+  void record_nat_state(const NodeRecord& peer, wire::NatVerdict state);
 
  private:
-  struct PeerVerdict {
+  struct PeerNatState {
     uint64_t id_prefix;
     Endpoint endpoint;
-    wire::NatVerdict verdict;
+    wire::NatVerdict state;
   };
 
-  wire::NatVerdict find_verdict(const NodeId& id, const Endpoint& endpoint) const;
+  wire::NatVerdict find_nat_state(const NodeId& id, const Endpoint& endpoint) const;
   Task<Result<wire::CheckReachabilityResponse>> check_reachability(
       const wire::CheckReachabilityRequest& request, IncomingRequest& incoming);
   Task<Result<wire::DialNodeResponse>> dial_node(const wire::DialNodeRequest& request,
@@ -40,7 +41,7 @@ class WitnessService {
   const LocalView& view_;
   SelfCheck& self_check_;
   std::multiset<PublicKey> running_callers_;
-  std::vector<PeerVerdict> verdicts_;  // The least recently recorded first.
+  std::vector<PeerNatState> nat_states_;  // The least recently recorded first.
 };
 
 }  // namespace larkspur::membership

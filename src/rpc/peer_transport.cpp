@@ -175,6 +175,9 @@ void PeerTransport::accept_dial_back(uint64_t nonce, const IncomingRequest& inco
 Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint deadline,
                                          PendingDialBack* dial_back) {
   std::vector<RelayAddress> relays = call.destination.route.relays;
+  std::erase_if(relays, [&](const RelayAddress& relay) { return is_revoked(relay.key); });
+  if (relays.empty())
+    co_return make_error(ErrorCode::kConnectionFailed, "all relays of the node are revoked");
   std::ranges::shuffle(relays, context_.random);
   // Repair sends many chunks over one path, so it tries each relay and then takes the fastest.
   std::ranges::sort(relays, {}, [&](const RelayAddress& relay) {

@@ -36,6 +36,9 @@ class PeerTransport final : public ForwardingTransport {
     return std::vector<RecordPtr>();
   };
 
+  // A relay for whose key it returns true is not called.
+  std::function<bool(const PublicKey&)> is_revoked = [](const PublicKey&) { return false; };
+
   // While it returns true, no call tries a second relay unless the first has failed.
   std::function<bool()> is_congested = [] { return false; };
 

@@ -104,6 +104,8 @@ struct TransportStatistics {
   uint64_t received_payload_bytes = 0;
   uint64_t dial_count = 0;
   size_t connection_count = 0;
+  // Accepted connections whose handshake waited for the dialler for seconds, and never finished.
+  uint64_t blocked_handshake_count = 0;
 };
 
 // Authenticated, encrypted and multiplexed requests under one key. Requests flow in both directions

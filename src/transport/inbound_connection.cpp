@@ -3,6 +3,11 @@
 #include <spdlog/spdlog.h>
 
 namespace larkspur::transport {
+namespace {
+
+constexpr Duration kMinBlockedDuration = 4s;
+
+}  // namespace
 
 InboundConnection::InboundConnection(ConnectionContext& context, Owner& owner,
                                      const Endpoint& peer_endpoint)
@@ -58,6 +63,9 @@ Result<> InboundConnection::check_idle_time() const {
 void InboundConnection::on_closed(const Error& error) {
   spdlog::debug("connection from {} closed: {}", get_peer_endpoint().to_text(), error.message);
   timer_.cancel();
+  // A dialler that has given up on a long accept queue is found closed at once.
+  if (!get_peer_key() && get_context().loop.get_time() - get_last_use_time() > kMinBlockedDuration)
+    ++get_context().statistics.blocked_handshake_count;
   if (offer_) get_context().offered_connections.erase(*offer_);
   CallingConnection::on_closed(error);
   owner_.remove_connection(*this);

@@ -62,6 +62,7 @@ class ThreadedTransport final : public Transport {
       sum.sent_payload_bytes += statistics.sent_payload_bytes;
       sum.received_payload_bytes += statistics.received_payload_bytes;
       sum.dial_count += statistics.dial_count;
+      sum.blocked_handshake_count += statistics.blocked_handshake_count;
       sum.connection_count += statistics.connection_count;
     }
     return sum;

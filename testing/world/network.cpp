@@ -42,6 +42,11 @@ bool Network::drops_dial(const Host& source, const IpAddress& address) const {
   return target != nullptr && dial_filter_(source, *target);
 }
 
+bool Network::blocks_handshake(const IpAddress& source_address, const Host& target) const {
+  const Host* source = handshake_filter_ ? find_route(target, source_address) : nullptr;
+  return source != nullptr && handshake_filter_(*source, target);
+}
+
 bool Network::accepts_connection(const Host& source, const Endpoint& endpoint) const {
   const Host* target = find_route(source, endpoint.address);
   return target != nullptr && acknowledges_bytes(source, endpoint) &&

@@ -98,6 +98,9 @@ class Network {
   // The same for new connections only, from the first host to the second.
   void set_dial_filter(Partition filter) { dial_filter_ = std::move(filter); }
   bool drops_dial(const Host& source, const IpAddress& address) const;
+  // Such connections are accepted, but their TLS handshakes are dropped.
+  void set_handshake_filter(Partition filter) { handshake_filter_ = std::move(filter); }
+  bool blocks_handshake(const IpAddress& source_address, const Host& target) const;
 
   // Returns whether the kernel at `address` would accept a TCP connection from `source` now. It
   // does so for a paused process too. A NAT mapping does not count.
@@ -150,6 +153,7 @@ class Network {
   std::vector<Host*> hosts_by_subnet_;
   Partition partition_;
   Partition dial_filter_;
+  Partition handshake_filter_;
 };
 
 // Returns the low 32 bits, which identify a simulated host's address.

@@ -322,6 +322,10 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
     }
     // The real listener skips the handshake of a connection that its dialler has closed.
     if (host.loop.get_time() >= packet.deadline) return;
+    if (network.blocks_handshake(packet.caller.endpoint.address, host)) {
+      ++server->statistics_.blocked_handshake_count;
+      return;
+    }
   }
   if (is_dial && !packet.shares_dial) {
     host.loop.charge_cpu(&CpuCosts::handshake);

@@ -30,7 +30,8 @@ TEST_F(AdmissionTest, AdmitsANewEndpointIfTheOldOneIsEvictedDuringTheDial) {
   ASSERT_TRUE(admission.nominate_candidate(moved.get_router().get_own_record(), kSource));
   world.run_for(2ms);
   ASSERT_EQ(view.find_peer(old_record->id), old_record);
-  view.evict_peer(old_record, "the old endpoint does not answer");
+  view.evict_peer(old_record, membership::EvictionReason::kDropped,
+                  "the old endpoint does not answer");
 
   ASSERT_TRUE(world.run_until([&] { return view.find_peer(old_record->id) != nullptr; }, 5s));
   EXPECT_EQ(view.find_peer(old_record->id)->endpoint, sim::get_endpoint(moved.host));

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "rpc/routing_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -36,6 +35,7 @@ class OverloadTest : public RouterFixture {
         wire::PingRequest request;
         request.set_sender_record(sender.get_router().get_own_record()->encoded);
         request.mutable_condition()->set_is_overloaded(true);
+        request.mutable_condition()->set_is_starved(true);
         for (const RecordPtr& peer : sender.get_router().list_peers()) {
           pings.push_back(
               call_rpc(sender.running->process.transport, get_destination(*peer), request));
@@ -270,7 +270,7 @@ TEST_F(LateAnswerTest, StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeO
   run_with_pauses(3min);
   EXPECT_EQ(count_evictions(), 0);
   const size_t holder_count = stop_member(4, 60s);
-  EXPECT_KNOWN_BUG(holder_count == 0);
+  EXPECT_EQ(holder_count, 0);
 }
 
 }  // namespace

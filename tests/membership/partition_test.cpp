@@ -1,6 +1,5 @@
 #include <ranges>
 
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -89,7 +88,7 @@ TEST_F(PartitionTest, NodesOnASaturatedCoreWithdrawWithinTwoMinutesOnceTheirPort
 }
 
 TEST_F(PartitionTest, NodesWithdrawWithinTwoMinutesAlthoughAllWitnessesAreDelayed) {
-  EXPECT_KNOWN_BUG(count_late_withdrawals(10ms) == 0);
+  EXPECT_EQ(count_late_withdrawals(10ms), 0);
 }
 
 TEST_F(PartitionTest, ReplayedRecordOfADeadPeerRanksOnlyUntilItsDialFails) {

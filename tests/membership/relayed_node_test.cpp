@@ -149,6 +149,25 @@ TEST_F(RelayedNodeTest, ClosedPortIsInNoTableAfterOneMinute) {
   }
 }
 
+TEST_F(RelayedNodeTest, NodeWhoseInboundHandshakesAreBlockedBecomesRelayed) {
+  start_network(14);
+  const Member& member = network.members[5];
+  world.get_network().set_handshake_filter(
+      [&](const sim::Host&, const sim::Host& target) { return &target == &member.host; });
+  EXPECT_TRUE(world.run_until([&] { return get_record(member)->is_relayed(); }, 90s));
+}
+
+TEST_F(RelayedNodeTest, RelayedNodeWhoseHandshakesAreBlockedWithdrawsUntilTheyWork) {
+  start_mixed_network(15);
+  const Member& member = network.members.back();
+  world.get_network().set_handshake_filter(
+      [&](const sim::Host& source, const sim::Host&) { return &source == &member.host; });
+  ASSERT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 90s));
+  EXPECT_FALSE(world.run_until([&] { return network.count_holders(member) > 0; }, 5min));
+  world.get_network().set_handshake_filter({});
+  EXPECT_TRUE(network.wait_until_converged(2min));
+}
+
 TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAcrossARestart) {
   start_network(12);
   Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
@@ -257,8 +276,12 @@ TEST_F(RelayedNodeTest, RevokedRelayOfAnOldRecordIsNotCalled) {
     ASSERT_EQ(
         std::ranges::count(caller.get_router().list_peers(), relay->identity.id, &NodeRecord::id),
         0);
-    relay->running->interceptor = [&](const IncomingRequest& request) {
-      if (request.peer_key == caller.identity.key_pair.public_key) ++request_count;
+    relay->running->interceptor = [&, relay](const IncomingRequest& request) {
+      // The network file still names the bootstrap node's endpoint, without a key.
+      const bool is_visit = relay == &network.members.front() &&
+                            request.method != Rpc<wire::RequestDialBackRequest>::kMethod &&
+                            request.method != Rpc<wire::RelayRequest>::kMethod;
+      if (request.peer_key == caller.identity.key_pair.public_key && !is_visit) ++request_count;
       return std::nullopt;
     };
   }
@@ -268,7 +291,7 @@ TEST_F(RelayedNodeTest, RevokedRelayOfAnOldRecordIsNotCalled) {
   ASSERT_EQ(request_count, 0);
   std::ignore = world.run_task(call_rpc(caller.get_router().get_context().transport,
                                         get_destination(*old_record), wire::ListSectionRequest()));
-  EXPECT_KNOWN_BUG(request_count == 0);
+  EXPECT_EQ(request_count, 0);
 }
 
 TEST_F(RelayedNodeTest, RestartOfAllRelaysDoesNotEvictTheNode) {

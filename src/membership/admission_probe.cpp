@@ -1,4 +1,4 @@
-#include "membership/admission_survey.hpp"
+#include "membership/admission_probe.hpp"
 
 #include "core/async.hpp"
 
@@ -6,77 +6,76 @@ namespace larkspur::membership {
 namespace {
 
 constexpr int kSampleSize = 12;
-// A survey fails if this many siblings, and a third of those with a verdict, cannot dial the node.
+// A probe fails if this many siblings, and a third of those with a result, cannot dial the node.
 constexpr size_t kMinRejectionCount = 3;
 constexpr int kMaxUndecidedCount = 3;
 
 }  // namespace
 
-AdmissionSurvey::AdmissionSurvey(LocalView& view, Pinger& pinger)
+AdmissionProbe::AdmissionProbe(LocalView& view, Pinger& pinger)
     : view_(view), pinger_(pinger), requested_(view.context.loop), scope_(view.context.loop) {
-  scope_.spawn(run_surveys());
-  scope_.spawn(survey_new_routes());
+  scope_.spawn(run_probes());
+  scope_.spawn(probe_new_routes());
 }
 
-void AdmissionSurvey::record_answer(const RecordPtr& sibling, bool is_admitted) {
+void AdmissionProbe::record_answer(const RecordPtr& sibling, bool is_admitted) {
   if (const auto answer = answers_.find(sibling->id); answer != answers_.end())
     answer->second = is_admitted;
-  has_negative_answer_ |= !is_admitted;
-  if (!is_admitted) requested_.notify_all();
+  if (is_admitted) return;
+  state_ = std::max(state_, State::kSuspected);
+  requested_.notify_all();
 }
 
-void AdmissionSurvey::suggest_survey() {
+void AdmissionProbe::suggest_probe() {
   if (!view_.health.is_near_overload() && view_.has_complete_view() &&
-      survey_time_ < view_.get_time() - kMinSurveyInterval) {
+      probe_time_ < view_.get_time() - kMinAdmissionProbeInterval) {
     requested_.notify_all();
   }
 }
 
 // The few siblings that a node pings anyway can all be among those that have admitted it.
-Task<> AdmissionSurvey::survey_new_routes() {
+Task<> AdmissionProbe::probe_new_routes() {
   while (true) {
-    // Nodes that start together must not survey together.
+    // Nodes that start together must not probe together.
     const double fraction = view_.context.random.generate_fraction();
     co_await sleep_for(view_.context.loop,
-                       from_seconds(fraction * to_seconds(2 * kMinSurveyInterval)));
+                       from_seconds(fraction * to_seconds(2 * kMinAdmissionProbeInterval)));
     const RecordPtr record = view_.get_own_record();
-    if (record->is_relayed() &&
-        (!surveyed_record_ || !dht::has_same_route(*surveyed_record_, *record)))
-      suggest_survey();
+    if (record->is_relayed() && (!probed_record_ || !dht::has_same_route(*probed_record_, *record)))
+      suggest_probe();
   }
 }
 
-Task<> AdmissionSurvey::run_surveys() {
+Task<> AdmissionProbe::run_probes() {
   while (true) {
     co_await requested_.wait();
-    survey_time_ = view_.get_time();
-    surveyed_record_ = view_.get_own_record();
+    probe_time_ = view_.get_time();
+    probed_record_ = view_.get_own_record();
     std::optional<TimePoint> first_failure_time;
     // A new record of this node is undecided until the siblings have dialled it.
     for (int undecided_count = 0; undecided_count < kMaxUndecidedCount;) {
-      const auto rejecting_peers = co_await survey_siblings();
+      const auto rejecting_peers = co_await probe_siblings();
       if (rejecting_peers && rejecting_peers->empty()) break;
       undecided_count = rejecting_peers ? 0 : undecided_count + 1;
       if (rejecting_peers && first_failure_time) {
         on_rejection(*rejecting_peers);
-        set_rejected(view_.get_time() - *first_failure_time >= kMaxGracePeriod);
+        if (view_.get_time() - *first_failure_time >= kMaxGracePeriod) set_state(State::kRejected);
       } else if (rejecting_peers) {
         first_failure_time = view_.get_time();
       }
     }
-    set_rejected(false);
-    has_negative_answer_ = false;
+    set_state(State::kAdmitted);
     co_await sleep_for(view_.context.loop, kSelfCheckInterval);
   }
 }
 
 // The first ping makes a sibling dial this node, and the second gets the result.
-Task<std::optional<std::vector<RecordPtr>>> AdmissionSurvey::survey_siblings() {
+Task<std::optional<std::vector<RecordPtr>>> AdmissionProbe::probe_siblings() {
   std::vector<RecordPtr> sample;
   std::ranges::sample(view_.table.get_siblings(), std::back_inserter(sample), kSampleSize,
                       view_.context.random);
-  // Each ping costs several handshakes, so a survey without a negative answer spreads its pings.
-  const Duration ping_interval = has_negative_answer_ ? 0s : kProbeInterval / kSampleSize;
+  // Each ping costs several handshakes, so a probe without a negative answer spreads its pings.
+  const Duration ping_interval = state_ != State::kAdmitted ? 0s : kProbeInterval / kSampleSize;
   for (const Duration delay : {Duration(), kProbeInterval}) {
     co_await sleep_for(view_.context.loop, delay);
     answers_.clear();
@@ -88,27 +87,28 @@ Task<std::optional<std::vector<RecordPtr>>> AdmissionSurvey::survey_siblings() {
     co_await gather(view_.context.loop, std::move(pings));
   }
   std::erase_if(sample, [&](const RecordPtr& sibling) { return !answers_.at(sibling->id); });
-  const size_t verdict_count = sample.size();
+  const size_t result_count = sample.size();
   std::erase_if(sample, [&](const RecordPtr& sibling) { return answers_.at(sibling->id) == true; });
   answers_.clear();
-  if (verdict_count < 2) co_return std::nullopt;
+  if (result_count < 2) co_return std::nullopt;
   // Once rejected, the node needs a clearer result, so that sampling noise does not toggle it.
   const size_t limit =
-      is_rejected_ ? 2
-                   : std::max(std::min(kMinRejectionCount, verdict_count), (verdict_count + 2) / 3);
+      is_rejected() ? 2
+                    : std::max(std::min(kMinRejectionCount, result_count), (result_count + 2) / 3);
   if (sample.size() < limit) sample.clear();
   co_return sample;
 }
 
-Task<Result<>> AdmissionSurvey::ping_sibling(RecordPtr sibling, Duration delay,
-                                             bool requests_probe) {
+Task<Result<>> AdmissionProbe::ping_sibling(RecordPtr sibling, Duration delay,
+                                            bool requests_probe) {
   co_await sleep_for(view_.context.loop, delay);
   co_return co_await pinger_.ping_node(
       std::move(sibling), {.use_fresh_connection = false, .requests_probe = requests_probe});
 }
 
-void AdmissionSurvey::set_rejected(bool is_rejected) {
-  if (std::exchange(is_rejected_, is_rejected) != is_rejected) view_.changes.report_own_change();
+void AdmissionProbe::set_state(State state) {
+  const bool was_rejected = std::exchange(state_, state) == State::kRejected;
+  if (was_rejected != is_rejected()) view_.changes.report_own_change();
 }
 
 }  // namespace larkspur::membership

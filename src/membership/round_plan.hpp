@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/time.hpp"
+#include "protocol/placement.hpp"
+
+namespace larkspur::membership {
+
+// Of each kind of participant in a round.
+inline constexpr size_t kMaxWitnessCount = 6;
+
+// The nodes that take part in one round of the self-check.
+struct RoundPlan {
+  // This node calls only these. Each dials it, or has one of the others do so.
+  std::vector<RecordPtr> servers;
+  // At addresses that this process has not contacted within a NAT's timeout.
+  std::vector<RecordPtr> uncontacted_witnesses;
+  // Their earlier dials have failed.
+  std::vector<RecordPtr> failed_witnesses;
+  // The own subnet, if enough nodes are outside it. Those inside may share a perimeter firewall.
+  std::optional<IpAddress> neighbor_subnet;
+};
+
+struct RoundCandidate {
+  RecordPtr record;
+  std::optional<TimePoint> contact_time;
+  // Lower ranks are used first.
+  uint64_t witness_rank = 0;
+  uint64_t server_rank = 0;
+};
+
+// Fills all of the plan but `failed_witnesses`. Without candidates, it has no servers.
+RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& own_address,
+                     bool prefers_v4);
+
+}  // namespace larkspur::membership
