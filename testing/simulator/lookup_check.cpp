@@ -1,6 +1,7 @@
 #include "testing/simulator/lookup_check.hpp"
 
 #include <algorithm>
+#include <map>
 
 #include "dht/group_finder.hpp"
 #include "testing/simulator/links.hpp"
@@ -14,19 +15,18 @@ struct Lookup {
 };
 
 struct LookupClient {
-  LookupClient(sim::World& world, const RecordPtr& known_record, size_t lookup_count)
+  LookupClient(sim::World& world, const RecordPtr& known_record, std::vector<Position> targets)
       : process(world,
                 world.add_host(draw_client_link(world.get_random()), sim::Firewall::kStatefulNat),
                 world.generate_key_pair().public_key, std::nullopt),
         finder(process.context),
-        task(run_lookups(lookup_count)) {
+        task(run_lookups(std::move(targets))) {
     if (known_record) finder.add_record(known_record);
     task.start();
   }
 
-  Task<> run_lookups(size_t lookup_count) {
-    while (lookups.size() < lookup_count) {
-      const Position target = process.context.random();
+  Task<> run_lookups(std::vector<Position> targets) {
+    for (const Position target : targets) {
       auto group =
           co_await finder.find_nearest(target, process.context.get_parameters().group_size);
       lookups.push_back({target, std::move(group)});
@@ -67,8 +67,18 @@ LookupResults measure_lookups(Simulation& simulation, size_t finder_count, size_
       simulation.has_responsive_bootstrap_node()
           ? nullptr
           : simulation.draw_responsive_nodes(1, &NodeMachine::is_dialable).at(0)->get_record();
-  while (clients.size() < finder_count)
-    clients.emplace_back(simulation.world, known_record, lookup_count);
+  const auto rank_true_group = [&](Position target) {
+    return simulation.get_truth().rank_responsive(target, simulation.get_parameters().group_size);
+  };
+  std::map<Position, NodeList> initial_groups;
+  while (clients.size() < finder_count) {
+    std::vector<Position> targets(lookup_count);
+    for (Position& target : targets) {
+      target = simulation.get_random()();
+      initial_groups[target] = rank_true_group(target);
+    }
+    clients.emplace_back(simulation.world, known_record, std::move(targets));
+  }
   const auto is_done = [](const LookupClient& client) { return client.task.is_done(); };
   simulation.run_until([&] { return std::ranges::all_of(clients, is_done); }, kCallTimeout);
 
@@ -76,10 +86,12 @@ LookupResults measure_lookups(Simulation& simulation, size_t finder_count, size_
   for (const LookupClient& client : clients) {
     results.query_count += client.finder.get_statistics().query_count;
     for (const Lookup& lookup : client.lookups) {
-      count_result(lookup,
-                   simulation.get_truth().rank_responsive(lookup.target,
-                                                          simulation.get_parameters().group_size),
-                   "a client", results);
+      // A node can activate a position between a lookup's end and that of the last one.
+      const NodeList& initial_group = initial_groups.at(lookup.target);
+      count_result(
+          lookup,
+          find_mismatch(lookup, initial_group) ? rank_true_group(lookup.target) : initial_group,
+          "a client", results);
     }
   }
   return results;
