@@ -7,7 +7,7 @@
 #include "client/client.hpp"
 #include "ledger/ledger.hpp"
 #include "node/node.hpp"
-#include "testing/world/world.hpp"
+#include "testing/world/log_replicas.hpp"
 
 // A whole network for tests: production nodes, clients and ledger in a simulated World.
 //
@@ -118,6 +118,8 @@ class Cluster {
 
  private:
   Host& ledger_host_;
+  // On the ledger's host, so that a fault or a partition may hit any node.
+  LogReplica log_replica_{world, ledger_host_, kListenPort + 1};
   std::shared_ptr<Database> database_;
   std::unique_ptr<Process> ledger_process_;
   std::unique_ptr<Ledger> ledger_;

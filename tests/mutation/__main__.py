@@ -10,7 +10,13 @@ from pathlib import Path
 
 from mutation.catalog import DIRECTORY, REPOSITORY, Edit, Mutation, load_mutations
 
-PROGRAMS = ["larkspur", "larkspur-node", "larkspur-ledger", "larkspur-node-dishonest"]
+PROGRAMS = [
+    "larkspur",
+    "larkspur-node",
+    "larkspur-ledger",
+    "larkspur-node-dishonest",
+    "larkspur-log-replica",
+]
 BUILD_INPUTS = ["src", "testing", "cmake", "packaging", "CMakeLists.txt", "CMakePresets.json"]
 SOURCE_COPY = REPOSITORY / "build/mutation/source"
 INTACT = "intact"

@@ -1,12 +1,15 @@
 """A ledger, a client, and nodes with settings of their own. Needs a private network namespace."""
 
+import atexit
 from collections.abc import Iterable, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 
 from harness.cluster_node import ClusterNode
 from harness.daemon import Daemon
 from harness.devnet import Client
 from harness.footage import write_random_file
+from harness.log_replicas import LogReplicas
 from harness.programs import Json, Outcome, build_command, run_json_command, run_program, wait_until
 
 GROUP_SIZE = 5
@@ -34,6 +37,10 @@ class Cluster:
             *(f"--param={name}={value}" for name, value in parameters.items()),
         )
         serve = ("--dir", self.ledger_directory, "serve", *serve_arguments)
+        stack = ExitStack()
+        atexit.register(stack.close)
+        self.log_replicas = LogReplicas(stack, directory, self.ledger_ip)
+        serve += tuple(self.log_replicas.prepare_serve_arguments())
         self.ledger = Daemon(build_command("larkspur-ledger", *serve), directory / "ledger.log")
         self.token = self.run_ledger_command("invite", "--uses", 1000)["tokens"][0]
         self.account = self.run_client_command("init", "--network", self.network_file)["account"]

@@ -38,6 +38,7 @@ class FaultNetwork(LedgerNetwork):
         host, port = self.endpoints[0].split(":")[0], LEDGER_PORT + 10
         self.proxy = LedgerProxy((host, LEDGER_PORT), (host, port))
         command = ("serve", "--dir", self.ledger_directory, "--listen", f"{host}:{port}")
+        arguments += self._prepare_replica_arguments()
         self.ledgers = [self._start_daemon("ledger", "larkspur-ledger", *command, *arguments)]
         self.run_command("invitations")
 
@@ -142,9 +143,12 @@ def start_network(
     directory: Path,
     node_count: int = 7,
     serve_arguments: tuple[object, ...] = (),
+    has_log_on_nodes: bool = False,
     **parameters: object,
 ) -> FaultNetwork:
     network = FaultNetwork(directory, stack, **parameters)
+    if has_log_on_nodes:
+        network.log_replicas = None
     network.start_ledgers(*serve_arguments)
     if node_count:
         network.add_nodes(node_count, "--positions", 16)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from harness.daemon import Daemon
 from harness.devnet import Client, fetch_node_page
+from harness.log_replicas import LogReplicas
 from harness.network import choose_loopback_addresses
 from harness.programs import Json, Outcome, build_command, run_json_command, wait_until
 
@@ -38,6 +39,8 @@ class LedgerNetwork:
         self.node_ids: list[str] = []
         self._node_addresses = addresses[ledger_count:]
         self._stack = stack
+        # With None before the first start, nodes 0 to 2 are the replicas, as in production.
+        self.log_replicas: LogReplicas | None = LogReplicas(stack, directory, addresses[0])
         bootstrap = bootstrap or [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]
         self.run_command(
             *("init", "--test-network", "--endpoint", *self.endpoints, "--bootstrap", *bootstrap),
@@ -55,6 +58,7 @@ class LedgerNetwork:
         """Replaces the ledger processes by ones with the given arguments of `serve`."""
         self.stop_ledgers()
         command = ("larkspur-ledger", "serve", "--dir", self.ledger_directory)
+        arguments += self._prepare_replica_arguments()
         self.ledgers = [
             self._start_daemon(f"ledger{index}", *command, "--listen", endpoint, *arguments)
             for index, endpoint in enumerate(self.endpoints)
@@ -99,6 +103,9 @@ class LedgerNetwork:
 
     def fetch_node_status(self, node_index: int) -> Json:
         return fetch_node_page(self.get_status_url(node_index), "/status")
+
+    def _prepare_replica_arguments(self) -> tuple[str, ...]:
+        return tuple(self.log_replicas.prepare_serve_arguments()) if self.log_replicas else ()
 
     def _is_active(self, node_index: int) -> bool:
         try:

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 from unittest import SkipTest
 
+from harness.log_replicas import LogReplicas
 from harness.node_process import NodeProcess
 from harness.programs import Json, build_command, run_json_command
 
@@ -119,9 +120,11 @@ class PublicNetwork:
             *(f"--bootstrap=11.0.{index}.1:7400" for index in (1, 2, 3)),
             *(f"--param={name}={value}" for name, value in parameters.items()),
         )
+        replicas = LogReplicas(stack, directory, "11.0.0.1", self.internet.launcher)
         serve = ("serve", "--listen", "11.0.0.1:7000", "--audit-interval", "0.1s")
         self.internet.start_process(
-            *build_command("larkspur-ledger", "--dir", directory / "ledger", *serve)
+            *build_command("larkspur-ledger", "--dir", directory / "ledger", *serve),
+            *replicas.prepare_serve_arguments(),
         )
         self.token = self.run_ledger_command("invite", "--uses", 1000)["tokens"][0]
         self.network_file = directory / "ledger/network.json"

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from harness.fault_test import log_message
+from harness.log_replicas import LogReplicas
 from harness.name_server import NameServer
 from harness.namespaces import Namespace
 from harness.node_process import NodeProcess
@@ -81,6 +82,7 @@ class RoutedNetwork:
             ),
             *(f"--param={name}={value}" for name, value in parameters.items()),
         )
+        self._replicas = LogReplicas(stack, directory, "11.0.0.1", self.internet.launcher)
         self.start_ledger()
         self.token = self.run_ledger_command("invite", "--uses", 1000)["tokens"][0]
         self.network_file = directory / "network.json"
@@ -99,7 +101,14 @@ class RoutedNetwork:
         self.run_ledger_command("deposit", self.account, 10**9, "--reference", "test")
 
     def start_ledger(self) -> None:
-        command = ("--dir", self.directory / "ledger", "serve", "--listen", "[::]:7000")
+        command = (
+            "--dir",
+            self.directory / "ledger",
+            "serve",
+            "--listen",
+            "[::]:7000",
+            *self._replicas.prepare_serve_arguments(),
+        )
         with (self.directory / "ledger.log").open("ab") as log:
             self.ledger = self.internet.start_process(
                 *build_command("larkspur-ledger", *command), stdout=log, stderr=log

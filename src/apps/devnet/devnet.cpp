@@ -17,6 +17,7 @@ constexpr std::string_view kSettingsFileName = "devnet.json";
 constexpr std::string_view kIdentityFileName = "identity.json";
 constexpr std::string_view kShortEpoch = "epoch_s=30";
 constexpr size_t kBootstrapCount = 3;
+constexpr size_t kLogReplicaCount = 5;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStopTimeout = 15s;
 
@@ -153,11 +154,16 @@ Result<Json> Devnet::run_ledger_command(CommandLine arguments) const {
 }
 
 Result<> Devnet::start_processes(size_t node_count, uint64_t capacity_bytes, Duration timeout) {
-  RETURN_IF_ERROR(Daemon(get_ledger_directory())
-                      .start({"larkspur-ledger", "serve", "--dir", get_ledger_directory(),
-                              "--listen", get_ledger_endpoint().to_text()}));
+  node_count = std::max(node_count, get_node_count());
+  CommandLine arguments = {"larkspur-ledger",      "serve",    "--dir",
+                           get_ledger_directory(), "--listen", get_ledger_endpoint().to_text()};
+  for (size_t index = 0; index < std::min(node_count, kLogReplicaCount); ++index)
+    arguments.insert(arguments.end(), {"--replica", get_node_endpoint(index).to_text()});
+  RETURN_IF_ERROR(Daemon(get_ledger_directory()).start(arguments));
+  RETURN_IF_ERROR(start_nodes(0, node_count, capacity_bytes, timeout));
+  // A deposit needs the log replicas, which are nodes.
   RETURN_IF_ERROR(create_client(get_client_home(), kDefaultBalance));
-  return start_nodes(0, std::max(node_count, get_node_count()), capacity_bytes, timeout);
+  return {};
 }
 
 Result<> Devnet::add_nodes(size_t added_count, uint64_t capacity_bytes, Duration timeout) {
