@@ -3,6 +3,8 @@
 The databases are under TMPDIR, which needs 3 GB for SQLite and 15 GB for PostgreSQL at the default
 size. To measure books that exceed the memory, run it in a cgroup with a memory limit. The load
 generator itself needs more than 270 MB for 30 s at 6,300 payments a second.
+
+The log has three replicas on this machine, which share its disk.
 """
 
 import argparse
@@ -48,12 +50,16 @@ def main() -> None:
     parser.add_argument("--payments", type=int, default=20_000_000, help="stored beforehand")
     parser.add_argument("--rates", type=int, nargs="+", default=[6300] * 3, help="payments/s")
     parser.add_argument("--duration", type=int, default=60, help="seconds per rate")
+    parser.add_argument("--replica-rtt-ms", type=int, default=0, help="added to each round trip")
+    parser.add_argument("--only-payments", action="store_true", help="skip the other figures")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(prefix="larkspur-") as name,
         run_database(options.database, Path(name)) as url,
         create_ledger_network(Path(name)) as network,
     ):
+        if options.replica_rtt_ms:
+            network.log_replicas.add_delay(options.replica_rtt_ms / 1000)
         network.start_ledgers("--database", url)
         run_benchmark(network, "register")
         run_benchmark(network, "epoch")
@@ -63,6 +69,8 @@ def main() -> None:
         run_benchmark(network, "epoch")
         for rate in options.rates:
             run_benchmark(network, "pay", rate, options.duration)
+        if options.only_payments:
+            return
         for benchmark in ("audit", "confirm", "census"):
             run_benchmark(network, benchmark)
         for command in (("status",), ("check",), ("backup", Path(name) / "backup")):

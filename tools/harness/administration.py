@@ -5,7 +5,6 @@ import shutil
 from pathlib import Path
 
 from harness import programs
-from harness.fault_network import FaultNetwork
 from harness.ledger import LedgerNetwork
 
 CURRENT_PROGRAM_DIRECTORY = programs.PROGRAM_DIRECTORY
@@ -27,16 +26,13 @@ def restore_on_empty_disk(network: LedgerNetwork, backup: Path) -> None:
     restore_in_place(network, backup)
 
 
-def erase_change_logs(network: FaultNetwork) -> None:
-    """Stops the ledgers, and leaves the nodes without a change log, like nodes of 0.2.0."""
+def erase_log(network: LedgerNetwork) -> None:
+    """Stops the ledgers, and restarts all log replicas on empty disks."""
     network.stop_ledgers()
-    for node in network.nodes:
-        node.stop()
-        data_directory = Path(node.command[node.command.index("--data-dir") + 1])
-        for path in data_directory.glob("state/changes*"):
-            path.unlink()
-        node.start()
-        network.wait_for_nodes()
+    for replica in network.log_replicas.daemons:
+        replica.kill()
+        shutil.rmtree(replica.command[replica.command.index("--dir") + 1])
+        replica.start()
 
 
 def select_released_programs() -> None:

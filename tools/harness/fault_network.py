@@ -143,12 +143,11 @@ def start_network(
     directory: Path,
     node_count: int = 7,
     serve_arguments: tuple[object, ...] = (),
-    has_log_on_nodes: bool = False,
+    replica_node_count: int = 0,
     **parameters: object,
 ) -> FaultNetwork:
     network = FaultNetwork(directory, stack, **parameters)
-    if has_log_on_nodes:
-        network.log_replicas = None
+    network.replica_node_count = replica_node_count
     network.start_ledgers(*serve_arguments)
     if node_count:
         network.add_nodes(node_count, "--positions", 16)

@@ -39,8 +39,9 @@ class LedgerNetwork:
         self.node_ids: list[str] = []
         self._node_addresses = addresses[ledger_count:]
         self._stack = stack
-        # With None before the first start, nodes 0 to 2 are the replicas, as in production.
-        self.log_replicas: LogReplicas | None = LogReplicas(stack, directory, addresses[0])
+        self.log_replicas = LogReplicas(stack, directory, addresses[0])
+        # If positive at the first start, this many of the first nodes are the replicas instead.
+        self.replica_node_count = 0
         bootstrap = bootstrap or [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]
         self.run_command(
             *("init", "--test-network", "--endpoint", *self.endpoints, "--bootstrap", *bootstrap),
@@ -98,6 +99,15 @@ class LedgerNetwork:
     def get_data_directory(self, node_index: int) -> Path:
         return self.directory / f"node{node_index}"
 
+    def get_node_endpoint(self, node_index: int) -> str:
+        return f"{self._node_addresses[node_index]}:{NODE_PORT}"
+
+    def list_replica_states(self) -> list[str]:
+        return [row["state"] for row in self.run_command("replica", "list")["replicas"]]
+
+    def wait_for_replicas(self) -> None:
+        wait_until(lambda: set(self.list_replica_states()) == {"current"}, 60, "all replicas count")
+
     def get_status_url(self, node_index: int) -> str:
         return f"http://{self._node_addresses[node_index]}:{STATUS_PORT}"
 
@@ -105,7 +115,10 @@ class LedgerNetwork:
         return fetch_node_page(self.get_status_url(node_index), "/status")
 
     def _prepare_replica_arguments(self) -> tuple[str, ...]:
-        return tuple(self.log_replicas.prepare_serve_arguments()) if self.log_replicas else ()
+        if self.replica_node_count == 0:
+            return tuple(self.log_replicas.prepare_serve_arguments())
+        indexes = range(self.replica_node_count)
+        return tuple(f"--replica={self.get_node_endpoint(index)}" for index in indexes)
 
     def _is_active(self, node_index: int) -> bool:
         try:

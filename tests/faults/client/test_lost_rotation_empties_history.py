@@ -3,7 +3,7 @@
 In the control, the nodes have free space, so they store the rotation's record.
 """
 
-from harness.administration import erase_change_logs, restore_in_place
+from harness.administration import erase_log, restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
@@ -26,7 +26,7 @@ def test_lost_rotation_empties_history(stack, directory):
     backup = network.create_backup()
     restart_nodes(network, "1M" if IS_CONTROL else "1000T")
     client.try_command("key", "rotate", "--retry-for", "3s")
-    erase_change_logs(network)
+    erase_log(network)
     restore_in_place(network, backup)
     network.run_command("reconcile", "--no-payouts")
     outcome = client.try_command("wallet", "history")

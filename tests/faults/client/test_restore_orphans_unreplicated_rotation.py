@@ -3,7 +3,7 @@
 In the control, the nodes have free space.
 """
 
-from harness.administration import erase_change_logs
+from harness.administration import erase_log
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -28,7 +28,7 @@ def test_restore_orphans_unreplicated_rotation(stack, directory):
     restart_nodes(network, "1M" if IS_CONTROL else "1000T")
     client.try_command("key", "rotate", "--retry-for", "5s")
 
-    erase_change_logs(network)
+    erase_log(network)
     for path in network.ledger_directory.glob("ledger.sqlite*"):
         path.unlink()
     network.run_command("restore", backup)

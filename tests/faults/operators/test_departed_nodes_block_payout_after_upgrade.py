@@ -1,4 +1,4 @@
-"""O17: nodes that left under 0.1.0 must not become the witnesses that a payout needs.
+"""O17: nodes that left under 0.1.0 must not block a payout.
 
 The four newest of 14 nodes leave before the upgrade. In the control, four older ones do.
 """

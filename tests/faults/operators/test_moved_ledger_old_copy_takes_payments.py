@@ -28,6 +28,7 @@ def test_moved_ledger_old_copy_takes_payments(stack, directory):
     addresses = [HOST_NAME, *(f"127.9.8.{index}" for index in range(1, 8))]
     network = FaultNetwork(directory, stack, addresses)
     network.endpoints = [f"{OLD_ADDRESS}:{LEDGER_PORT}"]
+    network.replica_node_count = 3
     network.start_ledgers()
     network.add_nodes(7)
     desktop = network.create_client("desktop", DEPOSIT)
@@ -37,11 +38,13 @@ def test_moved_ledger_old_copy_takes_payments(stack, directory):
     network.stop_ledgers()
     moved = shutil.copytree(network.ledger_directory, directory / "moved")
     hosts.write_text(f"{NEW_ADDRESS} {HOST_NAME}\n")
-    servers = {NEW_ADDRESS: moved} | ({} if IS_CONTROL else {OLD_ADDRESS: network.ledger_directory})
+    # The copy that starts last writes the log.
+    servers = ({} if IS_CONTROL else {OLD_ADDRESS: network.ledger_directory}) | {NEW_ADDRESS: moved}
     for address, path in servers.items():
         options = ("--dir", path, "--listen", f"{address}:{LEDGER_PORT}")
         command = build_command("larkspur-ledger", "serve", *options)
         stack.callback(Daemon(command, directory / f"{address}.log").kill)
+        network.run_command("invitations", "--connect", f"{address}:{LEDGER_PORT}")
     first = desktop.run_command("put", write_random_file(directory / "first"))
     require_condition(desktop.get_balance() == 0, "the first upload spends the whole deposit")
 

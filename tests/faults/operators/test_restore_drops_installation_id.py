@@ -35,7 +35,6 @@ def test_restore_drops_installation_id(stack, directory):
         network.run_command("reconcile", "--no-payouts")
     time.sleep(10)
     log_message(network.query_books("SELECT length(installation_id) FROM nodes"))
-    log_message(network.query_books("SELECT count(*) FROM change_log"))
     node.stop()
     node.data_directory.rename(directory / "disk")
     node.data_directory.mkdir()

@@ -7,7 +7,7 @@ import shutil
 
 import pytest
 
-from harness.administration import erase_change_logs, restore_in_place
+from harness.administration import erase_log, restore_in_place
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -44,13 +44,13 @@ def test_restore_loses_rotation(stack, directory):
 
 @pytest.mark.slow
 def test_lost_rotation_opens_no_account(stack, directory):
-    """Without a change log the rotation is lost, which each command for the account must say."""
+    """Without the log the rotation is lost, which each command for the account must say."""
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     client.run_command("put", write_random_file(directory / "clip"))
     expected_accounts = network.run_command("accounts")["accounts"]
     backup = rotate_after_backup(network, client)
-    erase_change_logs(network)
+    erase_log(network)
     restore_in_place(network, backup)
     clip = write_random_file(directory / "next")
     for arguments in (("put", clip), ("put", clip, "--dry-run"), ("repair", "--all")):

@@ -20,15 +20,15 @@ COPY_ENDPOINT = "127.199.0.1:17400"
 
 def test_two_ledgers_pay_earnings_twice(stack, directory):
     parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    network = start_network(stack, directory, 5, ("--audit-interval", "0.05s"), **parameters)
+    network = start_network(
+        stack, directory, 5, ("--audit-interval", "0.05s"), replica_node_count=5, **parameters
+    )
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
     payer.run_command("put", write_random_file(directory / "clip"))
     wait_until(lambda: volunteer.get_balance() > 0, 120, "the volunteer has earnings")
     network.run_command("publish", "--param", "epoch_s=86400")
     time.sleep(3)
     earnings = volunteer.get_balance()
-    # An empty payout stores a checkpoint, so neither copy creates one at its start.
-    network.run_command("payout", "--reference", "empty", "--min-amount", 10**15)
     network.stop_ledgers()
     copy = shutil.copytree(network.ledger_directory, directory / "copy")
     network.start_ledgers()

@@ -1,6 +1,6 @@
-"""A payout needs a majority of the witnesses, so one absent node of five must not block it.
+"""A payout needs a majority of the log replicas, and no other node.
 
-Four nodes run 0.2.0 (in PREVIOUS_BIN), and the upgraded one stops. In the control, another stops.
+Four nodes run 0.2.0 (in PREVIOUS_BIN), and the three replicas run the checkout.
 """
 
 import os
@@ -16,11 +16,10 @@ from harness.fault_test import IS_CONTROL, assert_no_bug
 
 
 def start_mixed_network(stack, directory):
-    network = start_network(stack, directory, 0)
+    network = start_network(stack, directory, 3, replica_node_count=3)
     programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
     network.add_nodes(4)
     programs.PROGRAM_DIRECTORY = CURRENT_PROGRAM_DIRECTORY
-    network.add_nodes(1)
     network.wait_for_nodes()
     network.start_ledgers()
     network.run_command("payout", "--reference", "january")
@@ -29,14 +28,14 @@ def start_mixed_network(stack, directory):
 
 @pytest.mark.slow
 def test_previous_release_nodes_confirm_no_rolled_back_payout(stack, directory):
-    """The ledger sees the same answers as in the next test, but its books are rolled back."""
+    """The database is rolled back, and only the nodes of 0.2.0 run."""
     network = start_mixed_network(stack, directory)
     network.stop_ledgers()
     snapshot = shutil.copytree(network.ledger_directory, directory / "snapshot")
     network.start_ledgers()
     network.run_command("payout", "--reference", "february")
     network.stop_ledgers()
-    network.stop_nodes([4])
+    network.stop_nodes(range(3))
     shutil.rmtree(network.ledger_directory)
     snapshot.rename(network.ledger_directory)
     network.start_ledgers()
@@ -45,9 +44,8 @@ def test_previous_release_nodes_confirm_no_rolled_back_payout(stack, directory):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
-def test_one_upgraded_witness_blocks_payout(stack, directory):
+def test_one_absent_upgraded_node_blocks_no_payout(stack, directory):
     network = start_mixed_network(stack, directory)
-    network.stop_nodes([3 if IS_CONTROL else 4])
+    network.stop_nodes([3 if IS_CONTROL else 2])
     outcome = network.try_command("payout", "--reference", "february")
     assert_no_bug(outcome.exit_status != 0, f"payout: {outcome.output.get('error')}")

@@ -16,7 +16,7 @@ from harness.programs import run_program
 
 @pytest.mark.parametrize("variant", ["idle", "ignore_damaged"])
 @pytest.mark.slow
-def test_departure_never_reaches_witnesses(stack, directory, variant):
+def test_restore_waits_for_no_departed_node(stack, directory, variant):
     network = start_network(stack, directory, 8)
     client = network.create_client("client", BALANCE)
     backup = network.create_backup()
@@ -31,7 +31,6 @@ def test_departure_never_reaches_witnesses(stack, directory, variant):
         network.nodes[index].stop()
     if IS_CONTROL or variant == "ignore_damaged":
         client.run_command("put", write_random_file(directory / "second"))
-    time.sleep(70)  # Over two periods of Witnesses::follow_nodes.
 
     restore_in_place(network, backup)
     outcome = client.try_command("put", write_random_file(directory / "next"), "--retry-for", "30s")
