@@ -10,6 +10,7 @@
 #include "ledger/accounting/sanctions.hpp"
 #include "ledger/accounting/status.hpp"
 #include "ledger/chunk_health.hpp"
+#include "ledger/replica_admin_service.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -128,7 +129,7 @@ Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_books(
     const wire::CheckBooksRequest& /*request*/, IncomingRequest& /*incoming*/) {
-  return context_.transactions.scan(accounting::check_books);
+  return context_.log.get_queue().scan(accounting::check_books);
 }
 
 Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
@@ -142,6 +143,7 @@ Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
   CO_ASSIGN_OR_RETURN(
       *response.mutable_books(),
       co_await context_.read_books(accounting::get_status, context_.get_unix_seconds()));
+  *response.mutable_log() = get_log_status(context_.log.get_writer());
   co_return response;
 }
 

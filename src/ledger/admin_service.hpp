@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/semaphore.hpp"
 #include "ledger/census.hpp"
 #include "ledger/last_copy_check.hpp"
 #include "ledger/payment_recovery.hpp"

@@ -103,7 +103,7 @@ Task<Result<>> Auditor::audit_payment(accounting::StoredPayment payment) {
   report.price = payment.price;
   report.unix_time_s = context_.get_unix_seconds();
   report.repeat_unix_time_s = report.unix_time_s + compute_repeat_delay(0s) / 1s;
-  CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_audit, report));
+  CO_RETURN_IF_ERROR(co_await context_.write_expiring(accounting::record_audit, report));
   for (const NodeId& id : report.passed_nodes) {
     if (!sanctions.has_open_suspension(id)) continue;
     CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::review_suspension, id));

@@ -64,7 +64,7 @@ Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
   bool has_lease = true;
   if (request.lease_id() != 0) {
     CO_ASSIGN_OR_RETURN(has_lease,
-                        co_await context_.write_books(
+                        co_await context_.write_unlogged(
                             accounting::update_catalog_lease, incoming.peer_key, request.lease_id(),
                             request.releases_lease(), context_.get_unix_seconds()));
   }
@@ -88,8 +88,7 @@ Task<Result<wire::RotateKeyResponse>> CatalogService::rotate_key(
   CO_ASSIGN_OR_RETURN(const OwnedRecord record,
                       co_await context_.write_books(
                           accounting::rotate_catalog_key, incoming.peer_key, AccountId{account},
-                          new_key, request.catalog_value(), context_.get_parameters().price_floor,
-                          context_.get_unix_seconds()));
+                          new_key, request.catalog_value(), context_.get_parameters().price_floor));
   wire::RotateKeyResponse response;
   *response.mutable_proof() = sign_proof(context_, record);
   co_return response;

@@ -4,7 +4,6 @@
 
 #include "core/async.hpp"
 #include "core/utf8.hpp"
-#include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/chunk_health.hpp"
@@ -58,7 +57,7 @@ void summarize_bands(const NodeSnapshot& snapshot, Answers& answers) {
 }
 
 Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network_files,
-                            Witnesses& witnesses, RecordPtr listed, Answers& answers) {
+                            RecordPtr listed, Answers& answers) {
   const Destination destination = get_destination(*listed);
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context.transport, destination,
                                                           wire::GetUsageRequest(), kCallOptions));
@@ -67,8 +66,6 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
                           co_await network_files.exchange_with_node(destination);
   const auto repair = co_await call_rpc(context.transport, destination,
                                         wire::GetRepairStatusRequest(), kCallOptions);
-  // A node that cannot store a checkpoint is reachable all the same.
-  std::ignore = co_await witnesses.exchange_checkpoint(listed);
   const auto own_record = context.records.verify_record(usage.record());
   // Only the node's siblings can verify its failure domain.
   const bool is_usable = own_record && (*own_record)->id == listed->id &&
@@ -124,11 +121,10 @@ Task<Result<>> wait_for_tasks(TaskScope& scope) {
 }  // namespace
 
 Census::Census(const Context& context, NodeRegistry& registry, NetworkFileExchange& network_files,
-               Witnesses& witnesses, PeerCacheWriter write_peer_cache)
+               PeerCacheWriter write_peer_cache)
     : context_(context),
       registry_(registry),
       network_files_(network_files),
-      witnesses_(witnesses),
       write_peer_cache_(std::move(write_peer_cache)),
       runs_(context.loop),
       probe_writes_(context.loop) {}
@@ -155,8 +151,8 @@ void Census::record_probe(const NodeId& id, bool has_answered) {
 
 Task<> Census::save_probe(NodeId id, bool has_answered) {
   // After a failed write, the next run records the node's state.
-  std::ignore = co_await context_.write_books(accounting::record_probe, id, has_answered,
-                                              context_.get_unix_seconds());
+  std::ignore = co_await context_.write_unlogged(accounting::record_probe, id, has_answered,
+                                                 context_.get_unix_seconds());
 }
 
 Task<Result<>> Census::load_failure_times() {
@@ -234,7 +230,7 @@ Task<Result<wire::Census>> Census::run_census() {
   CO_ASSIGN_OR_RETURN(const auto departed_ids,
                       co_await context_.read_books(accounting::list_departed_nodes));
   const auto inspect = [&](RecordPtr record) {
-    return inspect_node(context_, network_files_, witnesses_, std::move(record), answers);
+    return inspect_node(context_, network_files_, std::move(record), answers);
   };
   // Lookups omit a node that is leaving, and can fail in an outage. The known nodes do not.
   NodeMap nodes;
@@ -256,7 +252,7 @@ Task<Result<wire::Census>> Census::run_census() {
            (nodes.contains(id) && nodes[id]->sequence >= record->sequence);
   });
   co_await visit_nodes(context_, registry_, sources, kConcurrency, inspect);
-  CO_RETURN_IF_ERROR(co_await context_.write_books(
+  CO_RETURN_IF_ERROR(co_await context_.write_unlogged(
       accounting::record_contacts, std::move(answers.contacts), context_.get_unix_seconds()));
   if (answers.records.empty()) {
     snapshot_ = nullptr;
@@ -281,9 +277,7 @@ Task<Result<>> Census::record_returned_nodes(std::vector<NodeId> departed_ids) {
   for (const NodeId& id : departed_ids) {
     const RecordPtr record = snapshot_->find_record(id);
     if (!record || !record->has_positions()) continue;
-    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_departure, id, false,
-                                                     context_.get_unix_seconds()));
-    CO_RETURN_IF_ERROR(co_await witnesses_.store_checkpoint());
+    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_departure, id, false));
   }
   co_return {};
 }

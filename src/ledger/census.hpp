@@ -3,7 +3,6 @@
 #include "ledger/node_crawl.hpp"
 #include "ledger/node_registry.hpp"
 #include "ledger/node_snapshot.hpp"
-#include "ledger/witnesses.hpp"
 #include "rpc/network_file_exchange.hpp"
 #include "wire/admin.pb.h"
 
@@ -16,7 +15,7 @@ class Census {
   using PeerCacheWriter = std::function<void(std::string)>;
 
   Census(const Context& context, NodeRegistry& registry, NetworkFileExchange& network_files,
-         Witnesses& witnesses, PeerCacheWriter write_peer_cache);
+         PeerCacheWriter write_peer_cache);
 
   // Runs forever, at a rate that falls with the number of nodes and while nothing changes.
   Task<> run_periodically();
@@ -57,7 +56,6 @@ class Census {
   const Context& context_;
   NodeRegistry& registry_;
   NetworkFileExchange& network_files_;
-  Witnesses& witnesses_;
   PeerCacheWriter write_peer_cache_;
   Result<wire::Census> latest_ =
       make_error(ErrorCode::kUnavailable, "the first count of the nodes is still running");

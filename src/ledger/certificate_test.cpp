@@ -24,10 +24,7 @@ class CertificateTest : public NetworkTest {
     return PublicKey::from_bytes(get_earnings(hosts.back()).payout_account()).value();
   }
 
-  void restore_backup() {
-    database = backup;
-    start_ledger();
-  }
+  void restore_backup() { serve_without_log(backup); }
 
   std::shared_ptr<Database> backup;
 };
@@ -49,7 +46,6 @@ TEST_F(CertificateTest, NodeThatWasOffDuringChangeAndRestoreReturnsItsAccount) {
   ledger.reset();
   for (sim::NodeHost& host : hosts) {
     host.kill_node();
-    host.host.disk.content.values.erase("changes");
     if (&host != &hosts.back()) host.start_node();
   }
   restore_backup();

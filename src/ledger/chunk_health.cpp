@@ -91,7 +91,7 @@ Task<Result<size_t>> confirm_stored_payments(const Context& context, SnapshotPtr
       if (batch.size() < (index + 1 < page.size() ? kConfirmationBatchSize : 1)) continue;
       confirmed_count += batch.size();
       CO_RETURN_IF_ERROR(
-          co_await context.write_books(accounting::confirm_payments, std::exchange(batch, {})));
+          co_await context.write_expiring(accounting::confirm_payments, std::exchange(batch, {})));
     }
     if (page.size() < kConfirmationPageSize) co_return confirmed_count;
     cursor = page.back();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dht/group_finder.hpp"
-#include "ledger/sql/transaction_queue.hpp"
+#include "ledger/replicated_database.hpp"
 #include "rpc/network_context.hpp"
 
 namespace larkspur::ledger {
@@ -9,20 +9,33 @@ namespace larkspur::ledger {
 // What the parts of a ledger process share.
 struct Context : NetworkContext {
   KeyPair key_pair;
-  sql::TransactionQueue& transactions;
+  ReplicatedDatabase& log;
   GroupFinder& finder;
 
   int64_t get_unix_seconds() const { return to_unix_seconds(loop.get_unix_time()); }
 
-  // Both call function(connection, arguments...) in a transaction. They copy the arguments, so none
-  // may be a view. The ledger signs only what write_books has returned, which no failover loses.
+  // These call function(connection, arguments...) in a transaction. They copy the arguments, so
+  // none may be a view. The ledger signs only what a logged write has returned, which is never
+  // lost.
   template <typename Function, typename... Arguments>
   auto read_books(Function function, Arguments... arguments) const {
-    return transactions.read(bind_arguments(function, std::move(arguments)...));
+    return log.get_queue().read(bind_arguments(function, std::move(arguments)...));
   }
   template <typename Function, typename... Arguments>
   auto write_books(Function function, Arguments... arguments) const {
-    return transactions.write(bind_arguments(function, std::move(arguments)...));
+    return log.write(ledger_log::EntryKind::kPermanent,
+                     bind_arguments(function, std::move(arguments)...));
+  }
+  // For payments and audits, which are too many to stay in the log for ever.
+  template <typename Function, typename... Arguments>
+  auto write_expiring(Function function, Arguments... arguments) const {
+    return log.write(ledger_log::EntryKind::kExpiring,
+                     bind_arguments(function, std::move(arguments)...));
+  }
+  // For the tables and columns that are not logged. It needs no majority.
+  template <typename Function, typename... Arguments>
+  auto write_unlogged(Function function, Arguments... arguments) const {
+    return log.get_queue().write(bind_arguments(function, std::move(arguments)...));
   }
 
  private:

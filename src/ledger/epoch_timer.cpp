@@ -10,7 +10,7 @@ constexpr Duration kRetryDelay = 5s;
 constexpr Duration kMaxSleepDuration = 10min;
 
 // Returns the time until the next call.
-Task<Result<Duration>> advance_epoch(const Context& context, Witnesses& witnesses) {
+Task<Result<Duration>> advance_epoch(const Context& context, WitnessImport& witnesses) {
   const Duration duration = context.get_parameters().epoch_duration;
   CO_ASSIGN_OR_RETURN(const int64_t start_time,
                       co_await context.read_books(accounting::get_epoch_start_time));
@@ -22,7 +22,7 @@ Task<Result<Duration>> advance_epoch(const Context& context, Witnesses& witnesse
   const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
   if (remaining > 0s) co_return std::min(remaining, kMaxSleepDuration);
   // Old books must be recognized before they get new earnings, which no earlier payout covers.
-  CO_RETURN_IF_ERROR(co_await witnesses.check_confirmed());
+  CO_RETURN_IF_ERROR(co_await witnesses.wait_until_imported(kRetryDelay));
   CO_RETURN_IF_ERROR(co_await context.write_books(accounting::close_epoch_if_due, duration,
                                                   context.get_unix_seconds()));
   // A process whose clock is ahead of another one's would otherwise find every epoch due at once.
@@ -31,7 +31,7 @@ Task<Result<Duration>> advance_epoch(const Context& context, Witnesses& witnesse
 
 }  // namespace
 
-Task<> run_epochs(const Context& context, Witnesses& witnesses) {
+Task<> run_epochs(const Context& context, WitnessImport& witnesses) {
   while (true) {
     const auto delay = co_await advance_epoch(context, witnesses);
     co_await sleep_for(context.loop, delay.value_or(kRetryDelay));

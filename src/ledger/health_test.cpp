@@ -141,7 +141,6 @@ TEST_F(HealthTest, BusyNodeFailsAudits) {
 }
 
 TEST_F(HealthTest, IndexOfSuspendedNodeOrFailedDiskIsNoCopy) {
-  change_books(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
   hosts[2].host.disk.is_failing = true;
   upload_file("later", kChunkCount);
   const auto has_all_chunks = [](const auto& host) {
@@ -149,6 +148,8 @@ TEST_F(HealthTest, IndexOfSuspendedNodeOrFailedDiskIsNoCopy) {
   };
   ASSERT_TRUE(
       world.run_until([&] { return std::ranges::count_if(hosts, has_all_chunks) == 6; }, 30s, 1s));
+  change_books(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
+  world.run_for(6s);
   EXPECT_THAT(get_status().census().copy_histogram(),
               ElementsAre(0, 0, 0, 0, 0, 2 * kChunkCount, 0, 0));
 }

@@ -3,17 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/account_service.hpp"
-#include "ledger/accounting/commit_number.hpp"
+#include "ledger/accounting/schema.hpp"
 #include "ledger/admin_service.hpp"
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/catalog_service.hpp"
-#include "ledger/catch_up_gate.hpp"
 #include "ledger/epoch_timer.hpp"
 #include "ledger/liveness_service.hpp"
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
+#include "ledger/replica_admin_service.hpp"
 #include "ledger/request_admission.hpp"
+#include "ledger/request_gate.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/peer_transport.hpp"
 
@@ -57,23 +58,31 @@ Result<> upgrade_books(Database& database) {
                                   sql::kScanTimeout);
 }
 
+std::vector<HostPort> list_seed_hosts(const NetworkConfig& network,
+                                      const std::vector<HostPort>& initial_replicas) {
+  return initial_replicas.empty() ? network.bootstrap_endpoints : initial_replicas;
+}
+
 struct Ledger::Components final : RequestHandler {
   Components(NetworkContext network, const KeyPair& key_pair, std::shared_ptr<Database> database,
              const LedgerOptions& options)
       : administrator_key(options.administrator_key),
-        transactions(network.loop, std::move(database), accounting::assign_commit_number),
         transport(network, key_pair),
         finder(transport.make_context()),
-        context{transport.make_context(), key_pair, transactions, finder},
+        log(transport.make_context(), key_pair.seed, std::move(database),
+            {.list_seed_hosts = std::bind_front(list_seed_hosts, std::cref(network.network),
+                                                options.initial_replicas),
+             .locate_node = std::bind_front(&Components::locate_node, this)}),
+        context{transport.make_context(), key_pair, log, finder},
         network_files(context, options.on_network_update),
-        census(context, registry, network_files, witnesses, options.write_peer_cache),
+        census(context, registry, network_files, options.write_peer_cache),
         auditor(context, options, registry, beacons, census),
         background(network.loop) {
     transport.list_known_records = [this] { return finder.sample_cached(); };
     if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
       spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
     }
-    background.spawn(witnesses.follow_nodes());
+    background.spawn(witnesses.import_witnesses());
     background.spawn(recovery.follow_books());
     background.spawn(publisher.follow_books());
     background.spawn(census.run_periodically());
@@ -94,20 +103,27 @@ struct Ledger::Components final : RequestHandler {
     return admission.handle_request(request);
   }
 
+  std::optional<Destination> locate_node(const PublicKey& key) const {
+    for (const RecordPtr& record : census.list_known_nodes()) {
+      if (record->key == key) return get_destination(*record);
+    }
+    return std::nullopt;
+  }
+
   std::optional<PublicKey> administrator_key;
-  sql::TransactionQueue transactions;
   PeerTransport transport;
   GroupFinder finder;
+  ledger::ReplicatedDatabase log;
   ledger::Context context;
   RpcServer server;
 
   ledger::NodeRegistry registry{context, server};
   ledger::BeaconService beacons{context, server};
   NetworkFileExchange network_files;
-  ledger::Witnesses witnesses{context, network_files};
   ledger::Census census;
+  ledger::WitnessImport witnesses{context, census};
   ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files};
-  ledger::CatchUpGate gate{context, witnesses, recovery, server};
+  ledger::RequestGate gate{context, witnesses, recovery, server};
   ledger::RequestAdmission admission{context, gate};
   ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
   ledger::LivenessService liveness{context, server, registry, census};
@@ -115,6 +131,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::CatalogService catalogs{context, server};
   ledger::PaymentService payments{context, server, registry, beacons, census};
   ledger::AdminService administration{context, server, registry, census, recovery};
+  ledger::ReplicaAdminService replicas{context, server};
   ledger::Auditor auditor;
   TaskScope background;
 };

@@ -35,7 +35,14 @@ struct LedgerOptions {
   // Some nodes' records, with which a restarted ledger needs no bootstrap node.
   std::string peer_cache{};
   std::function<void(std::string)> write_peer_cache{};  // Runs on a blocking thread.
+  // Replaces the bootstrap nodes in list_seed_hosts.
+  std::vector<HostPort> initial_replicas{};
 };
+
+// Returns the nodes that a ledger asks for its log. If none has one, they become the first
+// replicas.
+std::vector<HostPort> list_seed_hosts(const NetworkConfig& network,
+                                      const std::vector<HostPort>& initial_replicas);
 
 // One ledger process. All durable state is in `database`, which several instances may share and
 // which a restarted instance is given again. It serves the requests of `context.transport`, whose

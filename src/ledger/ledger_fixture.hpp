@@ -11,7 +11,7 @@
 #include "rpc/admin_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
 #include "testing/cluster/test_accounting.hpp"
-#include "testing/world/world.hpp"
+#include "testing/world/log_replicas.hpp"
 
 namespace larkspur::ledger {
 
@@ -42,13 +42,26 @@ inline std::shared_ptr<Database> snapshot_database(Database& source) {
   return copy_database(source, accounting::copy_tables);
 }
 
-// A ledger with five registered nodes that do not run: the tests sign their quotes. Every test ends
-// with balanced books.
+// Replaces the content of `database`, as a failover to a lagging standby does.
+inline void overwrite_database(Database& database, Database& snapshot) {
+  const auto overwrite = [&](sql::Connection& destination) -> Result<> {
+    RETURN_IF_ERROR(destination.execute("UPDATE books SET format_version = $1",
+                                        {accounting::kIncompleteCopyVersion}));
+    return snapshot.run_transaction(sql::Access::kRead, [&](sql::Connection& source) {
+      return accounting::copy_tables(source, destination);
+    });
+  };
+  EXPECT_THAT(database.run_transaction(sql::Access::kWrite, overwrite), succeeds());
+}
+
+// A ledger with log replicas, and five registered nodes that do not run: the tests sign their
+// quotes. Every test ends with balanced books.
 class LedgerTest : public testing::Test {
  protected:
   static constexpr int64_t kBalance = 1'000'000;
 
-  explicit LedgerTest(const sim::WorldOptions& options = {}) : world(options) {
+  explicit LedgerTest(const sim::WorldOptions& options = {}, size_t replica_count = 3)
+      : world(options), replicas(world, replica_count) {
     world.get_config().ledger_endpoints = {sim::get_host_port(ledger_host)};
     world.get_config().bootstrap_endpoints = {sim::get_host_port(world.add_host())};
     start_ledger();
@@ -84,10 +97,44 @@ class LedgerTest : public testing::Test {
     EXPECT_THAT(database->run_transaction(sql::Access::kWrite, body), succeeds());
   }
 
-  // Serves a restored `backup` although no node runs.
-  void serve_without_nodes(std::shared_ptr<Database> backup) {
-    database = std::move(backup);
+  int64_t query_integer(std::string_view query) {
+    Result<int64_t> value = 0;
+    change_books(
+        [&](sql::Connection& connection) { return value = connection.query_integer(query); });
+    return value.value_or(-1);
+  }
+
+  // An isolated ledger reaches no node and no replica.
+  void set_ledger_isolated(bool is_isolated) {
+    world.get_network().set_partition(
+        [&, is_isolated](const sim::Host& source, const sim::Host& target) {
+          return is_isolated && &source == &ledger_host && &target != &caller_host;
+        });
+  }
+
+  void serve_database(std::shared_ptr<Database> copy) {
+    database = std::move(copy);
     start_ledger();
+  }
+
+  // Stops the ledger, and gives all replicas empty disks.
+  void erase_log() {
+    ledger.reset();
+    for (sim::LogReplica& replica : replicas) {
+      replica.kill_replica();
+      replica.host.disk.content = {};
+      replica.start_replica();
+    }
+  }
+
+  void serve_without_log(std::shared_ptr<Database> backup) {
+    erase_log();
+    serve_database(std::move(backup));
+  }
+
+  // Serves a restored `backup` although the log is lost and no node runs.
+  void serve_without_nodes(std::shared_ptr<Database> backup) {
+    serve_without_log(std::move(backup));
     wire::RecoverPaymentsRequest request;
     request.set_ignores_absent_nodes(true);
     EXPECT_THAT(call(administrator, request, {.timeout = 1h}), succeeds());
@@ -168,6 +215,7 @@ class LedgerTest : public testing::Test {
   }
 
   sim::World world;
+  sim::LogReplicas replicas;
   sim::Host& ledger_host = world.add_host();
   sim::Host& caller_host = world.add_host();
   sim::Process ledger_process{world, ledger_host, world.get_ledger_key_pair().public_key};
@@ -175,7 +223,8 @@ class LedgerTest : public testing::Test {
   PublicKey administrator = world.generate_key_pair().public_key;
   std::shared_ptr<Database> database =
       open_books(sql::create_test_database(), world.get_config().id).value();
-  LedgerOptions ledger_options{.administrator_key = administrator};
+  LedgerOptions ledger_options{.administrator_key = administrator,
+                               .initial_replicas = replicas.get_addresses()};
   std::optional<Ledger> ledger;
   std::vector<NodeIdentity> nodes;
   PublicKey payer;

@@ -11,6 +11,7 @@ using accounting::TransferKind;
 class MigrationTest : public LedgerTest, public testing::WithParamInterface<bool> {
  protected:
   MigrationTest() {
+    erase_log();
     database = *Database::from_url(sql::create_test_database());
     change_books([&](sql::Connection& connection) { return write_version_1(connection); });
     if (GetParam()) database = copy_database(*database);
@@ -73,6 +74,7 @@ TEST_P(MigrationTest, MarksPaymentsUndetermined) {
 INSTANTIATE_TEST_SUITE_P(, MigrationTest, testing::Bool());
 
 TEST_F(LedgerTest, MigratedBooksWaitForTheirNodes) {
+  erase_log();
   database = *Database::from_url(sql::create_test_database());
   change_books(accounting::create_tables, 2);
   change_books(accounting::insert_books_row, world.get_config().id, 2);
@@ -88,6 +90,7 @@ TEST_F(LedgerTest, MigratedBooksWaitForTheirNodes) {
 }
 
 TEST_F(LedgerTest, MigrationFindsSpentEarningsInJournal) {
+  erase_log();
   database = *Database::from_url(sql::create_test_database());
   const std::string name = AccountId{payer}.to_text();
   const std::string other = AccountId{administrator}.to_text();

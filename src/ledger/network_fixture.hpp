@@ -70,14 +70,6 @@ class NetworkTest : public LedgerTest {
     return *std::ranges::find(items, id.to_bytes(), &wire::NodeSummary::node_id);
   }
 
-  // An isolated ledger reaches no node.
-  void set_ledger_isolated(bool is_isolated) {
-    world.get_network().set_partition(
-        [&, is_isolated](const sim::Host& source, const sim::Host& target) {
-          return is_isolated && &source == &ledger_host && &target != &caller_host;
-        });
-  }
-
   // Returns all running nodes, nearest to `address` first.
   std::vector<RecordPtr> rank_hosts(const ChunkAddress& address) {
     std::vector<RecordPtr> records;

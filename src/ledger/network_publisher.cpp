@@ -37,7 +37,8 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
 }  // namespace
 
 NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
-                                   NetworkFileExchange& files, Census& census, Witnesses& witnesses)
+                                   NetworkFileExchange& files, Census& census,
+                                   WitnessImport& witnesses)
     : context_(context), files_(files), census_(census), witnesses_(witnesses) {
   files.serve_requests(server);
   server.add_method(this, &NetworkPublisher::publish_network);
@@ -77,7 +78,12 @@ Task<Result<>> NetworkPublisher::synchronize_with_books() {
   CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.read_books(accounting::find_network_file,
                                                                       network.sequence));
   if (stored.value_or("") == network.signed_json) co_return {};
-  if (stored) co_return files_.adopt_file(*stored);
+  if (stored) {
+    // Only a write confirms that the log has the file.
+    CO_ASSIGN_OR_RETURN(const auto logged, co_await context_.write_books(
+                                               accounting::find_network_file, network.sequence));
+    co_return logged ? files_.adopt_file(*logged) : Result<>();
+  }
   co_return co_await context_.write_books(accounting::store_network_file, network.sequence,
                                           network.signed_json);
 }
@@ -97,7 +103,7 @@ Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkReq
     CO_ASSIGN_OR_RETURN(const bool is_upgrading,
                         co_await context_.read_books(accounting::has_assumed_witnesses));
     if (is_upgrading) co_return {};
-    co_return co_await witnesses_.check_confirmed();
+    co_return co_await witnesses_.wait_until_imported(0s);
   }
   co_return make_error(ErrorCode::kUnavailable,
                        "the restored books may lack a network file, and no node has answered; name "

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/census.hpp"
-#include "ledger/witnesses.hpp"
+#include "ledger/witness_import.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -10,7 +10,7 @@ namespace larkspur::ledger {
 class NetworkPublisher {
  public:
   NetworkPublisher(const Context& context, RpcServer& server, NetworkFileExchange& files,
-                   Census& census, Witnesses& witnesses);
+                   Census& census, WitnessImport& witnesses);
 
   // Runs forever.
   Task<> follow_books();
@@ -29,7 +29,7 @@ class NetworkPublisher {
   const Context& context_;
   NetworkFileExchange& files_;
   Census& census_;
-  Witnesses& witnesses_;
+  WitnessImport& witnesses_;
 };
 
 }  // namespace larkspur::ledger

@@ -36,7 +36,9 @@ TEST_F(NetworkTest, BeaconDropsDensityThatItCannotMeasure) {
   world.run_for(1min);
   EXPECT_GT(get_beacon().position_count(), 0);
   world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
-    return &source == &ledger_host && &target != &caller_host;
+    return &source == &ledger_host && std::ranges::any_of(hosts, [&](const sim::NodeHost& node) {
+      return &node.host == &target;
+    });
   });
   world.run_for(91s);
   EXPECT_EQ(get_beacon().position_count(), 0);
@@ -50,6 +52,7 @@ TEST_F(NetworkTest, RestoreRecoversPaymentsAndRevocations) {
   const auto chunks = upload_file("clip", 600);
   const int64_t balance = get_balance(user.account_key.public_key);
 
+  erase_log();
   database = backup;
   set_ledger_isolated(true);
   start_ledger();
@@ -149,6 +152,7 @@ TEST_F(NetworkTest, InterruptedRecoveryAsksOnlyRemainingNodes) {
   const auto backup = copy_database(*database);
   start_nodes(10);
   upload_file("clip", 50);
+  erase_log();
   database = backup;
   start_ledger();
   const auto recover_without = [&](size_t index) {
@@ -171,6 +175,7 @@ TEST_F(NetworkTest, RecoveryReadsOnlyProofsSinceBackup) {
   const auto backup = copy_database(*database);
   upload_file("new", 10);
   world.run_for(10s);
+  erase_log();
   database = backup;
   start_ledger();
   uint64_t& read_count = hosts.front().host.disk.proof_read_count = 0;
@@ -194,9 +199,10 @@ TEST_F(NetworkTest, CensusCountsAbsentBandsAndMedianCapacity) {
 TEST_F(NetworkTest, AuditsOmitNodesAtImplausibleDistance) {
   start_nodes(8);
   ledger.reset();
-  sql::TransactionQueue transactions(ledger_host.loop, database, {});
+  ReplicatedDatabase log(ledger_process.context, world.get_ledger_key_pair().seed, database,
+                         {[&] { return replicas.get_addresses(); }});
   GroupFinder finder(ledger_process.context);
-  const Context context{ledger_process.context, world.get_ledger_key_pair(), transactions, finder};
+  const Context context{ledger_process.context, world.get_ledger_key_pair(), log, finder};
   wire::Beacon beacon;
   EXPECT_EQ(world.run_task(find_holders(context, {}, beacon, nullptr, {})).value().size(), 7);
   beacon.set_node_count(30'000);
@@ -228,9 +234,10 @@ TEST_F(NetworkTest, HolderWhoseRankSyncingNodesWillTakeIsSubstitute) {
   }
   world.run_for(15s);
   ledger.reset();
-  sql::TransactionQueue transactions(ledger_host.loop, database, {});
+  ReplicatedDatabase log(ledger_process.context, world.get_ledger_key_pair().seed, database,
+                         {[&] { return replicas.get_addresses(); }});
   GroupFinder finder(ledger_process.context);
-  const Context context{ledger_process.context, world.get_ledger_key_pair(), transactions, finder};
+  const Context context{ledger_process.context, world.get_ledger_key_pair(), log, finder};
   const auto holders = world.run_task(find_holders(context, {}, {}, nullptr, {})).value();
   EXPECT_EQ(std::ranges::count(holders, Holder::Role::kMember, &Holder::role), 0);
   EXPECT_THAT(holders, testing::Contains(testing::Field(&Holder::role, Holder::Role::kSubstitute)));

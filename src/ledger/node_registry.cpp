@@ -1,6 +1,5 @@
 #include "ledger/node_registry.hpp"
 
-#include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
@@ -210,8 +209,8 @@ Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
 Task<Result<wire::ReportDepartureResponse>> NodeRegistry::report_departure(
     const wire::ReportDepartureRequest& request, IncomingRequest& incoming) {
   const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
-  CO_RETURN_IF_ERROR(co_await context_.write_books(
-      accounting::record_departure, id, !request.has_returned(), context_.get_unix_seconds()));
+  CO_RETURN_IF_ERROR(
+      co_await context_.write_books(accounting::record_departure, id, !request.has_returned()));
   co_return wire::ReportDepartureResponse();
 }
 

@@ -99,7 +99,7 @@ using accounting::RestoreState;
 using accounting::ScanState;
 
 PaymentRecovery::PaymentRecovery(const Context& context, NodeRegistry& registry,
-                                 const Census& census, Witnesses& witnesses,
+                                 const Census& census, WitnessImport& witnesses,
                                  NetworkFileExchange& network_files)
     : context_(context),
       registry_(registry),
@@ -113,11 +113,12 @@ PaymentRecovery::PaymentRecovery(const Context& context, NodeRegistry& registry,
 
 Task<> PaymentRecovery::follow_books() {
   while (true) {
+    // The writer logs why this fails.
+    std::ignore = co_await context_.log.wait_until_recovered();
     const auto state = co_await context_.read_books(accounting::get_scan_state);
     if (state && state->restore_state == RestoreState::kRestored) {
       std::set<NodeId> listed_ids;
       const Result<> result = co_await catch_up(listed_ids);
-      has_found_no_node_ = !result && listed_ids.empty();
       const std::string previous_failure =
           std::exchange(failure_, result ? "" : result.error().message);
       if (result) {
@@ -137,9 +138,17 @@ Task<> PaymentRecovery::follow_books() {
   }
 }
 
-Task<> PaymentRecovery::wait_for_attempt(Duration timeout) {
+Task<Result<>> PaymentRecovery::wait_for_payments(Duration timeout) {
+  CO_ASSIGN_OR_RETURN(auto state, co_await context_.read_books(accounting::get_restore_state));
+  if (state != RestoreState::kRestored) co_return {};
   attempt_requested_.notify_all();
   co_await attempt_ended_.wait_for(timeout);
+  CO_ASSIGN_OR_RETURN(state, co_await context_.read_books(accounting::get_restore_state));
+  if (state != RestoreState::kRestored) co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the ledger's books are a backup or an old copy, and are still catching up "
+                       "from the nodes{}{}",
+                       failure_.empty() ? "" : ": ", failure_);
 }
 
 Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
@@ -169,16 +178,8 @@ Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
     CO_RETURN_IF_ERROR(co_await context_.write_books(
         accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
   }
-  if (ignores_absent_nodes && !co_await witnesses_.check_quorum()) {
-    CO_RETURN_IF_ERROR(
-        co_await context_.write_books(accounting::replace_witnesses, accounting::WitnessMap()));
-  }
-  if (ignores_absent_nodes && !co_await witnesses_.check_confirmed()) {
-    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::set_has_witnesses, false));
-  }
   CO_RETURN_IF_ERROR(co_await context_.write_books(
       accounting::replace_scan_state, NodeScanState::kScanned, NodeScanState::kReported));
-  witnesses_.reset_exclusion();
   totals_.set_scanned_node_count(node_count - failed_count);
   totals_.set_failed_node_count(failed_count);
   co_return std::exchange(totals_, {});
@@ -191,7 +192,9 @@ Task<Result<>> PaymentRecovery::find_nodes(NodeMap& nodes) {
 
 Task<Result<>> PaymentRecovery::catch_up(std::set<NodeId>& listed_ids) {
   // A checkpoint that is found during the scan would restart it.
-  CO_RETURN_IF_ERROR(co_await witnesses_.compare_books());
+  CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kPollInterval));
+  // The log may have all that the database lacks.
+  CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
   NodeMap nodes;
   const Result<> search = co_await find_nodes(nodes);
   for (const auto& [id, record] : nodes) listed_ids.insert(id);
@@ -280,9 +283,8 @@ Task<Result<>> PaymentRecovery::scan_node(RecordPtr node, ScanState state) {
   }
   CO_RETURN_IF_ERROR(co_await registry_.adopt_revocations(node));
   CO_RETURN_IF_ERROR(co_await registry_.exchange_certificate(node));
-  // A node that cannot write has still listed its proofs, and each census repeats both exchanges.
+  // A node that cannot write has still listed its proofs, and each census repeats the exchange.
   std::ignore = co_await network_files_.exchange_with_node(get_destination(*node));
-  std::ignore = co_await witnesses_.exchange_checkpoint(node);
   co_return co_await context_.write_books(accounting::mark_node_reconciled, node->id,
                                           state.restore_count);
 }

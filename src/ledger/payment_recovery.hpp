@@ -2,7 +2,7 @@
 
 #include "ledger/accounting/node_scan.hpp"
 #include "ledger/census.hpp"
-#include "ledger/witnesses.hpp"
+#include "ledger/witness_import.hpp"
 
 namespace larkspur::ledger {
 
@@ -11,17 +11,15 @@ namespace larkspur::ledger {
 class PaymentRecovery {
  public:
   PaymentRecovery(const Context& context, NodeRegistry& registry, const Census& census,
-                  Witnesses& witnesses, NetworkFileExchange& network_files);
+                  WitnessImport& witnesses, NetworkFileExchange& network_files);
 
   // Runs forever. After the first scan it scans each absent node when it returns, and for some days
   // all nodes again, since an upload may still send chunks that it has prepaid.
   Task<> follow_books();
 
-  // Returns when the next attempt at the first scan has ended, or after `timeout`.
-  Task<> wait_for_attempt(Duration timeout);
-  bool has_found_no_node() const { return has_found_no_node_; }
-  // Returns a suffix for an error message, which is empty unless the last attempt has failed.
-  std::string describe_failure() const { return failure_.empty() ? "" : ": " + failure_; }
+  // Fails with kUnavailable if the database lacks payments, unless the next attempt at the first
+  // scan recovers them within `timeout`.
+  Task<Result<>> wait_for_payments(Duration timeout);
 
   // Scans the nodes that were not scanned since the last successful call, on any books. Reports
   // all that this process has recovered since then.
@@ -41,11 +39,10 @@ class PaymentRecovery {
   const Context& context_;
   NodeRegistry& registry_;
   const Census& census_;
-  Witnesses& witnesses_;
+  WitnessImport& witnesses_;
   NetworkFileExchange& network_files_;
   wire::RecoverPaymentsResponse totals_;
   std::string failure_;
-  bool has_found_no_node_ = false;  // In the last attempt.
   // With the restore_count of each scan, since it does not count for a later restore.
   std::set<std::pair<NodeId, int64_t>> running_ids_;
   std::weak_ptr<const NodeSnapshot> scanned_snapshot_;

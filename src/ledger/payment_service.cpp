@@ -4,7 +4,6 @@
 
 #include "core/async.hpp"
 #include "ledger/accounting/account_keys.hpp"
-#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/proof_codec.hpp"
 #include "rpc/inspection_rpc.hpp"
@@ -74,7 +73,7 @@ Task<Result<>> confirm_saved_chunks(const Context& context, AccountId payer,
       const auto payments,
       co_await context.read_books(accounting::find_unconfirmed_payments, payer, addresses));
   if (payments.empty()) co_return {};
-  co_return co_await context.write_books(accounting::confirm_payments, payments);
+  co_return co_await context.write_expiring(accounting::confirm_payments, payments);
 }
 
 Task<> fetch_price(const Context& context, RecordPtr member, std::map<NodeId, Amount>& prices) {
@@ -141,7 +140,8 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
     if (prices[index]) batch.orders[index].price = *prices[index];
   }
   batch.unix_time_s = context_.get_unix_seconds();
-  CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_books(accounting::charge_batch, batch));
+  CO_ASSIGN_OR_RETURN(auto outcome,
+                      co_await context_.write_expiring(accounting::charge_batch, batch));
 
   co_return co_await run_offloaded(
       context_.loop, WorkKind::kCompute,
@@ -169,8 +169,7 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(std::vector<
   // A process that has no census yet knows no group, although the network has nodes.
   bool lacks_groups = false;
   if (!input->snapshot) {
-    CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
-    lacks_groups = !ids.empty();
+    CO_ASSIGN_OR_RETURN(lacks_groups, co_await context_.read_books(accounting::has_seen_node));
   }
   std::vector<Task<Result<>>> lookups;
   for (size_t index = 0; index < prices.size(); ++index) {

@@ -1,8 +1,6 @@
 #include "ledger/accounting/audits.hpp"
-#include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -48,8 +46,10 @@ class PayoutTest : public LedgerTest {
     return exported;
   }
 
-  Result<wire::TransferResponse> transfer_to_payer(int64_t amount, const std::string& reference) {
+  Result<wire::TransferResponse> transfer_to_payer(int64_t amount, const std::string& reference,
+                                                   bool is_repeated = false) {
     wire::TransferRequest request;
+    request.set_is_repeated(is_repeated);
     request.set_source_account(AccountId{get_account(0)}.to_text());
     request.set_destination_account(AccountId{payer}.to_text());
     request.set_amount(amount);
@@ -68,8 +68,6 @@ class PayoutTest : public LedgerTest {
   // Node 0 has earned 1,000 units before the backup, and has paid 300 since.
   void restore_without_change_log() {
     run_epoch({100});
-    change_books(accounting::replace_witnesses,
-                 accounting::WitnessMap{{nodes[1].id, accounting::WitnessState::kAssumed}});
     serve_without_nodes(copy_database(*database));
     const std::vector<accounting::Payment> payments = {
         {ChunkAddress(), {300}, {get_account(0)}, 1}};
@@ -174,11 +172,15 @@ TEST_F(PayoutTest, RefusesFormulaAsReferenceAndBooksThatWereRolledBack) {
   EXPECT_THAT(record_payout("second", 1), fails_with(ErrorCode::kCorruptData));
 }
 
-TEST_F(PayoutTest, LossOfConfirmedCommitFreezesPayouts) {
-  change_books(&sql::Connection::execute, "UPDATE books SET commit_count = commit_count - 1",
-               sql::Row());
-  EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kPermissionDenied));
-  EXPECT_THAT(deposit(payer, 5, "deposit"), succeeds());
+TEST_F(PayoutTest, LossOfConfirmedCommitDoesNotRepeatPayout) {
+  run_epoch({100});
+  const auto snapshot = snapshot_database(*database);
+  ASSERT_EQ(export_payout("first").payout().total_amount(), 1000);
+  overwrite_database(*database, *snapshot);
+  EXPECT_THAT(record_payout("second"), fails_with(ErrorCode::kUnavailable));
+  world.run_for(2s);
+  EXPECT_EQ(export_payout("second").items_size(), 0);
+  EXPECT_EQ(get_totals().payouts(), 1000);
 }
 
 TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerBooks) {
@@ -194,8 +196,7 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
   const auto second = export_payout("second");
   const std::string totals = get_totals().SerializeAsString();
 
-  database = backup;
-  start_ledger();
+  serve_without_log(backup);
   const auto is_frozen = fails_with(ErrorCode::kPermissionDenied);
   EXPECT_THAT(record_payout("first"), is_frozen);
   EXPECT_THAT(finish_restore(""), is_frozen);
@@ -216,8 +217,7 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
 }
 
 TEST_F(PayoutTest, RestoredBooksPreviewNoPayout) {
-  database = copy_database(*database);
-  start_ledger();
+  serve_without_log(copy_database(*database));
   EXPECT_THAT(call(administrator, wire::PreviewPayoutRequest()),
               fails_with(ErrorCode::kPermissionDenied));
 }
@@ -324,8 +324,13 @@ TEST_F(PayoutTest, NewDepositDoesNotCoverPaymentThatIsRecoveredAfterIt) {
 
 TEST_F(PayoutTest, RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog) {
   restore_without_change_log();
-  ASSERT_THAT(transfer_to_payer(800, "repeated"), succeeds());
-  ASSERT_THAT(deposit(get_account(0), 9000, "repeated"), succeeds());
+  ASSERT_THAT(transfer_to_payer(800, "repeated", true), succeeds());
+  wire::DepositRequest request;
+  request.set_account(AccountId{get_account(0)}.to_text());
+  request.set_amount(9000);
+  request.set_reference("repeated");
+  request.set_is_repeated(true);
+  ASSERT_THAT(call(administrator, request), succeeds());
   ASSERT_THAT(finish_restore(""), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 200);
 }
@@ -333,14 +338,14 @@ TEST_F(PayoutTest, RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog) {
 TEST_F(PayoutTest, NewTransferWithoutChangeLogDoesNotOverdraw) {
   restore_without_change_log();
   ASSERT_EQ(get_balance(get_account(0)), 700);
-  EXPECT_KNOWN_BUG(!transfer_to_payer(800, "new"));
+  EXPECT_THAT(transfer_to_payer(800, "new"), fails_with(ErrorCode::kInsufficientFunds));
 }
 
 TEST_F(PayoutTest, NewDepositWithoutChangeLogIsNotPaidOut) {
   restore_without_change_log();
   ASSERT_THAT(deposit(get_account(0), 9000, "new"), succeeds());
   ASSERT_THAT(finish_restore(""), succeeds());
-  EXPECT_KNOWN_BUG(export_payout("first").payout().total_amount() == 700);
+  EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
 }
 
 TEST_F(PayoutTest, RowThatReplacesManualDepositKeepsEarningsPayable) {

@@ -52,7 +52,7 @@ RequestAdmission::SlotPool* RequestAdmission::select_pool(const PublicKey& key,
 
 Task<> RequestAdmission::load_known_keys() {
   // After a failure, which the queue logs, the earlier keys stay in use.
-  if (auto keys = co_await context_.transactions.scan(list_known_keys))
+  if (auto keys = co_await context_.log.get_queue().scan(list_known_keys))
     known_keys_ = *std::move(keys);
   co_await sleep_for(context_.loop, kKeyLoadInterval);
 }

@@ -8,7 +8,6 @@ namespace {
 
 // Invitations wait for the first search, when the seeds may not exist yet.
 constexpr Duration kFirstSeedTimeout = 3s;
-constexpr size_t kMaxFirstSetSize = 5;
 // The replicas that a forced set leaves behind may have promised terms that it has not seen.
 constexpr Term kForcedTermStep = 1000;
 
@@ -195,9 +194,7 @@ Task<std::vector<Result<Replica>>> Elector::identify_seeds() {
 Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
   set_state(WriterState::kNoReplicaSet);
   if (poll.seeds.empty()) co_return make_error(ErrorCode::kUnavailable, "no log replica is named");
-  // An even number tolerates no more failures than the odd one below it.
-  const auto round_down_to_odd = [](size_t count) { return (count - 1) | 1; };
-  poll.seeds.resize(round_down_to_odd(std::min(poll.seeds.size(), kMaxFirstSetSize)));
+  poll.seeds.resize(get_first_set_size(poll.seeds.size()));
   ReplicaSet replicas;
   for (const Result<Replica>& seed : poll.seeds) {
     if (!seed) {
@@ -207,7 +204,7 @@ Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
     }
     insert_replica(replicas, *seed);
   }
-  replicas.resize(round_down_to_odd(replicas.size()));
+  replicas.resize(get_first_set_size(replicas.size()));
   co_return co_await install_set(std::move(poll), 1,
                                  {.replicas = std::move(replicas), .is_first_term = true});
 }

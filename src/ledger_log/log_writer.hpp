@@ -10,6 +10,12 @@
 
 namespace larkspur::ledger_log {
 
+// An even number tolerates no more failures than the odd one below it. `seed_count` is at least 1.
+inline size_t get_first_set_size(size_t seed_count) {
+  constexpr size_t kMaxFirstSetSize = 5;
+  return (std::min(seed_count, kMaxFirstSetSize) - 1) | 1;
+}
+
 struct WriterOptions {
   // Returns the bootstrap nodes, or the hosts that the administrator has named instead. They are
   // asked for a log if the outbox names no set or an unreachable one. If there is no log, the first

@@ -33,5 +33,7 @@ LARKSPUR_DEFINE_RPC(SetPayoutAccount, 99);
 LARKSPUR_DEFINE_RPC(PreviewPayout, 100);
 LARKSPUR_DEFINE_RPC(ListAtRisk, 101);
 LARKSPUR_DEFINE_RPC(PublishNetwork, 102);
+LARKSPUR_DEFINE_RPC(ListReplicas, 103);
+LARKSPUR_DEFINE_RPC(ChangeReplicas, 104);
 
 }  // namespace larkspur

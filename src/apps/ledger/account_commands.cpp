@@ -25,6 +25,7 @@ struct TransferOptions {
   std::string destination_account;
   std::string amount;
   std::string reference;
+  bool is_repeated = false;
 };
 
 struct ListOptions {
@@ -57,6 +58,7 @@ Result<CommandOutput> run_transfer(const AdminOptions& admin, const TransferOpti
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   ASSIGN_OR_RETURN(const Amount amount, parse_amount(options.amount, client->get_currency()));
   wire::TransferRequest request;
+  request.set_is_repeated(options.is_repeated);
   request.set_source_account(options.source_account);
   request.set_destination_account(options.destination_account);
   request.set_amount(amount.value);
@@ -102,6 +104,7 @@ void add_transfer_command(CommandLine& command_line) {
   add_account_argument(command, "TO", options.destination_account)->required();
   add_amount_argument(command, options.amount)->required();
   add_reference_option(command, options.reference)->required();
+  add_repeated_flag(command, options.is_repeated);
 }
 
 }  // namespace

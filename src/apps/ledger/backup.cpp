@@ -28,15 +28,21 @@ Result<std::shared_ptr<Database>> open_existing_books(const LedgerDirectory& dir
   return open_books(url, network.id, mode);
 }
 
-Result<> copy_database(Database& source, const std::string& destination_url) {
+// Returns the state of the copy.
+Result<accounting::RestoreState> copy_database(Database& source,
+                                               const std::string& destination_url) {
   ASSIGN_OR_RETURN(const auto destination, Database::from_url(destination_url));
+  accounting::RestoreState state{};
   const auto copy_from = [&](sql::Connection& reader) {
-    return destination->run_transaction(
-        sql::Access::kWrite,
-        [&](sql::Connection& writer) { return accounting::copy_books(reader, writer); },
-        sql::kScanTimeout);
+    const auto copy_to = [&](sql::Connection& writer) -> Result<> {
+      RETURN_IF_ERROR(accounting::copy_books(reader, writer));
+      ASSIGN_OR_RETURN(state, accounting::get_restore_state(writer));
+      return {};
+    };
+    return destination->run_transaction(sql::Access::kWrite, copy_to, sql::kScanTimeout);
   };
-  return source.run_transaction(sql::Access::kRead, copy_from, sql::kScanTimeout);
+  RETURN_IF_ERROR(source.run_transaction(sql::Access::kRead, copy_from, sql::kScanTimeout));
+  return state;
 }
 
 Result<File> lock_directory(const fs::path& path) {
@@ -59,7 +65,7 @@ void remove_partial_backups(const fs::path& parent) {
 }
 
 // A scan cannot be cancelled, so a signal removes `partial_path` and ends the process.
-Task<Result<>> exit_on_stop_signal(AsioLoop& loop, fs::path partial_path) {
+Task<Result<accounting::RestoreState>> exit_on_stop_signal(AsioLoop& loop, fs::path partial_path) {
   const int signal_number = co_await loop.wait_for_stop_signal();
   std::error_code ignored;
   fs::remove_all(partial_path, ignored);
@@ -102,16 +108,17 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   return rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo);
 }
 
-Result<> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
-                        const std::string& database_url) {
+Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
+                            const std::string& database_url) {
   ASSIGN_OR_RETURN(const auto source, open_existing_books(backup, ""));
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
   RETURN_IF_ERROR(Database::from_url(url));
   RETURN_IF_ERROR(backup.copy_network(directory));
   // Without a record, serving after an interrupted restore would create empty books.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
-  RETURN_IF_ERROR(copy_database(*source, url));
-  return directory.record_database_url(url);
+  ASSIGN_OR_RETURN(const auto state, copy_database(*source, url));
+  RETURN_IF_ERROR(directory.record_database_url(url));
+  return state != accounting::RestoreState::kNone;
 }
 
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,

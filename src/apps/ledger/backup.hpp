@@ -12,8 +12,9 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
                        std::filesystem::path destination);
 
 // The database must be empty.
-Result<> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
-                        const std::string& database_url);
+// Returns whether it is marked as restored, because it names no log replicas.
+Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
+                            const std::string& database_url);
 
 // Checks the books without a running ledger.
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,

@@ -25,6 +25,12 @@ CommandLine::CommandLine()
                       "How long to retry while the ledger is unavailable (default: 30s)");
 }
 
+CLI::App& CommandLine::add_group(const std::string& name, const std::string& description,
+                                 const std::string& example_arguments) {
+  return program_.add_command(program_.get_root(), name, description,
+                              fmt::format("larkspur-ledger {} {}", name, example_arguments), {});
+}
+
 int CommandLine::run(int argument_count, char** arguments) {
   return program_.run(argument_count, arguments, [](std::string_view argument) {
     const std::regex url_with_password("postgres(ql)?://([^/]*:[^/]*@|.*password=)");
@@ -68,6 +74,12 @@ CLI::Option* add_reference_option(CLI::App& command, std::string& reference) {
   return add_parsed_option(command, "--reference", reference, accounting::parse_reference,
                            "A unique id, such as that of the bank transfer")
       ->type_name("ID");
+}
+
+CLI::Option* add_repeated_flag(CLI::App& command, bool& is_repeated) {
+  return command.add_flag(
+      "--repeated", is_repeated,
+      "Before `reconcile`: the restore has lost this command, which is not a new one");
 }
 
 }  // namespace larkspur::ledger_app

@@ -25,14 +25,20 @@ class CommandLine {
   AddedCommand<Options> add_command(const std::string& name, const std::string& description,
                                     const std::string& example_arguments,
                                     Result<CommandOutput> (*action)(const AdminOptions&,
-                                                                    const Options&)) {
+                                                                    const Options&),
+                                    CLI::App* group = nullptr) {
     const auto options = std::make_shared<Options>();
-    CLI::App& command =
-        program_.add_command(program_.get_root(), name, description,
-                             fmt::format("larkspur-ledger {} {}", name, example_arguments),
-                             [this, action, options] { return action(admin_options_, *options); });
+    CLI::App& command = program_.add_command(
+        group != nullptr ? *group : program_.get_root(), name, description,
+        fmt::format("larkspur-ledger {} {}",
+                    group != nullptr ? group->get_name() + " " + name : name, example_arguments),
+        [this, action, options] { return action(admin_options_, *options); });
     return {command, *options};
   }
+
+  // Adds a command that only has subcommands.
+  CLI::App& add_group(const std::string& name, const std::string& description,
+                      const std::string& example_arguments);
 
   int run(int argument_count, char** arguments);
 
@@ -50,9 +56,11 @@ CLI::Option* add_account_argument(CLI::App& command, const std::string& name, st
 // Adds AMOUNT, which parse_amount reads once the network's currency is known.
 CLI::Option* add_amount_argument(CLI::App& command, std::string& amount);
 CLI::Option* add_reference_option(CLI::App& command, std::string& reference);
+CLI::Option* add_repeated_flag(CLI::App& command, bool& is_repeated);
 
 void add_setup_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
+void add_replica_commands(CommandLine& command_line);
 void add_deposit_commands(CommandLine& command_line);
 void add_account_commands(CommandLine& command_line);
 void add_payout_commands(CommandLine& command_line);

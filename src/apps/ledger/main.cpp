@@ -5,6 +5,7 @@ int main(int argument_count, char** arguments) {
   CommandLine command_line;
   add_setup_commands(command_line);
   add_node_commands(command_line);
+  add_replica_commands(command_line);
   add_deposit_commands(command_line);
   add_account_commands(command_line);
   add_payout_commands(command_line);

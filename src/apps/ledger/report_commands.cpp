@@ -86,6 +86,10 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"account_count", books.account_count()}};
   status.update(describe_totals(books.totals()));
   status["is_restore_pending"] = books.is_restore_pending();
+  status["log_state"] = response.log().state();
+  status["replica_count"] = response.log().replicas_size();
+  status["current_replica_count"] =
+      std::ranges::count_if(response.log().replicas(), &wire::ReplicaSummary::is_admitted);
   if (!response.has_census()) status["census_error"] = response.census_error();
   return status;
 }

@@ -4,9 +4,10 @@
 
 #include <thread>
 
+#include "core/async.hpp"
 #include "core/file.hpp"
-#include "ledger/ledger.hpp"
-#include "ledger/sql/transaction_queue.hpp"
+#include "ledger/replicated_database.hpp"
+#include "ledger/upgrade.hpp"
 #include "transport/tls_transport.hpp"
 
 namespace larkspur::ledger_app {
@@ -35,7 +36,6 @@ Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory
   ASSIGN_OR_RETURN(
       auto database,
       open_books(url, network.id, has_served ? CreateBooks::kNo : CreateBooks::kIfMissing));
-  RETURN_IF_ERROR(upgrade_books(*database));
   if (!is_recorded || !given_url.empty()) RETURN_IF_ERROR(directory.record_database_url(url));
   return database;
 }
@@ -65,6 +65,19 @@ LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeO
   return result;
 }
 
+// Returns false after a stop signal.
+Task<Result<bool>> wait_for_upgrade(AsioLoop& loop, Task<Result<>> wait) {
+  const auto wait_for_replicas = [&]() -> Task<Result<bool>> {
+    CO_RETURN_IF_ERROR(co_await wait);
+    co_return true;
+  };
+  const auto wait_for_signal = [&]() -> Task<Result<bool>> {
+    co_await loop.wait_for_stop_signal();
+    co_return false;
+  };
+  co_return co_await race(loop, wait_for_replicas(), wait_for_signal());
+}
+
 }  // namespace
 
 Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& options) {
@@ -79,7 +92,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
 
   // One more blocking thread resolves names and writes files.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
-                 .blocking_io_thread_count = sql::TransactionQueue::kThreadCount + 1});
+                 .blocking_io_thread_count = ledger::ReplicatedDatabase::kThreadCount + 1});
   const auto create_transport = [&] {
     return TlsTransport::create(loop, {.key_pair = key_pair,
                                        .network_id = network.id,
@@ -99,8 +112,18 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   RecordVerifier records({signatures, network}, network.parameters, kRecordCacheSize);
   LedgerOptions ledger_options = make_ledger_options(directory, options, network);
   ledger_options.administrator_key = administrator_key;
-  const Ledger ledger({{loop, random, signatures}, network, *transport, records}, key_pair,
-                      std::move(database), std::move(ledger_options));
+  for (const std::string& address : options.initial_replicas) {
+    ASSIGN_OR_RETURN(ledger_options.initial_replicas.emplace_back(), HostPort::from_text(address));
+  }
+  const NetworkContext context{{loop, random, signatures}, network, *transport, records};
+  ASSIGN_OR_RETURN(
+      const bool is_upgradable,
+      loop.run_task(wait_for_upgrade(
+          loop, wait_until_upgradable(context, database,
+                                      list_seed_hosts(network, ledger_options.initial_replicas)))));
+  if (!is_upgradable) return {};
+  RETURN_IF_ERROR(upgrade_books(*database));
+  const Ledger ledger(context, key_pair, std::move(database), std::move(ledger_options));
   spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
   spdlog::info("stopping on signal {}", loop.run_task(loop.wait_for_stop_signal()));
   return {};

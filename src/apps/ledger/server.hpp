@@ -12,6 +12,7 @@ struct ServeOptions {
   std::optional<HostPort> listen_endpoint;
   std::optional<Duration> audit_interval;
   std::optional<Duration> suspension_grace_period;
+  std::vector<std::string> initial_replicas;
 };
 
 // Runs a ledger process until SIGINT or SIGTERM.

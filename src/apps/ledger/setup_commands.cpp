@@ -134,12 +134,13 @@ Result<CommandOutput> run_backup(const AdminOptions& admin, const BackupOptions&
 Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions& options) {
   const LedgerDirectory directory(admin.directory);
   RETURN_IF_ERROR(directory.check_owner());
-  RETURN_IF_ERROR(
-      restore_backup(LedgerDirectory(options.backup_directory), directory, options.database_url));
-  return CommandOutput{{{"is_restore_pending", true}},
-                       "Restored. Payouts are frozen. Next, with the nodes running: "
-                       "`larkspur-ledger serve`, repeat the "
-                       "deposits since the backup, then `larkspur-ledger reconcile`."};
+  ASSIGN_OR_RETURN(const bool is_pending, restore_backup(LedgerDirectory(options.backup_directory),
+                                                         directory, options.database_url));
+  return CommandOutput{{{"is_restore_pending", is_pending}},
+                       "Restored. Next, with the log replicas running: `larkspur-ledger serve`, "
+                       "which replays the log. "
+                       "If `larkspur-ledger status` then shows is_restore_pending, run "
+                       "`larkspur-ledger reconcile`."};
 }
 
 void add_network_options(CLI::App& command, NetworkOptions& options) {
@@ -182,6 +183,11 @@ void add_serve_command(CommandLine& command_line) {
                       "a second)");
   add_duration_option(command, "--suspend-after", options.suspension_grace_period,
                       "How long a node may leave chunks unproved (default: 48h)");
+  command
+      .add_option("--replica", options.initial_replicas,
+                  "The nodes to ask for the log, which become its first replicas if there is none "
+                  "(default: the bootstrap nodes)")
+      ->type_name("HOST:PORT");
 }
 
 void add_backup_options(AddedCommand<BackupOptions> added) {
@@ -206,9 +212,9 @@ void add_setup_commands(CommandLine& command_line) {
   add_backup_options(command_line.add_command("backup",
                                               "Copy the books and the keys, while the ledger runs",
                                               "/mnt/backups/2027-01-31 --dir ledger", run_backup));
-  add_backup_options(command_line.add_command(
-      "restore", "Copy a backup into --dir and an empty database, with payouts frozen",
-      "/mnt/backups/2027-01-31 --dir ledger", run_restore));
+  add_backup_options(command_line.add_command("restore",
+                                              "Copy a backup into --dir and an empty database",
+                                              "/mnt/backups/2027-01-31 --dir ledger", run_restore));
 }
 
 }  // namespace larkspur::ledger_app

@@ -1,1 +1,1 @@
-larkspur_add_module(accounting PUBLIC larkspur_rpc larkspur_sql)
+larkspur_add_module(accounting PUBLIC larkspur_ledger_log larkspur_rpc larkspur_sql)

@@ -98,8 +98,7 @@ Result<bool> rotate_key(Connection& connection, const PublicKey& caller, const A
   return true;
 }
 
-Result<int64_t> assign_key(Connection& connection, const AccountId& account,
-                           const PublicKey& new_key) {
+Result<> assign_key(Connection& connection, const AccountId& account, const PublicKey& new_key) {
   ASSIGN_OR_RETURN(const int64_t generation,
                    connection.query_integer(
                        "SELECT COALESCE(MAX(generation), 0) FROM account_keys WHERE account = $1",
@@ -108,10 +107,9 @@ Result<int64_t> assign_key(Connection& connection, const AccountId& account,
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   if (existing.generation > 0 && existing.account == account &&
       (existing.generation == generation || state != RestoreState::kNone)) {
-    return existing.generation;
+    return {};
   }
-  RETURN_IF_ERROR(add_new_key(connection, {account, new_key, generation + 1}));
-  return generation + 1;
+  return add_new_key(connection, {account, new_key, generation + 1});
 }
 
 Result<> record_key(Connection& connection, const AccountKey& key) {

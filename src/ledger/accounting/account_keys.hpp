@@ -22,10 +22,9 @@ Result<AccountKey> resolve_owner(Connection& connection, const PublicKey& public
 Result<bool> rotate_key(Connection& connection, const PublicKey& caller, const AccountId& account,
                         const PublicKey& new_key);
 
-// For the administrator: makes `new_key` the credential, whichever key is that now, and returns its
-// generation. A repeated call has no effect; during a restore, not even after later rotations.
-Result<int64_t> assign_key(Connection& connection, const AccountId& account,
-                           const PublicKey& new_key);
+// For the administrator: makes `new_key` the credential, whichever key is that now.
+// A repeated call has no effect; during a restore, not even after later rotations.
+Result<> assign_key(Connection& connection, const AccountId& account, const PublicKey& new_key);
 
 // Has no effect if the books know `key`. The key with the highest generation is the credential.
 Result<> record_key(Connection& connection, const AccountKey& key);

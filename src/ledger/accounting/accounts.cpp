@@ -1,7 +1,6 @@
 #include "ledger/accounting/accounts.hpp"
 
 #include "ledger/accounting/account_keys.hpp"
-#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/text.hpp"
 #include "protocol/payment_code.hpp"
 #include "rpc/transport.hpp"
@@ -113,22 +112,14 @@ Result<> check_spendable(const Account& account, Amount amount) {
 }
 
 Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
-                                                   const wire::FreezeAccountRequest& request,
-                                                   int64_t unix_time_s) {
+                                                   const wire::FreezeAccountRequest& request) {
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
   if (!request.is_frozen()) RETURN_IF_ERROR(check_unfreeze_allowed(connection, name));
-  wire::Change change;
-  wire::FreezeChange& freeze = *change.mutable_freeze();
-  freeze.set_account(name);
-  freeze.set_is_frozen(request.is_frozen());
   if (request.has_new_key()) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(name));
     ASSIGN_OR_RETURN(const AccountId new_key, AccountId::from_text(request.new_key()));
-    ASSIGN_OR_RETURN(const int64_t generation, assign_key(connection, account, new_key.key));
-    freeze.set_assigned_key(new_key.key.to_bytes());
-    freeze.set_key_generation(generation);
+    RETURN_IF_ERROR(assign_key(connection, account, new_key.key));
   }
-  RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   RETURN_IF_ERROR(connection.execute(
       "UPDATE accounts SET is_frozen = $1, is_freeze_restored = 0 WHERE account = $2",
       {request.is_frozen(), name}));
@@ -138,16 +129,11 @@ Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
 }
 
 Result<wire::LabelAccountResponse> label_account(Connection& connection,
-                                                 const wire::LabelAccountRequest& request,
-                                                 int64_t unix_time_s) {
+                                                 const wire::LabelAccountRequest& request) {
   RETURN_IF_ERROR(validate_text(request.label(), "the label"));
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
   RETURN_IF_ERROR(connection.execute("UPDATE accounts SET label = $1 WHERE account = $2",
                                      {request.label(), name}));
-  wire::Change change;
-  change.mutable_label()->set_account(name);
-  change.mutable_label()->set_label(request.label());
-  RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   wire::LabelAccountResponse response;
   response.set_account(name);
   return response;

@@ -35,11 +35,9 @@ Result<std::string> resolve_account(Connection& connection, std::string_view tex
 Result<> check_spendable(const Account& account, Amount amount);
 
 Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
-                                                   const wire::FreezeAccountRequest& request,
-                                                   int64_t unix_time_s);
+                                                   const wire::FreezeAccountRequest& request);
 Result<wire::LabelAccountResponse> label_account(Connection& connection,
-                                                 const wire::LabelAccountRequest& request,
-                                                 int64_t unix_time_s);
+                                                 const wire::LabelAccountRequest& request);
 Result<wire::AccountSummary> summarize_account(Connection& connection, std::string_view name);
 Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
                                                  const wire::ListAccountsRequest& request);

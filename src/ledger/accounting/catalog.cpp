@@ -2,7 +2,6 @@
 
 #include "core/hash.hpp"
 #include "ledger/accounting/accounts.hpp"
-#include "ledger/accounting/change_log.hpp"
 #include "rpc/catalog_rpc.hpp"
 
 namespace larkspur::accounting {
@@ -91,21 +90,13 @@ Result<bool> store_catalog_value(Connection& connection, const AccountId& accoun
 
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
-                                       const std::string& value, Amount price_floor,
-                                       int64_t unix_time_s) {
+                                       const std::string& value, Amount price_floor) {
   RETURN_IF_ERROR(check_value_size(value, kMaxRotationValueSize));
   ASSIGN_OR_RETURN(const bool is_new_key, rotate_key(connection, caller, account, new_key));
   ASSIGN_OR_RETURN(const AccountKey owner, resolve_caller(connection, new_key));
   const OwnedRecord record{owner, compute_chunk_address(value)};
   if (is_new_key) {
     RETURN_IF_ERROR(append_record(connection, account.to_text(), record.address, value));
-    wire::Change change;
-    wire::RotationChange& rotation = *change.mutable_rotation();
-    rotation.set_account(account.key.to_bytes());
-    rotation.set_public_key(new_key.to_bytes());
-    rotation.set_generation(owner.generation);
-    rotation.set_catalog_value(value);
-    RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   } else {
     RETURN_IF_ERROR(store_catalog_value(connection, account, value, price_floor, true));
   }

@@ -27,8 +27,7 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
 // quota.
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
-                                       const std::string& value, Amount price_floor,
-                                       int64_t unix_time_s);
+                                       const std::string& value, Amount price_floor);
 
 // Records the addresses and key rotations that the books lack after a restore.
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records);

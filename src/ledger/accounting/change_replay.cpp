@@ -4,7 +4,6 @@
 
 #include "ledger/accounting/account_keys.hpp"
 #include "ledger/accounting/catalog.hpp"
-#include "ledger/accounting/departures.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/sanctions.hpp"

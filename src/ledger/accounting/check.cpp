@@ -31,8 +31,6 @@ constexpr std::array kJournalRules = {
       SELECT 'payments', payment_count, (SELECT COUNT(*) FROM payments)
       FROM books
       UNION ALL SELECT 'paid chunks', payment_count, (SELECT SUM(chunk_count) FROM journal)
-      FROM books
-      UNION ALL SELECT 'journal entries', last_journal_id, (SELECT COUNT(*) FROM journal)
       FROM books)"},
     Rule{"earnings of", R"(
       SELECT 'all nodes', (SELECT SUM(earned_amount) FROM earnings),
@@ -92,9 +90,13 @@ Result<wire::CheckBooksResponse> check_books(Connection& connection) {
                    connection.query_integer("SELECT format_version FROM books"));
   const std::string earnings_query =
       fmt::format(kEarningsQuery, version < 3 ? "0" : "spent_earnings");
-  const std::array earnings_rules = {Rule{"unpaid and spent earnings of account", earnings_query}};
+  const std::string count_query = fmt::format(
+      "SELECT 'journal entries', last_journal_id - {}, (SELECT COUNT(*) FROM journal) FROM books",
+      version < kLogFormatVersion ? "0" : "unused_journal_id_count");
+  const std::array versioned_rules = {Rule{"count of", count_query},
+                                      Rule{"unpaid and spent earnings of account", earnings_query}};
   for (const auto rules :
-       {std::span<const Rule>(kJournalRules), {earnings_rules}, {kPayoutRules}}) {
+       {std::span<const Rule>(kJournalRules), {versioned_rules}, {kPayoutRules}}) {
     ASSIGN_OR_RETURN(const auto problems, apply_rules(connection, rules));
     response.mutable_problems()->Add(problems.begin(), problems.end());
   }

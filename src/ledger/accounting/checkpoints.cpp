@@ -13,25 +13,8 @@ namespace {
 
 using Tags = google::protobuf::RepeatedField<uint64_t>;
 
-// A checkpoint that precedes all retained ones counts as part of the history.
-constexpr int64_t kRetainedCount = 65536;
-constexpr int64_t kMaxTagCount = 2048;
-constexpr Duration kMinClockStep = 10min;
-
-constexpr std::string_view kChangeCountQuery =
-    "SELECT last_journal_id + COALESCE((SELECT MAX(sequence) FROM sanctions), 0) FROM books";
-
 uint64_t compute_tag(const KeySeed& secret, const sql::Row& row) {
   return compute_hmac(secret.get_view(), "checkpoint tag" + row[0].get_text()).get_prefix();
-}
-
-Result<> add_tags(Connection& connection, std::string_view query, const sql::Row& parameters,
-                  const KeySeed& secret, Tags& tags) {
-  return connection.for_each_row(fmt::format("{} LIMIT {}", query, kMaxTagCount), parameters,
-                                 [&](const sql::Row& row) {
-                                   tags.Add(compute_tag(secret, row));
-                                   return Result<>();
-                                 });
 }
 
 // Runs `statement` for each name that `query` returns and `tags` have.
@@ -47,24 +30,12 @@ Result<> apply_tags(Connection& connection, std::string_view query, std::string_
   return {};
 }
 
-// Encrypts or decrypts the frozen account at `index` of the checkpoint with `checkpoint_id`.
+// Decrypts the frozen account at `index` of the checkpoint with `checkpoint_id`.
 PublicKey apply_key_stream(PublicKey key, const KeySeed& secret, int64_t checkpoint_id, int index) {
   const Digest key_stream =
       compute_hmac(secret.get_view(), fmt::format("frozen account {} {}", checkpoint_id, index));
   std::ranges::transform(key.bytes, key_stream.bytes, key.bytes.begin(), std::bit_xor());
   return key;
-}
-
-Result<> add_freezes(Connection& connection, const KeySeed& secret, wire::Checkpoint& checkpoint) {
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(
-                                        "SELECT account FROM accounts WHERE is_frozen = 1 LIMIT $1",
-                                        {kMaxTagCount}));
-  for (int index = 0; index < std::ssize(rows); ++index) {
-    ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(rows[index][0].get_text()));
-    checkpoint.add_sealed_frozen_accounts(
-        apply_key_stream(account.key, secret, checkpoint.id(), index).to_bytes());
-  }
-  return {};
 }
 
 // Creates the frozen accounts that the books lack.
@@ -111,59 +82,7 @@ Result<> adopt_clock_steps(Connection& connection, const wire::Checkpoint& check
       "UPDATE books SET backup_unix_time_s = $1 WHERE backup_unix_time_s > $1", {step_time});
 }
 
-// Also deletes the checkpoints below `min_number`.
-Result<> insert_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
-                           int64_t unix_time_s, int64_t min_number) {
-  RETURN_IF_ERROR(connection.execute("DELETE FROM checkpoints WHERE number < $1", {min_number}));
-  return connection.execute(
-      fmt::format("INSERT INTO checkpoints VALUES ($1, $2, $3, ({}))", kChangeCountQuery),
-      {checkpoint.number(), checkpoint.id(), unix_time_s});
-}
-
-}  // namespace
-
-Result<wire::Checkpoint> create_checkpoint(Connection& connection, int64_t id,
-                                           const KeySeed& secret, int64_t unix_time_s) {
-  ASSIGN_OR_RETURN(const int64_t last_time, connection.query_integer(kLastCheckpointTimeQuery));
-  if (unix_time_s < last_time - kMinClockStep / 1s) {
-    RETURN_IF_ERROR(record_clock_steps(connection, 1, unix_time_s));
-  }
-  constexpr std::string_view kQuery = R"(
-    SELECT (SELECT MAX(number) FROM checkpoints), (SELECT MAX(number) FROM payouts),
-           min_payout_number,
-           (SELECT COUNT(*) FROM nodes WHERE state <> 'offline') -
-           (SELECT COUNT(*) FROM nodes WHERE has_departed = 1 AND state <> 'offline'),
-           clock_step_count, clock_step_unix_time_s
-    FROM books)";
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
-  const sql::Row& row = rows.at(0);
-  wire::Checkpoint checkpoint;
-  checkpoint.set_number(row[0].get_integer() + 1);
-  checkpoint.set_id(id);
-  checkpoint.set_payout_number(std::max(row[1].get_integer(), row[2].get_integer()));
-  checkpoint.set_online_node_count(row[3].get_integer());
-  checkpoint.set_clock_step_count(row[4].get_integer());
-  checkpoint.set_clock_step_unix_time_s(row[5].get_integer());
-  RETURN_IF_ERROR(add_freezes(connection, secret, checkpoint));
-  RETURN_IF_ERROR(add_tags(
-      connection, "SELECT id FROM invitations WHERE is_revoked = 1 AND expiry_unix_time_s > $1",
-      {unix_time_s}, secret, *checkpoint.mutable_revoked_invitation_tags()));
-  RETURN_IF_ERROR(
-      insert_checkpoint(connection, checkpoint, unix_time_s, checkpoint.number() - kRetainedCount));
-  return checkpoint;
-}
-
-Result<bool> needs_checkpoint(Connection& connection, int64_t number) {
-  ASSIGN_OR_RETURN(
-      const auto last,
-      connection.find_row(
-          "SELECT number, change_count FROM checkpoints ORDER BY number DESC LIMIT 1"));
-  if (!last || number == 0 || (*last)[0].get_integer() > number) return true;
-  ASSIGN_OR_RETURN(const int64_t change_count, connection.query_integer(kChangeCountQuery));
-  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  return state == RestoreState::kNone && change_count != (*last)[1].get_integer();
-}
-
+// A checkpoint that precedes all retained ones counts as part of the history.
 Result<bool> has_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint) {
   constexpr std::string_view kQuery = R"(
     SELECT 1 WHERE $1 < (SELECT MIN(number) FROM checkpoints)
@@ -172,6 +91,8 @@ Result<bool> has_checkpoint(Connection& connection, const wire::Checkpoint& chec
                    connection.find_row(kQuery, {checkpoint.number(), checkpoint.id()}));
   return row.has_value();
 }
+
+}  // namespace
 
 Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkpoint,
                           const KeySeed& secret) {
@@ -200,48 +121,38 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
                              checkpoint.revoked_invitation_tags()));
   RETURN_IF_ERROR(adopt_clock_steps(connection, checkpoint));
   ASSIGN_OR_RETURN(const int64_t backup_time, get_backup_time(connection));
-  return insert_checkpoint(connection, checkpoint, backup_time, checkpoint.number());
+  RETURN_IF_ERROR(
+      connection.execute("DELETE FROM checkpoints WHERE number < $1", {checkpoint.number()}));
+  return connection.execute("INSERT INTO checkpoints VALUES ($1, $2, $3, 0)",
+                            {checkpoint.number(), checkpoint.id(), backup_time});
 }
 
-Result<WitnessMap> list_witnesses(Connection& connection) {
-  constexpr std::string_view kQuery = R"(
-    SELECT node_id, state FROM witnesses WHERE NOT EXISTS (
-      SELECT 1 FROM sanctions WHERE sanctions.node_id = witnesses.node_id AND kind = 0)
-      AND node_id NOT IN (SELECT node_id FROM nodes WHERE has_departed = 1)
-    ORDER BY node_id)";
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
-  WitnessMap witnesses;
-  for (const sql::Row& row : rows)
-    witnesses[row[0].get_id<NodeId>()] = static_cast<WitnessState>(row[1].get_integer());
-  return witnesses;
+Result<std::vector<NodeId>> list_witnesses(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows("SELECT node_id FROM witnesses"));
+  std::vector<NodeId> ids;
+  ids.reserve(rows.size());
+  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
+  return ids;
 }
 
-Result<> replace_witnesses(Connection& connection, const WitnessMap& witnesses) {
-  RETURN_IF_ERROR(connection.execute("DELETE FROM witnesses"));
-  for (const auto& [id, state] : witnesses)
-    RETURN_IF_ERROR(connection.execute("INSERT INTO witnesses VALUES ($1, $2)", {id, state}));
-  return {};
+Result<> remove_witness(Connection& connection, const NodeId& id) {
+  return connection.execute("DELETE FROM witnesses WHERE node_id = $1", {id});
 }
 
-Result<> mark_witness_erased(Connection& connection, const NodeId& id) {
-  return connection.execute("UPDATE witnesses SET state = $1 WHERE node_id = $2 AND state = $3",
-                            {WitnessState::kErased, id, WitnessState::kIntact});
-}
-
-Result<bool> has_witnesses(Connection& connection) {
+Result<bool> needs_witness_import(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t value,
-                   connection.query_integer("SELECT has_witnesses FROM books"));
+                   connection.query_integer("SELECT needs_witness_import FROM log_state"));
   return value != 0;
+}
+
+Result<> finish_witness_import(Connection& connection) {
+  return connection.execute("UPDATE log_state SET needs_witness_import = 0");
 }
 
 Result<bool> has_assumed_witnesses(Connection& connection) {
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row("SELECT 1 FROM books WHERE has_witnesses = 2"));
   return row.has_value();
-}
-
-Result<> set_has_witnesses(Connection& connection, bool value) {
-  return connection.execute("UPDATE books SET has_witnesses = $1", {value});
 }
 
 }  // namespace larkspur::accounting

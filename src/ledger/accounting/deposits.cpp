@@ -1,6 +1,5 @@
 #include "ledger/accounting/deposits.hpp"
 
-#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/imported_rows.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
@@ -20,37 +19,12 @@ Result<> validate_amount(Connection& connection, Amount amount) {
                     max_amount.value);
 }
 
-// Describes the last of `entries`, which are the first ones of a reference.
-wire::Change make_change(std::span<const ReferencedTransfer> entries) {
-  const Transfer& entry = entries.back();
-  wire::Change change;
-  wire::TransferChange& content = *change.mutable_transfer();
-  content.set_debit_account(entry.debit_account);
-  content.set_credit_account(entry.credit_account);
-  content.set_amount(entry.amount.value);
-  content.set_reference(entry.reference);
-  content.set_index(std::ranges::count_if(entries, std::bind_front(has_same_effect, entry)) - 1);
-  return change;
-}
-
-Result<> post_and_log(Connection& connection, const Transfer& transfer,
-                      const std::string& alternative_reference = "", bool is_correction = false) {
-  int64_t deficit = 0;
-  if (!is_correction) {
-    RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
-    ASSIGN_OR_RETURN(deficit, get_deficit(connection, transfer.credit_account));
-  } else {
-    ASSIGN_OR_RETURN(
-        deficit, connection.query_integer("SELECT spent_earnings FROM accounts WHERE account = $1",
-                                          {transfer.credit_account}));
-  }
-  RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative_reference));
-  ASSIGN_OR_RETURN(const auto entries,
-                   find_by_reference(connection, transfer.kind, transfer.reference));
-  wire::Change change = make_change(entries);
-  change.mutable_transfer()->set_alternative_reference(alternative_reference);
-  change.mutable_transfer()->set_deficit(deficit);
-  return record_change(connection, std::move(change), transfer.unix_time_s);
+Result<> post_credit(Connection& connection, const Transfer& transfer, bool is_repeated,
+                     const std::string& alternative_reference = "", bool is_correction = false) {
+  if (!is_correction) RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
+  if (is_repeated)
+    RETURN_IF_ERROR(mark_next_credit_repeated(connection, transfer.credit_account, is_correction));
+  return post_with_reference(connection, transfer, alternative_reference);
 }
 
 // Returns what `transfer` is to the `earlier` entries with its reference, or kAlreadyExists.
@@ -147,15 +121,11 @@ Result<wire::DepositOutcome> apply_deposit(Connection& connection,
       ASSIGN_OR_RETURN(is_correction, has_reversed_manual_deposit(
                                           connection, transfer.credit_account, transfer.amount));
     }
-    RETURN_IF_ERROR(post_and_log(connection, transfer, alternative, is_correction));
+    RETURN_IF_ERROR(
+        post_credit(connection, transfer, request.is_repeated(), alternative, is_correction));
   } else if (is_unknown_row) {
     std::erase_if(earlier, std::not_fn(std::bind_front(has_same_effect, transfer)));
     RETURN_IF_ERROR(add_reference(connection, earlier.back(), alternative));
-    wire::Change change = make_change(earlier);
-    change.mutable_transfer()->set_alternative_reference(alternative);
-    change.mutable_transfer()->set_is_reversed(earlier.back().is_reversed);
-    change.mutable_transfer()->set_deficit(-1);
-    RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   }
   wire::DepositOutcome outcome;
   outcome.set_status(status);
@@ -220,9 +190,6 @@ Result<wire::ReverseDepositResponse> reverse_deposit(Connection& connection,
   RETURN_IF_ERROR(check_reversal(connection, request, deposit));
   if (!deposit.is_reversed) {
     RETURN_IF_ERROR(post_reversal(connection, deposit, unix_time_s));
-    wire::Change change = make_change(std::span(deposits).first(index + 1));
-    change.mutable_transfer()->set_is_reversed(true);
-    RETURN_IF_ERROR(record_change(connection, std::move(change), unix_time_s));
   }
   ASSIGN_OR_RETURN(const Account account, get_account(connection, deposit.credit_account));
   wire::ReverseDepositResponse response;
@@ -253,16 +220,12 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
   if (response.is_new()) {
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
-    // Without a change log, this may be a repeated transfer that preceded the recovered payments.
-    constexpr std::string_view kQuery = R"(
-      SELECT CAST(SUM(amount) AS BIGINT) FROM books CROSS JOIN journal
-      WHERE restore_state <> 'none' AND lacks_change_log = 1 AND debit_account = $1
-        AND id > backup_journal_id AND kind = 'payment' AND reference = 'recovered')";
-    ASSIGN_OR_RETURN(const int64_t recovered_amount,
-                     connection.query_integer(kQuery, {transfer.debit_account}));
-    RETURN_IF_ERROR(
-        check_spendable({.balance = source.balance + Amount{recovered_amount}}, transfer.amount));
-    RETURN_IF_ERROR(post_and_log(connection, transfer));
+    ASSIGN_OR_RETURN(const Amount later_amount,
+                     request.is_repeated()
+                         ? sum_recovered_payments(connection, transfer.debit_account)
+                         : Amount{});
+    RETURN_IF_ERROR(check_spendable({.balance = source.balance + later_amount}, transfer.amount));
+    RETURN_IF_ERROR(post_credit(connection, transfer, request.is_repeated()));
     RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.debit_account));
   }
   ASSIGN_OR_RETURN(*response.mutable_source(),

@@ -1,6 +1,5 @@
 #include "ledger/accounting/nodes.hpp"
 
-#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/node_scan.hpp"
 #include "ledger/accounting/registration_limits.hpp"
@@ -35,20 +34,6 @@ Result<> insert_node(Connection& connection, const Registration& registration,
       "VALUES ($1, $2, $3, $4, $5, $6, $7, $8) ON CONFLICT DO NOTHING",
       {registration.id, registration.key, account, invitation_id, unix_time_s,
        sql::Blob{registration.installation_id}, registration.position_limit, scan_state});
-}
-
-Result<> log_registration(Connection& connection, const Registration& registration,
-                          int64_t unix_time_s) {
-  wire::Change change;
-  wire::RegistrationChange& content = *change.mutable_registration();
-  content.set_node_id(registration.id.to_bytes());
-  content.set_public_key(registration.key.to_bytes());
-  content.set_payout_account(registration.payout_account.key.to_bytes());
-  content.set_position_limit(registration.position_limit);
-  content.set_installation_id(registration.installation_id);
-  content.set_certificate_sequence(registration.certificate_sequence);
-  content.set_invitation_prefix(registration.invitation_prefix);
-  return record_change(connection, std::move(change), unix_time_s);
 }
 
 // A node whose disk is not mounted has no identity, and repeats its first registration with a new
@@ -115,7 +100,6 @@ Result<Registration> register_node(Connection& connection, const Registration& r
     RETURN_IF_ERROR(
         insert_node(connection, limited, invitation_id, unix_time_s, NodeScanState::kReported));
     limited.invitation_prefix = get_invitation_prefix(invitation_id);
-    RETURN_IF_ERROR(log_registration(connection, limited, unix_time_s));
     return limited;
   }
   if (earlier.front().payout_account == registration.payout_account) {
@@ -153,8 +137,6 @@ Result<wire::SetPayoutAccountResponse> set_payout_account(
       "UPDATE nodes SET payout_account = $1, certificate_sequence = CASE "
       "WHEN certificate_sequence < $2 THEN $2 ELSE certificate_sequence + 1 END WHERE node_id = $3",
       {account, unix_time_s, id}));
-  ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
-  RETURN_IF_ERROR(log_registration(connection, registrations.at(0), unix_time_s));
   wire::SetPayoutAccountResponse response;
   response.set_account(account);
   return response;
@@ -175,6 +157,22 @@ Result<std::vector<NodeId>> list_recertified_nodes(Connection& connection) {
 
 Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection) {
   return select_node_ids(connection, "is_upgrading = 1");
+}
+
+Result<> set_departed(Connection& connection, const NodeId& id, bool has_departed) {
+  return connection.execute("UPDATE nodes SET has_departed = $1 WHERE node_id = $2",
+                            {has_departed, id});
+}
+
+Result<> record_departure(Connection& connection, const NodeId& id, bool has_departed) {
+  // A node that keeps leaving and returning must not fill the log.
+  constexpr int64_t kMaxDepartureCount = 8;
+  RETURN_IF_ERROR(resolve_node(connection, id.get_view()));
+  if (!has_departed) return set_departed(connection, id, false);
+  return connection.execute(
+      "UPDATE nodes SET has_departed = 1, departure_count = departure_count + 1 "
+      "WHERE node_id = $1 AND has_departed = 0 AND departure_count < $2",
+      {id, kMaxDepartureCount});
 }
 
 Result<std::vector<NodeId>> list_departed_nodes(Connection& connection) {

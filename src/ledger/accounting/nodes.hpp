@@ -68,7 +68,12 @@ Result<std::map<NodeId, int64_t>> list_failure_times(Connection& connection);
 
 // Returns the nodes of release 0.1.0 that no census has seen with their whole new share.
 Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection);
-// Returns the nodes that have finished `leave`, and have had no positions since.
+
+// A node has departed from the end of its `leave` until it has positions again. Other nodes then
+// have all its proofs, so restored books do not wait for it.
+Result<> set_departed(Connection& connection, const NodeId& id, bool has_departed);
+// The same, but ignores departures beyond a limit per node, and fails for an unregistered one.
+Result<> record_departure(Connection& connection, const NodeId& id, bool has_departed);
 Result<std::vector<NodeId>> list_departed_nodes(Connection& connection);
 Result<bool> has_seen_node(Connection& connection);
 

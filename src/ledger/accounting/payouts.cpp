@@ -66,26 +66,11 @@ wire::PayoutItem make_item(const std::string& account, int64_t amount, const std
   return item;
 }
 
-wire::Change make_change(const std::string& reference, const std::string& account,
-                         int64_t spent_earnings = 0) {
+wire::Change make_change(const std::string& reference, const std::string& account) {
   wire::Change change;
   change.mutable_payout()->set_reference(reference);
   change.mutable_payout()->set_account(account);
-  change.mutable_payout()->set_spent_earnings(spent_earnings);
   return change;
-}
-
-Result<> log_spent_earnings(Connection& connection, const std::string& reference,
-                            int64_t unix_time_s) {
-  constexpr std::string_view kQuery = R"(
-    SELECT account, spent_earnings FROM journal CROSS JOIN accounts
-    WHERE kind = 'payout' AND reference = $1 AND account = debit_account AND spent_earnings > 0)";
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {reference}));
-  for (const sql::Row& row : rows) {
-    RETURN_IF_ERROR(record_change(
-        connection, make_change(reference, row[0].get_text(), row[1].get_integer()), unix_time_s));
-  }
-  return {};
 }
 
 // Returns what `account` must have earned, beyond the earnings that the books have from before
@@ -138,7 +123,6 @@ Result<wire::Payout> create_payout(Connection& connection, const wire::RecordPay
   payout.set_number(last_number + 1);
   RETURN_IF_ERROR(post_transfers(connection, transfers));
   RETURN_IF_ERROR(insert_payout(connection, payout));
-  RETURN_IF_ERROR(log_spent_earnings(connection, request.reference(), unix_time_s));
   return payout;
 }
 

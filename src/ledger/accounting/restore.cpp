@@ -3,6 +3,7 @@
 #include "core/unicode.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/checkpoints.hpp"
+#include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 
 namespace larkspur::accounting {
@@ -19,7 +20,9 @@ Result<> copy_table(Connection& source, Connection& destination, std::string_vie
   size_t row_count = 0;
   const auto copy_row = [&](sql::Row row) -> Result<> {
     rows.push_back(std::move(row));
-    if (++row_count % kRowsPerInsert != 0) return {};
+    // A log entry has up to 256 KiB, and holds hundreds of rows.
+    row_count += name == "log_entries" ? kRowsPerInsert / 16 : 1;
+    if (row_count % kRowsPerInsert != 0) return {};
     RETURN_IF_ERROR(destination.insert_rows(insert, std::exchange(rows, {})));
     if (row_count % kRowsPerTransaction != 0) return {};
     RETURN_IF_ERROR(destination.commit_transaction(sql::Access::kWrite));
@@ -57,14 +60,22 @@ Result<> copy_tables(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(insert_books_row(destination, NetworkId(), kIncompleteCopyVersion));
   ASSIGN_OR_RETURN(const auto names, list_tables(destination));
   for (const std::string_view name : names) {
-    if (name != "books") RETURN_IF_ERROR(copy_table(source, destination, name));
+    if (name == "books") continue;
+    RETURN_IF_ERROR(destination.execute(fmt::format("DELETE FROM {}", name)));
+    RETURN_IF_ERROR(copy_table(source, destination, name));
   }
   RETURN_IF_ERROR(destination.execute("DELETE FROM books"));
-  return copy_table(source, destination, "books");
+  RETURN_IF_ERROR(copy_table(source, destination, "books"));
+  return version < kLogFormatVersion ? Result<>() : start_change_capture(destination);
 }
 
 Result<> copy_books(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(copy_tables(source, destination));
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(destination));
+  if (version >= kLogFormatVersion) {
+    ASSIGN_OR_RETURN(const auto position, get_log_position(destination));
+    if (position.term > 0) return {};
+  }
   return mark_restored(destination);
 }
 
@@ -101,20 +112,28 @@ Result<> record_backup_values(Connection& connection) {
   RETURN_IF_ERROR(record_backup_spent_earnings(connection));
   RETURN_IF_ERROR(
       connection.execute("UPDATE accounts SET is_freeze_restored = 0 WHERE is_frozen = 1"));
-  RETURN_IF_ERROR(
-      connection.execute("UPDATE books SET min_node_count = 0, lacks_change_log = "
-                         "CASE (SELECT MAX(state) FROM witnesses) WHEN $1 THEN 1 ELSE 0 END",
-                         {WitnessState::kAssumed}));
+  RETURN_IF_ERROR(connection.execute("UPDATE books SET min_node_count = 0"));
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  ASSIGN_OR_RETURN(const int64_t last_change_time,
+                   connection.query_integer(
+                       version < kLogFormatVersion
+                           ? "SELECT unix_time_s FROM checkpoints ORDER BY number DESC LIMIT 1"
+                           : "SELECT unix_time_s FROM log_entries WHERE kind <> 0 ORDER BY "
+                             "log_index DESC LIMIT 1"));
   // The clock may have been set back since the last journal entry.
   RETURN_IF_ERROR(connection.execute(
-      fmt::format("UPDATE books SET backup_unix_time_s = ({0}) WHERE backup_unix_time_s > ({0})",
-                  kLastCheckpointTimeQuery)));
-  // A node of the last day may be running although no census has reached it.
-  return connection.execute(R"(
+      "UPDATE books SET backup_unix_time_s = $1 WHERE $1 BETWEEN 1 AND backup_unix_time_s",
+      {last_change_time}));
+  // A census may have run since the last change. A node of the last day may be running although no
+  // census has reached it.
+  constexpr std::string_view kStatement = R"(
     UPDATE nodes SET was_online = CASE
-      WHEN state <> 'offline' OR (last_seen_unix_time_s = 0 AND
-        registration_unix_time_s > (SELECT backup_unix_time_s FROM books) - 86400)
-      THEN 1 ELSE 0 END)");
+      WHEN state <> 'offline' THEN 1
+      WHEN last_seen_unix_time_s > 0 AND failure_unix_time_s > $1 THEN 1
+      WHEN last_seen_unix_time_s = 0 AND
+        registration_unix_time_s > (SELECT backup_unix_time_s FROM books) - 86400 THEN 1
+      ELSE 0 END)";
+  return connection.execute(kStatement, {last_change_time});
 }
 
 Result<> freeze_payouts(Connection& connection) {

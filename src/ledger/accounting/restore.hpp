@@ -12,7 +12,7 @@ enum class RestoreState { kNone, kRestored, kPaymentsRecovered };
 // repeatedly, but until the caller's commit the copy cannot be served, and another one replaces it.
 // The copy keeps its format version.
 Result<> copy_tables(Connection& source, Connection& destination);
-// The same, but the copy is in the state kRestored however it comes to be served.
+// The same, but a copy that names no log replicas is in the state kRestored.
 Result<> copy_books(Connection& source, Connection& destination);
 
 Result<RestoreState> get_restore_state(Connection& connection);

@@ -1,6 +1,5 @@
 #include "ledger/accounting/sanctions.hpp"
 
-#include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/restore.hpp"
 
@@ -23,18 +22,8 @@ Result<int64_t> append_sanction(Connection& connection, const NodeId& id, wire::
   }
   ASSIGN_OR_RETURN(const wire::SanctionKind last_kind, get_last_sanction(connection, id));
   if (last_kind != kind && last_kind != wire::SANCTION_KIND_REVOKED) {
-    ASSIGN_OR_RETURN(
-        const int64_t sequence,
-        connection.query_integer(
-            "INSERT INTO sanctions VALUES ((SELECT COUNT(*) + 1 FROM sanctions), $1, $2) "
-            "RETURNING sequence",
-            {id, kind}));
-    wire::Change change;
-    change.mutable_sanction()->set_sequence(sequence);
-    change.mutable_sanction()->set_node_id(id.to_bytes());
-    change.mutable_sanction()->set_kind(kind);
-    // A sanction has no time. Its sequence number orders it.
-    RETURN_IF_ERROR(record_change(connection, std::move(change), 0));
+    RETURN_IF_ERROR(connection.execute(
+        "INSERT INTO sanctions VALUES ((SELECT COUNT(*) + 1 FROM sanctions), $1, $2)", {id, kind}));
   }
   return connection.query_integer("SELECT MAX(sequence) FROM sanctions WHERE node_id = $1", {id});
 }

@@ -16,6 +16,7 @@ namespace {
 struct Table {
   std::string_view name;
   std::string_view definition;
+  bool is_clustered = true;
 };
 
 // What one format version changes: it creates `tables`, then runs `statements` and `convert_rows`.
@@ -256,12 +257,13 @@ constexpr std::array kVersion3Statements = {
 Result<> log_freezes(Connection& connection) {
   ASSIGN_OR_RETURN(const auto rows,
                    connection.query_rows("SELECT account FROM accounts WHERE is_frozen = 1"));
+  wire::Change change;
+  change.set_unix_time_s(std::chrono::system_clock::now().time_since_epoch() / 1s + 1);
+  change.set_version(change.unix_time_s() * (1s / 1us));
+  change.mutable_freeze()->set_is_frozen(true);
   for (const sql::Row& row : rows) {
-    wire::Change change;
     change.mutable_freeze()->set_account(row[0].get_text());
-    change.mutable_freeze()->set_is_frozen(true);
-    RETURN_IF_ERROR(record_change(connection, std::move(change),
-                                  std::chrono::system_clock::now().time_since_epoch() / 1s + 1));
+    RETURN_IF_ERROR(append_change(connection, change));
   }
   return {};
 }
@@ -271,7 +273,6 @@ Result<> convert_version_2_rows(Connection& connection) {
                    connection.find_row("SELECT 1 FROM books WHERE restore_state <> 'none'"));
   if (is_restored) {
     RETURN_IF_ERROR(record_backup_values(connection));
-    RETURN_IF_ERROR(connection.execute("UPDATE books SET lacks_change_log = 1"));
   } else {
     RETURN_IF_ERROR(log_freezes(connection));
   }
@@ -279,20 +280,64 @@ Result<> convert_version_2_rows(Connection& connection) {
   return record_backup_spent_earnings(connection);
 }
 
+constexpr std::array kVersion4Tables = {
+    Table{"log_entries", R"(
+      log_index BIGINT PRIMARY KEY,
+      term BIGINT NOT NULL,
+      hash BYTEA NOT NULL CHECK (length(hash) = 32),
+      kind BIGINT NOT NULL,
+      unix_time_s BIGINT NOT NULL,
+      size BIGINT NOT NULL,
+      content BYTEA NOT NULL,
+      undo_record BYTEA NOT NULL)",
+          false},
+    Table{"log_state", R"(
+      term BIGINT NOT NULL DEFAULT 0,
+      gap_unix_time_s BIGINT NOT NULL DEFAULT 0,
+      is_forced BIGINT NOT NULL DEFAULT 0,
+      needs_snapshot BIGINT NOT NULL,
+      needs_witness_import BIGINT NOT NULL)",
+          false},
+    Table{"captured_rows", sql::kCapturedRowsDefinition, false},
+};
+
+constexpr std::array kVersion4Statements = {
+    "CREATE INDEX log_entries_control ON log_entries (log_index) WHERE kind = 0",
+    "CREATE INDEX log_entries_expiring ON log_entries (unix_time_s) WHERE kind = 2",
+    "CREATE INDEX captured_rows_transactions ON captured_rows (transaction_id)",
+    R"(INSERT INTO log_state (needs_snapshot, needs_witness_import) VALUES (
+         (SELECT COUNT(*) FROM books), (SELECT COUNT(*) FROM books WHERE has_witnesses <> 0)))",
+    "ALTER TABLE nodes ADD COLUMN departure_count BIGINT NOT NULL DEFAULT 0",
+    // A column that is not logged needs a default.
+    "ALTER TABLE books DROP COLUMN commit_count",
+    "ALTER TABLE books ADD COLUMN commit_count BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE books DROP COLUMN lacks_change_log",
+    "ALTER TABLE books ADD COLUMN unused_journal_id_count BIGINT NOT NULL DEFAULT 0",
+};
+
+// The log itself, and observations that each copy of the database makes on its own.
+constexpr auto kUnloggedNames = std::to_array<std::string_view>(
+    {"log_entries", "log_state", "captured_rows", "witnesses", "catalog_leases",
+     "books.commit_count", "nodes.state", "nodes.version", "nodes.last_seen_unix_time_s",
+     "nodes.failure_unix_time_s", "nodes.is_upgrading"});
+
+bool is_logged(std::string_view name) { return std::ranges::count(kUnloggedNames, name) == 0; }
+
 // The element at index i leads to version i + 1.
 constexpr std::array kMigrations = {
     Migration{kVersion1Tables, kVersion1Statements},
     Migration{kVersion2Tables, kVersion2Statements, convert_version_1_rows},
     Migration{kVersion3Tables, kVersion3Statements, convert_version_2_rows},
+    Migration{kVersion4Tables, kVersion4Statements},
 };
 static_assert(std::ssize(kMigrations) == kFormatVersion);
 
 Result<> apply_migrations(Connection& connection, std::span<const Migration> migrations) {
   for (const Migration& migration : migrations) {
     for (const Table& table : migration.tables) {
-      RETURN_IF_ERROR(
-          connection.execute(fmt::format("CREATE TABLE {} ({}) {}", table.name, table.definition,
-                                         connection.get_clustering_clause())));
+      RETURN_IF_ERROR(connection.execute(
+          fmt::format("CREATE TABLE {} ({}) {}", table.name, table.definition,
+                      table.is_clustered ? connection.get_clustering_clause() : "")));
     }
     for (const char* sql : migration.statements) RETURN_IF_ERROR(connection.execute(sql));
     if (migration.convert_rows != nullptr) RETURN_IF_ERROR(migration.convert_rows(connection));
@@ -313,6 +358,31 @@ Result<std::vector<std::string_view>> list_tables(Connection& connection) {
   return names;
 }
 
+Result<sql::Schema> load_logged_schema(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto names, list_tables(connection));
+  sql::Schema schema;
+  for (const std::string_view table : names) {
+    if (!is_logged(table)) continue;
+    ASSIGN_OR_RETURN(const auto all_columns, connection.list_columns(table));
+    std::vector<sql::Column> columns;
+    for (const bool is_key : {true, false}) {
+      std::ranges::copy_if(
+          all_columns, std::back_inserter(columns), [&](const sql::Column& column) {
+            return column.is_key == is_key && is_logged(fmt::format("{}.{}", table, column.name));
+          });
+    }
+    if (sql::count_key_columns(columns) == 0)
+      return make_error(ErrorCode::kCorruptData, "table {} has no primary key", table);
+    schema.emplace(table, std::move(columns));
+  }
+  return schema;
+}
+
+Result<> start_change_capture(Connection& connection) {
+  ASSIGN_OR_RETURN(const sql::Schema schema, load_logged_schema(connection));
+  return sql::create_capture_triggers(connection, schema);
+}
+
 Result<> create_tables(Connection& connection, int64_t format_version) {
   return apply_migrations(connection, std::span(kMigrations).first(format_version));
 }
@@ -327,6 +397,7 @@ Result<int64_t> get_format_version(Connection& connection) {
 Result<> upgrade_books(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
   RETURN_IF_ERROR(apply_migrations(connection, std::span(kMigrations).subspan(version)));
+  if (version < kLogFormatVersion) RETURN_IF_ERROR(start_change_capture(connection));
   return connection.execute("UPDATE books SET format_version = $1", {kFormatVersion});
 }
 
@@ -346,7 +417,7 @@ Result<> create_books(Connection& connection, const NetworkId& network_id) {
   for (const std::string_view account : {kDepositsAccount, kEscrowAccount, kPayoutsAccount}) {
     RETURN_IF_ERROR(create_account(connection, account));
   }
-  return {};
+  return start_change_capture(connection);
 }
 
 Result<> check_format_version(int64_t version) {

@@ -3,7 +3,7 @@
 #include <span>
 #include <string_view>
 
-#include "ledger/sql/connection.hpp"
+#include "ledger/sql/row_changes.hpp"
 #include "protocol/types.hpp"
 
 // The ledger's accounting, written once for SQLite and PostgreSQL. Every function in this namespace
@@ -16,12 +16,19 @@ using sql::Connection;
 // The most rows in one page of a list.
 inline constexpr int kPageSize = 1000;
 
-inline constexpr int64_t kFormatVersion = 3;
+inline constexpr int64_t kFormatVersion = 4;
+// The first version that has the replicated log.
+inline constexpr int64_t kLogFormatVersion = 4;
 // Marks a copy that is still being written. No release serves it.
 inline constexpr int64_t kIncompleteCopyVersion = -1;
 
 // Returns the names of the tables that the books have in their format version.
 Result<std::vector<std::string_view>> list_tables(Connection& connection);
+
+// Returns the tables and columns whose changes the log holds: all that schema.cpp does not exempt.
+Result<sql::Schema> load_logged_schema(Connection& connection);
+// From this call on, each change of those gets into the log.
+Result<> start_change_capture(Connection& connection);
 
 // Creates the tables and indexes of `format_version`, without rows.
 Result<> create_tables(Connection& connection, int64_t format_version);

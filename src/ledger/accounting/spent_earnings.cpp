@@ -77,7 +77,6 @@ Result<bool> is_correction(Connection& connection, const std::string& account,
 // decides only between recovered entries and new ones. No payout can follow a new one.
 // An entry is older than a recovered one if the backup, from an unfinished restore, already had it.
 // A replayed entry precedes those with a higher id, even if the clock was set back.
-// Without a change log, a new credit may be a repeated one, and precedes the recovered payments.
 Result<> recompute_account(Connection& connection, const std::string& account, int64_t balance,
                            int64_t net_earnings, int64_t spent_amount) {
   constexpr std::string_view kQuery = R"(
@@ -91,7 +90,6 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
       WHERE debit_account = $1 AND id > (SELECT backup_journal_id FROM books)) AS postings
     LEFT JOIN recovered_entries ON journal_id = id
     ORDER BY kind = 'payout' OR (kind = 'earnings' AND reference = 'recovered') DESC,
-             reference = 'recovered' AND (SELECT lacks_change_log FROM books) = 1,
              CASE WHEN journal_id IS NULL THEN unix_time_s ELSE
                MIN(CASE WHEN kind IN ('deposit', 'transfer') THEN unix_time_s END)
                  OVER (ORDER BY id DESC) END,
@@ -135,11 +133,27 @@ Result<> deduct_spent_earnings(Connection& connection, std::string_view account)
   return set_unpaid_earnings(connection, account, covered_amount.value);
 }
 
-Result<int64_t> get_deficit(Connection& connection, std::string_view account) {
-  return connection.query_integer(
-      "SELECT unpaid_earnings + spent_earnings - balance FROM accounts "
-      "WHERE account = $1 AND unpaid_earnings + spent_earnings > balance",
-      {account});
+Result<Amount> sum_recovered_payments(Connection& connection, std::string_view account) {
+  constexpr std::string_view kQuery = R"(
+    SELECT CAST(SUM(amount) AS BIGINT) FROM books CROSS JOIN journal
+    WHERE restore_state <> 'none' AND debit_account = $1
+      AND id > backup_journal_id AND kind = 'payment' AND reference = 'recovered')";
+  ASSIGN_OR_RETURN(const int64_t amount, connection.query_integer(kQuery, {account}));
+  return Amount{amount};
+}
+
+Result<> mark_next_credit_repeated(Connection& connection, std::string_view account,
+                                   bool is_correction) {
+  ASSIGN_OR_RETURN(const Amount later_amount, sum_recovered_payments(connection, account));
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row(
+          "SELECT last_journal_id + 1, unpaid_earnings + spent_earnings - balance - $2 "
+          "FROM accounts, books WHERE account = $1 AND restore_state <> 'none'",
+          {account, later_amount.value}));
+  if (!row) return {};
+  return mark_entry_recovered(connection, (*row)[0].get_integer(),
+                              is_correction ? 0 : std::max<int64_t>((*row)[1].get_integer(), 0));
 }
 
 Result<> record_backup_spent_earnings(Connection& connection) {

@@ -10,13 +10,17 @@ namespace larkspur::accounting {
 // Counts the unpaid earnings that the balance of `account` no longer covers as spent. During a
 // restore the result is provisional.
 Result<> deduct_spent_earnings(Connection& connection, std::string_view account);
-// Returns what `account` has spent beyond its deposits and incoming transfers, or 0.
-Result<int64_t> get_deficit(Connection& connection, std::string_view account);
 
 // At the start of a restore, from which on the journal is not in the order of the events.
 Result<> record_backup_spent_earnings(Connection& connection);
-// Marks an entry as one that the books had lost. `deficit` is what its credited account had then.
+// Marks an entry as one that the books had lost. `deficit` is what its credited account had
+// then spent beyond its deposits and incoming transfers.
 Result<> mark_entry_recovered(Connection& connection, int64_t journal_id, int64_t deficit);
+// Returns the payments of `account` that the running restore has collected from the nodes.
+Result<Amount> sum_recovered_payments(Connection& connection, std::string_view account);
+// Marks the next journal entry, a credit of `account`, as one that preceded those payments.
+Result<> mark_next_credit_repeated(Connection& connection, std::string_view account,
+                                   bool is_correction);
 // At the end of a restore, computes the spent earnings from the original order of the entries.
 Result<> recompute_spent_earnings(Connection& connection);
 

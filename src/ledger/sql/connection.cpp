@@ -23,6 +23,18 @@ std::string expand_tuples(std::string_view sql, size_t tuple_count, size_t tuple
 
 }  // namespace
 
+Result<std::vector<Column>> Connection::list_columns(std::string_view table) {
+  ASSIGN_OR_RETURN(const auto rows, query_rows(get_columns_query(), {table}));
+  std::vector<Column> columns;
+  for (const Row& row : rows) {
+    Column& column = columns.emplace_back(row[0].get_text());
+    if (row[1].get_text() == "TEXT") column.type = ColumnType::kText;
+    if (row[1].get_text() == "BYTEA") column.type = ColumnType::kBlob;
+    column.is_key = row[2].get_integer() != 0;
+  }
+  return columns;
+}
+
 Result<> Connection::execute(std::string_view sql, const Row& parameters) {
   return for_each_row(sql, parameters, [](const Row&) { return Result<>(); });
 }

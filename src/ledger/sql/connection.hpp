@@ -20,6 +20,7 @@ inline constexpr Duration kScanTimeout = 24h;
 
 struct Blob {
   std::string bytes;
+  auto operator<=>(const Blob&) const = default;
 };
 
 // A BIGINT, TEXT or BYTEA. There is no NULL: a query's NULL reads as the integer 0.
@@ -47,6 +48,8 @@ struct Value {
     return std::holds_alternative<Blob>(content) ? Id::from_bytes(get_bytes()) : std::nullopt;
   }
 
+  auto operator<=>(const Value&) const = default;
+
   std::variant<int64_t, std::string, Blob> content;
 };
 
@@ -54,6 +57,14 @@ using Row = std::vector<Value>;
 using RowVisitor = std::function<Result<>(Row)>;
 
 enum class Access { kRead, kWrite };
+
+enum class ColumnType { kInteger, kText, kBlob };
+
+struct Column {
+  std::string name;
+  ColumnType type = ColumnType::kInteger;
+  bool is_key = false;  // Whether it is part of the primary key.
+};
 
 // One blocking connection. Every failure of the database is kUnavailable.
 class Connection {
@@ -76,6 +87,17 @@ class Connection {
   virtual std::string_view get_clustering_clause() const = 0;
   // Returns a value that changes with each restart or failover of the database server, if any.
   virtual Result<int64_t> get_server_id() { return 0; }
+  // The expression is 0, unless this transaction has been assigned an id. SQLite assigns none.
+  virtual Result<> assign_transaction_id() { return {}; }
+  virtual std::string_view get_transaction_id_expression() const { return "0"; }
+  // Returns an expression for the hexadecimal digits of `value`, which is a text or blob.
+  virtual std::string make_hex_expression(std::string_view value, ColumnType type) const = 0;
+  // Runs `statements` for each row after `event`, such as "INSERT ON accounts".
+  virtual Result<> create_trigger(std::string_view name, std::string_view event,
+                                  std::string_view statements) = 0;
+
+  // Returns the columns in the order of their definition.
+  Result<std::vector<Column>> list_columns(std::string_view table);
 
   Result<> execute(std::string_view sql, const Row& parameters = {});
   Result<std::vector<Row>> query_rows(std::string_view sql, const Row& parameters = {});
@@ -87,6 +109,10 @@ class Connection {
   Result<> insert_rows(std::string_view sql, std::span<const Row> rows);
   // Runs `sql` with "{}" replaced by "($1, $2, ...)", in few round trips.
   Result<std::vector<Row>> query_by_keys(std::string_view sql, std::span<const Value> keys);
+
+ protected:
+  // Returns a query for the name, the upper-case type and is_key of each column of the table $1.
+  virtual std::string_view get_columns_query() const = 0;
 };
 
 }  // namespace larkspur::sql

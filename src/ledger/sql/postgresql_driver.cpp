@@ -129,7 +129,41 @@ class PostgresqlConnection final : public Connection {
 
   std::string_view get_clustering_clause() const override { return ""; }
 
+  std::string_view get_transaction_id_expression() const override {
+    return "CASE current_setting('larkspur.is_logging', true) WHEN 'on' THEN txid_current() ELSE 0 "
+           "END";
+  }
+
+  Result<> assign_transaction_id() override {
+    return execute("SET LOCAL larkspur.is_logging = 'on'");
+  }
+
+  std::string make_hex_expression(std::string_view value, ColumnType type) const override {
+    return type == ColumnType::kText ? fmt::format("encode(convert_to({}, 'UTF8'), 'hex')", value)
+                                     : fmt::format("encode({}, 'hex')", value);
+  }
+
+  Result<> create_trigger(std::string_view name, std::string_view event,
+                          std::string_view statements) override {
+    // DROP TABLE leaves the functions of its triggers.
+    RETURN_IF_ERROR(
+        execute(fmt::format("CREATE OR REPLACE FUNCTION {}() RETURNS trigger "
+                            "LANGUAGE plpgsql AS $$ BEGIN {} RETURN NULL; END $$",
+                            name, statements)));
+    return execute(fmt::format("CREATE TRIGGER {0} AFTER {1} FOR EACH ROW EXECUTE FUNCTION {0}()",
+                               name, event));
+  }
+
  private:
+  std::string_view get_columns_query() const override {
+    return R"(
+      SELECT CAST(attname AS TEXT), upper(format_type(atttypid, NULL)),
+             (SELECT COUNT(*) FROM pg_index
+              WHERE indrelid = attrelid AND indisprimary AND attnum = ANY (indkey))
+      FROM pg_attribute WHERE attrelid = to_regclass($1) AND attnum > 0 AND NOT attisdropped
+      ORDER BY attnum)";
+  }
+
   // COMMIT also succeeds if its wait for the standby was cancelled or replication is not
   // synchronous, so the standby's position is checked. The WAL is sequential, so this confirms the
   // rows of earlier transactions too.

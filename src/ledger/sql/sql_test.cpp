@@ -35,7 +35,11 @@ class SqlTest : public testing::Test {
   VirtualLoop loop;
   std::shared_ptr<Database> database = *Database::from_url(create_test_database());
   int commit_count = 0;
-  TransactionQueue queue{loop, database, [this](Connection&, int64_t) { return ++commit_count; }};
+  TransactionQueue queue{loop, database,
+                         [this](Connection& connection, const TransactionBody& run_writes) {
+                           ++commit_count;
+                           return run_writes(connection);
+                         }};
 };
 
 TEST_F(SqlTest, KeepsValuesAndParameterOrder) {

@@ -64,7 +64,20 @@ class SqliteConnection final : public Connection {
 
   std::string_view get_clustering_clause() const override { return "WITHOUT ROWID"; }
 
+  std::string make_hex_expression(std::string_view value, ColumnType /*type*/) const override {
+    return fmt::format("hex({})", value);
+  }
+
+  Result<> create_trigger(std::string_view name, std::string_view event,
+                          std::string_view statements) override {
+    return execute(fmt::format("CREATE TRIGGER {} AFTER {} BEGIN {} END", name, event, statements));
+  }
+
  private:
+  std::string_view get_columns_query() const override {
+    return "SELECT name, upper(type), pk FROM pragma_table_info($1) ORDER BY cid";
+  }
+
   sqlite::Database database_;
 };
 

@@ -23,10 +23,10 @@ Result<> run_under_savepoint(Connection& connection, const TransactionBody& body
 }  // namespace
 
 TransactionQueue::TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database,
-                                   WritePrologue write_prologue)
+                                   WriteWrapper write_wrapper)
     : loop_(loop),
       database_(std::move(database)),
-      write_prologue_(std::move(write_prologue)),
+      write_wrapper_(std::move(write_wrapper)),
       reads_{Access::kRead, 1, kStatementTimeout, Condition(loop), {}},
       scans_{Access::kRead, 1, kScanTimeout, Condition(loop), {}},
       writes_{Access::kWrite, kMaxWriteGroupSize, kStatementTimeout, Condition(loop), {}},
@@ -66,30 +66,29 @@ Task<> TransactionQueue::run_worker(Lane& lane) {
       co_await lane.job_added.wait();
       continue;
     }
-    GroupOutcome outcome = co_await run_group(lane, jobs);
-    commit_number_ = outcome.commit_number.value_or(commit_number_);
+    auto statuses = co_await run_group(lane, jobs);
     for (size_t index = 0; index < jobs.size(); ++index) {
-      jobs[index]->status = std::move(outcome.statuses[index]);
+      jobs[index]->status = std::move(statuses[index]);
       jobs[index]->done.notify_all();
     }
   }
 }
 
-Task<TransactionQueue::GroupOutcome> TransactionQueue::run_group(const Lane& lane, Jobs jobs) {
-  auto run = [database = database_, prologue = write_prologue_, last_number = commit_number_,
-              access = lane.access, timeout = lane.timeout, jobs = std::move(jobs)] {
-    GroupOutcome outcome{std::vector<Result<>>(jobs.size())};
-    const auto run_jobs = [&](Connection& connection) -> Result<> {
-      if (access == Access::kRead) return jobs.front()->body(connection);
-      ASSIGN_OR_RETURN(outcome.commit_number, prologue(connection, last_number));
-      for (size_t index = 0; index < jobs.size(); ++index) {
-        RETURN_IF_ERROR(
-            run_under_savepoint(connection, jobs[index]->body, outcome.statuses[index]));
-      }
+Task<std::vector<Result<>>> TransactionQueue::run_group(const Lane& lane, Jobs jobs) {
+  auto run = [database = database_, wrapper = write_wrapper_, access = lane.access,
+              timeout = lane.timeout, jobs = std::move(jobs)] {
+    std::vector<Result<>> statuses(jobs.size());
+    const auto run_writes = [&](Connection& connection) -> Result<> {
+      for (size_t index = 0; index < jobs.size(); ++index)
+        RETURN_IF_ERROR(run_under_savepoint(connection, jobs[index]->body, statuses[index]));
       return {};
     };
+    const auto run_jobs = [&](Connection& connection) {
+      return access == Access::kRead ? jobs.front()->body(connection)
+                                     : wrapper(connection, run_writes);
+    };
     const Result<> result = database->run_transaction(access, run_jobs, timeout);
-    return result ? outcome : GroupOutcome{std::vector(jobs.size(), result)};
+    return result ? statuses : std::vector(jobs.size(), result);
   };
   return run_offloaded(loop_, WorkKind::kBlockingIo, std::move(run));
 }

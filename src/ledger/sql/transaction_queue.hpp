@@ -9,6 +9,15 @@
 
 namespace larkspur::sql {
 
+// Returns a body that stores the Result of `function` in `output`.
+template <typename Function, typename Output>
+TransactionBody bind_output(Function function, std::shared_ptr<std::optional<Output>> output) {
+  return [output = std::move(output), function = std::move(function)](Connection& connection) {
+    const Output& result = output->emplace(function(connection));
+    return result ? Result<>() : std::unexpected(result.error());
+  };
+}
+
 // Runs transactions for the coroutines of one EventLoop, on its blocking threads. Writes that queue
 // up during one commit share the next, each under its own savepoint.
 //
@@ -21,12 +30,10 @@ class TransactionQueue {
   // The readers, one writer and one scanner.
   static constexpr size_t kThreadCount = kReaderCount + 2;
 
-  // Starts every write transaction, and returns a number for it. It is given the number of the last
-  // one that this queue has committed, or 0.
-  using WritePrologue = std::function<Result<int64_t>(Connection&, int64_t)>;
+  // Is the body of every write transaction. Its second argument runs the queued writes.
+  using WriteWrapper = std::function<Result<>(Connection&, const TransactionBody&)>;
 
-  TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database,
-                   WritePrologue write_prologue);
+  TransactionQueue(EventLoop& loop, std::shared_ptr<Database> database, WriteWrapper write_wrapper);
 
   template <typename Body>
   auto read(Body body) {
@@ -54,11 +61,6 @@ class TransactionQueue {
   };
   using Jobs = std::vector<std::shared_ptr<Job>>;
 
-  struct GroupOutcome {
-    std::vector<Result<>> statuses;  // One per job.
-    std::optional<int64_t> commit_number{};
-  };
-
   struct Lane {
     Access access;
     size_t max_group_size;
@@ -70,22 +72,18 @@ class TransactionQueue {
   template <typename Body, typename Output = std::invoke_result_t<Body&, Connection&>>
   Task<Output> run_body(Lane& lane, Body body) {
     const auto output = std::make_shared<std::optional<Output>>();
-    TransactionBody store_output = [output, body = std::move(body)](Connection& connection) {
-      const Output& result = output->emplace(body(connection));
-      return result ? Result<>() : std::unexpected(result.error());
-    };
-    CO_RETURN_IF_ERROR(co_await run_job(lane, std::move(store_output)));
+    CO_RETURN_IF_ERROR(co_await run_job(lane, bind_output(std::move(body), output)));
     co_return std::move(**output);
   }
 
   Task<Result<>> run_job(Lane& lane, TransactionBody body);
   Task<> run_worker(Lane& lane);
-  Task<GroupOutcome> run_group(const Lane& lane, Jobs jobs);
+  // Returns one status per job.
+  Task<std::vector<Result<>>> run_group(const Lane& lane, Jobs jobs);
 
   EventLoop& loop_;
   std::shared_ptr<Database> database_;
-  WritePrologue write_prologue_;
-  int64_t commit_number_ = 0;
+  WriteWrapper write_wrapper_;
   Lane reads_;
   Lane scans_;
   Lane writes_;

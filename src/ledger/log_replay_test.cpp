@@ -3,9 +3,9 @@
 namespace larkspur::ledger {
 namespace {
 
-class ChangeExchangeTest : public NetworkTest {
+class LogReplayTest : public NetworkTest {
  protected:
-  ChangeExchangeTest() : NetworkTest(24h) {
+  LogReplayTest() : NetworkTest(24h) {
     start_nodes(5);
     world.run_for(1min);
     backup = copy_database(*database);
@@ -30,7 +30,7 @@ class ChangeExchangeTest : public NetworkTest {
   std::shared_ptr<Database> backup;
 };
 
-TEST_F(ChangeExchangeTest, CorrectedDepositAndLabelOfNewAccountOutliveRestore) {
+TEST_F(LogReplayTest, CorrectedDepositAndLabelOfNewAccountOutliveRestore) {
   const PublicKey account = create_payer(0);
   ASSERT_THAT(deposit(account, 500, "bank-1"), succeeds());
   reverse_deposit("bank-1");
@@ -46,7 +46,7 @@ TEST_F(ChangeExchangeTest, CorrectedDepositAndLabelOfNewAccountOutliveRestore) {
               testing::Contains(testing::Property(&wire::AccountSummary::label, "Lee")));
 }
 
-TEST_F(ChangeExchangeTest, LargeImportOutlivesRestartsOfNodesAndDryRunDoesNot) {
+TEST_F(LogReplayTest, LargeImportOutlivesRestartsOfReplicasAndDryRunDoesNot) {
   for (int batch_index = 0; batch_index < 4; ++batch_index) {
     wire::ImportDepositsRequest request;
     request.set_is_dry_run(batch_index == 3);
@@ -59,39 +59,24 @@ TEST_F(ChangeExchangeTest, LargeImportOutlivesRestartsOfNodesAndDryRunDoesNot) {
     ASSERT_THAT(call(administrator, request), succeeds());
   }
   ledger.reset();
-  for (sim::NodeHost& host : hosts) host.kill_node();
-  for (sim::NodeHost& host : hosts) host.start_node();
+  for (sim::LogReplica& replica : replicas) replica.start_replica();
   world.run_for(2min);
   restore_backup();
   EXPECT_EQ(get_balance(payer), kBalance + 1200);
 }
 
-TEST_F(ChangeExchangeTest, NewWitnessesGetEarlierChanges) {
-  ASSERT_THAT(deposit(payer, 1, "bank-1"), succeeds());
-  start_nodes(12);
-  world.run_for(1min);
-  for (size_t index = 0; index < 5; ++index) hosts[index].kill_node();
-  world.get_config().bootstrap_endpoints = {sim::get_host_port(hosts.back().host)};
-  world.run_for(11min);
-  restore_backup();
-  serve_without_nodes(database);
-  EXPECT_EQ(get_balance(payer), kBalance + 1);
-}
-
-TEST_F(ChangeExchangeTest, CommandsBeforeReturnOfNodesAreMergedOnce) {
+TEST_F(LogReplayTest, RepeatedCommandsAfterRestoreApplyOnce) {
   ASSERT_THAT(deposit(payer, 1, "lost"), succeeds());
   ASSERT_THAT(deposit(payer, 20, "repeated"), succeeds());
   ASSERT_THAT(deposit(payer, 9999, "corrected"), succeeds());
   reverse_deposit("corrected");
   set_frozen(payer, true);
   set_frozen(payer, false);
-  set_ledger_isolated(true);
   restore_backup();
   ASSERT_THAT(deposit(payer, 20, "REPEATED"), succeeds());
   ASSERT_THAT(deposit(payer, 300, "corrected"), succeeds());
   ASSERT_THAT(deposit(payer, 4000, "new"), succeeds());
   set_frozen(payer, true);
-  reconnect_ledger();
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
     const auto state = call(payer, wire::OpenAccountRequest()).value();
     EXPECT_EQ(state.balance(), kBalance + 4321);
@@ -100,7 +85,7 @@ TEST_F(ChangeExchangeTest, CommandsBeforeReturnOfNodesAreMergedOnce) {
   }
 }
 
-TEST_F(ChangeExchangeTest, TransferWaitsForPaymentsSinceBackup) {
+TEST_F(LogReplayTest, TransferWaitsForPaymentsSinceBackup) {
   upload_file("clip", 1);
   wire::TransferRequest request;
   request.set_source_account(AccountId{user.account_key.public_key}.to_text());
@@ -114,11 +99,12 @@ TEST_F(ChangeExchangeTest, TransferWaitsForPaymentsSinceBackup) {
   EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kInsufficientFunds));
 }
 
-TEST_F(ChangeExchangeTest, LedgerThatReachesNoNodeTakesNoPayment) {
+TEST_F(LogReplayTest, LedgerThatReachesNoNodeTakesNoPayment) {
   set_ledger_isolated(true);
+  world.run_for(15s);
   EXPECT_THAT(call(payer, make_batch(1)), fails_with(ErrorCode::kUnavailable));
-  EXPECT_EQ(get_balance(payer), kBalance);
   reconnect_ledger();
+  EXPECT_EQ(get_balance(payer), kBalance);
   EXPECT_THAT(call(payer, make_batch(1)), succeeds());
 }
 

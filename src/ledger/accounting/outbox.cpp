@@ -1,0 +1,265 @@
+#include "ledger/accounting/outbox.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
+#include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/snapshot.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+using ledger_log::EntryKind;
+using ledger_log::LogEntry;
+
+// A large transaction has several entries. The first byte of each plaintext holds these flags.
+constexpr char kFirstPartFlag = 1;
+constexpr char kLastPartFlag = 2;
+constexpr size_t kMaxPartSize = ledger_log::kMaxPlaintextSize - 1;
+
+Result<LogEntry> select_last_entry(Connection& connection, std::string_view condition,
+                                   const sql::Row& parameters) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row(
+          fmt::format("SELECT content FROM log_entries WHERE {} ORDER BY log_index DESC LIMIT 1",
+                      condition),
+          parameters));
+  return row ? LogEntry::from_bytes(row->front().get_bytes()) : LogEntry();
+}
+
+}  // namespace
+
+Result<ledger_log::LogPosition> get_log_position(Connection& connection) {
+  ASSIGN_OR_RETURN(const auto row, connection.find_row("SELECT log_index, term, hash FROM "
+                                                       "log_entries ORDER BY 1 DESC LIMIT 1"));
+  if (!row) return ledger_log::LogPosition();
+  return ledger_log::LogPosition{static_cast<ledger_log::Index>((*row)[0].get_integer()),
+                                 static_cast<ledger_log::Term>((*row)[1].get_integer()),
+                                 (*row)[2].get_id<Digest>()};
+}
+
+Result<bool> Outbox::begin_write() {
+  // The update makes the commit wait until all that the transaction reads is durable too.
+  ASSIGN_OR_RETURN(const int64_t version,
+                   connection_.query_integer("UPDATE books SET commit_count = commit_count + 1 "
+                                             "RETURNING format_version"));
+  // A newer process on another host may have converted the database. Callers then turn to that one.
+  if (const auto result = check_format_version(version); !result)
+    return make_error(ErrorCode::kUnavailable, "{}", result.error().message);
+  ASSIGN_OR_RETURN(const int64_t needs_snapshot,
+                   connection_.query_integer("UPDATE log_state SET needs_snapshot = 0 "
+                                             "WHERE needs_snapshot = 1 RETURNING 1"));
+  if (needs_snapshot != 0) {
+    RETURN_IF_ERROR(take_changes());
+    ASSIGN_OR_RETURN(Transaction snapshot, create_snapshot(connection_, schema_));
+    RETURN_IF_ERROR(append_transaction(EntryKind::kPermanent, std::move(snapshot)));
+  }
+  RETURN_IF_ERROR(connection_.assign_transaction_id());
+  ASSIGN_OR_RETURN(const bool has_started, has_term_started());
+  ASSIGN_OR_RETURN(const bool is_recovering, needs_recovery(connection_));
+  if (!has_started || is_recovering) return false;
+  RETURN_IF_ERROR(log_changes(EntryKind::kPermanent));
+  return true;
+}
+
+Result<bool> Outbox::log_changes(EntryKind kind) {
+  ASSIGN_OR_RETURN(sql::RowChanges changes, take_changes());
+  if (changes.empty()) return false;
+  RETURN_IF_ERROR(append_transaction(kind, {.changes = std::move(changes)}));
+  return true;
+}
+
+Result<bool> needs_recovery(Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row("SELECT 1 FROM log_state WHERE gap_unix_time_s <> 0 OR is_forced = 1"));
+  return row.has_value();
+}
+
+Result<> Outbox::finish_recovery() {
+  ASSIGN_OR_RETURN(const bool has_started, has_term_started());
+  if (!has_started) return make_error(ErrorCode::kUnavailable, "the ledger is replaying its log");
+  ASSIGN_OR_RETURN(const bool lacks_payments, rebuild_balances(connection_));
+  ASSIGN_OR_RETURN(const int64_t is_forced,
+                   connection_.query_integer(
+                       "UPDATE log_state SET is_forced = 0 WHERE is_forced = 1 RETURNING 1"));
+  if (is_forced != 0) RETURN_IF_ERROR(mark_restored(connection_));
+  if (lacks_payments || is_forced != 0) {
+    spdlog::error(
+        "{}, so the ledger collects the payments from the nodes; payouts are frozen until "
+        "`larkspur-ledger reconcile`",
+        lacks_payments ? "the database is older than the payments in the log"
+                       : "the log has lost the majority of its replicas");
+  }
+  ASSIGN_OR_RETURN(sql::RowChanges changes, take_changes());
+  if (changes.empty()) return {};
+  return append_transaction(EntryKind::kPermanent, {lacks_payments ? wire::TRANSACTION_KIND_REBUILD
+                                                                   : wire::TRANSACTION_KIND_CHANGE,
+                                                    std::move(changes)});
+}
+
+Result<ledger_log::Term> Outbox::get_term() {
+  return connection_.query_integer("SELECT term FROM log_state");
+}
+
+Result<> Outbox::set_term(ledger_log::Term term) {
+  return connection_.execute("UPDATE log_state SET term = $1", {term});
+}
+
+Result<LogEntry> Outbox::find_last_entry(Index max_index) {
+  return select_last_entry(connection_, "log_index <= $1", {max_index});
+}
+
+Result<LogEntry> Outbox::find_last_control_entry() {
+  static_assert(std::to_underlying(EntryKind::kControl) == 0);
+  return select_last_entry(connection_, "kind = 0", {});
+}
+
+Result<std::vector<LogEntry>> Outbox::read_entries(Index after_index, size_t max_size) {
+  constexpr std::string_view kQuery = R"(
+    SELECT content FROM log_entries WHERE log_index > $1 AND log_index <= (
+      SELECT MAX(log_index) FROM (
+        SELECT log_index, size, SUM(size) OVER (ORDER BY log_index) AS total_size FROM (
+          SELECT log_index, size FROM log_entries WHERE log_index > $1 ORDER BY 1 LIMIT $3) AS page
+      ) AS sizes WHERE total_size <= $2 OR total_size = size)
+    ORDER BY log_index)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection_.query_rows(kQuery, {after_index, max_size, kPageSize}));
+  std::vector<LogEntry> entries;
+  for (const sql::Row& row : rows) {
+    ASSIGN_OR_RETURN(entries.emplace_back(), LogEntry::from_bytes(row[0].get_bytes()));
+  }
+  return entries;
+}
+
+Result<> Outbox::append_entry(const LogEntry& entry) {
+  ASSIGN_OR_RETURN(const auto last, get_log_position(connection_));
+  if (entry.index > last.index + 1) RETURN_IF_ERROR(mark_payment_gap(connection_));
+  if (entry.kind == EntryKind::kControl) {
+    ASSIGN_OR_RETURN(const auto control, codec_.open_control(entry));
+    if (control.is_forced)
+      RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = 1"));
+    return insert_entry(entry, "");
+  }
+  ASSIGN_OR_RETURN(const auto transaction, assemble_transaction(entry));
+  if (!transaction) return insert_entry(entry, "");
+  ASSIGN_OR_RETURN(const std::string undo_record, replay_transaction(*transaction));
+  return insert_entry(entry, undo_record);
+}
+
+Result<> Outbox::truncate_after(Index index) {
+  bool has_gap = false;
+  ASSIGN_OR_RETURN(auto last, get_log_position(connection_));
+  while (last.index > index) {
+    const Index removed_index = last.index;
+    ASSIGN_OR_RETURN(
+        const auto rows,
+        connection_.query_rows("DELETE FROM log_entries WHERE log_index = $1 RETURNING undo_record",
+                               {removed_index}));
+    ASSIGN_OR_RETURN(const auto inverse, decode_transaction(schema_, rows.at(0)[0].get_bytes()));
+    RETURN_IF_ERROR(sql::apply_changes(connection_, schema_, inverse.changes));
+    RETURN_IF_ERROR(take_changes());
+    ASSIGN_OR_RETURN(last, get_log_position(connection_));
+    has_gap |= std::max(last.index, index) + 1 < removed_index ||
+               inverse.kind == wire::TRANSACTION_KIND_REBUILD;
+  }
+  if (has_gap) RETURN_IF_ERROR(mark_payment_gap(connection_));
+  ASSIGN_OR_RETURN(const bool is_forced, ends_with_forced_set());
+  return connection_.execute("UPDATE log_state SET is_forced = $1", {is_forced});
+}
+
+Result<bool> Outbox::ends_with_forced_set() {
+  ASSIGN_OR_RETURN(LogEntry entry, find_last_entry(ledger_log::kMaxIndex));
+  while (entry.index > 0) {
+    if (entry.kind == EntryKind::kControl) {
+      ASSIGN_OR_RETURN(const auto control, codec_.open_control(entry));
+      if (control.is_forced) return true;
+    } else {
+      ASSIGN_OR_RETURN(const std::string part, codec_.open_entry(entry));
+      if ((part[0] & kLastPartFlag) != 0) break;
+    }
+    ASSIGN_OR_RETURN(entry, find_last_entry(entry.index - 1));
+  }
+  return false;
+}
+
+Result<size_t> Outbox::remove_expired(int64_t unix_time_s, size_t max_count) {
+  static_assert(std::to_underlying(EntryKind::kExpiring) == 2);
+  constexpr std::string_view kStatement = R"(
+    DELETE FROM log_entries WHERE log_index IN (
+      SELECT log_index FROM log_entries WHERE kind = 2 AND unix_time_s < $1
+      ORDER BY unix_time_s LIMIT $2)
+    RETURNING log_index)";
+  ASSIGN_OR_RETURN(const auto rows, connection_.query_rows(kStatement, {unix_time_s, max_count}));
+  return rows.size();
+}
+
+Result<bool> Outbox::has_term_started() {
+  ASSIGN_OR_RETURN(const auto last, get_log_position(connection_));
+  ASSIGN_OR_RETURN(const auto term, get_term());
+  return last.term == term;
+}
+
+Result<sql::RowChanges> Outbox::take_changes() {
+  return sql::take_captured_changes(connection_, schema_);
+}
+
+Result<> Outbox::insert_entry(const LogEntry& entry, const std::string& undo_record) {
+  return connection_.execute(
+      "INSERT INTO log_entries VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
+      {entry.index, entry.term, entry.hash, entry.kind, entry.unix_time_s, entry.get_encoded_size(),
+       sql::Blob{entry.to_bytes()}, sql::Blob{undo_record}});
+}
+
+Result<> Outbox::append_transaction(EntryKind kind, Transaction transaction) {
+  const std::string bytes = encode_transaction(schema_, transaction);
+  const std::string undo_record = make_undo_record(std::move(transaction));
+  ASSIGN_OR_RETURN(LogEntry entry, find_last_entry(ledger_log::kMaxIndex));
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxPartSize) {
+    const bool is_last = offset + kMaxPartSize >= bytes.size();
+    const auto flags =
+        static_cast<char>((offset == 0 ? kFirstPartFlag : 0) | (is_last ? kLastPartFlag : 0));
+    entry =
+        codec_.seal_entry(entry, kind, unix_time_s_, flags + bytes.substr(offset, kMaxPartSize));
+    RETURN_IF_ERROR(insert_entry(entry, is_last ? undo_record : ""));
+  }
+  return {};
+}
+
+Result<std::optional<Transaction>> Outbox::assemble_transaction(LogEntry entry) {
+  std::vector<std::string> parts;
+  for (Index index = entry.index; index > 0 && entry.index == index; --index) {
+    ASSIGN_OR_RETURN(parts.emplace_back(), codec_.open_entry(entry));
+    if ((parts.front()[0] & kLastPartFlag) == 0) break;
+    if ((parts.back()[0] & kFirstPartFlag) != 0) {
+      std::string bytes;
+      for (const std::string& part : std::views::reverse(parts)) bytes.append(part, 1);
+      return decode_transaction(schema_, bytes);
+    }
+    ASSIGN_OR_RETURN(entry, find_last_entry(index - 1));
+  }
+  return std::nullopt;
+}
+
+Result<std::string> Outbox::replay_transaction(const Transaction& transaction) {
+  // The first transaction after a forced set is that of finish_recovery.
+  RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = 0 WHERE is_forced = 1"));
+  RETURN_IF_ERROR(transaction.kind == wire::TRANSACTION_KIND_SNAPSHOT
+                      ? apply_snapshot(connection_, schema_, transaction)
+                      : sql::apply_changes(connection_, schema_, transaction.changes));
+  if (transaction.kind != wire::TRANSACTION_KIND_CHANGE)
+    RETURN_IF_ERROR(mark_payment_gap(connection_));
+  ASSIGN_OR_RETURN(sql::RowChanges changes, take_changes());
+  return make_undo_record({transaction.kind, std::move(changes)});
+}
+
+std::string Outbox::make_undo_record(Transaction transaction) const {
+  // Only another snapshot can replace a snapshot, and overwrites its rows.
+  if (transaction.kind == wire::TRANSACTION_KIND_SNAPSHOT) return "";
+  return encode_transaction(
+      schema_, {transaction.kind, sql::invert_changes(std::move(transaction.changes))});
+}
+
+}  // namespace larkspur::accounting

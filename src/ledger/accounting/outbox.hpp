@@ -1,0 +1,64 @@
+#pragma once
+
+#include "ledger/accounting/schema.hpp"
+#include "ledger/accounting/transaction_codec.hpp"
+#include "ledger_log/log_store.hpp"
+
+namespace larkspur::accounting {
+
+// The database's copy of the log, inside one transaction. Its entries hold the rows that each
+// transaction has changed, so the logged tables always equal the result of all entries.
+class Outbox final : public ledger_log::LogTable {
+ public:
+  using Index = ledger_log::Index;
+  using LogEntry = ledger_log::LogEntry;
+
+  // `unix_time_s` is the time of new entries.
+  Outbox(Connection& connection, const sql::Schema& schema, const ledger_log::EntryCodec& codec,
+         int64_t unix_time_s)
+      : connection_(connection), schema_(schema), codec_(codec), unix_time_s_(unix_time_s) {}
+
+  // Starts every write transaction, and returns whether it may change logged rows: not during a
+  // recovery. It logs the rows that a conversion or a manual statement has changed.
+  Result<bool> begin_write();
+  // Logs the rows that have changed since begin_write, and returns whether there were any.
+  Result<bool> log_changes(ledger_log::EntryKind kind);
+
+  // Once a term has started, marks the database as restored if the log has lacked entries. It may
+  // scan the payments.
+  Result<> finish_recovery();
+
+  Result<ledger_log::Term> get_term() override;
+  Result<> set_term(ledger_log::Term term) override;
+  Result<LogEntry> find_last_entry(Index max_index) override;
+  Result<LogEntry> find_last_control_entry() override;
+  Result<std::vector<LogEntry>> read_entries(Index after_index, size_t max_size) override;
+  Result<> append_entry(const LogEntry& entry) override;
+  Result<> truncate_after(Index index) override;
+  Result<size_t> remove_expired(int64_t unix_time_s, size_t max_count) override;
+
+ private:
+  Result<bool> has_term_started();
+  // Returns whether a set has been forced since the last whole transaction.
+  Result<bool> ends_with_forced_set();
+  Result<sql::RowChanges> take_changes();
+  Result<> insert_entry(const LogEntry& entry, const std::string& undo_record);
+  Result<> append_transaction(ledger_log::EntryKind kind, Transaction transaction);
+  // Returns nothing unless `entry` ends a transaction, and the outbox has its other entries.
+  Result<std::optional<Transaction>> assemble_transaction(LogEntry entry);
+  // Returns the undo record.
+  Result<std::string> replay_transaction(const Transaction& transaction);
+  std::string make_undo_record(Transaction transaction) const;
+
+  Connection& connection_;
+  const sql::Schema& schema_;
+  const ledger_log::EntryCodec& codec_;
+  int64_t unix_time_s_;
+};
+
+// Returns the position of the outbox's last entry, without reading that entry.
+Result<ledger_log::LogPosition> get_log_position(Connection& connection);
+// Returns whether Outbox::finish_recovery must precede further writes.
+Result<bool> needs_recovery(Connection& connection);
+
+}  // namespace larkspur::accounting

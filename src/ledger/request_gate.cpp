@@ -1,0 +1,100 @@
+#include "ledger/request_gate.hpp"
+
+#include "rpc/admin_rpc.hpp"
+#include "rpc/ledger_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// With the wait for the log, shorter than the timeout of a caller's attempt.
+constexpr Duration kRecoveryTimeout = 3s;
+
+template <typename... Requests>
+bool is_any_of(MethodId method) {
+  return ((method == Rpc<Requests>::kMethod) || ...);
+}
+
+// An old answer tells nodes and readers no less than none. The last two repair the replica set.
+bool is_independent_of_log(MethodId method) {
+  return is_any_of<wire::ExchangeNetworkFileRequest, wire::ListRevocationsRequest,
+                   wire::GetEarningsRequest, wire::CountLiveNodesRequest, wire::ListReplicasRequest,
+                   wire::ChangeReplicasRequest>(method);
+}
+
+// The administrator needs these most during an outage.
+bool is_diagnostic(MethodId method) {
+  return is_any_of<wire::GetLedgerStatusRequest, wire::ListNodesRequest, wire::ListAtRiskRequest,
+                   wire::CheckBooksRequest>(method);
+}
+
+// With these, a new network gets the nodes that become its first replicas. None moves money.
+bool may_precede_replicas(MethodId method) {
+  return is_any_of<wire::CreateInvitationsRequest, wire::RevokeInvitationRequest,
+                   wire::ListInvitationsRequest, wire::RegisterNodeRequest,
+                   wire::OpenAccountRequest, wire::ListAccountsRequest, wire::GetBeaconRequest,
+                   wire::PublishNetworkRequest>(method);
+}
+
+bool accepts_unknown_state(const IncomingRequest& request) {
+  if (!is_any_of<wire::OpenAccountRequest>(request.method)) return false;
+  const auto body = parse_message<wire::OpenAccountRequest>(request.body);
+  return body && body->accepts_unknown_state();
+}
+
+}  // namespace
+
+Task<Result<Message>> RequestGate::handle_request(IncomingRequest& request) {
+  if (is_independent_of_log(request.method)) co_return co_await inner_.handle_request(request);
+  const ledger_log::LogWriter& writer = context_.log.get_writer();
+  const ledger_log::Term term = writer.get_status().term;
+  const TimePoint retry_deadline = context_.loop.get_time() + kRecoveryTimeout / 2;
+  Result<Message> response = co_await serve_in_one_term(request);
+  // Every request can be repeated, so the start of another process need not fail this one.
+  const bool has_left_term = writer.get_status().term != term ||
+                             writer.get_state() == ledger_log::WriterState::kRecovering;
+  if (!response && is_temporary(response.error().code) && has_left_term &&
+      context_.loop.get_time() < retry_deadline)
+    response = co_await serve_in_one_term(request);
+  co_return response;
+}
+
+Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
+  const MethodId method = request.method;
+  auto term = co_await context_.log.wait_until_recovered();
+  if (is_diagnostic(method)) co_return co_await inner_.handle_request(request);
+  if (term == 0U && !may_precede_replicas(method)) {
+    CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
+    term = co_await context_.log.wait_until_recovered();
+  }
+  CO_RETURN_IF_ERROR(term);
+
+  Result<Message> response = co_await serve_request(request);
+  // A payment ends with a write, which has confirmed its reads. This saves it a second round trip.
+  const bool needs_confirmation =
+      response ? !is_any_of<wire::PayRequest>(method) : !is_temporary(response.error().code);
+  if (needs_confirmation) CO_RETURN_IF_ERROR(co_await context_.log.confirm_reads(*term));
+  co_return response;
+}
+
+Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
+  const Result<> check = co_await check_complete(request.method);
+  if (check) co_return co_await inner_.handle_request(request);
+  if (!accepts_unknown_state(request)) co_return std::unexpected(check.error());
+  CO_ASSIGN_OR_RETURN(Message response, co_await inner_.handle_request(request));
+  wire::OpenAccountResponse unknown;
+  unknown.set_is_state_unknown(true);
+  response.body = unknown.SerializeAsString();
+  co_return response;
+}
+
+Task<Result<>> RequestGate::check_complete(MethodId method) {
+  // The nodes that the ledger waits for may need these.
+  if (is_any_of<wire::GetBeaconRequest, wire::PublishNetworkRequest>(method)) co_return {};
+  CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kRecoveryTimeout));
+  const bool needs_payments = method < kFirstAdminMethod ||
+                              is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
+  if (!needs_payments || !context_.log.has_replica_set()) co_return {};
+  co_return co_await recovery_.wait_for_payments(kRecoveryTimeout);
+}
+
+}  // namespace larkspur::ledger

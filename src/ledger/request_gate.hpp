@@ -1,0 +1,29 @@
+#pragma once
+
+#include "ledger/payment_recovery.hpp"
+
+namespace larkspur::ledger {
+
+// Lets no answer leave before a majority of the log replicas has confirmed what it was read from.
+// It also keeps a database that lacks payments from serving accounts.
+class RequestGate final : public RequestHandler {
+ public:
+  RequestGate(const Context& context, WitnessImport& witnesses, PaymentRecovery& recovery,
+              RequestHandler& inner)
+      : context_(context), witnesses_(witnesses), recovery_(recovery), inner_(inner) {}
+
+  // Passes the request to `inner`, or fails with kUnavailable.
+  Task<Result<Message>> handle_request(IncomingRequest& request) override;
+
+ private:
+  Task<Result<Message>> serve_in_one_term(IncomingRequest& request);
+  Task<Result<Message>> serve_request(IncomingRequest& request);
+  Task<Result<>> check_complete(MethodId method);
+
+  const Context& context_;
+  WitnessImport& witnesses_;
+  PaymentRecovery& recovery_;
+  RequestHandler& inner_;
+};
+
+}  // namespace larkspur::ledger

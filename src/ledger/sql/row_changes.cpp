@@ -1,0 +1,136 @@
+#include "ledger/sql/row_changes.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <ranges>
+
+namespace larkspur::sql {
+namespace {
+
+// The content is the values with commas between them: integers in decimal, others in hexadecimal.
+std::string make_capture_statement(const Connection& connection, std::string_view table,
+                                   std::span<const Column> columns, std::string_view row_name) {
+  std::vector<std::string> values;
+  for (const Column& column : columns) {
+    const std::string value = fmt::format("{}.{}", row_name, column.name);
+    values.push_back(column.type == ColumnType::kInteger
+                         ? fmt::format("CAST({} AS TEXT)", value)
+                         : connection.make_hex_expression(value, column.type));
+  }
+  return fmt::format("INSERT INTO captured_rows VALUES ({}, '{}', {}, {});",
+                     connection.get_transaction_id_expression(), table, row_name == "NEW" ? 1 : -1,
+                     fmt::join(values, " || ',' || "));
+}
+
+std::optional<Value> parse_value(std::string_view text, ColumnType type) {
+  if (type == ColumnType::kInteger) {
+    int64_t integer = 0;
+    const auto result = std::from_chars(text.begin(), text.end(), integer);
+    return result.ec == std::errc() ? std::optional<Value>(integer) : std::nullopt;
+  }
+  auto bytes = decode_hex(text);
+  if (!bytes) return std::nullopt;
+  return type == ColumnType::kText ? Value(*bytes) : Value(Blob{*std::move(bytes)});
+}
+
+Result<Row> parse_row(std::string_view content, std::span<const Column> columns) {
+  Row row;
+  for (const Column& column : columns) {
+    const std::string_view text = content.substr(0, content.find(','));
+    content.remove_prefix(std::min(text.size() + 1, content.size()));
+    auto value = parse_value(text, column.type);
+    if (!value)
+      return make_error(ErrorCode::kCorruptData, "column {} has a wrong type", column.name);
+    row.push_back(*std::move(value));
+  }
+  return row;
+}
+
+Result<> apply_table_changes(Connection& connection, std::string_view table,
+                             std::span<const Column> columns, const TableChanges& changes) {
+  const size_t key_size = count_key_columns(columns);
+  const std::string key_names = join_column_names(columns.first(key_size));
+  const auto get_key = [&](const Row& row) {
+    const auto key = std::span(row).first(key_size);
+    return Row(key.begin(), key.end());
+  };
+  std::set<Row> deleted_keys;
+  for (const Row& row : changes.removed_rows) deleted_keys.insert(get_key(row));
+  for (const Row& row : changes.added_rows) deleted_keys.erase(get_key(row));
+  // SQLite uses the primary key for a subquery, but not for a bare VALUES list.
+  RETURN_IF_ERROR(connection.insert_rows(
+      fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT * FROM (VALUES {{}}) AS deleted)", table,
+                  key_names),
+      std::vector(deleted_keys.begin(), deleted_keys.end())));
+  if (changes.added_rows.empty()) return {};
+
+  columns = columns.first(changes.added_rows.front().size());
+  std::string action;
+  for (const Column& column : columns.subspan(key_size))
+    action +=
+        fmt::format("{0} {1} = excluded.{1}", action.empty() ? "UPDATE SET" : ",", column.name);
+  return connection.insert_rows(
+      fmt::format("INSERT INTO {} ({}) VALUES {{}} ON CONFLICT ({}) DO {}", table,
+                  join_column_names(columns), key_names, action.empty() ? "NOTHING" : action),
+      changes.added_rows);
+}
+
+}  // namespace
+
+size_t count_key_columns(std::span<const Column> columns) {
+  return std::ranges::count_if(columns, &Column::is_key);
+}
+
+std::string join_column_names(std::span<const Column> columns) {
+  return fmt::to_string(fmt::join(columns | std::views::transform(&Column::name), ", "));
+}
+
+Result<> create_capture_triggers(Connection& connection, const Schema& schema) {
+  for (const auto& [table, columns] : schema) {
+    const std::string removal = make_capture_statement(connection, table, columns, "OLD");
+    const std::string addition = make_capture_statement(connection, table, columns, "NEW");
+    RETURN_IF_ERROR(connection.create_trigger(table + "_insert", "INSERT ON " + table, addition));
+    RETURN_IF_ERROR(connection.create_trigger(table + "_delete", "DELETE ON " + table, removal));
+    RETURN_IF_ERROR(connection.create_trigger(
+        table + "_update", fmt::format("UPDATE OF {} ON {}", join_column_names(columns), table),
+        removal + addition));
+  }
+  return {};
+}
+
+Result<RowChanges> take_captured_changes(Connection& connection, const Schema& schema) {
+  // Rows are unique in a table, so their signs add up to the net effect in any order.
+  std::map<std::pair<std::string, std::string>, int64_t> signs;
+  // With the index on transaction_id, PostgreSQL skips the deleted rows of earlier transactions,
+  // which it cannot vacuum during a backup.
+  RETURN_IF_ERROR(connection.for_each_row(
+      fmt::format("DELETE FROM captured_rows WHERE transaction_id IN (0, {}) "
+                  "RETURNING table_name, content, sign",
+                  connection.get_transaction_id_expression()),
+      {}, [&](const Row& row) {
+        signs[{row[0].get_text(), row[1].get_text()}] += row[2].get_integer();
+        return Result<>();
+      }));
+  RowChanges changes;
+  for (const auto& [key, sign] : signs) {
+    if (sign == 0) continue;
+    const auto& [table, content] = key;
+    ASSIGN_OR_RETURN(Row row, parse_row(content, schema.at(table)));
+    (sign > 0 ? changes[table].added_rows : changes[table].removed_rows).push_back(std::move(row));
+  }
+  return changes;
+}
+
+Result<> apply_changes(Connection& connection, const Schema& schema, const RowChanges& changes) {
+  for (const auto& [table, table_changes] : changes)
+    RETURN_IF_ERROR(apply_table_changes(connection, table, schema.at(table), table_changes));
+  return {};
+}
+
+RowChanges invert_changes(RowChanges changes) {
+  for (auto& [table, rows] : changes) std::swap(rows.removed_rows, rows.added_rows);
+  return changes;
+}
+
+}  // namespace larkspur::sql

@@ -1,0 +1,156 @@
+#include "ledger/witness_import.hpp"
+
+#include "core/async.hpp"
+#include "core/hash.hpp"
+#include "core/keystream.hpp"
+#include "ledger/accounting/change_replay.hpp"
+#include "ledger/accounting/checkpoints.hpp"
+#include "rpc/checkpoint_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// Twice the number of witnesses, since newcomers may have displaced them.
+constexpr size_t kCandidateCount = 16;
+constexpr CallOptions kCallOptions{.timeout = 10s};
+constexpr Duration kRetryDelay = 1s;
+constexpr Duration kAbsentWitnessInterval = 30s;
+// Small, so that payments do not wait for the write lock.
+constexpr size_t kReplayBatchSize = 64;
+
+// A ledger of 0.3.0 that lacks a checkpoint serves no account until it has scanned nine tenths of
+// `online_node_count` nodes.
+wire::Checkpoint make_fence() {
+  constexpr int64_t kUnreachableCount = int64_t{1} << 48;
+  wire::Checkpoint fence;
+  fence.set_number(kUnreachableCount);
+  fence.set_id(2);  // Those of 0.3.0 are odd.
+  fence.set_online_node_count(kUnreachableCount);
+  fence.set_serves_accounts(true);
+  return fence;
+}
+
+// A sealed change starts with a tag that authenticates it, and is the nonce of its encryption.
+Result<wire::Change> open_change(const KeySeed& secret, const std::string& sealed_change) {
+  const std::string tag = sealed_change.substr(0, Digest::kSize);
+  std::string content = sealed_change.substr(tag.size());
+  apply_keystream(CipherKey{compute_hmac(secret.get_view(), "change key" + tag).bytes}, content,
+                  content.data());
+  if (compute_hmac(secret.get_view(), "change tag" + content).get_view() == tag)
+    return parse_message<wire::Change>(content);
+  return make_error(ErrorCode::kProtocolError, "a change was not sealed by this ledger");
+}
+
+Task<Result<std::vector<wire::Change>>> fetch_changes(const Context& context, Destination node) {
+  std::vector<wire::Change> changes;
+  wire::ListChangesRequest request;
+  for (uint64_t page_count = 0; page_count <= kFullChangePageCount; ++page_count) {
+    CO_ASSIGN_OR_RETURN(const auto reply,
+                        co_await call_rpc(context.transport, node, request, kCallOptions));
+    const wire::ChangePage& page = reply.body.page();
+    for (const std::string& sealed_change : page.sealed_changes()) {
+      CO_ASSIGN_OR_RETURN(changes.emplace_back(),
+                          open_change(context.key_pair.seed, sealed_change));
+    }
+    const uint64_t number = request.has_page_number() ? request.page_number() : page.number();
+    if (number == 0) break;
+    request.set_page_number(number - 1);
+  }
+  std::ranges::sort(changes, {}, &wire::Change::version);
+  co_return changes;
+}
+
+Task<Result<>> import_changes(const Context& context, Destination node, std::string cursor) {
+  CO_ASSIGN_OR_RETURN(const bool has_changes,
+                      co_await context.read_books(accounting::has_change_cursor, cursor));
+  if (has_changes) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto changes, co_await fetch_changes(context, node));
+  for (std::span remaining(changes); !remaining.empty();) {
+    const auto batch = remaining.first(std::min(remaining.size(), kReplayBatchSize));
+    remaining = remaining.subspan(batch.size());
+    CO_RETURN_IF_ERROR(co_await context.write_books(accounting::replay_changes,
+                                                    std::vector(batch.begin(), batch.end())));
+  }
+  co_return {};
+}
+
+Task<Result<>> import_node(const Context& context, RecordPtr record) {
+  const Destination node = get_destination(*record);
+  const wire::Checkpoint fence = make_fence();
+  wire::ExchangeCheckpointRequest request;
+  auto reply = co_await call_rpc(context.transport, node, request, kCallOptions);
+  // A node of release 0.2.0 stores nothing.
+  if (!reply && reply.error().is_answer && reply.error().code == ErrorCode::kUnsupportedVersion)
+    co_return co_await context.write_unlogged(accounting::remove_witness, record->id);
+  CO_RETURN_IF_ERROR(reply);
+  if (reply->body.has_checkpoint()) {
+    CO_ASSIGN_OR_RETURN(
+        const auto checkpoint,
+        context.get_codec().verify_from_ledger<wire::Checkpoint>(reply->body.checkpoint()));
+    request.set_expected_id(checkpoint.id());
+    if (checkpoint.id() != fence.id()) {
+      CO_RETURN_IF_ERROR(co_await context.write_books(accounting::adopt_checkpoint, checkpoint,
+                                                      context.key_pair.seed));
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await import_changes(context, node, reply->body.change_cursor()));
+  *request.mutable_checkpoint() = context.get_codec().sign(context.key_pair, fence);
+  reply = co_await call_rpc(context.transport, node, request, kCallOptions);
+  CO_RETURN_IF_ERROR(reply);
+  if (!reply->body.has_expected_id())
+    co_return make_busy_error("a ledger of release 0.3.0 has changed the node's checkpoint");
+  co_return co_await context.write_unlogged(accounting::remove_witness, record->id);
+}
+
+}  // namespace
+
+Task<> WitnessImport::import_witnesses() {
+  while (!(co_await run_attempt()).value_or(false))
+    co_await sleep_for(context_.loop, is_imported_ ? kAbsentWitnessInterval : kRetryDelay);
+}
+
+Task<Result<>> WitnessImport::wait_until_imported(Duration timeout) {
+  if (co_await wait_until(context_.loop, imported_, timeout, [this] { return is_imported_; }))
+    co_return {};
+  co_return make_error(ErrorCode::kUnavailable,
+                       "the upgraded ledger has not read its changes from the nodes yet");
+}
+
+Task<Result<bool>> WitnessImport::run_attempt() {
+  CO_ASSIGN_OR_RETURN(const bool needs_import,
+                      co_await context_.read_books(accounting::needs_witness_import));
+  if (needs_import) {
+    // A replay of the log would undo what precedes the first term.
+    CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
+    CO_RETURN_IF_ERROR(co_await context_.log.wait_until_recovered());
+    CO_ASSIGN_OR_RETURN(auto nodes,
+                        co_await context_.finder.find_nearest(Position{0}, kCandidateCount,
+                                                              PositionSet::kActiveAndSyncing));
+    CO_RETURN_IF_ERROR(co_await import_nodes(std::move(nodes)));
+    CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::finish_witness_import));
+  }
+  is_imported_ = true;
+  imported_.notify_all();
+
+  CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
+  const SnapshotPtr snapshot = census_.get_snapshot();
+  if (ids.empty() || !snapshot) co_return ids.empty();
+  std::vector<RecordPtr> nodes;
+  for (const NodeId& id : ids) {
+    if (RecordPtr record = snapshot->find_record(id)) nodes.push_back(std::move(record));
+  }
+  CO_RETURN_IF_ERROR(co_await import_nodes(std::move(nodes)));
+  co_return false;
+}
+
+Task<Result<>> WitnessImport::import_nodes(std::vector<RecordPtr> nodes) {
+  std::vector<Task<Result<>>> imports;
+  imports.reserve(nodes.size());
+  for (const RecordPtr& node : nodes) imports.push_back(import_node(context_, node));
+  for (const Result<>& result : co_await gather(context_.loop, std::move(imports))) {
+    if (result) co_return {};
+  }
+  co_return make_error(ErrorCode::kNetworkUnreachable, "no witness has answered");
+}
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "ledger/census.hpp"
+
+namespace larkspur::ledger {
+
+// Completes the conversion from release 0.3.0, which stored checkpoints and changes on the
+// witnesses, the nodes nearest to address 0. The converted database may lack a change that a single
+// witness has, so each is read once, and then gets a checkpoint that fences a ledger of 0.3.0.
+class WitnessImport {
+ public:
+  WitnessImport(const Context& context, const Census& census)
+      : context_(context), census_(census), imported_(context.loop) {}
+
+  // Runs until every recorded witness has been read.
+  Task<> import_witnesses();
+  // Fails with kUnavailable until those that are reachable have been read.
+  Task<Result<>> wait_until_imported(Duration timeout);
+
+ private:
+  // Returns whether all are read.
+  Task<Result<bool>> run_attempt();
+  Task<Result<>> import_nodes(std::vector<RecordPtr> nodes);
+
+  const Context& context_;
+  const Census& census_;
+  bool is_imported_ = false;
+  Condition imported_;
+};
+
+}  // namespace larkspur::ledger

@@ -1,0 +1,139 @@
+#include "core/keystream.hpp"
+#include "ledger/network_fixture.hpp"
+#include "ledger/upgrade.hpp"
+#include "rpc/checkpoint_rpc.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+// A network of release 0.3.0, whose ledger is stopped. All nodes are its witnesses.
+class WitnessImportTest : public NetworkTest {
+ protected:
+  WitnessImportTest() : NetworkTest(24h) {
+    start_nodes(7);
+    upload_file("first", 2);
+    get_status();
+    old_backup = copy_database(*copy_database(*database, copy_as_version_3));
+    upload_file("second", 3);
+    EXPECT_THAT(deposit(payer, 1, "before the upgrade"), succeeds());
+    erase_log();
+    database = copy_database(*database, copy_as_version_3);
+  }
+
+  static Result<> copy_as_version_3(sql::Connection& source, sql::Connection& destination) {
+    RETURN_IF_ERROR(accounting::create_tables(destination, 3));
+    ASSIGN_OR_RETURN(const auto tables, accounting::list_tables(destination));
+    for (const std::string_view table : tables) {
+      ASSIGN_OR_RETURN(auto columns, destination.list_columns(table));
+      std::erase_if(columns, [](const auto& column) { return column.name == "lacks_change_log"; });
+      const std::string names = sql::join_column_names(columns);
+      ASSIGN_OR_RETURN(const auto rows,
+                       source.query_rows(fmt::format("SELECT {} FROM {}", names, table)));
+      RETURN_IF_ERROR(destination.insert_rows(
+          fmt::format("INSERT INTO {} ({}) VALUES {{}}", table, names), rows));
+    }
+    RETURN_IF_ERROR(destination.execute(
+        "INSERT INTO witnesses SELECT node_id, 1 FROM nodes WHERE state <> 'offline'"));
+    return destination.execute("UPDATE books SET format_version = 3, has_witnesses = 1");
+  }
+
+  void upgrade_and_serve(std::shared_ptr<Database> copy) {
+    ASSERT_THAT(upgrade_books(*copy), succeeds());
+    serve_database(std::move(copy));
+  }
+
+  template <typename Request>
+  ResponseOf<Request> call_node(const sim::NodeHost& node, const Request& request) {
+    return world
+        .run_task(call_rpc(ledger_process.transport, {sim::get_endpoint(node.host), {}}, request))
+        .value()
+        .body;
+  }
+
+  // Stores on `node` a deposit of 50 units and a checkpoint, which the database lacks.
+  void store_lost_deposit(const sim::NodeHost& node) {
+    wire::Change change;
+    change.mutable_transfer()->set_debit_account("system:deposits");
+    change.mutable_transfer()->set_credit_account(AccountId{payer}.to_text());
+    change.mutable_transfer()->set_amount(50);
+    change.mutable_transfer()->set_reference("lost");
+    std::string content = change.SerializeAsString();
+    const std::string_view secret = world.get_ledger_key_pair().seed.get_view();
+    const std::string tag = compute_hmac(secret, "change tag" + content).to_bytes();
+    apply_keystream(CipherKey{compute_hmac(secret, "change key" + tag).bytes}, content,
+                    content.data());
+    wire::AppendChangesRequest append;
+    append.add_sealed_changes(tag + content);
+    append.set_cursor("unknown");
+    call_node(node, append);
+
+    wire::Checkpoint checkpoint;
+    checkpoint.set_number(9);
+    checkpoint.set_id(9);
+    wire::ExchangeCheckpointRequest exchange;
+    *exchange.mutable_checkpoint() = codec.sign(world.get_ledger_key_pair(), checkpoint);
+    call_node(node, exchange);
+  }
+
+  std::shared_ptr<Database> old_backup;
+};
+
+TEST_F(WitnessImportTest, ReadsChangeOfSingleSlowWitnessBeforeFirstAnswer) {
+  store_lost_deposit(hosts[6]);
+  hosts[6].host.link.latency = 100ms;
+  upgrade_and_serve(database);
+  EXPECT_FALSE(deposit(payer, 50, "lost").value().is_new());
+  EXPECT_TRUE(get_status().books().is_restore_pending());
+}
+
+TEST_F(WitnessImportTest, AbsentWitnessBlocksNoPayoutAndIsReadOnItsReturn) {
+  store_lost_deposit(hosts[6]);
+  hosts[6].kill_node();
+  world.run_for(5min);
+  upgrade_and_serve(database);
+  EXPECT_THAT(call(administrator, wire::PreviewPayoutRequest()), succeeds());
+  hosts[6].start_node();
+  world.run_for(11min);
+  EXPECT_EQ(get_balance(payer), kBalance + 51);
+}
+
+TEST_F(WitnessImportTest, LeavesCheckpointThatNoScanSatisfies) {
+  upgrade_and_serve(database);
+  EXPECT_EQ(get_balance(payer), kBalance + 1);
+  for (const sim::NodeHost& node : hosts) {
+    const auto response = call_node(node, wire::ExchangeCheckpointRequest());
+    const auto fence = codec.verify_from_ledger<wire::Checkpoint>(response.checkpoint());
+    ASSERT_THAT(fence, succeeds());
+    EXPECT_GT(fence->online_node_count(), 1'000'000'000);
+  }
+}
+
+TEST_F(WitnessImportTest, BackupsFromBeforeUpgradeReplayLog) {
+  const auto last_backup = copy_database(*database);
+  upgrade_and_serve(database);
+  upload_file("third", 4);
+  ASSERT_THAT(deposit(payer, 20, "after the upgrade"), succeeds());
+  for (const auto& backup : {last_backup, old_backup}) {
+    upgrade_and_serve(backup);
+    world.run_for(1min);
+    EXPECT_EQ(get_balance(payer), kBalance + 21);
+    EXPECT_EQ(get_balance(user.account_key.public_key), kBalance - 900);
+    EXPECT_EQ(get_status().books().is_restore_pending(), backup == old_backup);
+    EXPECT_THAT(sim::check_books(*database), succeeds());
+  }
+}
+
+TEST_F(WitnessImportTest, ConversionWaitsForAllFirstReplicas) {
+  const auto wait_for_replicas = [&] {
+    return world.run_task(run_with_timeout(
+        ledger_host.loop, 1min,
+        wait_until_upgradable(ledger_process.context, database, replicas.get_addresses())));
+  };
+  replicas[2].kill_replica();
+  EXPECT_THAT(wait_for_replicas(), fails_with(ErrorCode::kTimeout));
+  replicas[2].start_replica();
+  EXPECT_THAT(wait_for_replicas(), succeeds());
+}
+
+}  // namespace
+}  // namespace larkspur::ledger
