@@ -122,7 +122,9 @@ Amount Cluster::fetch_balance(const User& user) {
 void Cluster::start_ledger() {
   const KeyPair& key_pair = world.get_ledger_key_pair();
   ledger_process_ = std::make_unique<Process>(world, ledger_host_, key_pair.public_key);
-  ledger_ = std::make_unique<Ledger>(ledger_process_->context, key_pair, database_);
+  ledger_ = std::make_unique<Ledger>(
+      ledger_process_->context, key_pair, database_,
+      LedgerOptions{.initial_replicas = {log_replica_.get_replica().address}});
 }
 
 void Cluster::kill_ledger() {
