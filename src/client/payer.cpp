@@ -72,7 +72,8 @@ Task<Result<PaymentOutcome>> Payer::pay_chunk(PaymentOrder request, Duration max
   if (outcome || outcome.error().code != ErrorCode::kTimeout) co_return outcome;
   is_ledger_unavailable_ = true;
   co_return make_error(ErrorCode::kLedgerUnavailable,
-                       "the ledger did not confirm a payment within {:.0f} s", to_seconds(timeout));
+                       "the ledger did not confirm a payment within {:.0f} s{}",
+                       to_seconds(timeout), ledger_failure_.empty() ? "" : ": " + ledger_failure_);
 }
 
 Task<Result<PaymentOutcome>> Payer::place_order(PaymentOrder request, Duration max_delay) {
@@ -219,6 +220,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   Result<wire::PayResponse> response;
   do {
     response = co_await context_.ledger.call(request, kLedgerCallTimeout);
+    ledger_failure_ = response ? "" : response.error().message;
   } while (!response && response.error().code == ErrorCode::kLedgerUnavailable);
   is_ledger_unavailable_ = false;
   if (!response) co_return std::unexpected(std::move(response).error());

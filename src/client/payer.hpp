@@ -64,6 +64,7 @@ class Payer {
   size_t pending_report_count_ = 0;  // The saved addresses in unanswered requests.
   // A payment has timed out since the ledger's last answer, so the retry budget is spent.
   bool is_ledger_unavailable_ = false;
+  std::string ledger_failure_;  // Of the last call, if that failed.
   Condition order_released_;
   TaskScope batches_;
   TaskScope dispatcher_;
