@@ -4,11 +4,12 @@
 
 namespace larkspur::ledger_log {
 
-CommitTracker::CommitTracker(const Control& control) : term_start_index_(control.term_start_index) {
+CommitTracker::CommitTracker(const Control& control, Index first_index)
+    : first_index_(first_index) {
   for (const Replica& replica : control.replicas) {
     Member& member = members_[replica.key];
     if (const auto voter = control.voters.find(replica.key); voter != control.voters.end()) {
-      member.phase = Approved{term_start_index_};
+      member.phase = Approved{control.term_start_index};
       member.state.set_incarnation(voter->second);
     }
   }
@@ -33,7 +34,7 @@ void CommitTracker::record_match(const PublicKey& key, Index index) {
   member.accepted_index = std::max(member.accepted_index, index);
   auto* admitted = std::get_if<Admitted>(&member.phase);
   // As in Raft, an entry of an earlier term is committed only through one of this term.
-  if (admitted == nullptr || index < term_start_index_) return;
+  if (admitted == nullptr || index < first_index_) return;
   admitted->match_index = std::max(admitted->match_index, index);
   commit_index_ = std::max(commit_index_, get_majority_value(&Admitted::match_index));
   approve_members();

@@ -22,7 +22,7 @@ TermReplicator::TermReplicator(WriterContext& context, const LogSummary& outbox)
     : context_(context),
       term_(outbox.term),
       control_(outbox.control),
-      tracker_(control_),
+      tracker_(control_, outbox.last.index),
       cache_{outbox.last},
       cached_size_(outbox.last.get_encoded_size()),
       load_requested_(context.loop),
