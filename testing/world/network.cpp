@@ -33,8 +33,8 @@ Host* Network::find_route(const Host& source, const IpAddress& address) const {
   const auto shared = hosts_in_shared_subnets_.find(get_v4_bits(address));
   Host* target =
       shared == hosts_in_shared_subnets_.end() ? hosts_by_subnet_[subnet_index] : shared->second;
-  return target->address != address || (partition_ && partition_(source, *target)) ? nullptr
-                                                                                   : target;
+  const bool is_cut = target != &source && partition_ && partition_(source, *target);
+  return target->address != address || is_cut ? nullptr : target;
 }
 
 bool Network::drops_dial(const Host& source, const IpAddress& address) const {

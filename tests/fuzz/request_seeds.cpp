@@ -31,6 +31,12 @@ void add_chunk_requests(Samples& samples, TappedCluster& tapped) {
     add_request(samples, store, recorded.payload);
   }
 
+  wire::CollectReceiptsRequest collection;
+  collection.set_address(store.address());
+  *collection.mutable_beacon() = store.beacon();
+  collection.set_nonce(store.nonce());
+  add_request(samples, collection);
+
   wire::ForwardChunkRequest forward;
   forward.set_address(store.address());
   *forward.mutable_beacon() = store.beacon();
