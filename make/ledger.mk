@@ -1,5 +1,5 @@
 # The ledger; see docs/design/payments.md and docs/guide/ledger-replication.md.
-.PHONY: ledger-cluster bench-ledger suspension-campaign test-ledger-failover
+.PHONY: ledger-cluster bench-ledger accounts-campaign suspension-campaign test-ledger-failover
 
 ledger-cluster: release packages-test
 	$(PYTHON) tools/ledger_cluster.py
@@ -15,4 +15,11 @@ test-ledger-failover: release packages-test
 # Thirty simulated days with three nodes that cheat and three that are off at night, and ten
 # with a slow node.
 suspension-campaign: release
-	seq 3 | xargs -P 3 -I SEED build/release/test/ledger_campaign --gtest_filter='*/SEED'
+	seq 3 | xargs -P 3 -I SEED build/release/test/ledger_campaign --gtest_filter='*/SEED:-ModelTest.*'
+
+# The model of the accounts under 10,000 seeded sequences of faults. It takes about two CPU hours.
+ACCOUNTS_JOBS ?= $(shell nproc)
+accounts-campaign: release
+	seq 0 $$(($(ACCOUNTS_JOBS) - 1)) | xargs -P $(ACCOUNTS_JOBS) -I {} \
+	  env GTEST_TOTAL_SHARDS=$(ACCOUNTS_JOBS) GTEST_SHARD_INDEX={} \
+	  build/release/test/ledger_campaign --gtest_filter='ModelTest.*' --gtest_brief=1

@@ -261,11 +261,12 @@ Task<Result<wire::Census>> Census::run_census() {
   }
 
   store_snapshot(std::move(answers.records), std::move(answers.prices));
-  CO_RETURN_IF_ERROR(co_await record_returned_nodes(departed_ids));
+  // Logged writes fail without a majority of the replicas, and the next run repeats them.
+  std::ignore = co_await record_returned_nodes(departed_ids);
   summarize_bands(*snapshot_, answers);
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
-  CO_ASSIGN_OR_RETURN(const size_t confirmed_count,
-                      co_await confirm_stored_payments(context_, snapshot_));
+  const size_t confirmed_count =
+      (co_await confirm_stored_payments(context_, snapshot_)).value_or(0);
   CO_RETURN_IF_ERROR(co_await sample_copy_counts(context_, snapshot_, answers.census));
   has_seen_change_ = confirmed_count > 0 || !search || !previous ||
                      previous->get_records().size() != snapshot_->get_records().size();

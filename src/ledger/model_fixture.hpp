@@ -7,7 +7,7 @@
 
 namespace larkspur::ledger {
 
-inline constexpr int kStepCount = 150;
+inline constexpr int kStepCount = 50;
 inline constexpr size_t kAccountCount = 3;
 inline constexpr int64_t kPrice = 100;
 

@@ -83,7 +83,7 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
   };
   CO_ASSIGN_OR_RETURN(auto payments,
                       co_await run_offloaded(context.loop, WorkKind::kCompute, std::move(verify)));
-  CO_ASSIGN_OR_RETURN(const auto recovered, co_await context.write_books(
+  CO_ASSIGN_OR_RETURN(const auto recovered, co_await context.write_expiring(
                                                 accounting::recover_payments, std::move(payments)));
   for (const accounting::Payment& payment : recovered) {
     totals.set_recovered_payment_count(totals.recovered_payment_count() + 1);

@@ -214,8 +214,8 @@ Result<> Outbox::insert_entry(const LogEntry& entry, const std::string& undo_rec
 }
 
 Result<> Outbox::append_transaction(EntryKind kind, Transaction transaction) {
-  const std::string bytes = encode_transaction(schema_, transaction);
-  const std::string undo_record = make_undo_record(std::move(transaction));
+  ASSIGN_OR_RETURN(const std::string bytes, encode_transaction(schema_, transaction));
+  ASSIGN_OR_RETURN(const std::string undo_record, make_undo_record(std::move(transaction)));
   ASSIGN_OR_RETURN(LogEntry entry, find_last_entry(ledger_log::kMaxIndex));
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxPartSize) {
     const bool is_last = offset + kMaxPartSize >= bytes.size();
@@ -255,7 +255,7 @@ Result<std::string> Outbox::replay_transaction(const Transaction& transaction) {
   return make_undo_record({transaction.kind, std::move(changes)});
 }
 
-std::string Outbox::make_undo_record(Transaction transaction) const {
+Result<std::string> Outbox::make_undo_record(Transaction transaction) const {
   // Only another snapshot can replace a snapshot, and overwrites its rows.
   if (transaction.kind == wire::TRANSACTION_KIND_SNAPSHOT) return "";
   return encode_transaction(

@@ -48,7 +48,7 @@ class Outbox final : public ledger_log::LogTable {
   Result<std::optional<Transaction>> assemble_transaction(LogEntry entry);
   // Returns the undo record.
   Result<std::string> replay_transaction(const Transaction& transaction);
-  std::string make_undo_record(Transaction transaction) const;
+  Result<std::string> make_undo_record(Transaction transaction) const;
 
   Connection& connection_;
   const sql::Schema& schema_;

@@ -59,7 +59,7 @@ Result<std::vector<sql::Row>> decode_rows(const wire::Transaction& message,
 
 }  // namespace
 
-std::string encode_transaction(const sql::Schema& schema, const Transaction& transaction) {
+Result<std::string> encode_transaction(const sql::Schema& schema, const Transaction& transaction) {
   wire::Transaction message;
   message.set_kind(transaction.kind);
   ValueEncoder encoder(message);
@@ -78,7 +78,10 @@ std::string encode_transaction(const sql::Schema& schema, const Transaction& tra
     for (const auto& [key, row] : removed_rows)
       encoder.append_values(std::span(*row).first(key_size), *table.mutable_removed_keys());
   }
-  return message.SerializeAsString();
+  std::string bytes;
+  if (message.SerializeToString(&bytes)) return bytes;
+  return make_error(ErrorCode::kInvalidArgument, "a transaction has {} bytes of rows, over 2 GiB",
+                    message.ByteSizeLong());
 }
 
 Result<Transaction> decode_transaction(const sql::Schema& schema, const std::string& bytes) {

@@ -10,7 +10,7 @@ struct Transaction {
   sql::RowChanges changes{};
 };
 
-std::string encode_transaction(const sql::Schema& schema, const Transaction& transaction);
+Result<std::string> encode_transaction(const sql::Schema& schema, const Transaction& transaction);
 // The removed rows of the result have only their keys. Fails with kUnsupportedVersion for a table
 // or column that `schema` lacks. The limit of `bytes` is that of protobuf, 2 GiB.
 Result<Transaction> decode_transaction(const sql::Schema& schema, const std::string& bytes);
