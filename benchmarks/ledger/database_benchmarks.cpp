@@ -4,6 +4,7 @@
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/epochs.hpp"
+#include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/accounting/status.hpp"
 #include "ledger/sql/database.hpp"
@@ -67,8 +68,9 @@ Result<Json> load_payments(const AdminOptions& options, int64_t payment_count) {
            loaded_count += kMaxPaymentBatchSize) {
         RETURN_IF_ERROR(load_batch(connection, random, range_index));
       }
-      // Stored payments have been confirmed long ago.
-      return connection.execute("DELETE FROM unconfirmed_payments");
+      // Stored payments have been confirmed long ago, and have expired from the log.
+      RETURN_IF_ERROR(connection.execute("DELETE FROM unconfirmed_payments"));
+      return connection.execute("DELETE FROM captured_rows");
     };
     RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, load_range, sql::kScanTimeout));
   }
@@ -77,14 +79,28 @@ Result<Json> load_payments(const AdminOptions& options, int64_t payment_count) {
 
 Result<Json> measure_epoch(const AdminOptions& options) {
   ASSIGN_OR_RETURN(const auto database, open_database(options));
-  RETURN_IF_ERROR(database->run_transaction(sql::Access::kWrite, prepare_epoch));
+  const ledger_app::LedgerDirectory directory(options.directory);
+  ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
+  ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
+  const ledger_log::EntryCodec codec(key_pair.seed);
+  const auto run_logged = [&](const sql::TransactionBody& body) {
+    return database->run_transaction(
+        sql::Access::kWrite, [&](sql::Connection& connection) -> Result<> {
+          ASSIGN_OR_RETURN(const sql::Schema schema, accounting::load_logged_schema(connection));
+          accounting::Outbox outbox(connection, schema, codec, get_unix_seconds());
+          RETURN_IF_ERROR(outbox.begin_write());
+          RETURN_IF_ERROR(body(connection));
+          RETURN_IF_ERROR(outbox.log_changes(ledger_log::EntryKind::kPermanent));
+          return {};
+        });
+  };
+  RETURN_IF_ERROR(run_logged(prepare_epoch));
   wire::BookTotals totals;
   const auto start_time = Clock::now();
-  RETURN_IF_ERROR(
-      database->run_transaction(sql::Access::kWrite, [&](sql::Connection& connection) -> Result<> {
-        ASSIGN_OR_RETURN(totals, accounting::get_totals(connection));
-        return accounting::close_epoch_if_due(connection, 0s, get_unix_seconds());
-      }));
+  RETURN_IF_ERROR(run_logged([&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(totals, accounting::get_totals(connection));
+    return accounting::close_epoch_if_due(connection, 0s, get_unix_seconds());
+  }));
   return Json{{"epoch_ms", (Clock::now() - start_time) / 1ms},
               {"payment_count", totals.payment_count()}};
 }

@@ -134,7 +134,8 @@ Task<Result<bool>> WitnessImport::run_attempt() {
 
   CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
   const SnapshotPtr snapshot = census_.get_snapshot();
-  if (ids.empty() || !snapshot) co_return ids.empty();
+  if (ids.empty()) co_return true;
+  if (!snapshot) co_return false;
   std::vector<RecordPtr> nodes;
   for (const NodeId& id : ids) {
     if (RecordPtr record = snapshot->find_record(id)) nodes.push_back(std::move(record));

@@ -65,17 +65,10 @@ LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeO
   return result;
 }
 
-// Returns false after a stop signal.
-Task<Result<bool>> wait_for_upgrade(AsioLoop& loop, Task<Result<>> wait) {
-  const auto wait_for_replicas = [&]() -> Task<Result<bool>> {
-    CO_RETURN_IF_ERROR(co_await wait);
-    co_return true;
-  };
-  const auto wait_for_signal = [&]() -> Task<Result<bool>> {
-    co_await loop.wait_for_stop_signal();
-    co_return false;
-  };
-  co_return co_await race(loop, wait_for_replicas(), wait_for_signal());
+Task<Result<>> wait_for_stop(AsioLoop& loop, bool& is_stopped) {
+  co_await loop.wait_for_stop_signal();
+  is_stopped = true;
+  co_return {};
 }
 
 }  // namespace
@@ -116,12 +109,11 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
     ASSIGN_OR_RETURN(ledger_options.initial_replicas.emplace_back(), HostPort::from_text(address));
   }
   const NetworkContext context{{loop, random, signatures}, network, *transport, records};
-  ASSIGN_OR_RETURN(
-      const bool is_upgradable,
-      loop.run_task(wait_for_upgrade(
-          loop, wait_until_upgradable(context, database,
-                                      list_seed_hosts(network, ledger_options.initial_replicas)))));
-  if (!is_upgradable) return {};
+  const auto seed_hosts = list_seed_hosts(network, ledger_options.initial_replicas);
+  bool is_stopped = false;
+  RETURN_IF_ERROR(loop.run_task(race(loop, wait_until_upgradable(context, database, seed_hosts),
+                                     wait_for_stop(loop, is_stopped))));
+  if (is_stopped) return {};
   RETURN_IF_ERROR(upgrade_books(*database));
   const Ledger ledger(context, key_pair, std::move(database), std::move(ledger_options));
   spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());

@@ -304,6 +304,7 @@ constexpr std::array kVersion4Tables = {
 constexpr std::array kVersion4Statements = {
     "CREATE INDEX log_entries_control ON log_entries (log_index) WHERE kind = 0",
     "CREATE INDEX log_entries_expiring ON log_entries (unix_time_s) WHERE kind = 2",
+    "CREATE INDEX journal_deposits ON journal (credit_account, amount, id) WHERE kind = 'deposit'",
     "CREATE INDEX captured_rows_transactions ON captured_rows (transaction_id)",
     R"(INSERT INTO log_state (needs_snapshot, needs_witness_import) VALUES (
          (SELECT COUNT(*) FROM books), (SELECT COUNT(*) FROM books WHERE has_witnesses <> 0)))",

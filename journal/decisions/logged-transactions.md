@@ -1,0 +1,70 @@
+# What the ledger logs: rows, not requests
+
+## The problem
+
+Release 0.3.0 logged eight kinds of change by hand, each with its own replay function, and classified every request by the
+quorum that it needed. Payments, earnings, invitations and catalogs were in no log. Six known issues about wrong money followed from that, and
+each new feature would have needed another kind of change. The replicated log stores opaque entries; this entry is about their content.
+
+## Options
+
+| Option | Replay | Undo | Why not |
+|---|---|---|---|
+| Log requests, and run them again | needs every function to be deterministic, in every later release too | none | a fixed bug changes history |
+| Log SQL statements | tied to the schema of their day | none | a diverged copy would have to be restored by hand |
+| Replicate first, then commit | | not needed | holds the write lock for a round trip, so rounds cannot overlap |
+| SQLite's session extension, and PostgreSQL's logical decoding | good | SQLite only | two formats, although a backup moves between the two; decoding is asynchronous |
+| **Triggers that copy old and new rows** | overwrite by key | put the old rows back | chosen |
+
+Only the last was built. The triggers are generated from the database's own catalog. Rows are unique, so the captured
+rows need no order: their signs add up to the net effect, and an update that changes nothing cancels out. A rolled-back savepoint takes its rows with it.
+An unplanned gain is that a manual `UPDATE` is logged too.
+
+## Size
+
+Logging every column fails on the census, which rewrites 30,000 rows of about 250 bytes per run. Those columns are observations, so they are
+exempt by name; everything else is logged by default. A payment has two rows with its address. With one table of distinct strings per transaction,
+a batch of 128 takes at most 52 bytes per payment, entry header included (`QuorumTest.PaymentTakesAboutFiftyBytesOfLog`), so no special
+format for payments was needed. Its confirmation costs about 40 more, which the plan had not counted.
+
+## Gaps
+
+Rows hold absolute balances and journal ids, so at first a log with expired payments seemed impossible to replay, and the old logical log
+seemed necessary beside it. It is not: the payment rows determine the payments' journal entries, and the journal determines the balances. After
+a gap the ledger recomputes both. If the count of payments is then not the logged one, it collects the rest from the nodes as before.
+The same path serves a backup from before the upgrade, through a snapshot of all other rows at the start of the log.
+
+## Where an answer waits
+
+Waiting in each read would cost a payment four round trips. So writes wait for their own entry, and one gate confirms all reads after the handler.
+A payment ends with a write and skips the gate's round. A write that changes nothing, as a retry does, still needs a fresh round: otherwise a fenced copy would sign proofs.
+
+## Commands that no log has
+
+After the restore of a backup of 0.2.0, 0.3.0 took every deposit and transfer for a repeated one, so a new transfer could overdraw. Only the
+administrator knows which it is. The default is now "new", which can neither overdraw nor pay out a deposit, and `--repeated` says otherwise.
+
+## Wrong guesses
+
+- An upsert of only the logged columns fails on an unlogged column without a default, even if the row exists.
+- A restored ledger expected the nodes that its database had online. But a census now runs while the ledger waits for a term, and marked them offline
+  first, so the scan ended without them. It now also expects those that have failed since the last logged change.
+- The start of a second process ends the term, and failed the first one's requests in progress. The gate repeats such a request once.
+
+## Checks
+
+The model of the accounts runs two ledger processes, on one database or on copies, under partitions, kills, rollbacks under a running process, restores, and replicas
+with old or empty disks. Four deliberate faults, each against its 8 default seeds:
+
+| Removed | Failing seeds |
+|---|---|
+| the wait for a write's entry | 4 |
+| the confirmation of reads | 5 |
+| the round of a write that changes nothing | 1 |
+| the undo | 2 |
+
+## What remains
+
+- The upgrade's snapshot is built in memory, and is limited to 2 GiB.
+- If a network goes back to 0.3.0 after the upgrade and upgrades again, the log wins. The changes in between come from the witnesses and the nodes' proofs, as in a restore of 0.3.0.
+- After the loss of the log, the scan starts a day before the database's last change. It misses payments whose time the ledger's clock had set back further.
