@@ -78,7 +78,9 @@ Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
 
 Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
   const Result<> check = co_await check_complete(request.method);
-  if (check) co_return co_await inner_.handle_request(request);
+  // Before the first set, `larkspur init` then does not wait for the catalog.
+  if (check && (context_.log.has_replica_set() || !accepts_unknown_state(request)))
+    co_return co_await inner_.handle_request(request);
   if (!accepts_unknown_state(request)) co_return std::unexpected(check.error());
   CO_ASSIGN_OR_RETURN(Message response, co_await inner_.handle_request(request));
   wire::OpenAccountResponse unknown;

@@ -1,4 +1,4 @@
-"""M10: answers of nodes that store no change log must not admit an import before the replay.
+"""M10: answers of nodes that store no log must not admit an import before the replay.
 
 Two of seven nodes run 0.2.0 (in PREVIOUS_BIN). The others stall for 3 s after a failover to a
 copy that lacks a manual deposit. In the control, all nodes run the current release.
@@ -26,13 +26,12 @@ def test_previous_release_nodes_admit_import_before_replay(stack, directory):
     primary.create_cluster()
     primary.start_server()
     arguments = ("--database", primary.get_url())
-    network = start_network(stack, directory, 5, arguments, currency="EUR")
+    network = start_network(stack, directory, 5, arguments, replica_node_count=5, currency="EUR")
     if not IS_CONTROL:
         programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
     network.add_nodes(2)
     programs.PROGRAM_DIRECTORY = CURRENT_PROGRAM_DIRECTORY
     network.wait_for_nodes()
-    network.start_ledgers(*arguments)  # All nodes become witnesses.
     client = network.create_client("client")
     code = client.run_command("wallet", "balance")["payment_code"]
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},50.00\n")

@@ -1,4 +1,4 @@
-"""After a restore and `reconcile`, imports and payouts do not wait for witnesses that have left.
+"""After a restore and `reconcile`, imports and payouts do not wait for nodes that have left.
 
 In the control, no node leaves.
 """
@@ -16,20 +16,18 @@ from harness.programs import run_program
 
 
 @pytest.mark.slow
-def test_departed_witnesses_block_import(stack, directory):
-    network = start_network(stack, directory, 8, currency="EUR")
+def test_import_after_restore_needs_no_departed_node(stack, directory):
+    network = start_network(stack, directory, 8, replica_node_count=5, currency="EUR")
     client = network.create_client("client", BALANCE)
     code = client.run_command("wallet", "balance")["payment_code"]
     (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{code},50.00\n")
     save_profile(network, export)
-    time.sleep(35)  # The books record the 8 witnesses.
     backup = network.create_backup()
     network.add_nodes(4, "--positions", 16)
     network.wait_for_nodes()
     for index in [] if IS_CONTROL else range(4, 8):
         run_program("larkspur-node", "leave", "--data-dir", network.get_data_directory(index))
         network.nodes[index].stop()
-        time.sleep(20)  # The ledger replaces the witness.
     network.run_command("deposit", "--csv", export)
     client.run_command("put", write_random_file(directory / "first"))
     time.sleep(20)
