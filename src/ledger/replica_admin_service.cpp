@@ -55,6 +55,7 @@ Task<Result<wire::ListReplicasResponse>> ReplicaAdminService::list_replicas(
     const wire::ListReplicasRequest& /*request*/, IncomingRequest& /*incoming*/) {
   // After a timeout, the status has the state "recovering".
   std::ignore = co_await writer_.wait_for_recovery(kRecoveryTimeout);
+  co_await writer_.refresh_status();
   wire::ListReplicasResponse response;
   *response.mutable_log() = get_log_status(writer_);
   co_return response;

@@ -139,6 +139,8 @@ class LogWriter::Driver {
     co_return co_await run_election(elector_.force_set(std::move(replicas)), timeout);
   }
 
+  Task<> refresh_status() { return context_.client.probe_replicas(get_replicas()); }
+
   WriterState get_state() const {
     if (!replicator_) return elector_.get_state();
     if (replicator_->is_stopped() || get_commit_index() == 0) return WriterState::kRecovering;
@@ -323,6 +325,8 @@ Task<Result<>> LogWriter::remove_replica(PublicKey key, Duration timeout) {
 Task<Result<>> LogWriter::force_replicas(ReplicaSet replicas, Duration timeout) {
   return driver_->force_replicas(std::move(replicas), timeout);
 }
+
+Task<> LogWriter::refresh_status() { return driver_->refresh_status(); }
 
 WriterState LogWriter::get_state() const { return driver_->get_state(); }
 

@@ -83,6 +83,8 @@ class LogWriter {
   // `replicas` must answer. The control entry has `is_forced`.
   Task<Result<>> force_replicas(ReplicaSet replicas, Duration timeout);
 
+  // Asks each replica, so that get_status() also shows a restart since the last heartbeat.
+  Task<> refresh_status();
   WriterState get_state() const;
   WriterStatus get_status() const;
 

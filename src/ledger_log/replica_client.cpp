@@ -1,5 +1,7 @@
 #include "ledger_log/replica_client.hpp"
 
+#include "core/async.hpp"
+
 namespace larkspur::ledger_log {
 namespace {
 
@@ -30,6 +32,15 @@ PrefixReader ReplicaClient::make_prefix_reader(const Replica& replica) {
   return [this, replica](Index index) { return fetch_prefix(replica, index); };
 }
 
+Task<> ReplicaClient::probe_replicas(ReplicaSet replicas) {
+  std::vector<Task<Result<wire::PromiseLogTermResponse>>> probes;
+  for (const Replica& replica : replicas) {
+    probes.push_back(
+        run_with_timeout(loop_, kMaxAnswerDelay, call(replica, wire::PromiseLogTermRequest())));
+  }
+  co_await gather(loop_, std::move(probes));
+}
+
 ReplicaStatus ReplicaClient::get_status(const Replica& replica) const {
   ReplicaStatus status{replica};
   const auto found = peers_.find(replica.key);
@@ -37,7 +48,7 @@ ReplicaStatus ReplicaClient::get_status(const Replica& replica) const {
   const Peer& peer = found->second;
   status.error = peer.error;
   const TimePoint now = loop_.get_time();
-  if (status.error.empty() && now - peer.unanswered_call_time.value_or(now) > kMaxAnswerDelay)
+  if (status.error.empty() && now - peer.unanswered_call_time.value_or(now) >= kMaxAnswerDelay)
     status.error = fmt::format("no answer within {} s", kMaxAnswerDelay / 1s);
   if (!peer.state) return status;
   status.is_reachable = status.error.empty();

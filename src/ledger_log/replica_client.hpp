@@ -27,6 +27,7 @@ class ReplicaClient {
 
   Task<Result<Replica>> identify_replica(HostPort address, Duration timeout);
   PrefixReader make_prefix_reader(const Replica& replica);
+  Task<> probe_replicas(ReplicaSet replicas);
   ReplicaStatus get_status(const Replica& replica) const;
 
  private:

@@ -24,6 +24,7 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
   EventLoop& loop = environment_.loop;
   const TimePoint deadline = loop.get_time() + timeout;
   size_t incompatible_count = 0;
+  std::optional<Error> refusal;
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
     const size_t attempt_index = attempt_index_;
     auto result = co_await run_with_timeout(
@@ -37,17 +38,23 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     if (is_incompatible_peer(error) && ++incompatible_count >= network_.ledger_endpoints.size()) {
       co_return result;
     }
+    // The deadline usually ends the last attempt, which must not hide the ledger's reason.
+    if (error.is_answer) {
+      refusal = error;
+    } else if (loop.get_time() < deadline) {
+      refusal.reset();
+    }
     // Concurrent calls that fail on one endpoint advance the index once.
     attempt_index_ = std::max(attempt_index_, attempt_index + 1);
     const Duration retry_delay =
         environment_.random.add_jitter(std::max(backoff.take_delay(), error.retry_delay));
     if (loop.get_time() + retry_delay >= deadline) {
-      if (error.is_answer) {
+      if (refusal) {
         co_return std::unexpected(
             Error{ErrorCode::kLedgerUnavailable,
                   fmt::format("the ledger refuses the request for now: {}; try again later",
-                              error.message),
-                  error.retry_delay});
+                              refusal->message),
+                  refusal->retry_delay});
       }
       co_return make_error(ErrorCode::kLedgerUnavailable,
                            "the ledger did not answer within {:.0f} s: {}", to_seconds(timeout),

@@ -70,6 +70,7 @@ def test_default_ledger_listener_serves_ipv4(restrict_ipv6, network_namespace, t
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with create_ledger_network(tmp_path) as network, ExitStack() as stack:
         command = build_command("larkspur-ledger", "serve", "--dir", network.ledger_directory)
+        command += network.log_replicas.prepare_serve_arguments()
         ledger = stack.enter_context(subprocess.Popen(command, preexec_fn=restrict_ipv6))
         stack.callback(ledger.terminate)
         assert network.create_client("client", 100).get_balance() == 100

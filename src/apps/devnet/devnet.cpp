@@ -178,6 +178,13 @@ Result<> Devnet::start_nodes(size_t first_index, size_t node_count, uint64_t cap
   }
   ASSIGN_OR_RETURN(const File lock, File::open(directory_, FileAccess::kDirectory));
   RETURN_IF_ERROR(lock.lock());
+  // The ledger serves the requests below only while its log replicas run.
+  for (size_t index = first_index; index < get_node_count(); ++index) {
+    if (std::filesystem::exists(get_id_path(get_node_directory(index))) ||
+        std::filesystem::exists(get_node_directory(index) / kIdentityFileName)) {
+      RETURN_IF_ERROR(start_node(index, "", ""));
+    }
+  }
   // Earnings go to an account of their own, so that the client's balance shows only its spending.
   ASSIGN_OR_RETURN(const std::string payout_account, create_client(directory_ / "operator", 0));
   ASSIGN_OR_RETURN(const Json invitation,
@@ -207,7 +214,7 @@ Result<> Devnet::start_node(size_t index, const std::string& invitation_token,
   if (const auto node_id = read_file(get_id_path(directory), kKiB)) {
     RETURN_IF_ERROR(restore_identity(directory));
     arguments.insert(arguments.end(), {"--node-id", *node_id});
-  } else {
+  } else if (!invitation_token.empty()) {
     arguments.insert(arguments.end(),
                      {"--invite", invitation_token, "--payout-account", payout_account});
   }

@@ -15,6 +15,7 @@ def test_published_ledger_port_is_not_served(directory):
     with create_ledger_network(directory) as network, ExitStack() as stack:
         # The packaged service passes no --listen.
         command = build_command("larkspur-ledger", "serve", "--dir", network.ledger_directory)
+        command += network.log_replicas.prepare_serve_arguments()
         ledger = Daemon(command, directory / "ledger.log")
         stack.callback(ledger.kill)
         client = network.create_client("client", 10**9)

@@ -1,17 +1,16 @@
-"""The ledger freezes payouts when the database has lost confirmed payments.
+"""The ledger replays the confirmed payments that its database has lost.
 
 In the control, the ledger process keeps running while the lagging copy replaces the database.
 """
 
-import time
 
 from harness.database_server import DatabaseServer
 from harness.fault_network import BALANCE, start_network
-from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
+from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 
 
-def test_lost_commits_unnoticed_after_restart(stack, directory):
+def test_lost_commits_are_replayed_after_restart(stack, directory):
     primary, copy = (DatabaseServer(stack, directory / "database", port) for port in (5433, 5434))
     primary.create_cluster()
     primary.start_server()
@@ -30,12 +29,6 @@ def test_lost_commits_unnoticed_after_restart(stack, directory):
     if not IS_CONTROL:
         network.start_ledgers(*arguments)
     network.run_command("label", client.get_account(), "Ada")
-    time.sleep(20)
-    is_pending = network.run_command("status")["is_restore_pending"]
-    outcome = network.try_command("reconcile", "--no-payouts")
     forgotten_amount = client.get_balance() - expected_balance
-    assert_no_bug(
-        not is_pending,
-        f"is_restore_pending={is_pending}; reconcile: {describe_outcome(outcome)}; "
-        f"{forgotten_amount} units of confirmed payments stay forgotten",
-    )
+    assert_no_bug(forgotten_amount != 0, f"{forgotten_amount} units of payments are forgotten")
+    network.run_command("check")

@@ -1,6 +1,6 @@
-"""Step 3 of "Restore" repeats each `unfreeze` but no `freeze`, which must not end a later freeze.
+"""A restore replays an `unfreeze`, which must not end a later freeze.
 
-In the control, the account is frozen only once, so there is no `unfreeze` to repeat.
+In the control, the account is frozen only once.
 """
 
 from harness.administration import restore_in_place
@@ -9,7 +9,7 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def test_replayed_unfreeze_ends_later_freeze(stack, directory):
+def test_restore_keeps_later_freeze(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)
     account = client.get_account()
@@ -20,10 +20,6 @@ def test_replayed_unfreeze_ends_later_freeze(stack, directory):
     network.run_command("freeze", account)
 
     restore_in_place(network, backup)
-    # This request returns once the ledger has caught up.
-    client.get_balance()
-    if not IS_CONTROL:
-        network.try_command("unfreeze", account)
     network.run_command("reconcile", "--no-payouts")
     outcome = client.try_command("put", write_random_file(directory / "clip"))
     spent_amount = BALANCE - client.get_balance()

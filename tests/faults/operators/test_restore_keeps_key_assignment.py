@@ -1,4 +1,4 @@
-"""O3: repeating `freeze` and `unfreeze --key` after a restore leaves the account unfrozen.
+"""O3: a restore replays `freeze` and `unfreeze --key`, and leaves the account unfrozen.
 
 The owner has rotated the assigned key once more. In the control, the owner has not.
 """
@@ -9,7 +9,7 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def test_replayed_key_assignment_keeps_freeze(stack, directory):
+def test_restore_keeps_key_assignment(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     account = client.get_account()
@@ -24,13 +24,9 @@ def test_replayed_key_assignment_keeps_freeze(stack, directory):
         client.run_command("key", "rotate")
 
     restore_in_place(network, backup)
-    # This request returns once the ledger has caught up.
-    client.get_balance()
-    network.run_command("freeze", account)
-    replay = network.try_command(*unfreeze)
     network.run_command("reconcile", "--no-payouts")
     outcome = client.try_command("put", write_random_file(directory / "clip"))
     assert_no_bug(
         outcome.exit_status != 0,
-        f"unfreeze: {describe_outcome(replay)}; put: {describe_outcome(outcome)}",
+        f"put: {describe_outcome(outcome)}",
     )
