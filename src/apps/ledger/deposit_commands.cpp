@@ -10,6 +10,7 @@ struct DepositOptions {
   std::string account;
   std::string amount;
   std::string reference;
+  bool is_repeated = false;
   bool undoes_reversal = false;
   uint32_t undone_number = 0;
   ImportCommandOptions file;
@@ -34,6 +35,7 @@ Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOption
   request.set_account(options.account);
   request.set_amount(amount.value);
   request.set_reference(options.reference);
+  request.set_is_repeated(options.is_repeated);
   request.set_undoes_reversal(options.undoes_reversal);
   request.set_undone_number(options.undone_number);
   ASSIGN_OR_RETURN(const auto response, client->call(request));
@@ -94,7 +96,8 @@ void add_deposit_commands(CommandLine& command_line) {
       .add_option("--number", options.undone_number,
                   "Which reversed deposit, as given to `reverse`")
       ->needs(undo);
-  add_import_options(command, options.file, {account, amount, reference, undo});
+  auto* const repeated = add_repeated_flag(command, options.is_repeated);
+  add_import_options(command, options.file, {account, amount, reference, undo, repeated});
 
   const auto reverse = command_line.add_command(
       "reverse", "Take a deposit back; a spent one leaves a negative balance",

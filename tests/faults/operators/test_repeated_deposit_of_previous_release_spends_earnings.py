@@ -41,7 +41,7 @@ def test_repeated_deposit_of_previous_release_spends_earnings(stack, directory):
     volunteer.run_command("put", write_random_file(directory / "own"))
 
     restore_in_place(network, backup)
-    network.run_command(*deposit)
+    network.run_command(*deposit, "--repeated")
     network.run_command("reconcile", "--no-payouts")
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]
     assert_no_bug(paid_amount < earnings, f"{earnings} earned, none spent, {paid_amount} paid out")

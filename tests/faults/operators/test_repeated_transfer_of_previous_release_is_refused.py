@@ -32,5 +32,5 @@ def test_repeated_transfer_of_previous_release_is_refused(stack, directory):
     source.run_command("put", write_random_file(directory / "clip"))
 
     restore_in_place(network, backup)
-    outcome = network.try_command(*transfer)
+    outcome = network.try_command(*transfer, "--repeated")
     assert_no_bug(outcome.exit_status != 0, f"repeated transfer: {describe_outcome(outcome)}")
