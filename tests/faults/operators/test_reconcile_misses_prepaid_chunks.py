@@ -54,7 +54,6 @@ def test_reconcile_misses_prepaid_chunks(stack, directory):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_prepaid_balance_is_spent_again_after_restore(stack, directory):
     """The whole restored balance is transferred before the prepaid chunks reach a node."""
     network = start_network(stack, directory)
