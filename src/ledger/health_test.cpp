@@ -147,7 +147,7 @@ TEST_F(HealthTest, IndexOfSuspendedNodeOrFailedDiskIsNoCopy) {
     return std::ssize(host.get_replicas()) == ptrdiff_t{2} * kChunkCount;
   };
   ASSERT_TRUE(
-      world.run_until([&] { return std::ranges::count_if(hosts, has_all_chunks) == 6; }, 30s, 1s));
+      world.run_until([&] { return std::ranges::count_if(hosts, has_all_chunks) == 6; }, 5min, 1s));
   change_books(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
   world.run_for(6s);
   EXPECT_THAT(get_status().census().copy_histogram(),

@@ -92,7 +92,8 @@ Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
 Task<Result<>> RequestGate::check_complete(MethodId method) {
   // The nodes that the ledger waits for may need these.
   if (is_any_of<wire::GetBeaconRequest, wire::PublishNetworkRequest>(method)) co_return {};
-  CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kRecoveryTimeout));
+  if (!may_precede_replicas(method) || is_any_of<wire::OpenAccountRequest>(method))
+    CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kRecoveryTimeout));
   const bool needs_payments = method < kFirstAdminMethod ||
                               is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
   if (!needs_payments || !context_.log.has_replica_set()) co_return {};
