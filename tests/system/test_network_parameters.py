@@ -51,7 +51,7 @@ def test_client_passes_over_ledger_process_with_other_parameters(tmp_path):
         write_network_file(network.network_file, network.network_file, standby_count=0)
         network.ledgers[0].stop()
         network.ledgers[0].start()
-        network.run_command("invitations", "--connect", network.endpoints[0])
+        network.run_command("replica", "list", "--connect", network.endpoints[0])
         assert client.get_balance() == 5
 
 

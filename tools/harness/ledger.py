@@ -32,14 +32,19 @@ class LedgerNetwork:
         self.directory = directory
         self.ledger_directory = directory / "ledger"
         self.network_file = self.ledger_directory / "network.json"
-        addresses = addresses or choose_loopback_addresses(ledger_count + MAX_NODE_COUNT)
+        if addresses:
+            replica_address = addresses[0]
+        else:
+            *addresses, replica_address = choose_loopback_addresses(
+                ledger_count + MAX_NODE_COUNT + 1
+            )
         self.endpoints = [f"{address}:{LEDGER_PORT}" for address in addresses[:ledger_count]]
         self.ledgers: list[Daemon] = []
         self.nodes: list[Daemon] = []
         self.node_ids: list[str] = []
         self._node_addresses = addresses[ledger_count:]
         self._stack = stack
-        self.log_replicas = LogReplicas(stack, directory, addresses[0])
+        self.log_replicas = LogReplicas(stack, directory, replica_address)
         # If positive at the first start, this many of the first nodes are the replicas instead.
         self.replica_node_count = 0
         bootstrap = bootstrap or [f"{address}:{NODE_PORT}" for address in self._node_addresses[:3]]

@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from harness.administration import restore_in_place
+from harness.administration import erase_log, restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_clips
@@ -40,6 +40,7 @@ class Account:
         return sorted(entry["name"] for entry in self.editor.run_command("ls")["entries"])
 
     def restore_ledger(self):
+        erase_log(self.network)
         restore_in_place(self.network, self.backup)
         self.network.run_command("reconcile", "--no-payouts")
 

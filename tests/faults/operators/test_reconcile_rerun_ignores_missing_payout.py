@@ -7,7 +7,7 @@ The first `reconcile` names the payout before the last. In the control it names 
 import shutil
 import time
 
-from harness.administration import restore_on_empty_disk
+from harness.administration import erase_log, restore_on_empty_disk
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.ledger import LedgerNetwork, create_ledger_network
@@ -34,6 +34,7 @@ def test_reconcile_rerun_ignores_missing_payout(directory):
         february = network.run_command("payout", "--reference", "february")
         path = shutil.copy(february["file"], directory / "february.csv")
 
+        erase_log(network)
         restore_on_empty_disk(network, directory / "backup")
         if not IS_CONTROL:
             network.run_command("reconcile", "--last-payout", "january")
