@@ -45,7 +45,8 @@ def wait_for_earnings(network):
     wait_until(has_earnings, 60, "a node earns")
 
 
-def test_restore_recovers_payments_nodes_and_payouts(network, create_database, tmp_path):
+@pytest.mark.parametrize("has_log", [True, False])
+def test_restore_recovers_payments_nodes_and_payouts(network, create_database, tmp_path, has_log):
     network.start_ledgers("--database", create_database())
     client = network.create_client("client", BALANCE)
     network.run_command("backup", tmp_path / "backup")
@@ -64,19 +65,27 @@ def test_restore_recovers_payments_nodes_and_payouts(network, create_database, t
     shutil.rmtree(network.ledger_directory)
     network.run_command("restore", tmp_path / "backup", "--database", create_database())
     assert network.network_file.read_text() == network_text
+    for index, replica in enumerate([] if has_log else network.log_replicas.daemons):
+        replica.kill()
+        shutil.rmtree(network.directory / f"replica{index}")
+        replica.start()
     network.start_ledgers()
-    frozen = network.try_command("payout", "--reference", "january")
-    assert frozen.get_error_code() == "permission_denied"
     _, new_upload = put_new_file(client)
+    assert network.run_command("status")["is_restore_pending"] != has_log
 
-    reconcile = ("reconcile", "--last-payout", "january")
-    assert network.try_command(*reconcile).get_error_code() == "permission_denied"
-    result = network.run_command(*reconcile, "--skip-scan", export)
-    assert result["imported_payout_amount"] == payout["total_amount"]
+    deposit = ("deposit", late_client.get_account(), BALANCE, "--reference", "late")
+    if not has_log:
+        frozen = network.try_command("payout", "--reference", "january")
+        assert frozen.get_error_code() == "permission_denied"
+        network.run_command(*deposit, "--repeated")
+        reconcile = ("reconcile", "--last-payout", "january")
+        assert network.try_command(*reconcile).get_error_code() == "permission_denied"
+        result = network.run_command(*reconcile, "--skip-scan", export)
+        assert result["imported_payout_amount"] == payout["total_amount"]
     assert network.run_command("payout", "--reference", "january") == payout
 
     assert late_client.get_balance() == BALANCE - late_upload["paid_amount"]
-    network.run_command("deposit", late_client.get_account(), BALANCE, "--reference", "late")
+    network.run_command(*deposit)
     assert late_client.get_balance() == BALANCE - late_upload["paid_amount"]
     assert client.run_command("put", "-", stdin=content)["paid_amount"] == 0
     assert client.get_balance() == BALANCE - upload["paid_amount"] - new_upload["paid_amount"]
