@@ -24,6 +24,15 @@ size_t count_members(const ReplicaSet& members, const std::vector<Vote>& votes) 
       votes, [&](const Vote& vote) { return has_replica(members, vote.replica.key); });
 }
 
+// A voter that has run since the election of `control` has lost nothing, even if it is empty.
+bool has_lost_majority(const Control& control, std::vector<Vote> votes) {
+  std::erase_if(votes, [&](const Vote& vote) {
+    const auto voter = control.voters.find(vote.replica.key);
+    return voter != control.voters.end() && voter->second == vote.state.incarnation();
+  });
+  return count_votes(control.replicas, votes).has_empty_majority();
+}
+
 void insert_replica(ReplicaSet& replicas, const Replica& replica) {
   if (!has_replica(replicas, replica.key)) replicas.push_back(replica);
 }
@@ -103,17 +112,9 @@ Task<Result<LogSummary>> Elector::win_term() {
     co_return make_error(ErrorCode::kUnavailable, "the replica set has changed in the election");
   needs_all_votes_ = false;
 
-  // The first term's entry may not have reached any replica, but its promise has.
-  const bool is_unused = source.log.control.is_first_term &&
-                         source.log.last.index == source.log.control.term_start_index &&
-                         std::ranges::all_of(poll.votes, [&](const Vote& vote) {
-                           return vote.log.term > 0 || !has_replica(members, vote.replica.key);
-                         });
-  const bool has_empty_majority = count_votes(members, votes).has_empty_majority();
   const Control control{.replicas = members,
                         .voters = list_incarnations(votes),
-                        .is_forced = has_empty_majority && !is_unused,
-                        .is_first_term = has_empty_majority && is_unused};
+                        .is_forced = has_lost_majority(source.log.control, votes)};
   co_return co_await start_term(context_, std::move(source), term, control);
 }
 
@@ -205,8 +206,7 @@ Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
     insert_replica(replicas, *seed);
   }
   replicas.resize(get_first_set_size(replicas.size()));
-  co_return co_await install_set(std::move(poll), 1,
-                                 {.replicas = std::move(replicas), .is_first_term = true});
+  co_return co_await install_set(std::move(poll), 1, {.replicas = std::move(replicas)});
 }
 
 Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control control) {
@@ -220,7 +220,7 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
                       co_await collect_promises(list_voters(poll.votes), term, has_all, true));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
   LogCopy source = list_newest_copies(outbox, votes).front();
-  if (control.is_first_term && source.log.last.term > 0)
+  if (!control.is_forced && source.log.last.term > 0)
     co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
   source = (co_await choose_copy(context_, outbox, votes)).value_or(source);
   control.voters = list_incarnations(votes);

@@ -98,7 +98,6 @@ LogEntry EntryCodec::seal_control(const LogEntry& last, Term term, int64_t unix_
   message.set_term_start_index(control.term_start_index);
   message.set_nonce(control.nonce);
   message.set_is_forced(control.is_forced);
-  message.set_is_first_term(control.is_first_term);
   return seal_in_term(last, term, EntryKind::kControl, unix_time_s, message.SerializeAsString());
 }
 
@@ -110,8 +109,7 @@ Result<Control> EntryCodec::open_control(const LogEntry& entry) const {
   ASSIGN_OR_RETURN(const auto message, parse_message<wire::LogControl>(plaintext));
   Control control{.term_start_index = message.term_start_index(),
                   .nonce = message.nonce(),
-                  .is_forced = message.is_forced(),
-                  .is_first_term = message.is_first_term()};
+                  .is_forced = message.is_forced()};
   for (const wire::LogControl::Replica& item : message.replicas()) {
     const auto key = PublicKey::from_bytes(item.key());
     if (!key)

@@ -87,7 +87,6 @@ struct Control {
   // Committed entries may be missing before this one: the administrator has forced the set, or a
   // majority of the replicas had empty disks. It counts as a restore.
   bool is_forced = false;
-  bool is_first_term = false;
 };
 
 // Encrypts and authenticates entries under the ledger's secret. Deterministic and thread-safe.

@@ -77,6 +77,22 @@ TEST_F(LogWriterTest, CreatesFirstSetOnceAllSeedsAnswer) {
   expect_equal_logs();
 }
 
+TEST(FirstSetTest, ProcessesThatStartTogetherReportNoLoss) {
+  for (Duration delay = 0s; delay < 300ms; delay += 5ms) {
+    sim::World world({});
+    const sim::LogReplicas replicas(world);
+    sim::Host& host = world.add_host();
+    TestWriter first(world, host, replicas.get_addresses());
+    world.run_for(delay);
+    TestWriter second(world, host, replicas.get_addresses());
+    for (int index = 0; index < 100; ++index)
+      std::ignore = world.run_task(first.append_entry("registration"));
+    ASSERT_TRUE(world.run_task(second.commit_entry("payment")));
+    for (const auto& [index, entry] : get_outbox(host).get_entries())
+      ASSERT_FALSE(first.codec.open_control(entry).value_or(Control()).is_forced) << delay / 1ms;
+  }
+}
+
 TEST_F(LogWriterTest, KilledPausedOrSlowReplicaDelaysNoCommit) {
   commit_entry();
   const auto expect_fast_commits = [&] {
