@@ -14,6 +14,8 @@ from pathlib import Path
 
 import pytest
 
+from harness.administration import erase_log, restore_in_place
+
 DIRECTORY_VARIABLE = "LARKSPUR_TEST_DIRECTORY"
 REPORT_FILE_NAME = "reports.jsonl"
 TEST_TIMEOUT_S = 1500
@@ -38,6 +40,18 @@ def directory():
 def stack():
     with ExitStack() as exit_stack:
         yield exit_stack
+
+
+@pytest.fixture(params=["intact_log", "lost_log"])
+def restore_ledger(request):
+    """Restores a backup. Only without the log does that need the nodes' proofs and `reconcile`."""
+
+    def restore_backup(network, backup, *serve_arguments):
+        if request.param == "lost_log":
+            erase_log(network)
+        restore_in_place(network, backup, *serve_arguments)
+
+    return restore_backup
 
 
 def pytest_runtest_setup():

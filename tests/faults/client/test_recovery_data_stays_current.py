@@ -1,13 +1,12 @@
 """C31, C32, C33: the kit and the key records have what a recovery needs, and no more."""
 
-from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import assert_no_bug
 from harness.footage import write_random_file
 from harness.formats import corrupt_all_copies, execute_sql
 
 
-def test_repair_stores_key_records(stack, directory):
+def test_repair_stores_key_records(stack, directory, restore_ledger):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     client.run_command("key", "rotate")
@@ -20,7 +19,7 @@ def test_repair_stores_key_records(stack, directory):
     (address,) = [row[0] for row in execute_sql(*query) if row not in earlier_rows]
     corrupt_all_copies(network.directory, [address])
     client.run_command("repair", "--all")
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     network.run_command("reconcile", "--no-payouts")
     _, outcome = network.recover_client("new", client.home / "secret.key")
     assert_no_bug(outcome.output.get("upload_count") != 1, f"init: {outcome.output}")

@@ -8,7 +8,6 @@ import time
 
 import pytest
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -19,7 +18,7 @@ DEPOSIT = 10**10
 
 
 @pytest.mark.slow
-def test_backup_during_restore_spends_earnings(stack, directory):
+def test_backup_during_restore_spends_earnings(stack, directory, restore_ledger):
     parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
     network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
@@ -28,7 +27,7 @@ def test_backup_during_restore_spends_earnings(stack, directory):
     network.run_command("publish", "--param", "epoch_s=86400")
     time.sleep(3)
     account, earnings = volunteer.get_account(), volunteer.get_balance()
-    restore_in_place(network, network.create_backup())
+    restore_ledger(network, network.create_backup())
     network.run_command("deposit", account, DEPOSIT, "--reference", "bank-1")
     if IS_CONTROL:
         network.run_command("reconcile", "--no-payouts")
@@ -36,7 +35,7 @@ def test_backup_during_restore_spends_earnings(stack, directory):
     network.run_command("reconcile", "--no-payouts")
 
     network.run_command("transfer", account, payer.get_account(), DEPOSIT // 2, "--reference", "t1")
-    restore_in_place(network, directory / "second-backup")
+    restore_ledger(network, directory / "second-backup")
     network.run_command("reconcile", "--no-payouts")
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]
     assert_no_bug(paid_amount != earnings, f"{earnings} units are unspent, {paid_amount} paid out")

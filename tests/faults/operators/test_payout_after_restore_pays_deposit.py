@@ -5,7 +5,6 @@ In the control, the books are not restored.
 
 import time
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -15,7 +14,7 @@ from harness.programs import wait_until
 DEPOSIT = 10**10
 
 
-def test_payout_after_restore_pays_deposit(stack, directory):
+def test_payout_after_restore_pays_deposit(stack, directory, restore_ledger):
     parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
     network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
@@ -32,7 +31,7 @@ def test_payout_after_restore_pays_deposit(stack, directory):
 
     enter_transactions()
     if not IS_CONTROL:
-        restore_in_place(network, backup)
+        restore_ledger(network, backup)
         enter_transactions()
         network.run_command("reconcile", "--no-payouts")
     items = network.run_command("payout", "--reference", "january")["items"]

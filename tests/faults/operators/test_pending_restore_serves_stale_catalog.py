@@ -4,7 +4,6 @@
 checks nothing. Both exit with 0 and no warning. In the control `reconcile` runs first.
 """
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -22,7 +21,7 @@ def is_silent_success(outcome: Outcome) -> bool:
     return outcome.exit_status == 0 and "warning" not in outcome.stderr
 
 
-def test_pending_restore_serves_stale_catalog(directory):
+def test_pending_restore_serves_stale_catalog(directory, restore_ledger):
     cards = [write_random_file(directory / name / f"{name}.mov", 1000).parent for name in "AB"]
     with create_ledger_network(directory) as network:
         network.start_ledgers()
@@ -34,7 +33,7 @@ def test_pending_restore_serves_stale_catalog(directory):
         editor.run_command("put", cards[1], "--into", "Film")
         rotator.run_command("key", "rotate")
 
-        restore_in_place(network, directory / "backup")
+        restore_ledger(network, directory / "backup")
         if IS_CONTROL:
             network.run_command("reconcile", "--no-payouts")
         failures = []

@@ -5,7 +5,6 @@ Half of 14 nodes are off. In the control, all are on.
 
 import time
 
-from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
@@ -14,7 +13,7 @@ from harness.programs import wait_until
 NODE_COUNT = 14
 
 
-def test_reconcile_ignores_absent_holders(stack, directory):
+def test_reconcile_ignores_absent_holders(stack, directory, restore_ledger):
     network = start_network(stack, directory, NODE_COUNT)
     client = network.create_client("client", BALANCE)
     backup = network.create_backup()
@@ -34,7 +33,7 @@ def test_reconcile_ignores_absent_holders(stack, directory):
         240,
         "the absent nodes are evicted",
     )
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     outcome = network.try_command("reconcile", "--no-payouts")
     print(outcome.output, outcome.stderr)
     network.start_nodes(absent)

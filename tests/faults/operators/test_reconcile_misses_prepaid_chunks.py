@@ -9,7 +9,6 @@ import time
 
 import pytest
 
-from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
@@ -23,7 +22,7 @@ add rule inet faults input tcp dport {NODE_PORT} meta length > 8000 drop
 """
 
 
-def test_reconcile_misses_prepaid_chunks(stack, directory):
+def test_reconcile_misses_prepaid_chunks(stack, directory, restore_ledger):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)
     backup = network.create_backup()
@@ -35,7 +34,7 @@ def test_reconcile_misses_prepaid_chunks(stack, directory):
         process.wait(120)
     wait_until(lambda: client.get_balance() < BALANCE, 60, "the upload has paid")
     time.sleep(1.5)
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     outcome = network.try_command("reconcile", "--no-payouts")
     if not IS_CONTROL:
         subprocess.run(["nft", "delete table inet faults"], check=True)
@@ -54,7 +53,12 @@ def test_reconcile_misses_prepaid_chunks(stack, directory):
 
 
 @pytest.mark.slow
-def test_prepaid_balance_is_spent_again_after_restore(stack, directory):
+@pytest.mark.parametrize(
+    "restore_ledger",
+    ["intact_log", pytest.param("lost_log", marks=pytest.mark.known_bug)],
+    indirect=True,
+)
+def test_prepaid_balance_is_spent_again_after_restore(stack, directory, restore_ledger):
     """The whole restored balance is transferred before the prepaid chunks reach a node."""
     network = start_network(stack, directory)
     client, other = network.create_client("client", BALANCE), network.create_client("other")
@@ -65,7 +69,7 @@ def test_prepaid_balance_is_spent_again_after_restore(stack, directory):
     if IS_CONTROL:
         process.wait(120)
     wait_until(lambda: client.get_balance() < BALANCE, 60, "the upload has paid")
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     network.run_command("reconcile", "--no-payouts")
     network.run_command("transfer", *accounts, client.get_balance(), "--reference", "gift")
     if not IS_CONTROL:

@@ -6,7 +6,8 @@ control, the backup follows the upload.
 
 import time
 
-from harness.administration import restore_in_place
+import pytest
+
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -23,7 +24,12 @@ def run_epochs(network, volunteer):
     time.sleep(3)
 
 
-def test_reconcile_omits_paid_out_earnings(stack, directory):
+@pytest.mark.parametrize(
+    "restore_ledger",
+    ["intact_log", pytest.param("lost_log", marks=pytest.mark.known_bug)],
+    indirect=True,
+)
+def test_reconcile_omits_paid_out_earnings(stack, directory, restore_ledger):
     network = start_network(stack, directory, price_floor=10**8, price_ceiling=10**9)
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
     payer.run_command("put", write_random_file(directory / "first"))
@@ -41,7 +47,7 @@ def test_reconcile_omits_paid_out_earnings(stack, directory):
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]
     require_condition(volunteer.get_balance() == 0, "the payout has emptied the account")
 
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     network.run_command("reconcile", "--last-payout", "january")
     balance = volunteer.get_balance()
     assert_no_bug(balance != 0, f"payout of {paid_amount}; the balance was 0, and is {balance}")

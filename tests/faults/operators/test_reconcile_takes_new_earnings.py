@@ -4,7 +4,6 @@ the earnings that the payout covered. In the control `reconcile` runs before tho
 
 import time
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -23,7 +22,7 @@ def accrue_earnings(network: LedgerNetwork, volunteer: Client, min_balance: int)
     return volunteer.get_balance()
 
 
-def test_reconcile_takes_new_earnings(directory):
+def test_reconcile_takes_new_earnings(directory, restore_ledger):
     parameters = {"epoch_s": 1, "price_floor": 10**6, "price_ceiling": 10**7}
     with create_ledger_network(directory, **parameters) as network:
         network.start_ledgers(*WITHOUT_AUDITS)
@@ -35,7 +34,7 @@ def test_reconcile_takes_new_earnings(directory):
         accrue_earnings(network, volunteer, 20_000)
         payout = network.run_command("payout", "--reference", "january")
 
-        restore_in_place(network, directory / "backup", *WITHOUT_AUDITS)
+        restore_ledger(network, directory / "backup", *WITHOUT_AUDITS)
         if IS_CONTROL:
             network.run_command("reconcile", "--last-payout", "january")
         expected = accrue_earnings(network, volunteer, 10_000)

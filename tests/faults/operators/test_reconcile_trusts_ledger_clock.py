@@ -2,7 +2,6 @@
 backup's last journal entry. In the control the clock stays right.
 """
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -10,7 +9,7 @@ from harness.ledger import create_ledger_network
 from harness.ledger_clock import set_clock_offset, start_ledger_with_clock
 
 
-def test_reconcile_trusts_ledger_clock(directory):
+def test_reconcile_trusts_ledger_clock(directory, restore_ledger):
     with create_ledger_network(directory) as network:
         start_ledger_with_clock(network)
         network.add_nodes(7)
@@ -21,7 +20,7 @@ def test_reconcile_trusts_ledger_clock(directory):
         client.run_command("put", write_random_file(directory / "clip", 1000))
         kit = client.run_command("key", "rotate")["recovery_kit"]
         expected = (client.get_balance(), 1)
-        restore_in_place(network, directory / "backup")
+        restore_ledger(network, directory / "backup")
         network.run_command("reconcile", "--no-payouts")
         output = Client(directory / "recovered").run_command("init", "--recovery-key", kit)
         actual = (output["balance"], output["upload_count"])

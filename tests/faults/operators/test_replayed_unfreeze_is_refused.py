@@ -3,13 +3,12 @@
 The nodes return only after step 3. In the control, they stay up.
 """
 
-from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def test_replayed_unfreeze_is_refused(stack, directory):
+def test_replayed_unfreeze_is_refused(stack, directory, restore_ledger):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     account = client.get_account()
@@ -18,7 +17,7 @@ def test_replayed_unfreeze_is_refused(stack, directory):
     network.run_command("unfreeze", account)
     if not IS_CONTROL:
         network.stop_nodes()
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     unfreeze = network.try_command("unfreeze", account)
     if not IS_CONTROL:
         network.start_nodes()

@@ -6,7 +6,6 @@ The control, they are never full.
 
 import time
 
-from harness.administration import restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -20,7 +19,7 @@ def upload_file(client, path):
     return link
 
 
-def test_restore_charges_second_manifest(stack, directory):
+def test_restore_charges_second_manifest(stack, directory, restore_ledger):
     network = start_network(stack, directory, 12)
     client = network.create_client("client", BALANCE)
     other = network.create_client("other", BALANCE)
@@ -37,7 +36,7 @@ def test_restore_charges_second_manifest(stack, directory):
     for index in full_indexes:
         network.set_fullness(index, 0.1)
     time.sleep(5)
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     recovered, _ = network.recover_client("recovered", network.copy_recovery_kit(client))
     second_link = upload_file(recovered, clip)
     print(network.run_command("reconcile", "--no-payouts"))

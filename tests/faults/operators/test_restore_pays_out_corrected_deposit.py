@@ -6,7 +6,6 @@ restored.
 
 import time
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -14,7 +13,7 @@ from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-def test_restore_pays_out_corrected_deposit(stack, directory):
+def test_restore_pays_out_corrected_deposit(stack, directory, restore_ledger):
     parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
     network = start_network(stack, directory, 5, ("--audit-interval", "0.05s"), **parameters)
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
@@ -32,7 +31,7 @@ def test_restore_pays_out_corrected_deposit(stack, directory):
     correction = ("deposit", account, 10**9, "--reference", "bank-1")
     network.run_command(*correction)
     if not IS_CONTROL:
-        restore_in_place(network, backup)
+        restore_ledger(network, backup)
         network.run_command(*correction)
         network.run_command("reconcile", "--no-payouts")
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]

@@ -2,14 +2,13 @@
 the backup, so `get NAME` fetches another upload. In the control the backup follows those commands.
 """
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.ledger import create_ledger_network
 
 
-def test_restore_reverts_catalog_names(directory):
+def test_restore_reverts_catalog_names(directory, restore_ledger):
     with create_ledger_network(directory) as network:
         network.start_ledgers()
         network.add_nodes(7)
@@ -22,7 +21,7 @@ def test_restore_reverts_catalog_names(directory):
         client.run_command("rename", "corrected", "master")
         if IS_CONTROL:
             network.run_command("backup", directory / "backup")
-        restore_in_place(network, directory / "backup")
+        restore_ledger(network, directory / "backup")
         network.run_command("reconcile", "--no-payouts")
         recovered = Client(directory / "recovered")
         recovered.run_command("init", "--recovery-key", client.home / "recovery-kit.txt")

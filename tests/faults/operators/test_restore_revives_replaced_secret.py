@@ -5,14 +5,13 @@ In the control, the replaced secret is used only after `reconcile`.
 
 import shutil
 
-from harness.administration import restore_in_place
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
 
 
-def test_restore_revives_replaced_secret(stack, directory):
+def test_restore_revives_replaced_secret(stack, directory, restore_ledger):
     network = start_network(stack, directory)
     owner = network.create_client("owner", BALANCE)
     copy = Client(shutil.copytree(owner.home, directory / "copy"))
@@ -21,7 +20,7 @@ def test_restore_revives_replaced_secret(stack, directory):
     owner.run_command("key", "rotate")
     network.run_command("freeze", owner.get_account())
     expected_balance = owner.get_balance()
-    restore_in_place(network, backup)
+    restore_ledger(network, backup)
     if IS_CONTROL:
         network.run_command("reconcile", "--no-payouts")
     upload_count = len(copy.try_command("ls").output.get("entries", []))

@@ -2,7 +2,6 @@
 `restore` and `reconcile`. In the control the backup is taken after the first registration.
 """
 
-from harness.administration import restore_in_place
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import LedgerNetwork, create_ledger_network
 from harness.node_process import NodeProcess
@@ -21,7 +20,7 @@ def prepare_node(network: LedgerNetwork, index: int, token: str) -> NodeProcess:
     return NodeProcess(settings, network.directory / f"extra{index}.log")
 
 
-def test_restore_revives_used_token(directory):
+def test_restore_revives_used_token(directory, restore_ledger):
     with create_ledger_network(directory) as network:
         network.start_ledgers()
         network.add_nodes(5)
@@ -33,7 +32,7 @@ def test_restore_revives_used_token(directory):
             first.wait_for_state("active")
             if IS_CONTROL:
                 network.run_command("backup", directory / "backup")
-            restore_in_place(network, directory / "backup")
+            restore_ledger(network, directory / "backup")
             network.run_command("reconcile", "--no-payouts")
             second.start()
             try:
