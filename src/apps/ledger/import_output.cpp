@@ -35,11 +35,22 @@ std::string describe_assumptions(const bank::CsvProfile& profile, const bank::Cs
         "The profile assumes that this bank exports no pending transfers; otherwise pass "
         "--settled.\n";
   }
+  const auto add_column = [&](size_t index, const std::vector<std::string>& values) {
+    text += fmt::format("The profile credits rows whose column {} has: {}\n",
+                        bank::quote_excerpt(table.header.get_cell(index)), fmt::join(values, ", "));
+  };
   for (const auto& [index, values] : profile.known_values) {
     std::vector<std::string> quoted(values.size());
     std::ranges::transform(values, quoted.begin(), bank::quote_excerpt);
-    text += fmt::format("The profile credits rows whose column {} has: {}\n",
-                        bank::quote_excerpt(table.header.get_cell(index)), fmt::join(quoted, ", "));
+    add_column(index, quoted);
+  }
+  for (const auto& [index, patterns] : profile.known_patterns) {
+    if (!profile.checks_patterns(index)) continue;
+    std::vector<std::string> quoted(patterns.size());
+    std::ranges::transform(patterns, quoted.begin(), [](const std::string& pattern) {
+      return pattern == bank::kDigitPattern ? "text with digits" : bank::quote_excerpt(pattern);
+    });
+    add_column(index, quoted);
   }
   for (const bank::CsvRow& row : table.preamble) {
     const std::string line = bank::join_cells(row);

@@ -98,8 +98,8 @@ Result<bool> may_be_mistaken_row(Connection& connection, const wire::DepositRequ
 
 // For a row whose reference is taken.
 std::string make_distinct_reference(const wire::DepositRequest& row) {
-  const std::string hash = row.alternative_reference().substr(kRowHashPrefix.size(), 12);
-  return parse_reference(fmt::format("{}-{}", row.reference(), hash)).value_or(hash);
+  const std::string suffix = make_reference_suffix(row.alternative_reference());
+  return parse_reference(row.reference() + suffix).value_or(suffix.substr(1));
 }
 
 // `row` has a resolved account. Updates the reference of its `transfer`.

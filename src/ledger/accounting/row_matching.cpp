@@ -1,8 +1,11 @@
 #include "ledger/accounting/row_matching.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
+#include <queue>
 #include <set>
+#include <utility>
 
 #include "core/hash.hpp"
 #include "ledger/accounting/references.hpp"
@@ -33,6 +36,23 @@ bool are_dates_within(const RowOrigin& left, const RowOrigin& right, int64_t day
                                     [&](int64_t left_day, int64_t right_day) {
                                       return std::abs(left_day - right_day) <= day_count;
                                     }) != left.unix_days().end();
+}
+
+// For a transfer without a date of its own.
+bool may_precede_entry(const RowOrigin& row, const KnownTransfer& transfer) {
+  return !is_dated(row) ||
+         std::ranges::min(row.unix_days()) <= transfer.entry_unix_day + kMaxBookingDelayDays;
+}
+
+// Returns the reference hash of the rows that certainly are `transfer`. Any other row of it was
+// assigned by similarity, and may in truth be an equal transfer of a near date.
+uint64_t hash_own_reference(const KnownTransfer& transfer) {
+  std::string_view reference = transfer.reference;
+  for (const std::string& row_hash : transfer.row_hashes) {
+    const std::string suffix = make_reference_suffix(row_hash);
+    if (reference.ends_with(suffix)) reference.remove_suffix(suffix.size());
+  }
+  return hash_reference(reference);
 }
 
 // Orders transfers by how well they fit the row's date. Of those without a date, one that was
@@ -85,6 +105,12 @@ class RowMatcher {
     for (size_t index = 0; index < transfers.size(); ++index) {
       for (const std::string& hash : transfers[index].row_hashes) by_row_hash_[hash] = index;
       by_reference_.emplace(hash_reference(transfers[index].reference), index);
+      own_reference_hashes_.push_back(hash_own_reference(transfers[index]));
+      // A certain date comes first, for get_booking_day.
+      const auto is_own = std::bind_front(&RowMatcher::is_own_origin, this, index);
+      if (!std::ranges::partition(transfers[index].origins, is_own).empty()) {
+        assigned_indexes_.insert(index);
+      }
       for (const RowOrigin& origin : transfers[index].origins) {
         by_reference_.emplace(origin.reference_hash(), index);
       }
@@ -104,9 +130,16 @@ class RowMatcher {
   }
 
  private:
+  bool is_own_origin(size_t transfer_index, const RowOrigin& origin) const {
+    return origin.reference_hash() == own_reference_hashes_[transfer_index];
+  }
+
   void claim_transfer(size_t row_index, size_t transfer_index) {
     matches_[row_index] = {wire::DEPOSIT_STATUS_RECORDED, {transfer_index}};
     is_claimed_[transfer_index] = true;
+    if (is_own_origin(transfer_index, origins_[row_index])) return;
+    transfers_[transfer_index].origins.push_back(origins_[row_index]);
+    assigned_indexes_.insert(transfer_index);
   }
 
   void match_by_hash(size_t row_index) {
@@ -138,10 +171,12 @@ class RowMatcher {
   }
 
   void match_by_similarity(size_t row_index) {
-    const std::vector<size_t> similar_indexes = find_similar_transfers(row_index);
+    std::vector<size_t> similar_indexes = find_similar_transfers(row_index);
+    const bool is_indirect = similar_indexes.empty();
+    if (is_indirect) similar_indexes = find_augmenting_path(origins_[row_index]);
     const wire::DepositStatus decision = rows_[row_index].decided_status();
     if (decision == wire::DEPOSIT_STATUS_RECORDED && !similar_indexes.empty()) {
-      claim_transfer(row_index, similar_indexes[0]);
+      claim_transfer(row_index, is_indirect ? similar_indexes.back() : similar_indexes.front());
     } else if (decision == wire::DEPOSIT_STATUS_RECORDED ||
                (!similar_indexes.empty() && decision != wire::DEPOSIT_STATUS_NEW)) {
       matches_[row_index] = {wire::DEPOSIT_STATUS_REFUSED, similar_indexes};
@@ -153,6 +188,7 @@ class RowMatcher {
                             .row_hashes = {rows_[row_index].alternative_reference()},
                             .origins = {origins_[row_index]}});
       is_claimed_.push_back(true);
+      own_reference_hashes_.push_back(origins_[row_index].reference_hash());
     }
   }
 
@@ -171,28 +207,82 @@ class RowMatcher {
     return ordered;
   }
 
-  bool is_candidate(size_t row_index, size_t transfer_index) const {
+  // Looks for a transfer that may be `row`, but is assigned to another row of its source, which may
+  // in turn be another transfer, and so on up to a free one. Returns the first and the last of
+  // these transfers, or nothing.
+  std::vector<size_t> find_augmenting_path(const RowOrigin& row) const {
+    if (assigned_indexes_.empty()) return {};
+    std::vector<size_t> free_indexes;
+    for (size_t index = 0; index < transfers_.size(); ++index) {
+      if (is_free(index, row.source())) free_indexes.push_back(index);
+    }
+    if (free_indexes.empty()) return {};
+    std::vector<size_t> unvisited(assigned_indexes_.begin(), assigned_indexes_.end());
+    std::ranges::sort(unvisited, {}, [&](size_t index) {
+      return std::pair(compute_date_distance(row, transfers_[index]), index);
+    });
+    // Each has a displaced row, and the first transfer of its path.
+    std::queue<std::pair<const RowOrigin*, std::optional<size_t>>> paths;
+    for (paths.emplace(&row, std::nullopt); !paths.empty(); paths.pop()) {
+      const auto [origin, first_index] = paths.front();
+      for (const size_t index : free_indexes) {
+        if (may_be_transfer(*origin, index)) return {first_index.value_or(index), index};
+      }
+      for (const size_t index : std::exchange(unvisited, {})) {
+        if (!may_be_transfer(*origin, index)) {
+          unvisited.push_back(index);
+          continue;
+        }
+        for (const RowOrigin& assigned : transfers_[index].origins) {
+          if (assigned.source() == row.source() && !is_own_origin(index, assigned)) {
+            paths.emplace(&assigned, first_index.value_or(index));
+          }
+        }
+      }
+    }
+    return {};
+  }
+
+  // The date of an assigned row excludes no other date.
+  bool may_be_transfer(const RowOrigin& row, size_t transfer_index) const {
+    const KnownTransfer& transfer = transfers_[transfer_index];
+    const auto has_own_date = [&](const RowOrigin& origin) {
+      return is_dated(origin) && is_own_origin(transfer_index, origin);
+    };
+    return may_have_same_date(row, transfer) ||
+           (std::ranges::none_of(transfer.origins, has_own_date) &&
+            may_precede_entry(row, transfer));
+  }
+
+  bool is_claimable(size_t transfer_index) const {
     const KnownTransfer& transfer = transfers_[transfer_index];
     // A treasurer reverses a manual deposit so that its row can replace it.
-    if (is_claimed_[transfer_index] || (transfer.is_reversed && transfer.row_hashes.empty())) {
-      return false;
-    }
+    return !is_claimed_[transfer_index] && !(transfer.is_reversed && transfer.row_hashes.empty());
+  }
+
+  bool is_free(size_t transfer_index, uint64_t source) const {
+    return is_claimable(transfer_index) &&
+           std::ranges::count(transfers_[transfer_index].origins, source, &RowOrigin::source) == 0;
+  }
+
+  bool is_candidate(size_t row_index, size_t transfer_index) const {
+    if (!is_claimable(transfer_index)) return false;
     const RowOrigin& row = origins_[row_index];
-    bool has_same_source = false;
-    for (const RowOrigin& earlier : transfer.origins) {
-      if (earlier.source() != row.source()) continue;
-      if (may_be_same_row(row, rows_[row_index].may_change_reference(), earlier)) return true;
-      has_same_source = true;
-    }
-    return !has_same_source && may_have_same_date(row, transfer);
+    if (is_free(transfer_index, row.source())) return may_be_transfer(row, transfer_index);
+    return std::ranges::any_of(transfers_[transfer_index].origins, [&](const RowOrigin& earlier) {
+      return earlier.source() == row.source() &&
+             may_be_same_row(row, rows_[row_index].may_change_reference(), earlier);
+    });
   }
 
   std::span<const wire::DepositRequest> rows_;
   std::vector<KnownTransfer>& transfers_;
   int64_t unix_day_;
-  std::vector<RowOrigin> origins_;  // By row.
-  std::vector<RowMatch> matches_;   // By row.
-  std::vector<bool> is_claimed_;    // By transfer.
+  std::vector<RowOrigin> origins_;              // By row.
+  std::vector<RowMatch> matches_;               // By row.
+  std::vector<bool> is_claimed_;                // By transfer.
+  std::vector<uint64_t> own_reference_hashes_;  // By transfer.
+  std::set<size_t> assigned_indexes_;  // Of the transfers with an origin that is not their own.
   std::map<std::string, size_t> by_row_hash_;
   std::multimap<uint64_t, size_t> by_reference_;
 };
@@ -202,6 +292,11 @@ class RowMatcher {
 std::optional<int64_t> KnownTransfer::get_booking_day() const {
   const auto found = std::ranges::find_if(origins, is_dated);
   return found == origins.end() ? std::nullopt : std::optional<int64_t>(found->unix_days(0));
+}
+
+std::string make_reference_suffix(const std::string& row_hash) {
+  constexpr size_t kDigitCount = 12;
+  return "-" + row_hash.substr(row_hash.find(':') + 1, kDigitCount);
 }
 
 RowOrigin make_row_origin(const wire::DepositRequest& row) {
@@ -214,10 +309,7 @@ RowOrigin make_row_origin(const wire::DepositRequest& row) {
 }
 
 bool may_have_same_date(const RowOrigin& row, const KnownTransfer& transfer) {
-  if (!is_dated(row)) return true;
-  if (std::ranges::none_of(transfer.origins, is_dated)) {
-    return std::ranges::min(row.unix_days()) <= transfer.entry_unix_day + kMaxBookingDelayDays;
-  }
+  if (std::ranges::none_of(transfer.origins, is_dated)) return may_precede_entry(row, transfer);
   return std::ranges::any_of(transfer.origins, [&](const RowOrigin& earlier) {
     return is_dated(earlier) && are_dates_within(row, earlier, kMaxDateDifferenceDays);
   });

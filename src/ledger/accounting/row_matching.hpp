@@ -29,6 +29,9 @@ struct RowMatch {
   std::vector<size_t> transfer_indexes{};
 };
 
+// Returns what a deposit's reference gets appended if another deposit has its row's reference.
+std::string make_reference_suffix(const std::string& row_hash);
+
 wire::RowOrigin make_row_origin(const wire::DepositRequest& row);
 
 // Returns whether two sources can have given these dates to one transfer.

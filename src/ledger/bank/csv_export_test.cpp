@@ -136,6 +136,60 @@ TEST(CsvExportTest, RowWhoseCellsHaveShiftedIsNamedAndConfirmsNothing) {
               ElementsAre(EndsWith(" 500"), HasSubstr("it has 3 cells")));
 }
 
+TEST(CsvExportTest, UnquotedDelimiterBeforeEmptyLastColumnHoldsRowBack) {
+  for (const std::string end : {"\n", ",\n"}) {
+    const std::string sample = "id,text,debit,credit,note\nA1,@,,5.00," + end;
+    for (const char* row :
+         {"A2,@,,1,234.50,", "A2,@, thanks,,5.00,", "A2,refund @, sorry,5.00,,"}) {
+      EXPECT_THAT(read_rows(fmt::format("{}{}{}", sample, row, end)),
+                  ElementsAre("2 A1 500", HasSubstr("more cells")))
+          << row;
+    }
+  }
+}
+
+// A spreadsheet pads the header to the widest row.
+TEST(CsvExportTest, CellBeyondPaddedHeaderHoldsRowBack) {
+  EXPECT_THAT(read_later_rows("id,text,amount\nA1,@,5.00\n",
+                              "id,text,amount,\nA1,@,5,\nA2,@ invoice 17,2026,50\n"),
+              ElementsAre("2 A1 500", HasSubstr("'50', which is new")));
+}
+
+TEST(CsvExportTest, TruncatedLastAmountIsHeldBack) {
+  const std::string sample = "id;text;amount\nA1;@;5,00\n";
+  const std::string start = sample + "A2;@;";
+  for (const char* amount : {"1", "1.234", "1.234,5"}) {
+    EXPECT_THAT(read_later_rows(sample, start + amount),
+                ElementsAre("2 A1 500", HasSubstr("cut off")));
+  }
+  EXPECT_EQ(read_later_rows(sample, start + "1.234,56").back(), "3 A2 123456");
+  EXPECT_EQ(read_later_rows(sample, start + "12\n").back(), "3 A2 1200");
+}
+
+TEST(CsvExportTest, PendingMarkInAnyColumnHoldsRowBackUntilTheProfileIsSavedWithIt) {
+  const std::string header = "date,booked,id,text,amount,balance,remark,Estado\n";
+  const std::string sample =
+      insert_code(header + "2027-01-04,2027-01-04,A1,@,5.00,9.00,,Completado\n" +
+                  "2027-01-05,,,Shop,-3.00,,Pending,Pendiente\n");
+  for (const auto& [column, row] : std::vector<std::pair<std::string, std::string>>{
+           {"'booked'", "2027-01-05,,A2,@,5.00,14.00,,Completado"},
+           {"'booked'", "2027-01-05,Pending,A2,@,5.00,14.00,,Completado"},
+           {"'id'", "2027-01-05,2027-01-05,,@,5.00,14.00,,Completado"},
+           {"'id'", "2027-01-05,2027-01-05,Pending,@,5.00,14.00,,Completado"},
+           {"'balance'", "2027-01-05,2027-01-05,A2,@,5.00,,,Completado"},
+           {"'balance'", "2027-01-05,2027-01-05,A2,@,5.00,Pending,,Completado"},
+           {"'remark'", "2027-01-05,2027-01-05,A2,@,5.00,14.00,Pending,Completado"},
+           {"'Estado'", "2027-01-05,2027-01-05,A2,@,5.00,14.00,,Pendiente"}}) {
+    std::vector<CsvProfile> profiles;
+    const std::string text = insert_code(header + row);
+    ASSERT_TRUE(confirm_profile(profiles, sample));
+    EXPECT_THAT(describe_rows(read_csv(profiles, text)), ElementsAre(HasSubstr(column))) << row;
+    ASSERT_TRUE(confirm_profile(profiles, text));
+    EXPECT_THAT(describe_rows(read_csv(profiles, text)), ElementsAre(EndsWith(" 500"))) << row;
+    EXPECT_THAT(describe_rows(read_csv(profiles, sample)), ElementsAre("2 A1 500"));
+  }
+}
+
 TEST(CsvExportTest, CreditsOnlySettledValues) {
   EXPECT_THAT(read_rows("id,text,amount,Status\nA1,@,5.00,Declined\nA2,@,6.00,\n"
                         "A3,@,7.00,COMPLETED\nA4,@,8.00,Posted\nA5,@,9.00,not completed\n",
@@ -198,7 +252,8 @@ TEST(CsvExportTest, SavingKeepsOmittedOptionsOnlyUnderTheSameName) {
 
 TEST(CsvExportTest, NewPayerOrStatementNumberHoldsNoRowBack) {
   const std::string header = "id,text,amount,name,statement\n";
-  EXPECT_THAT(read_later_rows(header + "A1,@,5.00,Lee,1\nA2,@,5.00,Lee,1\nA3,@,5.00,Lee,1\n",
+  EXPECT_THAT(read_later_rows(header + "A1,@,5.00,Lee,1\nA2,@,5.00,Kim,1\nA3,@,5.00,Roy,1\n" +
+                                  "A4,@,5.00,Ito,1\n",
                               header + "B1,@ pending USD refund,5.00,Ron Rückert,2\n"),
               ElementsAre("2 B1 500"));
 }

@@ -15,8 +15,10 @@ namespace larkspur::bank {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvProfile, name, columns, has_header, amount_index,
                                    decimal_separator, has_amounts_in_units, reference_indexes,
                                    date_indexes, settled_values, outgoing_values, ignored_indexes,
-                                   notes, settled_headings, known_values, titles, last_titles,
-                                   max_decimal_place_count, min_cell_count, has_rows_without_id)
+                                   notes, settled_headings, known_values, known_patterns,
+                                   text_indexes, titles, last_titles, min_decimal_place_count,
+                                   max_decimal_place_count, min_cell_count, max_cell_count,
+                                   has_rows_without_id)
 
 namespace {
 
@@ -35,8 +37,24 @@ bool has_valid_indexes(const CsvProfile& profile) {
 
 }  // namespace
 
+bool CsvProfile::checks_patterns(size_t index) const {
+  // Without a date column, a row without an id is refused anyway.
+  const bool checks_reference = reference_indexes.size() == 1 && !date_indexes.empty();
+  if (index == amount_index || ignored_indexes.contains(index) || settled_values.contains(index) ||
+      known_values.contains(index) || std::ranges::count(date_indexes, index) > 0 ||
+      (!checks_reference && std::ranges::count(reference_indexes, index) > 0)) {
+    return false;
+  }
+  return known_patterns.contains(index) ||
+         (index >= columns.size() && !text_indexes.contains(index));
+}
+
 std::string normalize_cell(std::string_view cell) {
   return fold_case(clean_pasted_text(decode_legacy_text(cell)));
+}
+
+std::string make_cell_pattern(std::string_view cell) {
+  return has_digits(cell) ? std::string(kDigitPattern) : normalize_cell(cell);
 }
 
 std::vector<std::string> list_column_names(const CsvRow& header) {

@@ -8,6 +8,9 @@
 
 namespace larkspur::bank {
 
+// The pattern of all cells with a digit, such as dates, ids and balances.
+inline constexpr std::string_view kDigitPattern = "0";
+
 // Values by the index of their column. Each is a result of normalize_cell.
 using ColumnValues = std::map<size_t, std::set<std::string>>;
 
@@ -31,15 +34,26 @@ struct CsvProfile {
 
   // What the confirmed files have shown.
   ColumnValues known_values{};
+  ColumnValues known_patterns{};  // Results of make_cell_pattern.
+  // The columns of free text: with an account, or with more patterns than a status has.
+  std::set<size_t> text_indexes{};
   std::set<std::string> titles{};       // Patterns of the lines above the header.
   std::set<std::string> last_titles{};  // Of those directly above it.
+  size_t min_decimal_place_count = 2;
   size_t max_decimal_place_count = 2;
   size_t min_cell_count = 0;
+  size_t max_cell_count = 0;  // Exceeds the header's if each row ends with a delimiter.
   bool has_rows_without_id = false;
+
+  // Returns whether a new pattern in column `index` holds a row back.
+  bool checks_patterns(size_t index) const;
 };
 
 // Letter case and the kind of spaces make no difference to the result.
 std::string normalize_cell(std::string_view cell);
+
+// Returns kDigitPattern, or the normalized cell.
+std::string make_cell_pattern(std::string_view cell);
 
 // Returns the normalized cells, which identify a bank's exports.
 std::vector<std::string> list_column_names(const CsvRow& header);

@@ -105,6 +105,11 @@ bool CsvRowReader::has_id(const CsvRow& row) const {
   return profile_.reference_indexes.size() == 1 ? is_plain_id(reference) : has_digits(reference);
 }
 
+bool CsvRowReader::has_excess_cells(const CsvRow& row) const {
+  return row.get_width() > header_.cells.size() ||
+         row.cells.size() > std::max(header_.cells.size(), profile_.max_cell_count);
+}
+
 Entry CsvRowReader::read_entry(const CsvRow& row) const {
   const Money money = read_amount(row).value_or(Money());
   Entry entry{.number = row.number,
@@ -120,7 +125,7 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
               .may_repeat_id = profile_.reference_indexes.size() > 1};
   entry.may_change_id = entry.may_repeat_id && !entry.dates.empty();
   // If its cells may have shifted, even its sign is unknown.
-  if (row.get_width() > header_.cells.size()) {
+  if (has_excess_cells(row)) {
     entry.amount = 0;
     entry.defect = "it has more cells than the header; is a comma or semicolon not quoted?";
   } else if (row.cells.size() < profile_.min_cell_count) {
@@ -171,6 +176,23 @@ bool CsvRowReader::has_status(const CsvRow& row) const {
          2 * row.count_filled_cells() > profile_.columns.size();
 }
 
+// A bank can mark a pending transfer in any column, as by a missing booking date, id or balance.
+std::optional<size_t> CsvRowReader::find_new_pattern(const CsvRow& row) const {
+  if (find_accounts(row).empty()) return std::nullopt;
+  for (size_t index = 0; index < header_.cells.size(); ++index) {
+    if (!profile_.checks_patterns(index)) continue;
+    const std::string cell = row.get_cell(index);
+    const auto known = profile_.known_patterns.find(index);
+    if (known != profile_.known_patterns.end() && known->second.contains(make_cell_pattern(cell))) {
+      continue;
+    }
+    NamedAccounts accounts;
+    find_accounts(cell, accounts);
+    if (index < profile_.columns.size() ? accounts.empty() : !cell.empty()) return index;
+  }
+  return std::nullopt;
+}
+
 std::string CsvRowReader::join_reference(const CsvRow& row) const {
   std::string reference;
   for (const size_t index : profile_.reference_indexes) reference += row.get_cell(index) + " ";
@@ -192,7 +214,9 @@ std::string CsvRowReader::find_value_defect(const CsvRow& row) const {
              "the profile with --ignore-column";
     }
   }
-  if (const auto index = find_other_value(row, profile_.known_values)) {
+  auto index = find_other_value(row, profile_.known_values);
+  if (!index) index = find_new_pattern(row);
+  if (index) {
     return describe_cell(row, *index) +
            ", which is new; if such rows are settled deposits, save the profile with this file";
   }
@@ -204,6 +228,11 @@ std::string CsvRowReader::find_format_defect(const CsvRow& row) const {
   if (!money || money->decimal_place_count > profile_.max_decimal_place_count) {
     return fmt::format("{}, which is ambiguous, or no amount such as the profile's '1234{}50'",
                        describe_cell(row, profile_.amount_index), profile_.decimal_separator);
+  }
+  if (!row.has_line_end && profile_.amount_index + 1 == row.cells.size() &&
+      money->decimal_place_count < profile_.min_decimal_place_count) {
+    return describe_cell(row, profile_.amount_index) +
+           ", which may be cut off; if it is complete, end the file with a line break";
   }
   // A spreadsheet may add decimal places to a number of units, but "50.00" may also be currency.
   if (profile_.has_amounts_in_units && money->currency.empty() && money->decimal_place_count > 0) {

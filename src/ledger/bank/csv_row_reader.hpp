@@ -33,6 +33,7 @@ class CsvRowReader {
   std::vector<Date> read_dates(const CsvRow& row) const;
   // A row without reference columns has no id.
   bool has_id(const CsvRow& row) const;
+  bool has_excess_cells(const CsvRow& row) const;
 
   Entry read_entry(const CsvRow& row) const;
 
@@ -40,6 +41,7 @@ class CsvRowReader {
   bool has_outgoing_value(const CsvRow& row) const;
   bool has_amount_in_other_column(const CsvRow& row) const;
   bool has_status(const CsvRow& row) const;
+  std::optional<size_t> find_new_pattern(const CsvRow& row) const;
   std::string join_reference(const CsvRow& row) const;
   std::string describe_cell(const CsvRow& row, size_t index) const;
   // Each returns why `row` must not be credited, or an empty string.

@@ -43,10 +43,11 @@ struct RowCollector {
         row.number, kMaxRowSize, kMaxColumnCount, kMaxRowCount, kMaxCellCount);
   }
 
-  static void end_row(int /*terminator*/, void* context) {
+  static void end_row(int terminator, void* context) {
     auto& self = *static_cast<RowCollector*>(context);
     CsvRow row = std::exchange(self.row, {self.row.number + 1});
     self.row_size = 0;
+    row.has_line_end = terminator != -1;
     if (row.get_width() > 0) self.file.rows.push_back(std::move(row));
   }
 };

@@ -15,6 +15,7 @@ inline constexpr std::string_view kCsvDelimiters = ",;\t|";
 struct CsvRow {
   size_t number = 0;                 // From 1, as a spreadsheet shows it.
   std::vector<std::string> cells{};  // In the file's encoding.
+  bool has_line_end = true;
 
   // Returns the cell in UTF-8, or an empty one past the end of the row.
   std::string get_cell(size_t index) const;

@@ -183,6 +183,38 @@ TEST_P(ImportTest, OneDepositIsNotRecordedForTwoTransfers) {
   EXPECT_EQ(import_in_other_format(transfers), "NR");
 }
 
+// The other format dates each transfer 3 days later, so the nearest deposit is the wrong one.
+TEST_P(ImportTest, RowWhoseDepositWasAssignedToAnotherRowIsHeldBack) {
+  EXPECT_EQ(import_transfers({{1, "A1"}, {5, "A2"}, {9, "A3"}}), "NNN");
+  for (const BankTransfer& transfer : std::vector<BankTransfer>{{4, "B1"}, {8, "B2"}, {12, "B3"}}) {
+    EXPECT_EQ(import_in_other_format({transfer}), "H");
+    EXPECT_EQ(import_in_other_format({transfer}, {.recorded_rows = {.has_all = true}}), "R");
+  }
+  EXPECT_EQ(import_in_other_format({{13, "B4"}}), "N");
+  EXPECT_EQ(get_balance(), 2000);
+}
+
+TEST_P(ImportTest, RecordedRowsOfOneFileEachGetADeposit) {
+  EXPECT_EQ(import_transfers({{1, "A1"}, {5, "A2"}, {9, "A3"}}), "NNN");
+  EXPECT_EQ(import_in_other_format({{4, "B1"}, {8, "B2"}, {12, "B3"}},
+                                   {.recorded_rows = {.has_all = true}}),
+            "RRR");
+}
+
+// Deposits that an earlier release imported on one day have no order by date.
+TEST(StatementImportTest, RowOfEarlierReleaseIsHeldBackAfterItsDepositWasAssigned) {
+  TestLedger ledger;
+  ledger.enter_deposit("A1", 500, "2026-12-02\nA1\n@\n5.00");
+  ledger.enter_deposit("A2", 500, "2027-01-02\nA2\n@\n5.00");
+  EXPECT_EQ(ledger.import_file(make_export(Format::kCamt, {{1, "B2"}}),
+                               {.recorded_rows = {.has_all = true}}),
+            "R");
+  EXPECT_EQ(ledger.import_file(make_export(Format::kCsv, {{1, "A2"}})), "R");
+  for (const Format format : {Format::kCamt, Format::kOfx}) {
+    EXPECT_EQ(ledger.import_file(make_export(format, {{-30, "B1"}}), {.is_dry_run = true}), "H");
+  }
+}
+
 TEST_P(ImportTest, ReusedIdIsNeverDroppedSilently) {
   EXPECT_EQ(import_transfers({{1, "ORDER-7"}}), "N");
   EXPECT_EQ(import_transfers({{32, "ORDER-7"}}), "H");
@@ -344,6 +376,58 @@ void check_random_imports(unsigned seed) {
 
 TEST(StatementImportTest, RandomImportsNeitherDoubleNorDropATransfer) {
   for (unsigned seed = 0; seed < 60; ++seed) check_random_imports(seed);
+}
+
+// Each format has its own ids and its own offset of the dates. Some transfers were entered by hand.
+// The treasurer decides each row in doubt correctly, but cannot say which deposit it is.
+void check_random_decisions(unsigned seed) {
+  std::mt19937 random(seed);
+  std::vector<int> days(10);
+  std::ranges::generate(days, [&] { return static_cast<int>(random() % 50) - 20; });
+  std::ranges::sort(days);
+  std::array<int, kFormats.size()> day_offsets{};
+  std::ranges::generate(day_offsets, [&] { return random() % 7; });
+  TestLedger ledger;
+  std::set<size_t> credited_indexes;
+  for (size_t index = 0; index < days.size() && days[index] < 10; ++index) {
+    if (random() % 4 != 0) continue;
+    ledger.enter_deposit(fmt::format("manual-{}", index));
+    credited_indexes.insert(index);
+  }
+  for (int import_index = 0; import_index < 16; ++import_index) {
+    const size_t format_index = random() % kFormats.size();
+    const size_t first =
+        std::ranges::lower_bound(days, days[random() % days.size()]) - days.begin();
+    std::vector<BankTransfer> transfers(std::min<size_t>(1 + random() % 3, days.size() - first));
+    for (size_t offset = 0; offset < transfers.size(); ++offset) {
+      transfers[offset] = {days[first + offset] + day_offsets.at(format_index),
+                           fmt::format("F{}-{}", format_index, first + offset)};
+    }
+    const BankExport file = make_export(kFormats.at(format_index), transfers, first);
+    ImportOptions options;
+    // One decision can put another row in doubt.
+    for (size_t round = 0; round < transfers.size(); ++round) {
+      const std::string preview =
+          ledger.import_file(file, {.is_dry_run = true,
+                                    .new_rows = options.new_rows,
+                                    .recorded_rows = options.recorded_rows});
+      for (size_t offset = 0; offset < transfers.size(); ++offset) {
+        RowSelection& selection =
+            credited_indexes.contains(first + offset) ? options.recorded_rows : options.new_rows;
+        if (preview[offset] == 'H') selection.numbers.insert(file.rows[offset].number);
+      }
+    }
+    for (size_t offset = 0; offset < transfers.size(); ++offset)
+      credited_indexes.insert(first + offset);
+    const std::string letters = ledger.import_file(file, options);
+    ASSERT_EQ(ledger.get_balance(), 500 * std::ssize(credited_indexes))
+        << "seed " << seed << ", import " << import_index << ": " << letters;
+    ASSERT_FALSE(letters.contains('H')) << "seed " << seed << ", import " << import_index;
+  }
+}
+
+TEST(StatementImportTest, CorrectDecisionsNeitherDoubleNorDropATransfer) {
+  for (unsigned seed = 0; seed < 70; ++seed) check_random_decisions(seed);
 }
 
 }  // namespace

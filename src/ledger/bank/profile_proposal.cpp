@@ -122,6 +122,8 @@ class ProfileBuilder {
   }
 
   void learn_row_shapes() {
+    // A longer row than the shortest may have an unquoted delimiter.
+    std::optional<size_t> shortest_cell_count;
     const CsvRowReader reader(table_, profile_, currency_);
     for (const CsvRow& row : table_.rows) {
       if (!reader.has_amount(row) || row.may_have_joined_cells() ||
@@ -133,10 +135,14 @@ class ProfileBuilder {
       }
       if (!reader.is_transfer(row)) continue;
       profile_.min_cell_count = std::min(profile_.min_cell_count, row.cells.size());
-      profile_.max_decimal_place_count =
-          std::max(profile_.max_decimal_place_count,
-                   reader.read_amount(row).value_or(Money()).decimal_place_count);
+      shortest_cell_count = std::min(shortest_cell_count.value_or(SIZE_MAX), row.cells.size());
+      if (const auto money = reader.read_amount(row)) {
+        const size_t count = money->decimal_place_count;
+        profile_.min_decimal_place_count = std::min(profile_.min_decimal_place_count, count);
+        profile_.max_decimal_place_count = std::max(profile_.max_decimal_place_count, count);
+      }
     }
+    profile_.max_cell_count = std::max(profile_.max_cell_count, shortest_cell_count.value_or(0));
   }
 
   void learn_known_values() {
@@ -147,9 +153,10 @@ class ProfileBuilder {
     const CsvRowReader reader(table_, profile_, currency_);
     for (const CsvRow& row : table_.rows) {
       if (!reader.is_settled_credit(row) || !reader.is_transfer(row) ||
-          row.get_width() > table_.header.cells.size()) {
+          reader.has_excess_cells(row)) {
         continue;
       }
+      learn_patterns(row);
       for (auto& [index, values] : profile_.known_values) {
         const std::string value = normalize_cell(row.get_cell(index));
         if (!is_currency_column(index) || value.empty() || is_currency_name(value, currency_)) {
@@ -171,6 +178,20 @@ class ProfileBuilder {
   }
 
  private:
+  void learn_patterns(const CsvRow& row) {
+    for (size_t index = 0; index < table_.header.cells.size(); ++index) {
+      if (profile_.text_indexes.contains(index)) continue;
+      const std::string cell = row.get_cell(index);
+      std::set<std::string>& patterns = profile_.known_patterns[index];
+      patterns.insert(make_cell_pattern(cell));
+      NamedAccounts accounts;
+      find_accounts(cell, accounts);
+      if (accounts.empty() && patterns.size() <= kMaxCategoryCount) continue;
+      profile_.known_patterns.erase(index);
+      profile_.text_indexes.insert(index);
+    }
+  }
+
   std::string quote_column(size_t index) const {
     return quote_excerpt(table_.header.get_cell(index));
   }
