@@ -63,7 +63,7 @@ struct CallOptions {
   // each one.
   uint8_t flow_index = 0;
   // Renews `timeout` whenever the call's connection has moved payload bytes during it, up to
-  // kMaxCallDuration in all.
+  // kMaxCallDuration in all. Until the peer reacts, only the transfers ahead of the call count.
   bool is_idle_timeout = false;
 };
 

@@ -75,16 +75,30 @@ Task<CallingConnection::Outcome> CallingConnection::run_call(MethodId method,
     reporter = report_progress(call, *request.progress_count);
     reporter.start();
   }
-  uint64_t payload_bytes = 0;
-  do {
-    payload_bytes = get_counters().payload_bytes;
+  while (true) {
+    const uint64_t payload_bytes = get_counters().payload_bytes;
+    const bool was_sending = call.request.has_unsent_payload();
+    const bool was_queued = options.is_idle_timeout && has_preceding_call(call);
     co_await call.finished.wait_for(options.timeout);
-  } while (!call.outcome && options.is_idle_timeout &&
-           get_counters().payload_bytes > payload_bytes &&
-           context.loop.get_time() - call.start_time < kMaxCallDuration);
+    if (call.outcome || !options.is_idle_timeout || get_counters().payload_bytes == payload_bytes ||
+        context.loop.get_time() - call.start_time >= kMaxCallDuration) {
+      break;
+    }
+    const bool is_in_transit = call.response || (was_sending && call.has_peer_reacted);
+    if (!is_in_transit && !was_queued && !has_preceding_call(call)) break;
+  }
   if (!call.outcome) cancel_call(call, describe_timeout(options.timeout), true);
   call.outcome->was_stale &= was_established;
   co_return std::move(*call.outcome);
+}
+
+bool CallingConnection::has_preceding_call(const Call& call) const {
+  return std::ranges::any_of(calls_, [&](const auto& entry) {
+    const Call& other = *entry.second;
+    return other.request_head.payload_size + other.max_response_payload_size > 0 &&
+           (other.request_head.stream_id < call.request_head.stream_id ||
+            other.request_head.priority < call.request_head.priority);
+  });
 }
 
 Task<> CallingConnection::report_progress(const Call& call, std::atomic<uint64_t>& progress_count) {

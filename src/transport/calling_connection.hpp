@@ -53,6 +53,8 @@ class CallingConnection : public ServingConnection {
   bool is_own_stream(StreamId stream_id) const {
     return (stream_id & kListenerStreamBit) == own_stream_bit_;
   }
+  // Returns whether the peer may serve another call's payload before it answers `call`.
+  bool has_preceding_call(const Call& call) const;
   // Maintains Message::progress_count until it is cancelled.
   Task<> report_progress(const Call& call, std::atomic<uint64_t>& progress_count);
   Result<> receive_response_frame(const Frame& frame);

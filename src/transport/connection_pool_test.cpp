@@ -1,7 +1,6 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include "testing/support/known_bug.hpp"
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/transport_fixture.hpp"
 
@@ -105,7 +104,20 @@ TEST_F(ConnectionPoolTest, IdleTimeoutEndsUnansweredCallOnBusyConnection) {
   // The downloads take about three times `options.timeout`.
   for (int index = 0; index < 2; ++index)
     ASSERT_THAT(call(client, server.destination, kDownload), succeeds());
-  EXPECT_KNOWN_BUG(unanswered_call.is_done());
+  EXPECT_TRUE(unanswered_call.is_done());
+}
+
+TEST_F(ConnectionPoolTest, IdleTimeoutKeepsUnansweredCallBehindAnEarlierTransfer) {
+  const Peer server = start_peer();
+  const Peer client = start_peer({.download_rate_limit = 200 * kKiB});
+  ASSERT_THAT(call(client, server.destination, kEcho), succeeds());
+  auto download = start_call(client, server.destination, kDownload);
+  CallOptions options = make_options(2s);
+  options.is_idle_timeout = true;
+  auto unanswered_call = start_call(client, server.destination, kHang, {}, options);
+  ASSERT_THAT(finish_call(download), succeeds());
+  EXPECT_FALSE(unanswered_call.is_done());
+  EXPECT_THAT(finish_call(unanswered_call), fails_with(ErrorCode::kTimeout, "timed out"));
 }
 
 TEST_F(ConnectionPoolTest, RedialsPeerThatRestarted) {
