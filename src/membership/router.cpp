@@ -34,7 +34,7 @@ struct Router::Components {
         pinger(view, server),
         admission(view, pinger),
         admission_probe(view, pinger),
-        subnet_check(view, admission, server),
+        subnet_check(view, transport, admission, server),
         gossip(view, admission, server),
         monitor(view, pinger, gossip),
         discovery(view, admission, monitor, lookups, seeds),

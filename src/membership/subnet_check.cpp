@@ -10,8 +10,9 @@ constexpr size_t kConfirmerCount = kMaxRelayCount + 2;
 
 }  // namespace
 
-SubnetCheck::SubnetCheck(const LocalView& view, Admission& admission, RpcServer& server)
-    : view_(view), admission_(admission) {
+SubnetCheck::SubnetCheck(const LocalView& view, const PeerTransport& transport,
+                         Admission& admission, RpcServer& server)
+    : view_(view), transport_(transport), admission_(admission) {
   server.add_method(this, &SubnetCheck::confirm_subnet);
 }
 
@@ -23,7 +24,9 @@ bool SubnetCheck::has_admitted_subnet(const NodeRecord& record) const {
 // The choice is not random, so that a candidate cannot retry until an accomplice is asked.
 Task<Result<>> SubnetCheck::verify_subnet(RecordPtr record) {
   const RecordPtr own_record = view_.get_own_record();
-  if (!own_record->is_relayed() || !record->is_relayed() || !view_.needs_dial(*record) ||
+  const bool has_seen_source =
+      !own_record->is_relayed() && !transport_.is_source_hidden(record->key);
+  if (has_seen_source || !record->is_relayed() || !view_.needs_dial(*record) ||
       view_.context.get_parameters().failure_domain != FailureDomain::kSubnet ||
       has_admitted_subnet(*record)) {
     co_return {};
@@ -40,6 +43,7 @@ Task<Result<>> SubnetCheck::verify_subnet(RecordPtr record) {
       attempts.push_back(request_confirmation(get_destination(sibling), record));
     }
   }
+  if (attempts.empty()) co_return make_busy_error("no dialable sibling can confirm the subnet yet");
   co_return co_await run_hedged(view_.context.loop, view_.health.get_hedge_delay(),
                                 std::move(attempts));
 }

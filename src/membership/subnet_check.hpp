@@ -1,16 +1,18 @@
 #pragma once
 
 #include "membership/admission.hpp"
+#include "rpc/peer_transport.hpp"
 #include "rpc/relay_rpc.hpp"
 
 namespace larkspur::membership {
 
 // Verifies the failure domain in a relayed node's record. A dialable sibling sees it in the
 // dial-back that admits the node. A relayed one sees no connection, so it asks dialable siblings of
-// its own choice.
+// its own choice. So does one whose port forward replaces the source address.
 class SubnetCheck {
  public:
-  SubnetCheck(const LocalView& view, Admission& admission, RpcServer& server);
+  SubnetCheck(const LocalView& view, const PeerTransport& transport, Admission& admission,
+              RpcServer& server);
 
   // Fails if `record` is to enter the table with a failure domain that no sibling confirms.
   Task<Result<>> verify_subnet(RecordPtr record);
@@ -22,6 +24,7 @@ class SubnetCheck {
   bool has_admitted_subnet(const NodeRecord& record) const;
 
   const LocalView& view_;
+  const PeerTransport& transport_;
   Admission& admission_;
 };
 

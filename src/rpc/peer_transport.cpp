@@ -15,6 +15,7 @@ constexpr Duration kMinRelayHedgeDelay = 1s;
 constexpr Duration kMaxRelayHedgeDelay = 5s;
 constexpr Duration kTransferHedgeDelay = kMaxRelayedCallTimeout / 2;
 constexpr size_t kRelayHealthCapacity = 256;
+constexpr size_t kMaxHiddenSourceCount = 1024;
 constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
 
 bool is_repair_transfer(const RelayedCall& call) {
@@ -153,10 +154,16 @@ Task<Result<>> PeerTransport::request_dial_back(const RelayedCall& call, TimePoi
   CO_RETURN_IF_ERROR(co_await try_relays(call, deadline, &dial_back));
   // No dial confirms the address in a relayed node's record, so its dial-backs must.
   const IpAddress& source = *dial_back.source_address;
-  if (call.options.use_fresh_connection &&
-      context_.get_parameters().failure_domain == FailureDomain::kSubnet &&
-      get_failure_domain(source, target.route) !=
-          get_failure_domain(target.endpoint.address, target.route)) {
+  if (!call.options.use_fresh_connection ||
+      context_.get_parameters().failure_domain != FailureDomain::kSubnet) {
+    co_return {};
+  }
+  std::erase(hidden_sources_, *target.key);
+  if (get_address_scope(source) < get_address_scope(target.endpoint.address)) {
+    if (hidden_sources_.size() == kMaxHiddenSourceCount) hidden_sources_.pop_front();
+    hidden_sources_.push_back(*target.key);
+  } else if (get_failure_domain(source, target.route) !=
+             get_failure_domain(target.endpoint.address, target.route)) {
     co_return make_error(ErrorCode::kWrongPeer, "the node advertises {}, but dialled back from {}",
                          target.endpoint.address.to_text(), source.to_text());
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <list>
 #include <map>
 
 #include "core/condition.hpp"
@@ -44,6 +46,11 @@ class PeerTransport final : public ForwardingTransport {
 
   // Sets the port at which this participant is dialable, if it is.
   void set_dial_back_port(std::optional<uint16_t> port) { dial_back_port_ = port; }
+  // Returns whether the last dial-back of `key` came from a local address, as through a container's
+  // published port. It then has not confirmed the subnet in that node's record.
+  bool is_source_hidden(const PublicKey& key) const {
+    return std::ranges::count(hidden_sources_, key) > 0;
+  }
   // Handles a CompleteDialBack request.
   void accept_dial_back(uint64_t nonce, const IncomingRequest& incoming);
 
@@ -75,6 +82,7 @@ class PeerTransport final : public ForwardingTransport {
   bool has_network_scope_ = false;
   std::optional<uint16_t> dial_back_port_;
   std::multimap<PublicKey, PendingDialBack*> dial_backs_;
+  std::list<PublicKey> hidden_sources_;  // The oldest first.
   Condition dial_back_ended_;
   PeerHealthTable<PublicKey> relay_health_;
   RttEstimator delivery_duration_;
