@@ -57,6 +57,9 @@ class LocalHealth {
   bool is_overload_shared() const {
     return (is_overloaded() || overloaded_peer_count_ > 2) && has_measured_delay();
   }
+  // Returns whether anything but this node's own late dials, which a firewall can cause too,
+  // suggests overload.
+  bool is_overload_corroborated() const { return is_lagging() || overloaded_peer_count_ > 2; }
   // Returns whether the event loop has recently been late by most of kProbeTimeout.
   bool is_starved() const { return loop_.get_time() < starvation_end_time_; }
   // Returns whether this node is overloaded, or has measured a delay while a peer is.

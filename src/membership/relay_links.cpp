@@ -82,7 +82,7 @@ Task<bool> RelayLinks::renew_links() {
   for (Link& link : std::exchange(links_, {}))
     renewals.spawn(renew_link(std::move(link), slow_links));
   co_await renewals.wait_for_all();
-  if (links_.empty() && !view_.health.is_overloaded()) co_return false;
+  if (links_.empty() && (!view_.health.is_overloaded() || needs_dial())) co_return false;
   for (Link& link : slow_links) {
     if (view_.suspects_overload(link.relay->id.get_prefix())) link.renewal_time = view_.get_time();
     if (view_.get_time() - link.renewal_time > kSlowRelayGracePeriod ||
@@ -138,12 +138,8 @@ Task<Result<>> RelayLinks::try_options(std::vector<RecordPtr> options) {
 
 Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
   std::vector<Task<Result<Link>>> attempts;
-  // Dial-backs need new connections, so the open ones keep a node relayed only while it can dial.
-  const bool needs_dial =
-      !view_.health.is_near_overload() &&
-      view_.undialable_peers.get_success_time() < view_.get_time() - kRelayRenewalInterval;
   attempts.push_back(reserve_relay(
-      relay, needs_dial || view_.context.random.generate_fraction() < kRedialFraction));
+      relay, needs_dial() || view_.context.random.generate_fraction() < kRedialFraction));
   if (!view_.health.is_near_overload()) attempts.push_back(reserve_relay(relay, true));
   const Duration hedge_delay = view_.health.get_hedge_delay();
   const Duration timeout = kProbeTimeout + view_.health.get_path_delay();
@@ -177,6 +173,12 @@ Task<Result<>> RelayLinks::replace_lost_relays() {
     if (co_await try_options(state->get_ranking())) co_return {};
   }
   co_return co_await try_options(seeds_.list_usable_records());
+}
+
+// Dial-backs need new connections, so the open ones keep a node relayed only while it can dial.
+bool RelayLinks::needs_dial() const {
+  return !view_.health.is_overload_corroborated() &&
+         view_.undialable_peers.get_success_time() < view_.get_time() - kRelayRenewalInterval;
 }
 
 bool RelayLinks::share_failure_domain(const NodeRecord& left, const NodeRecord& right) const {

@@ -46,6 +46,8 @@ class RelayLinks {
   Task<Result<>> replace_lost_relays();
   Task<Result<>> try_options(std::vector<RecordPtr> options);
   Task<Result<>> add_link(RecordPtr relay);
+  // Returns whether no new connection has worked since the last renewal, and not for lack of CPU.
+  bool needs_dial() const;
   bool share_failure_domain(const NodeRecord& left, const NodeRecord& right) const;
   bool has_link_in_domain_of(const NodeRecord& relay) const;
   std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;

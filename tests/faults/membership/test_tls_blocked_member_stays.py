@@ -11,7 +11,7 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.firewalled_cluster import FirewalledCluster, run_nft
 
 
-@pytest.mark.parametrize("kind", ["direct", pytest.param("relayed", marks=pytest.mark.known_bug)])
+@pytest.mark.parametrize("kind", ["direct", "relayed"])
 @pytest.mark.slow
 def test_tls_blocked_member_stays(directory, kind):
     cluster = FirewalledCluster(directory)
