@@ -12,6 +12,9 @@ namespace {
 // Under load, more mutations then share a sync.
 constexpr Duration kBusyCommitDelay = 20ms;
 
+// A check of the receipts of a large account would take hours.
+constexpr int64_t kMaxRoutinelyCheckedSize = 64 * kMiB;
+
 constexpr std::string_view kVersion1 = R"(
   CREATE TABLE account_entries (
     collection INTEGER NOT NULL, key BLOB NOT NULL, value BLOB NOT NULL,
@@ -59,6 +62,22 @@ constexpr std::string_view kVersion3 = R"(
 
 constexpr std::string_view kVersion4 = R"(
   ALTER TABLE unfinished_uploads ADD COLUMN options BLOB;
+  CREATE TABLE file_list_pages (
+    link TEXT NOT NULL, page_index INTEGER NOT NULL, is_last INTEGER NOT NULL, names BLOB,
+    files BLOB, UNIQUE (link, page_index));
+  INSERT INTO file_list_pages SELECT link, 0, 1, names, files FROM file_lists;
+  DROP TABLE file_lists;
+  ALTER TABLE unfinished_uploads ADD COLUMN progress_unix_time_s INTEGER;
+  ALTER TABLE unfinished_uploads ADD COLUMN saved_size INTEGER NOT NULL DEFAULT 0;
+  UPDATE unfinished_uploads
+    SET saved_size = (SELECT coalesce(sum(size), 0) FROM saved_chunks WHERE upload_id = id);
+  CREATE TRIGGER count_saved_chunk AFTER INSERT ON saved_chunks BEGIN
+    UPDATE unfinished_uploads SET saved_size = saved_size + new.size WHERE id = new.upload_id;
+  END;
+  CREATE TRIGGER move_saved_chunk AFTER UPDATE OF upload_id ON saved_chunks BEGIN
+    UPDATE unfinished_uploads SET saved_size = saved_size - old.size WHERE id = old.upload_id;
+    UPDATE unfinished_uploads SET saved_size = saved_size + new.size WHERE id = new.upload_id;
+  END;
 )";
 
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
@@ -69,10 +88,18 @@ Result<sqlite::Database> open_database(const std::filesystem::path& path,
   return database;
 }
 
+std::filesystem::path get_marker_path(const std::filesystem::path& path) {
+  return path.string() + "-suspect";
+}
+
 Result<> check_integrity(const std::filesystem::path& path,
                          const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(const File registration, register_computer(path, platform::get_system_id()));
   ASSIGN_OR_RETURN(sqlite::Database database, open_database(path, validate));
+  ASSIGN_OR_RETURN(const auto size,
+                   database.query_integer(
+                       "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"));
+  if (size > kMaxRoutinelyCheckedSize && is_absent(get_marker_path(path))) return {};
   ASSIGN_OR_RETURN(const auto is_intact,
                    database.query_integer("SELECT quick_check = 'ok' FROM pragma_quick_check(1)"));
   if (is_intact == 1) return {};
@@ -81,10 +108,17 @@ Result<> check_integrity(const std::filesystem::path& path,
 
 }  // namespace
 
+void StateDatabase::Connection::record_corruption() const {
+  if (database.has_reported_corruption())
+    std::ignore = File::open(get_marker_path(path), FileAccess::kCreate);
+}
+
 Result<> StateDatabase::rename_if_corrupt(const std::filesystem::path& path,
                                           const Validator& validate) {
   Result<> result = check_integrity(path, validate);
-  if (result || result.error().code != ErrorCode::kCorruptData) return result;
+  if (!result && result.error().code != ErrorCode::kCorruptData) return result;
+  std::ignore = platform::remove_tree(get_marker_path(path));
+  if (result) return {};
   const std::string name = path.filename().string();
   const std::string new_name =
       "corrupt-" + encode_hex(SystemRandom().generate_bytes(4)) + "-" + name;
@@ -106,16 +140,18 @@ Result<std::unique_ptr<StateDatabase>> StateDatabase::open(EventLoop& loop,
   ASSIGN_OR_RETURN(File registration, register_computer(path, platform::get_system_id()));
   auto database = open_database(path, validate);
   if (database)
-    return std::make_unique<StateDatabase>(loop, std::move(*database), std::move(registration));
+    return std::make_unique<StateDatabase>(loop, path, std::move(*database),
+                                           std::move(registration));
   if (database.error().code == ErrorCode::kCorruptData)
     database.error().message += "; `larkspur init` replaces it";
   return std::unexpected(database.error());
 }
 
-StateDatabase::StateDatabase(EventLoop& loop, sqlite::Database database, File registration)
+StateDatabase::StateDatabase(EventLoop& loop, const std::filesystem::path& path,
+                             sqlite::Database database, File registration)
     : loop_(loop),
       registration_(std::move(registration)),
-      connection_(std::make_shared<Connection>(std::move(database))),
+      connection_(std::make_shared<Connection>(std::move(database), path)),
       batch_result_(loop),
       committer_(loop) {}
 

@@ -23,10 +23,12 @@ class StateDatabase {
   static Result<std::unique_ptr<StateDatabase>> open(EventLoop& loop,
                                                      const std::filesystem::path& path,
                                                      const Validator& validate = {});
-  // Reads the whole file, and if it is corrupt makes room for a new one. Blocks.
+  // Makes room for a new file if this one is corrupt. Reads all of it only if it is small, or a
+  // query has found damage. Blocks.
   static Result<> rename_if_corrupt(const std::filesystem::path& path,
                                     const Validator& validate = {});
-  StateDatabase(EventLoop& loop, sqlite::Database database, File registration);
+  StateDatabase(EventLoop& loop, const std::filesystem::path& path, sqlite::Database database,
+                File registration);
 
   // Adds `mutation` to the next transaction. The result is set once that is durable; the mutation
   // is applied, in call order, even if nobody awaits it.
@@ -39,15 +41,22 @@ class StateDatabase {
     return run_offloaded(loop_, WorkKind::kBlockingIo,
                          [connection = connection_, query = std::move(query)]() mutable {
                            const std::scoped_lock lock(connection->mutex);
-                           return query(connection->database);
+                           auto result = query(connection->database);
+                           connection->record_corruption();
+                           return result;
                          });
   }
 
  private:
   struct Connection {
-    explicit Connection(sqlite::Database opened) : database(std::move(opened)) {}
+    Connection(sqlite::Database opened, std::filesystem::path file_path)
+        : database(std::move(opened)), path(std::move(file_path)) {}
+    // Leaves a marker for rename_if_corrupt, if a statement has found damage.
+    void record_corruption() const;
+
     std::mutex mutex;
     sqlite::Database database;
+    std::filesystem::path path;
   };
 
   Task<> commit_batches();

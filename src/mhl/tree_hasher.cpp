@@ -31,10 +31,12 @@ Task<> TreeHasher::add_piece(const SourceEntry& file, uint64_t offset, Payload b
   });
   open.advanced.notify_all();
   if (open.offset < file.size) co_return;
-  files_[file.relative_path] = {file.size,
-                                file.metadata.modification_time.value_or(FileTime()).seconds,
-                                open.hasher->finish_hashes()};
+  HashedFile hashed{file.size, file.metadata.modification_time.value_or(FileTime()).seconds,
+                    open.hasher->finish_hashes()};
   open_files_.erase(position);
+  if (on_file_) on_file_(file.relative_path, hashed);
+  if (!on_file_ || records_.has_records(file.relative_path))
+    files_[file.relative_path] = std::move(hashed);
 }
 
 Task<> TreeHasher::read_piece(SourceEntry file, uint64_t offset,

@@ -10,7 +10,11 @@ namespace larkspur::mhl {
 // relative to the root of the tree.
 class TreeHasher {
  public:
-  TreeHasher(EventLoop& loop, const SourceSnapshot& source) : loop_(loop), source_(source) {}
+  using FileCallback = std::function<void(const std::string& path, const HashedFile&)>;
+
+  // With `on_file`, which gets every file, get_files has only those that a list records.
+  TreeHasher(EventLoop& loop, const SourceSnapshot& source, FileCallback on_file = {})
+      : loop_(loop), source_(source), on_file_(std::move(on_file)) {}
 
   // Runs TreeRecords::read_tree. It precedes the other calls.
   Task<Result<>> read_lists(PathPatterns included = {});
@@ -41,6 +45,7 @@ class TreeHasher {
 
   EventLoop& loop_;
   const SourceSnapshot& source_;
+  FileCallback on_file_;
   TreeRecords records_;
   std::map<std::string, OpenFile> open_files_;
   HashedFiles files_;

@@ -37,6 +37,7 @@ class TreeRecords {
   // History::files is empty.
   const std::map<std::string, History>& get_histories() const { return histories_; }
   std::vector<HashFormat> list_formats(const std::string& path) const;
+  bool has_records(const std::string& path) const { return records_.contains(path); }
   bool is_in_history(const std::string& path) const;
 
   // Passes a file without records. `file` has the hashes of list_formats.

@@ -11,6 +11,7 @@ namespace {
 using sqlite::Database;
 
 constexpr size_t kMaxConcurrentManifestCount = 64;
+constexpr int kFilesPerPage = 10'000;
 
 // By link.
 using Matches = std::map<std::string, wire::FileList>;
@@ -47,14 +48,49 @@ Result<wire::FileList> select_files(const std::string& pattern, std::string_view
 Task<Result<Matches>> search_stored_lists(StateDatabase& state, const std::string& pattern) {
   return state.run_query([pattern](Database& database) -> Result<Matches> {
     Matches matches;
-    RETURN_IF_ERROR(database.for_each_row(
-        "SELECT link, names, files FROM file_lists", {}, [&](const sqlite::Row& row) {
-          // A damaged list is read again from its manifest.
-          if (auto files = select_files(pattern, row.get_bytes(1), row.get_bytes(2)))
-            matches.emplace(row.get_bytes(0), *std::move(files));
-        }));
+    wire::FileList selected;
+    // The link and index of the page that continues `selected`.
+    std::pair<std::string, int64_t> next_page;
+    const auto search_page = [&](const sqlite::Row& row) {
+      const std::pair page(std::string(row.get_bytes(0)), row.get_integer(1));
+      if (page.second > 0 && page != next_page) return;
+      // A damaged or incomplete list is read again from its manifest.
+      const auto files = select_files(pattern, row.get_bytes(3), row.get_bytes(4));
+      if (!files) return;
+      if (page.second == 0) selected.Clear();
+      selected.MergeFrom(*files);
+      next_page = {page.first, page.second + 1};
+      if (row.get_integer(2) != 0) matches.try_emplace(page.first, std::exchange(selected, {}));
+    };
+    RETURN_IF_ERROR(
+        database.for_each_row("SELECT link, page_index, is_last, names, files FROM file_list_pages "
+                              "ORDER BY link, page_index",
+                              {}, search_page));
     return matches;
   });
+}
+
+// See select_files.
+struct Page {
+  int64_t index = 0;
+  std::string names{};
+  wire::FileList files{};
+};
+
+// Stores `page` in the home, and adds its matches to `selected`.
+Task<Result<>> finish_page(Job& job, const std::string& link, Page page, bool is_last,
+                           const std::string& pattern, wire::FileList& selected) {
+  std::string files = page.files.SerializeAsString();
+  CO_ASSIGN_OR_RETURN(const auto matches, select_files(pattern, page.names, files));
+  selected.MergeFrom(matches);
+  auto insert = [link, index = page.index, is_last, names = std::move(page.names),
+                 files = std::move(files)](Database& database) {
+    return database.execute("INSERT OR REPLACE INTO file_list_pages VALUES (?, ?, ?, ?, ?)",
+                            {link, index, is_last, sqlite::Blob{names}, sqlite::Blob{files}});
+  };
+  // The wait bounds the queued pages. After a failure, the next search reads the manifest again.
+  std::ignore = co_await job.get_state().submit_mutation(std::move(insert)).wait_for_result();
+  co_return {};
 }
 
 // Reads the manifest of `link`, and stores its file list in the home.
@@ -64,25 +100,25 @@ Task<Result<wire::FileList>> search_manifest(Job& job, const std::string& link,
   ArchiveReader reader(job.get_loop(), job);
   CO_ASSIGN_OR_RETURN(LinkPath location, LinkPath::from_text(link));
   CO_ASSIGN_OR_RETURN(Entry root, co_await reader.open_entry(std::move(location)));
-  std::string names;
-  wire::FileList list;
+  Page page;
+  wire::FileList selected;
   TreeCursor cursor(reader, std::move(root));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
     if (!item) break;
     const Metadata& metadata = item->entry.metadata;
     if (metadata.type != EntryType::kFile) continue;
-    names += fold_case(metadata.name) + "/";
-    wire::FileList::File& file = *list.add_files();
+    if (page.files.files_size() == kFilesPerPage) {
+      CO_RETURN_IF_ERROR(co_await finish_page(job, link, std::exchange(page, {page.index + 1}),
+                                              false, pattern, selected));
+    }
+    page.names += fold_case(metadata.name) + "/";
+    wire::FileList::File& file = *page.files.add_files();
     file.set_path(item->depth == 0 ? metadata.name : item->path);
     file.set_size(item->entry.get_totals().size);
   }
-  const std::string files = list.SerializeAsString();
-  job.get_state().submit_mutation([link, names, files](Database& database) {
-    return database.execute("INSERT OR REPLACE INTO file_lists VALUES (?, ?, ?)",
-                            {link, sqlite::Blob{names}, sqlite::Blob{files}});
-  });
-  co_return select_files(pattern, names, files);
+  CO_RETURN_IF_ERROR(co_await finish_page(job, link, std::move(page), true, pattern, selected));
+  co_return selected;
 }
 
 Task<> search_upload(Job& job, const wire::CatalogEntry& upload, const std::string& pattern,
@@ -142,7 +178,7 @@ Task<Result<FileSearch>> Account::find_files(Job& job, std::string pattern) {
   }
   for (const std::string& unlisted_link : matches | std::views::keys) {
     job.get_state().submit_mutation([unlisted_link](Database& database) {
-      return database.execute("DELETE FROM file_lists WHERE link = ?", {unlisted_link});
+      return database.execute("DELETE FROM file_list_pages WHERE link = ?", {unlisted_link});
     });
   }
   co_return result;

@@ -45,7 +45,7 @@ class CatalogVerifier {
     co_await tasks.wait_for_all();
     CO_RETURN_IF_ERROR(outcome_);
     CO_RETURN_IF_ERROR(catalog_.check_complete());
-    CO_RETURN_IF_ERROR(report_.write_file());
+    CO_RETURN_IF_ERROR(co_await report_.write_file());
 
     co_return CatalogVerification{totals_, failures_};
   }
@@ -71,13 +71,13 @@ class CatalogVerifier {
     CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(upload.link()));
     ChunkProber prober(job_);
     prober.enable_progress();
-    const auto probed = co_await probe_tree(job_, prober, location, {options_.sample_size, false});
+    auto probed = co_await probe_tree(job_, prober, location, {options_.sample_size, false});
     const Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
     if (!probed && probed.error().code == ErrorCode::kNetworkUnreachable) co_return result;
     if (!result) failures_.add_failure(name, result.error());
-    const TreeProbe probe =
-        probed.value_or(TreeProbe{.chunks = {.chunk_count = upload.chunk_count()}});
-    const ChunkCounts& chunks = probe.chunks;
+    const auto probe = std::make_shared<const TreeProbe>(
+        probed ? std::move(*probed) : TreeProbe{.chunks = {.chunk_count = upload.chunk_count()}});
+    const ChunkCounts& chunks = probe->chunks;
     if (probed) {
       const Semaphore::Permit permit = co_await verdict_lock_.acquire();
       co_await record_probe_verdict(job_, catalog_, location, chunks);
@@ -88,8 +88,9 @@ class CatalogVerifier {
     }
     totals_ += chunks;
 
-    observer_.on_upload(name, probe);
-    co_return co_await report_.add_upload(name, probe);
+    observer_.on_upload(name, *probe);
+    report_.add_upload(name, probe);
+    co_return {};
   }
 
   Job& job_;
@@ -133,18 +134,18 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(job, std::move(upload)));
   observer.on_resolved();
   ChunkProber prober(job, observer.on_probed);
-  CO_ASSIGN_OR_RETURN(TreeProbe probe,
-                      co_await probe_tree(job, prober, location, {options.sample_size}));
-  co_await synchronize_probe_verdict(job, catalog_.get(), location, probe.chunks);
+  const auto probe = std::make_shared<TreeProbe>();
+  CO_ASSIGN_OR_RETURN(*probe, co_await probe_tree(job, prober, location, {options.sample_size}));
+  co_await synchronize_probe_verdict(job, catalog_.get(), location, probe->chunks);
   Result<> result;
   if (options.report_path) {
     // The argument may be the link, which the report must not reveal.
     const auto root = co_await job.get_reader().open_entry(location);
-    result = co_await report.add_upload(root ? root->metadata.name : "", probe);
-    if (result) result = report.write_file();
+    report.add_upload(root ? root->metadata.name : "", probe);
+    result = co_await report.write_file();
   }
-  if (result) result = probe.check_complete();
-  co_return LinkVerification{std::move(probe), std::move(result)};
+  if (result) result = probe->check_complete();
+  co_return LinkVerification{std::move(*probe), std::move(result)};
 }
 
 Task<Result<CatalogVerification>> Account::verify_all_uploads(Job& job, ProbeOptions options,

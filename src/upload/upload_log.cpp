@@ -13,9 +13,9 @@ using sqlite::Blob;
 using sqlite::Database;
 using sqlite::Row;
 
-// An uninterrupted upload also relies on receipts that are hours old. Older ones are collected
-// again, so that a chunk that the network has lost since is stored instead of reported as saved.
-constexpr Duration kMaxReceiptAge = 24h;
+// An uninterrupted upload also relies on all its earlier receipts. After a longer pause they are
+// collected again, so that a chunk that the network has lost since is not reported as saved.
+constexpr Duration kMaxPauseDuration = 24h;
 
 Result<std::string> encode_statements(Database& database, const ChunkAddress& address,
                                       const std::vector<NodeStatement>& statements) {
@@ -130,38 +130,45 @@ struct UploadLog::Run {
   // By id, for the other uploads of the same path or of at most this size: their chunk count when
   // this run began.
   std::map<int64_t, int64_t> similar_chunk_counts{};
+  // Whether the upload has never paused for kMaxPauseDuration.
+  bool is_continuous = false;
 };
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
                                                 UnfinishedUpload upload, bool is_file) {
   if (upload.source == "-") upload.source += '\0' + random.generate_bytes(8);
   co_await state.wait_for_commits();
-  co_return co_await state.run_query(
-      [log = UploadLog(state), upload, is_file, seed = random()](Database& database) mutable {
-        return database.run_transaction([&]() -> Result<UploadLog> {
-          const auto run = std::make_shared<Run>(upload, is_file, SeededRandom(seed));
-          log.run_ = run;
-          ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
-          RETURN_IF_ERROR(database.execute(
-              "UPDATE unfinished_uploads SET name = ?, options = coalesce(?, x'') WHERE id = ?",
-              {Blob{upload.name}, Blob{run->encode_options()}, id}));
-          RETURN_IF_ERROR(database.for_each_row(
-              "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
-              " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size <= ?)",
-              {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
-                run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
-              }));
-          RETURN_IF_ERROR(database.for_each_row(
-              "SELECT address, price FROM saved_chunks JOIN unfinished_uploads ON id = upload_id"
-              " WHERE id = ? AND abs(unix_time_s - ?) < ?",
-              {id, upload.unix_time_s, kMaxReceiptAge / 1s}, [&](const Row& row) {
-                if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
-                  log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
-                }
-              }));
-          return std::move(log);
-        });
-      });
+  co_return co_await state.run_query([log = UploadLog(state), upload, is_file,
+                                      seed = random()](Database& database) mutable {
+    return database.run_transaction([&]() -> Result<UploadLog> {
+      const auto run = std::make_shared<Run>(upload, is_file, SeededRandom(seed));
+      log.run_ = run;
+      ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+      RETURN_IF_ERROR(database.execute(
+          "UPDATE unfinished_uploads SET name = ?, options = coalesce(?, x'') WHERE id = ?",
+          {Blob{upload.name}, Blob{run->encode_options()}, id}));
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT id, (SELECT count(*) FROM upload_chunks WHERE upload_id = id)"
+          " FROM unfinished_uploads WHERE id != ? AND (source = ? OR size <= ?)",
+          {id, Blob{upload.source}, upload.size}, [&](const Row& row) {
+            run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
+          }));
+      ASSIGN_OR_RETURN(
+          const auto pause_s,
+          database.query_integer("SELECT abs(coalesce(progress_unix_time_s, unix_time_s) - ?) FROM "
+                                 "unfinished_uploads WHERE id = ?",
+                                 {upload.unix_time_s, id}));
+      run->is_continuous = *pause_s < kMaxPauseDuration / 1s;
+      if (!run->is_continuous) return std::move(log);
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT address, price FROM saved_chunks WHERE upload_id = ?", {id}, [&](const Row& row) {
+            if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
+              log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
+            }
+          }));
+      return std::move(log);
+    });
+  });
 }
 
 std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) const {
@@ -225,13 +232,18 @@ Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
 }
 
 Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t size,
-                                             SavedChunk chunk) const {
-  auto insert = [run = run_, address, size,
+                                             SavedChunk chunk, int64_t unix_time_s) const {
+  auto insert = [run = run_, address, size, unix_time_s,
                  chunk = std::move(chunk)](Database& database) -> Result<> {
     ASSIGN_OR_RETURN(const std::string quotes, encode_statements(database, address, chunk.quotes));
     ASSIGN_OR_RETURN(const std::string receipts,
                      encode_statements(database, address, chunk.receipts));
     ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
+    if (run->is_continuous) {
+      RETURN_IF_ERROR(
+          database.execute("UPDATE unfinished_uploads SET progress_unix_time_s = ? WHERE id = ?",
+                           {unix_time_s, id}));
+    }
     // Only the run that paid has the quotes, so a later run must not erase them.
     RETURN_IF_ERROR(database.execute(
         "INSERT INTO saved_chunks VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
@@ -289,7 +301,7 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
     std::vector<UnfinishedUpload> uploads;
     RETURN_IF_ERROR(database.for_each_row(
         "SELECT source, name, unix_time_s, size,"
-        " (SELECT sum(size) FROM saved_chunks WHERE upload_id = id), paid_amount,"
+        " saved_size, paid_amount,"
         " (SELECT sum(price) FROM prepaid_chunks WHERE upload_id = id), options NOT NULL, options"
         " FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0 ORDER BY id",
         {}, [&](const Row& row) {

@@ -35,8 +35,8 @@ class UploadLog {
   static Task<Result<UploadLog>> begin_upload(StateDatabase& state, Random& random,
                                               UnfinishedUpload upload, bool is_file = false);
 
-  // Returns the price of a chunk that an earlier run of this upload saved, unless the first run
-  // began more than a day ago.
+  // Returns the price of a chunk that an earlier run of this upload saved, unless the upload has
+  // ever paused for a day.
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
 
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
@@ -45,8 +45,8 @@ class UploadLog {
   Task<Result<std::vector<std::string>>> list_unanswered_batches(const ChunkAddress& address) const;
   // Adds the charge that one of those requests has made.
   Task<Result<>> record_transfer(const ChunkAddress& address) const;
-  Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size,
-                                    SavedChunk chunk) const;
+  Task<Result<>> record_saved_chunk(const ChunkAddress& address, size_t size, SavedChunk chunk,
+                                    int64_t unix_time_s = 0) const;
   // Both first merge into this upload its earlier attempts from another path or before a file
   // changed: the unfinished uploads of the same size or path, or that it can contain, that have
   // been idle since this run began, and at least half of whose chunks it has.

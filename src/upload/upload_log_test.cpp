@@ -64,6 +64,33 @@ TEST_F(UploadLogTest, ResumedUploadDoesNotRelyOnOldReceipts) {
   EXPECT_FALSE(is_skipped_after(-25h));
 }
 
+TEST_F(UploadLogTest, LongUploadReliesOnItsReceiptsUntilItPausesForADay) {
+  const auto resume_upload = [&](Duration time) {
+    const UnfinishedUpload upload{
+        .source = "/card", .name = "n", .unix_time_s = time / 1s, .size = 1};
+    return loop.run_task(UploadLog::begin_upload(*state, random, upload)).value();
+  };
+  const UploadLog first = resume_upload(0h);
+  ASSERT_TRUE(loop.run_task(first.record_saved_chunk(saved, 7, {}, 0)));
+  ASSERT_TRUE(loop.run_task(first.record_saved_chunk(prepaid, 7, {}, 100h / 1s)));
+  EXPECT_TRUE(resume_upload(123h).find_saved_chunk(saved));
+
+  const UploadLog late = resume_upload(125h);
+  EXPECT_FALSE(late.find_saved_chunk(saved));
+  ASSERT_TRUE(loop.run_task(late.record_saved_chunk(prepaid, 7, {}, 125h / 1s)));
+  EXPECT_FALSE(resume_upload(126h).find_saved_chunk(saved));
+}
+
+TEST_F(UploadLogTest, SavedSizeCountsEachChunkOnceForItsLastUpload) {
+  const UploadLog first = begin_upload("/first");
+  for (const ChunkAddress& address : {saved, saved, prepaid})
+    ASSERT_TRUE(loop.run_task(first.record_saved_chunk(address, 7, {})));
+  ASSERT_TRUE(loop.run_task(begin_upload("/second").record_saved_chunk(saved, 7, {})));
+  const auto uploads = loop.run_task(list_unfinished_uploads(*state)).value();
+  EXPECT_EQ(uploads.at(0).saved_size, 7);
+  EXPECT_EQ(uploads.at(1).saved_size, 7);
+}
+
 TEST_F(UploadLogTest, FinishedUploadReplacesOnlyAttemptsThatShareItsChunks) {
   begin_upload("/card", 2).record_payment(prepaid, {100}, true);
   begin_upload("/earlier-path").record_payment(saved, {100}, true);

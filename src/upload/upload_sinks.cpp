@@ -85,8 +85,9 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   if (saved.is_sent) summary.sent_size += chunk.get_size();
   if (!saved.receipts.empty()) {
     if (!saved.is_sent) CO_RETURN_IF_ERROR(co_await settle_charge(reference.address));
-    CO_RETURN_IF_ERROR(co_await get_log().record_saved_chunk(reference.address, chunk.get_size(),
-                                                             std::move(saved)));
+    CO_RETURN_IF_ERROR(
+        co_await get_log().record_saved_chunk(reference.address, chunk.get_size(), std::move(saved),
+                                              to_unix_seconds(job_.get_loop().get_unix_time())));
   }
   if (const auto prepaid = records_->prepaid_chunks.extract(reference.address))
     summary.prepaid_amount -= prepaid.mapped();

@@ -3,6 +3,7 @@
 #include "archive/compare.hpp"
 #include "core/units.hpp"
 #include "mhl/tree_hasher.hpp"
+#include "verify/file_hashes.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -58,10 +59,9 @@ CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
   std::unreachable();
 }
 
-TreeProbe keep_damaged_files(TreeProbe probe) {
-  std::erase_if(probe.files, [](const ProbedFile& file) { return !file.chunks.is_damaged(); });
-  probe.files.shrink_to_fit();
-  return probe;
+TreeProbe keep_damaged_files(const TreeProbe& probe) {
+  return {probe.summary, probe.chunks, probe.files.select_damaged_files(), probe.manifest_error,
+          probe.has_parity};
 }
 
 Result<> check_replicated(const Job& job, const TreeProbe& probe) {
@@ -78,7 +78,8 @@ Task<CheckOutcome> check_upload(Job& job, ChunkProber& prober, LinkPath& locatio
                                 const EraseVerdict::Options& verdict_options,
                                 EraseEvidence& evidence) {
   CO_RETURN_IF_ERROR(check_self_contained(source));
-  mhl::TreeHasher hasher(job.get_loop(), source);
+  SourceHashes hashes;
+  mhl::TreeHasher hasher(job.get_loop(), source, std::bind_front(&SourceHashes::add_file, &hashes));
   const Result<CheckFindings> findings =
       co_await compare_source(job, prober, hasher, location, source, evidence);
   const CheckOutcome comparison = summarize_comparison(findings, source);
@@ -94,14 +95,10 @@ Task<CheckOutcome> check_upload(Job& job, ChunkProber& prober, LinkPath& locatio
   if (!comparison.has_passed()) co_return comparison;
   if (!probe) co_return std::unexpected(probe.error());
 
-  FileHashes hashes;
-  for (const ProbedFile& file : probe->files) {
-    const auto hashed = hasher.get_files().find(file.path);
-    if (hashed != hasher.get_files().end())
-      hashes[file.fingerprint] = hashed->second.hashes.at(mhl::HashFormat::kXxh64);
+  if (const Result<> recorded = co_await hashes.record_hashes(job.get_state(), probe->files);
+      !recorded) {
+    job.log_warning("reports will lack the hashes of the files: {}", recorded.error().message);
   }
-  record_file_hashes(job.get_state(), std::move(hashes));
-
   co_return CheckOutcome::from_finding(check_replicated(job, *probe));
 }
 

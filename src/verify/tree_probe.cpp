@@ -11,27 +11,6 @@ namespace {
 constexpr int kMaxListingCount = 5;
 constexpr size_t kMaxNamedFileCount = 20;  // In the message of an error.
 
-Digest compute_fingerprint(const std::vector<Slice>& pieces) {
-  std::string ranges;
-  for (const Slice& piece : pieces) {
-    ranges += piece.chunk.address.to_bytes() + encode_big_endian(piece.offset) +
-              encode_big_endian(piece.length);
-  }
-  return compute_sha256({ranges});
-}
-
-void count_results(const ChunkProber& prober, const std::vector<ChunkAddress>& addresses,
-                   ChunkCounts& counts) {
-  counts.chunk_count = addresses.size();
-  for (const ChunkAddress& address : addresses) {
-    const std::optional<ChunkCopies> copies = prober.find_result(address);
-    if (!copies) continue;
-    counts += {.checked_count = 1, .min_copy_count = copies->count};
-    if (!copies->is_replicated)
-      ++(copies->count == 0 ? counts.missing_count : counts.under_replicated_count);
-  }
-}
-
 // Returns whether the holders prove a manifest chunk that could not be fetched a moment ago.
 Task<Result<bool>> has_returned_chunk(ChunkProber& prober, const ChunkList& list) {
   for (const ChunkAddress& address : list.unfetched_addresses)
@@ -45,17 +24,14 @@ Task<Result<bool>> has_returned_chunk(ChunkProber& prober, const ChunkList& list
 
 // For a probe that has failed: names the files of its undecided chunk, and those known to be
 // damaged.
-std::string describe_affected_files(const ChunkProber& prober, const std::vector<ProbedFile>& files,
-                                    const std::vector<std::vector<ChunkAddress>>& file_addresses) {
+std::string describe_affected_files(const ChunkProber& prober, const ProbedFiles& files) {
   std::string text;
-  for (size_t index = 0, named_count = 0; index < files.size() && named_count < kMaxNamedFileCount;
-       ++index) {
-    ChunkCounts counts = files[index].chunks;
-    count_results(prober, file_addresses[index], counts);
-    if (counts.is_damaged() ||
-        std::ranges::binary_search(file_addresses[index], prober.get_failed_address())) {
-      text += fmt::format("; '{}' {}", files[index].get_shown_path(),
-                          counts.is_damaged() ? "is DAMAGED" : "was not checked");
+  for (size_t index = 0, named_count = 0;
+       index < files.get_count() && named_count < kMaxNamedFileCount; ++index) {
+    const ProbedFile file = files.get_file(index);
+    if (file.chunks.is_damaged() || files.has_chunk(index, prober.get_failed_address())) {
+      text += fmt::format("; '{}' {}", file.path,
+                          file.chunks.is_damaged() ? "is DAMAGED" : "was not checked");
       ++named_count;
     }
   }
@@ -63,23 +39,6 @@ std::string describe_affected_files(const ChunkProber& prober, const std::vector
 }
 
 }  // namespace
-
-ChunkCounts& ChunkCounts::operator+=(const ChunkCounts& other) {
-  chunk_count += other.chunk_count;
-  checked_count += other.checked_count;
-  under_replicated_count += other.under_replicated_count;
-  missing_count += other.missing_count;
-  if (other.min_copy_count)
-    min_copy_count = std::min(*other.min_copy_count, min_copy_count.value_or(SIZE_MAX));
-  is_complete = is_complete && other.is_complete;
-  return *this;
-}
-
-std::string_view ChunkCounts::get_result() const {
-  if (is_damaged()) return "damaged";
-  if (under_replicated_count > 0) return "under_replicated";
-  return checked_count > 0 || chunk_count == 0 ? "intact" : "not_checked";
-}
 
 Result<> TreeProbe::check_complete() const {
   if (manifest_error) {
@@ -98,22 +57,9 @@ Result<> TreeProbe::check_complete() const {
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options) {
   TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};
-  std::vector<std::vector<ChunkAddress>> file_addresses;
   const auto add_file = [&](const TreeEntry& item, const std::vector<Slice>& pieces) {
-    std::set<ChunkAddress> addresses;
-    uint64_t listed_size = 0;
-    for (const Slice& piece : pieces) {
-      addresses.insert(piece.chunk.address);
-      listed_size += piece.length;
-      if (!piece.stripe) probe.has_parity = false;
-    }
-    const uint64_t size = item.entry.get_totals().size;
-    probe.files.push_back({item.path,
-                           item.entry.metadata.name,
-                           size,
-                           compute_fingerprint(pieces),
-                           {.is_complete = listed_size == size}});
-    file_addresses.emplace_back(addresses.begin(), addresses.end());
+    probe.has_parity &= std::ranges::count(pieces, nullptr, &Slice::stripe) == 0;
+    probe.files.add_file(item, pieces);
   };
   // A failed fetch may be an outage. Only the holders' answers show that the manifest is damaged.
   ChunkList list;
@@ -124,8 +70,7 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
     CO_ASSIGN_OR_RETURN(const bool has_returned, co_await has_returned_chunk(prober, list));
     if (!has_returned) break;
     if (listing_count == kMaxListingCount) co_return std::unexpected(*list.manifest_error);
-    probe.files.clear();
-    file_addresses.clear();
+    probe.files = {};
   }
 
   std::vector<ChunkAddress> sample;
@@ -139,16 +84,14 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
   }
   for (const ChunkAddress& address : sample) co_await prober.start_probe(address, {});
   Result<ProbeSummary> summary = co_await prober.wait_for_summary();
-  if (!summary)
-    summary.error().message += describe_affected_files(prober, probe.files, file_addresses);
+  probe.files.copy_results(prober);
+  if (!summary) summary.error().message += describe_affected_files(prober, probe.files);
   CO_ASSIGN_OR_RETURN(probe.summary, summary);
 
   probe.manifest_error = list.manifest_error;
   probe.chunks.is_complete = !list.manifest_error;
-  count_results(prober, list.addresses, probe.chunks);
-  for (size_t index = 0; index < probe.files.size(); ++index) {
-    count_results(prober, file_addresses[index], probe.files[index].chunks);
-  }
+  for (const ChunkAddress& address : list.addresses)
+    probe.chunks.add_chunk(prober.find_result(address));
   co_return probe;
 }
 

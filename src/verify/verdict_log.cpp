@@ -151,27 +151,4 @@ Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& 
       });
 }
 
-void record_file_hashes(StateDatabase& state, FileHashes hashes) {
-  state.submit_mutation([hashes = std::move(hashes)](sqlite::Database& database) -> Result<> {
-    for (const auto& [fingerprint, hash] : hashes) {
-      RETURN_IF_ERROR(database.execute("INSERT OR REPLACE INTO file_hashes VALUES (?, ?)",
-                                       {fingerprint, hash}));
-    }
-    return {};
-  });
-}
-
-Task<Result<FileHashes>> read_file_hashes(StateDatabase& state, std::vector<Digest> fingerprints) {
-  return state.run_query(
-      [fingerprints = std::move(fingerprints)](sqlite::Database& database) -> Result<FileHashes> {
-        FileHashes hashes;
-        for (const Digest& fingerprint : fingerprints) {
-          RETURN_IF_ERROR(database.for_each_row(
-              "SELECT xxh64 FROM file_hashes WHERE fingerprint = ?", {fingerprint},
-              [&](const sqlite::Row& row) { hashes[fingerprint] = row.get_bytes(0); }));
-        }
-        return hashes;
-      });
-}
-
 }  // namespace larkspur

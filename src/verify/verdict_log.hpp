@@ -23,11 +23,4 @@ Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location, 
 // By link.
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state);
 
-// The XXH64 hashes of files that were compared with their sources, by ProbedFile::fingerprint.
-using FileHashes = std::map<Digest, std::string>;
-
-void record_file_hashes(StateDatabase& state, FileHashes hashes);
-// Omits the unknown fingerprints.
-Task<Result<FileHashes>> read_file_hashes(StateDatabase& state, std::vector<Digest> fingerprints);
-
 }  // namespace larkspur

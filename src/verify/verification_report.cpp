@@ -1,13 +1,15 @@
 #include "verify/verification_report.hpp"
 
 #include "core/file.hpp"
+#include "core/scope_exit.hpp"
 #include "core/units.hpp"
 #include "core/utf8.hpp"
-#include "verify/verdict_log.hpp"
+#include "verify/file_hashes.hpp"
 
 namespace larkspur {
 namespace {
 
+constexpr size_t kRowBatchSize = 4096;
 // Without the byte-order mark, Excel does not read the file as UTF-8.
 constexpr std::string_view kHeader =
     "\xEF\xBB\xBF"
@@ -45,39 +47,59 @@ Result<> VerificationReport::check_path() const {
                     path_->string());
 }
 
-Task<Result<>> VerificationReport::add_upload(std::string name, const TreeProbe& probe) {
-  if (!path_) co_return {};
+void VerificationReport::add_upload(std::string name, std::shared_ptr<const TreeProbe> probe) {
+  if (path_)
+    uploads_[std::move(name)] = {to_unix_seconds(job_.get_loop().get_unix_time()),
+                                 std::move(probe)};
+}
+
+Task<Result<>> VerificationReport::write_rows(const File& output, uint64_t& offset,
+                                              const std::string& name, const Upload& upload) const {
+  const auto append_text = [&](const std::string& text) {
+    return output.write_at(std::exchange(offset, offset + text.size()), text);
+  };
+  const ProbedFiles& files = upload.probe->files;
   uint64_t size = 0;
-  std::vector<Digest> fingerprints;
-  for (const ProbedFile& file : probe.files) {
-    size += file.size;
-    fingerprints.push_back(file.fingerprint);
-  }
-  FileHashes hashes;
-  if (job_.get_session().has_secret()) {
-    CO_ASSIGN_OR_RETURN(hashes,
-                        co_await read_file_hashes(job_.get_state(), std::move(fingerprints)));
-  }
-  const std::string prefix = format_utc_time(to_unix_seconds(job_.get_loop().get_unix_time())) +
-                             "," + format_text_field(name);
-  std::string& rows = rows_[name];
-  rows += fmt::format("{},,{},,\r\n", prefix, format_count_fields(size, probe.chunks));
-  for (const ProbedFile& file : probe.files) {
-    // The name of the algorithm also keeps a spreadsheet from reading a hash as a number.
-    const std::string& hash = hashes[file.fingerprint];
-    rows +=
-        fmt::format("{},{},{},{},sha256:{}\r\n", prefix, format_text_field(file.get_shown_path()),
-                    format_count_fields(file.size, file.chunks),
-                    hash.empty() ? "" : "xxh64:" + hash, file.fingerprint.to_hex());
+  for (const ProbedFile& file : files.list_files()) size += file.size;
+  const std::string prefix = format_utc_time(upload.unix_time_s) + "," + format_text_field(name);
+  CO_RETURN_IF_ERROR(append_text(
+      fmt::format("{},,{},,\r\n", prefix, format_count_fields(size, upload.probe->chunks))));
+  for (size_t index = 0; index < files.get_count();) {
+    std::vector<ProbedFile> batch;
+    std::vector<Digest> fingerprints;
+    while (index < files.get_count() && batch.size() < kRowBatchSize)
+      fingerprints.push_back(batch.emplace_back(files.get_file(index++)).fingerprint);
+    FileHashes hashes;
+    if (job_.get_session().has_secret()) {
+      CO_ASSIGN_OR_RETURN(hashes,
+                          co_await read_file_hashes(job_.get_state(), std::move(fingerprints)));
+    }
+    std::string rows;
+    for (const ProbedFile& file : batch) {
+      // The name of the algorithm also keeps a spreadsheet from reading a hash as a number.
+      const std::string& hash = hashes[file.fingerprint];
+      rows += fmt::format("{},{},{},{},sha256:{}\r\n", prefix, format_text_field(file.path),
+                          format_count_fields(file.size, file.chunks),
+                          hash.empty() ? "" : "xxh64:" + hash, file.fingerprint.to_hex());
+    }
+    CO_RETURN_IF_ERROR(append_text(rows));
   }
   co_return {};
 }
 
-Result<> VerificationReport::write_file() const {
-  if (!path_) return {};
-  std::string text(kHeader);
-  for (const auto& [name, rows] : rows_) text += rows;
-  return larkspur::write_file(*path_, text, Overwrite::kYes);
+Task<Result<>> VerificationReport::write_file() const {
+  if (!path_) co_return {};
+  const std::filesystem::path temporary_path =
+      fmt::format("{}.{:08x}", path_->string(), static_cast<uint32_t>(job_.get_random()()));
+  CO_ASSIGN_OR_RETURN(File output, File::open(temporary_path, FileAccess::kCreateNew));
+  const ScopeExit remove_temporary([&] { std::ignore = platform::remove_tree(temporary_path); });
+  CO_RETURN_IF_ERROR(output.write_at(0, kHeader));
+  uint64_t offset = kHeader.size();
+  for (const auto& [name, upload] : uploads_)
+    CO_RETURN_IF_ERROR(co_await write_rows(output, offset, name, upload));
+  CO_RETURN_IF_ERROR(output.sync());
+  CO_RETURN_IF_ERROR(output.close());
+  co_return rename_sibling(temporary_path.filename().string(), *path_, Overwrite::kYes);
 }
 
 }  // namespace larkspur

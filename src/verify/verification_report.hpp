@@ -13,13 +13,22 @@ class VerificationReport {
 
   // Fails if the path's directory is absent, or if it names any file but an earlier report.
   Result<> check_path() const;
-  Task<Result<>> add_upload(std::string name, const TreeProbe& probe);
-  Result<> write_file() const;
+  void add_upload(std::string name, std::shared_ptr<const TreeProbe> probe);
+  // Atomic and durable.
+  Task<Result<>> write_file() const;
 
  private:
+  struct Upload {
+    int64_t unix_time_s = 0;
+    std::shared_ptr<const TreeProbe> probe;
+  };
+
+  Task<Result<>> write_rows(const File& output, uint64_t& offset, const std::string& name,
+                            const Upload& upload) const;
+
   Job& job_;
   std::optional<std::filesystem::path> path_;
-  std::map<std::string, std::string> rows_;  // By the name of their upload.
+  std::map<std::string, Upload> uploads_;  // By name.
 };
 
 }  // namespace larkspur

@@ -25,7 +25,7 @@ Json format_counts(const ChunkCounts& counts) {
 
 Json format_file(const ProbedFile& file) {
   Json item;
-  set_name_member(item, "path", file.get_shown_path());
+  set_name_member(item, "path", file.path);
   item["bytes"] = file.size;
   item.update(format_counts(file.chunks));
   return item;
@@ -33,12 +33,11 @@ Json format_file(const ProbedFile& file) {
 
 std::string describe_damaged_files(const TreeProbe& probe, const std::string& path_prefix) {
   std::string text;
-  for (const ProbedFile& file : probe.files) {
+  for (const ProbedFile& file : probe.files.list_files()) {
     if (!file.chunks.is_damaged()) continue;
-    text +=
-        fmt::format("DAMAGED: '{}' lacks {}\n", escape_text(path_prefix + file.get_shown_path()),
-                    file.chunks.is_complete ? format_count(file.chunks.missing_count, "chunk")
-                                            : "a part of its manifest");
+    text += fmt::format("DAMAGED: '{}' lacks {}\n", escape_text(path_prefix + file.path),
+                        file.chunks.is_complete ? format_count(file.chunks.missing_count, "chunk")
+                                                : "a part of its manifest");
   }
   return text;
 }
@@ -62,12 +61,6 @@ void report_probe(const TreeProbe& probe, CommandOutput& output) {
                                format_size(summary.repair_backlog_bytes),
                                format_duration(summary.repair_duration));
   }
-}
-
-Json format_files(const TreeProbe& probe) {
-  Json files = Json::array();
-  for (const ProbedFile& file : probe.files) files.push_back(format_file(file));
-  return files;
 }
 
 ProbeCallback make_chunk_printer(Report& report, size_t group_size) {

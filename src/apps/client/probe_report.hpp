@@ -14,8 +14,6 @@ std::string describe_counts(const ChunkCounts& counts);
 // Adds the totals, and names the damaged files.
 void report_probe(const TreeProbe& probe, CommandOutput& output);
 
-Json format_files(const TreeProbe& probe);
-
 // Returns a callback that adds each chunk to the list of `report`.
 ProbeCallback make_chunk_printer(Report& report, size_t group_size);
 

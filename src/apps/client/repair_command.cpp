@@ -15,7 +15,7 @@ CommandOutput format_repair(const Job& job, const UploadRepair& repair) {
   if (!repair.probe) return output;
   output.json["restored_chunk_count"] = repair.restored_chunk_count;
   Json& files = output.json["damaged_files"] = Json::array();
-  for (const ProbedFile& file : repair.probe->files) {
+  for (const ProbedFile& file : repair.probe->files.list_files()) {
     if (file.chunks.is_damaged()) files.push_back(format_file(file));
   }
   output.text += fmt::format("Stored {} again, at no cost.\n",

@@ -18,8 +18,9 @@ void Report::write_output(const std::string& text) {
 }
 
 void Report::begin_list(const std::string& key) {
+  if (is_json_) write_output((has_list_ ? "]," : "{") + format_json(key) + ":[");
   has_list_ = true;
-  if (is_json_) write_output("{" + format_json(key) + ":[");
+  has_item_ = false;
 }
 
 void Report::add_item(const Json& item, const std::string& line) {
@@ -29,6 +30,20 @@ void Report::add_item(const Json& item, const std::string& line) {
   } else if (!line.empty()) {
     write_output(line + "\n");
   }
+}
+
+void Report::add_item(const Json& item, const std::string& line, const std::string& key,
+                      size_t count, const std::function<Json(size_t index)>& get_value) {
+  if (!is_json_) return add_item(item, line);
+  progress_.clear_line();
+  std::string text = (std::exchange(has_item_, true) ? "," : "") + format_json(item);
+  text.back() = ',';
+  text += format_json(key) + ":[";
+  for (size_t index = 0; index < count; ++index) {
+    text.append(index > 0 ? "," : "").append(format_json(get_value(index)));
+    if (text.size() >= 64 * kKiB) write_output(std::exchange(text, {}));
+  }
+  write_output(text + "]}");
 }
 
 int Report::finish(const Result<>& result) {

@@ -10,17 +10,23 @@ namespace larkspur::client_app {
 // Blocks. If the reader has gone, as in `larkspur ls | head`, the process ends by SIGPIPE.
 Result<> write_standard_output(std::string_view bytes);
 
-// The stdout of a command. One list is printed as it is produced, because it can have millions of
+// The stdout of a command. Each list is printed as it is produced, because it can have millions of
 // items; the other members follow when the command ends, also if it fails.
 class Report {
  public:
   Report(bool is_json, ProgressReporter& progress) : is_json_(is_json), progress_(progress) {}
 
+  bool is_json() const { return is_json_; }
   CommandOutput& get_output() { return output_; }
 
+  // Ends any earlier list.
   void begin_list(const std::string& key);
   // An empty `line` prints nothing without --json.
   void add_item(const Json& item, const std::string& line);
+  // The same for an `item` with members, and with the further member `key`: a list of `count`
+  // values.
+  void add_item(const Json& item, const std::string& line, const std::string& key, size_t count,
+                const std::function<Json(size_t index)>& get_value);
 
   // Prints the rest, and returns the exit status.
   int finish(const Result<>& result);

@@ -36,7 +36,11 @@ Task<Result<>> verify_link(CommandContext& context, std::string link, ProbeOptio
       co_await context.account.verify_upload(context.job, link, options, make_observer(context)));
   CommandOutput& output = context.report.get_output();
   report_probe(verification.probe, output);
-  output.json["files"] = format_files(verification.probe);
+  if (context.report.is_json()) {
+    context.report.begin_list("files");
+    for (const ProbedFile& file : verification.probe.files.list_files())
+      context.report.add_item(format_file(file), "");
+  }
   co_return verification.result;
 }
 
@@ -44,11 +48,12 @@ void add_upload_item(Report& report, const std::string& name, const TreeProbe& p
   Json item;
   set_name_member(item, "name", name);
   item.update(format_counts(probe.chunks));
-  item["files"] = format_files(probe);
-  report.add_item(item,
-                  describe_damaged_files(probe, name + "/") +
-                      fmt::format("{:16}  {} ({})", probe.chunks.get_result(), escape_text(name),
-                                  format_count(probe.files.size(), "file")));
+  const std::string line =
+      describe_damaged_files(probe, name + "/") +
+      fmt::format("{:16}  {} ({})", probe.chunks.get_result(), escape_text(name),
+                  format_count(probe.files.get_count(), "file"));
+  report.add_item(item, line, "files", probe.files.get_count(),
+                  [&](size_t index) { return format_file(probe.files.get_file(index)); });
 }
 
 Task<Result<>> verify_all(CommandContext& context, ProbeOptions options) {
