@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/file.hpp"
 #include "ledger/account_service.hpp"
 #include "ledger/accounting/schema.hpp"
 #include "ledger/admin_service.hpp"
@@ -30,6 +31,11 @@ Task<Result<Message>> refuse_caller() {
 
 Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
                                              CreateBooks create) {
+  if (url.starts_with(sql::kSqliteScheme)) {
+    const std::string path = url.substr(sql::kSqliteScheme.size());
+    if (is_absent(path) && !is_absent(path + kPartialCopySuffix))
+      RETURN_IF_ERROR(accounting::check_format_version(accounting::kIncompleteCopyVersion));
+  }
   ASSIGN_OR_RETURN(auto database,
                    Database::from_url(url, create == CreateBooks::kReadOnly ? sql::Access::kRead
                                                                             : sql::Access::kWrite));

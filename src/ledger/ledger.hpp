@@ -13,6 +13,9 @@ class Database;
 }
 using Database = sql::Database;
 
+// Follows the name of an SQLite file that a backup or restore is still writing.
+inline constexpr const char* kPartialCopySuffix = ".partial";
+
 enum class CreateBooks { kNo, kIfMissing, kReadOnly };
 
 // Opens the books at `url`, which is "sqlite:PATH", "sqlite::memory:" or "postgresql://...". Fails

@@ -194,17 +194,17 @@ def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
         with subprocess.Popen(command) as process:
             while not any(path.stat().st_size > size / 5 for path in tmp_path.glob(pattern)):
                 assert process.poll() is None
-            log_size = next(tmp_path.glob(pattern + "-wal")).stat().st_size
+            log_size = sum(path.stat().st_size for path in tmp_path.glob(pattern + "-*"))
             process.terminate()
         assert process.returncode != 0
         return log_size
 
     backup = tmp_path / "backup"
-    assert interrupt_halfway("backup*/ledger.sqlite", "backup", backup) < size / 2
+    assert interrupt_halfway("backup*/ledger.sqlite.partial", "backup", backup) < size / 2
     assert not list(tmp_path.glob("backup*"))
     network.run_command("backup", backup)
     books.unlink()
-    interrupt_halfway("ledger/ledger.sqlite", "restore", backup)
+    interrupt_halfway("ledger/ledger.sqlite.partial", "restore", backup)
     assert "interrupted" in network.try_command("check", "--offline").output["error"]["message"]
     network.run_command("restore", backup)
 

@@ -29,8 +29,7 @@ Result<std::shared_ptr<Database>> open_existing_books(const LedgerDirectory& dir
 }
 
 // Returns the state of the copy.
-Result<accounting::RestoreState> copy_database(Database& source,
-                                               const std::string& destination_url) {
+Result<accounting::RestoreState> copy_rows(Database& source, const std::string& destination_url) {
   ASSIGN_OR_RETURN(const auto destination, Database::from_url(destination_url));
   accounting::RestoreState state{};
   const auto copy_from = [&](sql::Connection& reader) {
@@ -42,6 +41,45 @@ Result<accounting::RestoreState> copy_database(Database& source,
     return destination->run_transaction(sql::Access::kWrite, copy_to, sql::kScanTimeout);
   };
   RETURN_IF_ERROR(source.run_transaction(sql::Access::kRead, copy_from, sql::kScanTimeout));
+  return state;
+}
+
+Result<accounting::RestoreState> mark_sqlite_copy(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto copy, Database::from_url(std::string(sql::kSqliteScheme) + path));
+  accounting::RestoreState state{};
+  const auto mark = [&](sql::Connection& connection) -> Result<> {
+    RETURN_IF_ERROR(accounting::mark_copy(connection));
+    ASSIGN_OR_RETURN(state, accounting::get_restore_state(connection));
+    return {};
+  };
+  RETURN_IF_ERROR(copy->run_transaction(sql::Access::kWrite, mark));
+  return state;
+}
+
+// From one SQLite file to a new one, whole tables are copied, which is many times faster than rows.
+Result<accounting::RestoreState> copy_database(Database& source, const std::string& source_url,
+                                               const std::string& url) {
+  if (!source_url.starts_with(sql::kSqliteScheme) || !url.starts_with(sql::kSqliteScheme))
+    return copy_rows(source, url);
+  const std::string path = fs::absolute(url.substr(sql::kSqliteScheme.size()));
+  if (!is_absent(path) || !is_absent(path + "-wal")) return copy_rows(source, url);
+
+  const std::string partial_path = path + kPartialCopySuffix;
+  const auto remove_partial_files = [&] {
+    std::error_code ignored;
+    for (const char* suffix : {"", "-wal", "-shm", "-journal", "-lock"})
+      fs::remove(partial_path + suffix, ignored);
+  };
+  remove_partial_files();
+  const ScopeExit remove_partial(remove_partial_files);
+  RETURN_IF_ERROR(write_file(partial_path, "", Overwrite::kNo));
+  RETURN_IF_ERROR(source.copy_to_file(partial_path));
+  ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(partial_path));
+  if (!is_absent(partial_path + "-wal"))
+    return make_error(ErrorCode::kIoError, "cannot finish writing '{}'", partial_path);
+  ASSIGN_OR_RETURN(const File file, File::open(partial_path, FileAccess::kRead));
+  RETURN_IF_ERROR(file.sync());
+  RETURN_IF_ERROR(rename_sibling(fs::path(partial_path).filename(), path, Overwrite::kNo));
   return state;
 }
 
@@ -58,7 +96,7 @@ void remove_partial_backups(const fs::path& parent) {
   for (const auto& entry : fs::directory_iterator(parent, ignored)) {
     const fs::path& path = entry.path();
     if (!std::regex_match(path.extension().string(), kPartialExtension) ||
-        is_absent(path / "ledger.sqlite"))
+        (is_absent(path / "ledger.sqlite") && is_absent(path / "ledger.sqlite.partial")))
       continue;
     if (const auto lock = lock_directory(path)) fs::remove_all(path, ignored);
   }
@@ -98,10 +136,12 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   const Result<File> lock = lock_directory(partial_path);
   const LedgerDirectory partial(partial_path);
   ASSIGN_OR_RETURN(const std::string url, partial.resolve_database_url(""));
+  ASSIGN_OR_RETURN(const std::string source_url, directory.resolve_database_url(database_url));
   AsioLoop loop;
-  RETURN_IF_ERROR(loop.run_task(race(
-      loop, exit_on_stop_signal(loop, partial_path),
-      run_offloaded(loop, WorkKind::kBlockingIo, [=] { return copy_database(*database, url); }))));
+  RETURN_IF_ERROR(loop.run_task(race(loop, exit_on_stop_signal(loop, partial_path),
+                                     run_offloaded(loop, WorkKind::kBlockingIo, [=] {
+                                       return copy_database(*database, source_url, url);
+                                     }))));
   // The keys are copied last, so that not even a killed process leaves them behind.
   RETURN_IF_ERROR(partial.record_database_url(url));
   RETURN_IF_ERROR(directory.copy_network(partial));
@@ -116,7 +156,8 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   RETURN_IF_ERROR(backup.copy_network(directory));
   // Without a record, serving after an interrupted restore would create empty books.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
-  ASSIGN_OR_RETURN(const auto state, copy_database(*source, url));
+  ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
+  ASSIGN_OR_RETURN(const auto state, copy_database(*source, source_url, url));
   RETURN_IF_ERROR(directory.record_database_url(url));
   return state != accounting::RestoreState::kNone;
 }

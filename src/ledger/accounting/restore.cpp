@@ -71,6 +71,10 @@ Result<> copy_tables(Connection& source, Connection& destination) {
 
 Result<> copy_books(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(copy_tables(source, destination));
+  return mark_copy(destination);
+}
+
+Result<> mark_copy(Connection& destination) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(destination));
   if (version >= kLogFormatVersion) {
     ASSIGN_OR_RETURN(const auto position, get_log_position(destination));

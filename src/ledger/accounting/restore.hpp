@@ -12,8 +12,10 @@ enum class RestoreState { kNone, kRestored, kPaymentsRecovered };
 // repeatedly, but until the caller's commit the copy cannot be served, and another one replaces it.
 // The copy keeps its format version.
 Result<> copy_tables(Connection& source, Connection& destination);
-// The same, but a copy that names no log replicas is in the state kRestored.
+// Calls copy_tables and mark_copy.
 Result<> copy_books(Connection& source, Connection& destination);
+// Marks a copy as restored unless it names log replicas, from which it catches up.
+Result<> mark_copy(Connection& destination);
 
 Result<RestoreState> get_restore_state(Connection& connection);
 // Returns the time of the last journal entry in the backup that was last restored, or 0.

@@ -95,6 +95,9 @@ class Connection {
   // Runs `statements` for each row after `event`, such as "INSERT ON accounts".
   virtual Result<> create_trigger(std::string_view name, std::string_view event,
                                   std::string_view statements) = 0;
+  virtual Result<> copy_to_file(const std::string& /*path*/) {
+    return make_error(ErrorCode::kInvalidArgument, "only SQLite copies a database to a file");
+  }
 
   // Returns the columns in the order of their definition.
   Result<std::vector<Column>> list_columns(std::string_view table);

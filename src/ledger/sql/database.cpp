@@ -6,7 +6,6 @@
 namespace larkspur::sql {
 
 Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Access access) {
-  constexpr std::string_view kSqliteScheme = "sqlite:";
   if (url.starts_with(kSqliteScheme) && url != kSqliteScheme) {
     const std::string path = url.substr(kSqliteScheme.size());
     std::error_code error;
@@ -44,6 +43,11 @@ Result<> Database::run_transaction(Access access, const TransactionBody& body, D
     idle_connections_.clear();
   }
   return result;
+}
+
+Result<> Database::copy_to_file(const std::string& path) {
+  ASSIGN_OR_RETURN(const auto connection, connect_());
+  return connection->copy_to_file(path);
 }
 
 Result<std::unique_ptr<Connection>> Database::acquire_connection() {

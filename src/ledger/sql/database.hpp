@@ -11,6 +11,8 @@ namespace larkspur::sql {
 
 using TransactionBody = std::function<Result<>(Connection&)>;
 
+inline constexpr std::string_view kSqliteScheme = "sqlite:";
+
 // A pool of connections to one database. Thread-safe.
 class Database {
  public:
@@ -27,6 +29,10 @@ class Database {
   // or may not have committed. Blocks.
   Result<> run_transaction(Access access, const TransactionBody& body,
                            Duration timeout = kStatementTimeout);
+
+  // Copies a snapshot of an SQLite database into the empty file at `path`, without decoding its
+  // rows.
+  Result<> copy_to_file(const std::string& path);
 
  private:
   Result<std::unique_ptr<Connection>> acquire_connection();

@@ -73,6 +73,12 @@ class SqliteConnection final : public Connection {
     return execute(fmt::format("CREATE TRIGGER {} AFTER {} BEGIN {} END", name, event, statements));
   }
 
+  Result<> copy_to_file(const std::string& path) override {
+    // A script has no parameters, but unlike a statement it does not take the writers' lock.
+    return database_.execute_script(
+        fmt::format("VACUUM INTO CAST(x'{}' AS TEXT)", encode_hex(path)));
+  }
+
  private:
   std::string_view get_columns_query() const override {
     return "SELECT name, upper(type), pk FROM pragma_table_info($1) ORDER BY cid";

@@ -25,7 +25,7 @@ def test_backup_hangup_leaves_partial_copy(directory):
         backups = directory / "backups"
         arguments = ("--dir", network.ledger_directory, "backup", backups / "first")
         with subprocess.Popen(build_command("larkspur-ledger", *arguments)) as process:
-            while not any(backups.glob("*/ledger.sqlite-wal")) and process.poll() is None:
+            while not any(backups.glob("*/ledger.sqlite*")) and process.poll() is None:
                 time.sleep(0.002)
             process.send_signal(signal.SIGTERM if IS_CONTROL else signal.SIGHUP)
         if process.returncode == 0:
