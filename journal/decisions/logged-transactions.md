@@ -50,6 +50,9 @@ administrator knows which it is. The default is now "new", which can neither ove
 - A restored ledger expected the nodes that its database had online. But a census now runs while the ledger waits for a term, and marked them offline
   first, so the scan ended without them. It now also expects those that have failed since the last logged change.
 - The start of a second process ends the term, and failed the first one's requests in progress. The gate repeats such a request once.
+- The witnesses' fence was at first the same for every log. An independent tester (a model) rolled a host back to before its upgrade, which also removed `--replica`,
+  and upgraded again: a second log started on the bootstrap nodes, and paid the earnings twice. The fence now identifies its log.
+- The same tester saw a restored ledger close an epoch under the backup's parameters. Each new term now adopts the logged network file first.
 
 ## Checks
 

@@ -243,6 +243,18 @@ TEST_F(CatchUpTest, RecoversPaymentsAfterClockWasAheadOrBehind) {
   EXPECT_EQ(get_debit(), 500);
 }
 
+TEST_F(CatchUpTest, ScanFindsPaymentsAfterClockWasAheadOrBehind) {
+  ledger_host.loop.set_clock_offset(72h);
+  ASSERT_THAT(deposit(payer, 1, "last entry of the backup"), succeeds());
+  ledger_host.loop.set_clock_offset(-72h);
+  set_frozen(payer, true);
+  const auto backup = copy_database(*database);
+  upload_file("clip", 5);
+  ledger_host.loop.set_clock_offset(0s);
+  serve_without_log(backup);
+  EXPECT_EQ(get_debit(), 500);
+}
+
 TEST_F(CatchUpTest, DepositOutlivesRestore) {
   const auto backup = copy_database(*database);
   ASSERT_THAT(deposit(payer, 1, "after the backup"), succeeds());

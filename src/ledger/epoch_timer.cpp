@@ -10,7 +10,9 @@ constexpr Duration kRetryDelay = 5s;
 constexpr Duration kMaxSleepDuration = 10min;
 
 // Returns the time until the next call.
-Task<Result<Duration>> advance_epoch(const Context& context, WitnessImport& witnesses) {
+Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& publisher,
+                                     WitnessImport& witnesses) {
+  CO_RETURN_IF_ERROR(co_await publisher.wait_until_current());
   const Duration duration = context.get_parameters().epoch_duration;
   CO_ASSIGN_OR_RETURN(const int64_t start_time,
                       co_await context.read_books(accounting::get_epoch_start_time));
@@ -31,9 +33,9 @@ Task<Result<Duration>> advance_epoch(const Context& context, WitnessImport& witn
 
 }  // namespace
 
-Task<> run_epochs(const Context& context, WitnessImport& witnesses) {
+Task<> run_epochs(const Context& context, NetworkPublisher& publisher, WitnessImport& witnesses) {
   while (true) {
-    const auto delay = co_await advance_epoch(context, witnesses);
+    const auto delay = co_await advance_epoch(context, publisher, witnesses);
     co_await sleep_for(context.loop, delay.value_or(kRetryDelay));
   }
 }

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "ledger/witness_import.hpp"
+#include "ledger/network_publisher.hpp"
 
 namespace larkspur::ledger {
 
 // Closes each epoch when it is due, forever. Several processes may do so: the books decide.
-Task<> run_epochs(const Context& context, WitnessImport& witnesses);
+Task<> run_epochs(const Context& context, NetworkPublisher& publisher, WitnessImport& witnesses);
 
 }  // namespace larkspur::ledger

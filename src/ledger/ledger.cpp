@@ -97,7 +97,7 @@ struct Ledger::Components final : RequestHandler {
     background.spawn(registry.follow_revocations());
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());
-    background.spawn(ledger::run_epochs(context, witnesses));
+    background.spawn(ledger::run_epochs(context, publisher, witnesses));
     context.transport.set_handler(this);
   }
 
@@ -129,9 +129,9 @@ struct Ledger::Components final : RequestHandler {
   ledger::Census census;
   ledger::WitnessImport witnesses{context, census};
   ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files};
-  ledger::RequestGate gate{context, witnesses, recovery, server};
-  ledger::RequestAdmission admission{context, gate};
   ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
+  ledger::RequestGate gate{context, publisher, witnesses, recovery, server};
+  ledger::RequestAdmission admission{context, gate};
   ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};

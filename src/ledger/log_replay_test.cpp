@@ -92,8 +92,12 @@ TEST_F(LogReplayTest, TransferWaitsForPaymentsSinceBackup) {
   request.set_destination_account(AccountId{payer}.to_text());
   request.set_amount(kBalance);
   request.set_reference("all");
-  set_ledger_isolated(true);
-  restore_backup();
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return &source == &ledger_host && std::ranges::any_of(hosts, [&](const sim::NodeHost& node) {
+      return &node.host == &target;
+    });
+  });
+  serve_without_log(backup);
   EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kUnavailable));
   reconnect_ledger();
   EXPECT_THAT(call(administrator, request), fails_with(ErrorCode::kInsufficientFunds));

@@ -51,6 +51,16 @@ Task<> NetworkPublisher::follow_books() {
   }
 }
 
+Task<Result<ledger_log::Term>> NetworkPublisher::wait_until_current() {
+  CO_ASSIGN_OR_RETURN(const auto term, co_await context_.log.wait_until_recovered());
+  if (term == synchronized_term_) co_return term;
+  // A file that this process cannot adopt must not stop it from serving.
+  const Result<> result = co_await synchronize_with_books();
+  if (!result && is_temporary(result.error().code)) co_return std::unexpected(result.error());
+  synchronized_term_ = term;
+  co_return term;
+}
+
 Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
     const wire::PublishNetworkRequest& request, IncomingRequest& /*incoming*/) {
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(request));

@@ -14,6 +14,9 @@ class NetworkPublisher {
 
   // Runs forever.
   Task<> follow_books();
+  // Like ReplicatedDatabase::wait_until_recovered, but also adopts the network file of the replayed
+  // log.
+  Task<Result<ledger_log::Term>> wait_until_current();
 
  private:
   Task<Result<wire::PublishNetworkResponse>> publish_network(
@@ -30,6 +33,7 @@ class NetworkPublisher {
   NetworkFileExchange& files_;
   Census& census_;
   WitnessImport& witnesses_;
+  ledger_log::Term synchronized_term_ = 0;
 };
 
 }  // namespace larkspur::ledger

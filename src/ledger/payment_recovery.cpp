@@ -153,6 +153,8 @@ Task<Result<>> PaymentRecovery::wait_for_payments(Duration timeout) {
 
 Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
     bool ignores_absent_nodes) {
+  if (ignores_absent_nodes) witnesses_.ignore_other_log();
+  CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kStragglerTimeout));
   CO_RETURN_IF_ERROR(co_await context_.write_books(
       accounting::replace_scan_state, NodeScanState::kReported, NodeScanState::kUnscanned));
   std::set<NodeId> listed_ids;

@@ -183,6 +183,25 @@ TEST_F(PayoutTest, LossOfConfirmedCommitDoesNotRepeatPayout) {
   EXPECT_EQ(get_totals().payouts(), 1000);
 }
 
+TEST_F(PayoutTest, RestoredLedgerUsesEpochDurationOfLog) {
+  const auto backup = copy_database(*database);
+  const NetworkConfig old_network = world.get_config();
+  ledger_options.on_network_update = [&](NetworkConfig update) {
+    world.get_config() = std::move(update);
+  };
+  start_ledger();
+  wire::PublishNetworkRequest request;
+  request.add_assignments("epoch_s=86400");
+  ASSERT_THAT(call(administrator, request), succeeds());
+  run_epoch({100});
+  ASSERT_THAT(deposit(payer, 1, "logs the audit"), succeeds());
+  ledger.reset();
+  world.get_config() = old_network;
+  serve_database(backup);
+  world.run_for(kEpoch);
+  EXPECT_EQ(get_balance(get_account(0)), 0);
+}
+
 TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerBooks) {
   change_books(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
   EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kUnavailable));

@@ -60,11 +60,11 @@ Task<Result<Message>> RequestGate::handle_request(IncomingRequest& request) {
 
 Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
   const MethodId method = request.method;
-  auto term = co_await context_.log.wait_until_recovered();
+  auto term = co_await publisher_.wait_until_current();
   if (is_diagnostic(method)) co_return co_await inner_.handle_request(request);
   if (term == 0U && !may_precede_replicas(method)) {
     CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
-    term = co_await context_.log.wait_until_recovered();
+    term = co_await publisher_.wait_until_current();
   }
   CO_RETURN_IF_ERROR(term);
 
@@ -90,8 +90,10 @@ Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
 }
 
 Task<Result<>> RequestGate::check_complete(MethodId method) {
-  // The nodes that the ledger waits for may need these.
-  if (is_any_of<wire::GetBeaconRequest, wire::PublishNetworkRequest>(method)) co_return {};
+  // The nodes that the ledger waits for may need the first two, and the last one ends the wait.
+  if (is_any_of<wire::GetBeaconRequest, wire::PublishNetworkRequest, wire::RecoverPaymentsRequest>(
+          method))
+    co_return {};
   if (!may_precede_replicas(method) || is_any_of<wire::OpenAccountRequest>(method))
     CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kRecoveryTimeout));
   const bool needs_payments = method < kFirstAdminMethod ||

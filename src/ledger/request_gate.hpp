@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/network_publisher.hpp"
 #include "ledger/payment_recovery.hpp"
 
 namespace larkspur::ledger {
@@ -8,9 +9,13 @@ namespace larkspur::ledger {
 // It also keeps a database that lacks payments from serving accounts.
 class RequestGate final : public RequestHandler {
  public:
-  RequestGate(const Context& context, WitnessImport& witnesses, PaymentRecovery& recovery,
-              RequestHandler& inner)
-      : context_(context), witnesses_(witnesses), recovery_(recovery), inner_(inner) {}
+  RequestGate(const Context& context, NetworkPublisher& publisher, WitnessImport& witnesses,
+              PaymentRecovery& recovery, RequestHandler& inner)
+      : context_(context),
+        publisher_(publisher),
+        witnesses_(witnesses),
+        recovery_(recovery),
+        inner_(inner) {}
 
   // Passes the request to `inner`, or fails with kUnavailable.
   Task<Result<Message>> handle_request(IncomingRequest& request) override;
@@ -21,6 +26,7 @@ class RequestGate final : public RequestHandler {
   Task<Result<>> check_complete(MethodId method);
 
   const Context& context_;
+  NetworkPublisher& publisher_;
   WitnessImport& witnesses_;
   PaymentRecovery& recovery_;
   RequestHandler& inner_;

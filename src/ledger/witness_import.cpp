@@ -5,6 +5,7 @@
 #include "core/keystream.hpp"
 #include "ledger/accounting/change_replay.hpp"
 #include "ledger/accounting/checkpoints.hpp"
+#include "ledger/accounting/restore.hpp"
 #include "rpc/checkpoint_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -18,13 +19,18 @@ constexpr Duration kAbsentWitnessInterval = 30s;
 // Small, so that payments do not wait for the write lock.
 constexpr size_t kReplayBatchSize = 64;
 
-// A ledger of 0.3.0 that lacks a checkpoint serves no account until it has scanned nine tenths of
-// `online_node_count` nodes.
-wire::Checkpoint make_fence() {
-  constexpr int64_t kUnreachableCount = int64_t{1} << 48;
+// The number of every fence, and its `online_node_count`. A ledger of 0.3.0 that lacks a checkpoint
+// serves no account until it has scanned nine tenths of that many nodes.
+constexpr int64_t kUnreachableCount = int64_t{1} << 48;
+
+// The fence's id identifies the log, by its first control entry, which has a nonce.
+Result<wire::Checkpoint> make_fence(sql::Connection& connection) {
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(
+                       "SELECT hash FROM log_entries WHERE kind = 0 ORDER BY log_index LIMIT 1"));
   wire::Checkpoint fence;
   fence.set_number(kUnreachableCount);
-  fence.set_id(2);  // Those of 0.3.0 are odd.
+  fence.set_id(static_cast<int64_t>(rows.at(0)[0].get_id<Digest>().get_prefix() | 1));
   fence.set_online_node_count(kUnreachableCount);
   fence.set_serves_accounts(true);
   return fence;
@@ -74,9 +80,28 @@ Task<Result<>> import_changes(const Context& context, Destination node, std::str
   co_return {};
 }
 
-Task<Result<>> import_node(const Context& context, RecordPtr record) {
+Task<Result<wire::Checkpoint>> fetch_checkpoint(const Context& context, RecordPtr node) {
+  CO_ASSIGN_OR_RETURN(const auto reply,
+                      co_await call_rpc(context.transport, get_destination(*node),
+                                        wire::ExchangeCheckpointRequest(), kCallOptions));
+  co_return context.get_codec().verify_from_ledger<wire::Checkpoint>(reply.body.checkpoint());
+}
+
+// Returns whether some of `nodes` have a fence, and none has that of this database's log.
+Task<Result<bool>> has_other_log(const Context& context, std::vector<RecordPtr> nodes) {
+  CO_ASSIGN_OR_RETURN(const auto fence, co_await context.read_books(make_fence));
+  std::vector<Task<Result<wire::Checkpoint>>> fetches;
+  fetches.reserve(nodes.size());
+  for (const RecordPtr& node : nodes) fetches.push_back(fetch_checkpoint(context, node));
+  std::set<int64_t> ids;
+  for (const auto& checkpoint : co_await gather(context.loop, std::move(fetches))) {
+    if (checkpoint && checkpoint->number() == fence.number()) ids.insert(checkpoint->id());
+  }
+  co_return !ids.empty() && !ids.contains(fence.id());
+}
+
+Task<Result<>> import_node(const Context& context, RecordPtr record, wire::Checkpoint fence) {
   const Destination node = get_destination(*record);
-  const wire::Checkpoint fence = make_fence();
   wire::ExchangeCheckpointRequest request;
   auto reply = co_await call_rpc(context.transport, node, request, kCallOptions);
   // A node of release 0.2.0 stores nothing.
@@ -88,7 +113,7 @@ Task<Result<>> import_node(const Context& context, RecordPtr record) {
         const auto checkpoint,
         context.get_codec().verify_from_ledger<wire::Checkpoint>(reply->body.checkpoint()));
     request.set_expected_id(checkpoint.id());
-    if (checkpoint.id() != fence.id()) {
+    if (checkpoint.number() != fence.number()) {
       CO_RETURN_IF_ERROR(co_await context.write_books(accounting::adopt_checkpoint, checkpoint,
                                                       context.key_pair.seed));
     }
@@ -112,6 +137,13 @@ Task<> WitnessImport::import_witnesses() {
 Task<Result<>> WitnessImport::wait_until_imported(Duration timeout) {
   if (co_await wait_until(context_.loop, imported_, timeout, [this] { return is_imported_; }))
     co_return {};
+  if (has_other_log_) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "this network has been upgraded before, with other log replicas. Restore "
+                         "a backup again, and name them with "
+                         "`serve --replica`; if they are lost for good, run `larkspur-ledger "
+                         "reconcile --ignore-absent-nodes`");
+  }
   co_return make_error(ErrorCode::kUnavailable,
                        "the upgraded ledger has not read its changes from the nodes yet");
 }
@@ -126,6 +158,11 @@ Task<Result<bool>> WitnessImport::run_attempt() {
     CO_ASSIGN_OR_RETURN(auto nodes,
                         co_await context_.finder.find_nearest(Position{0}, kCandidateCount,
                                                               PositionSet::kActiveAndSyncing));
+    CO_ASSIGN_OR_RETURN(has_other_log_, co_await has_other_log(context_, nodes));
+    if (has_other_log_) {
+      if (!ignores_other_log_) co_return false;
+      CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::mark_restored));
+    }
     CO_RETURN_IF_ERROR(co_await import_nodes(std::move(nodes)));
     CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::finish_witness_import));
   }
@@ -145,9 +182,10 @@ Task<Result<bool>> WitnessImport::run_attempt() {
 }
 
 Task<Result<>> WitnessImport::import_nodes(std::vector<RecordPtr> nodes) {
+  CO_ASSIGN_OR_RETURN(const auto fence, co_await context_.read_books(make_fence));
   std::vector<Task<Result<>>> imports;
   imports.reserve(nodes.size());
-  for (const RecordPtr& node : nodes) imports.push_back(import_node(context_, node));
+  for (const RecordPtr& node : nodes) imports.push_back(import_node(context_, node, fence));
   for (const Result<>& result : co_await gather(context_.loop, std::move(imports))) {
     if (result) co_return {};
   }

@@ -16,6 +16,8 @@ class WitnessImport {
   Task<> import_witnesses();
   // Fails with kUnavailable until those that are reachable have been read.
   Task<Result<>> wait_until_imported(Duration timeout);
+  // Lets the import continue, as a restore, although the witnesses have the fence of another log.
+  void ignore_other_log() { ignores_other_log_ = true; }
 
  private:
   // Returns whether all are read.
@@ -25,6 +27,8 @@ class WitnessImport {
   const Context& context_;
   const Census& census_;
   bool is_imported_ = false;
+  bool has_other_log_ = false;
+  bool ignores_other_log_ = false;
   Condition imported_;
 };
 

@@ -123,6 +123,29 @@ TEST_F(WitnessImportTest, BackupsFromBeforeUpgradeReplayLog) {
   }
 }
 
+TEST_F(WitnessImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {
+  const auto snapshot = snapshot_database(*database);
+  upgrade_and_serve(database);
+  upload_file("third", 4);
+  const sim::LogReplicas other_replicas(world);
+  ledger_options.initial_replicas = other_replicas.get_addresses();
+  const auto other_copy = snapshot_database(*snapshot);
+  upgrade_and_serve(other_copy);
+  world.run_for(1min);
+  EXPECT_THAT(call(payer, wire::OpenAccountRequest()), fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(call(administrator, wire::PreviewPayoutRequest()),
+              fails_with(ErrorCode::kUnavailable));
+
+  ledger_options.initial_replicas = replicas.get_addresses();
+  upgrade_and_serve(snapshot);
+  EXPECT_EQ(get_balance(user.account_key.public_key), kBalance - 900);
+
+  ledger_options.initial_replicas = other_replicas.get_addresses();
+  serve_without_nodes(other_copy);
+  EXPECT_EQ(get_balance(user.account_key.public_key), kBalance - 900);
+  EXPECT_TRUE(get_status().books().is_restore_pending());
+}
+
 TEST_F(WitnessImportTest, ConversionWaitsForAllFirstReplicas) {
   const auto wait_for_replicas = [&] {
     return world.run_task(run_with_timeout(
