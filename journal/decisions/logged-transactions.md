@@ -53,6 +53,8 @@ administrator knows which it is. The default is now "new", which can neither ove
 - The witnesses' fence was at first the same for every log. An independent tester (a model) rolled a host back to before its upgrade, which also removed `--replica`,
   and upgraded again: a second log started on the bootstrap nodes, and paid the earnings twice. The fence now identifies its log.
 - The same tester saw a restored ledger close an epoch under the backup's parameters. Each new term now adopts the logged network file first.
+- The snapshot at first replaced whatever a converted database had. But after an abandoned upgrade that database is newer than the log, and lost a freeze
+  (`test_second_upgrade_ends_freeze`). Its own changes are now replayed on top, and it counts as restored.
 
 ## Checks
 
@@ -69,5 +71,4 @@ with old or empty disks. Four deliberate faults, each against its 8 default seed
 ## What remains
 
 - The upgrade's snapshot is built in memory, and is limited to 2 GiB.
-- If a network goes back to 0.3.0 after the upgrade and upgrades again, the log wins. The changes in between come from the witnesses and the nodes' proofs, as in a restore of 0.3.0.
 - After the loss of the log, the scan starts a day before the database's last change. It misses payments whose time the ledger's clock had set back further.

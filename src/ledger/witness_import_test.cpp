@@ -146,6 +146,17 @@ TEST_F(WitnessImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }
 
+TEST_F(WitnessImportTest, SecondUpgradeKeepsChangesOfBothReleases) {
+  const auto snapshot = snapshot_database(*database);
+  upgrade_and_serve(database);
+  ASSERT_THAT(deposit(payer, 20, "after the first upgrade"), succeeds());
+  ledger.reset();
+  ASSERT_THAT(sim::fund_account(*snapshot, 1, AccountId{payer}, {300}), succeeds());
+  upgrade_and_serve(snapshot);
+  EXPECT_EQ(get_balance(payer), kBalance + 321);
+  EXPECT_TRUE(get_status().books().is_restore_pending());
+}
+
 TEST_F(WitnessImportTest, ConversionWaitsForAllFirstReplicas) {
   const auto wait_for_replicas = [&] {
     return world.run_task(run_with_timeout(

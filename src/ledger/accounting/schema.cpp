@@ -295,9 +295,11 @@ constexpr std::array kVersion4Tables = {
       term BIGINT NOT NULL DEFAULT 0,
       gap_unix_time_s BIGINT NOT NULL DEFAULT 0,
       is_forced BIGINT NOT NULL DEFAULT 0,
+      has_diverged BIGINT NOT NULL DEFAULT 0,
       needs_snapshot BIGINT NOT NULL,
       needs_witness_import BIGINT NOT NULL)",
           false},
+    Table{"diverged_changes", "sequence BIGINT PRIMARY KEY, content BYTEA NOT NULL"},
     Table{"captured_rows", sql::kCapturedRowsDefinition, false},
 };
 
@@ -318,7 +320,7 @@ constexpr std::array kVersion4Statements = {
 
 // The log itself, and observations that each copy of the database makes on its own.
 constexpr auto kUnloggedNames = std::to_array<std::string_view>(
-    {"log_entries", "log_state", "captured_rows", "witnesses", "catalog_leases",
+    {"log_entries", "log_state", "captured_rows", "diverged_changes", "witnesses", "catalog_leases",
      "books.commit_count", "nodes.state", "nodes.version", "nodes.last_seen_unix_time_s",
      "nodes.failure_unix_time_s", "nodes.is_upgrading"});
 

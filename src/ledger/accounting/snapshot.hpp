@@ -11,6 +11,7 @@ namespace larkspur::accounting {
 Result<Transaction> create_snapshot(Connection& connection, const sql::Schema& schema);
 // Replaces the rows that a snapshot covers, and deletes the payments that are newer than
 // `snapshot`.
+// The changes that only this database had are kept for rebuild_balances, which replays them.
 Result<> apply_snapshot(Connection& connection, const sql::Schema& schema,
                         const Transaction& snapshot);
 
