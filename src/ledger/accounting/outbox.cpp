@@ -234,6 +234,7 @@ Result<std::optional<Transaction>> Outbox::assemble_transaction(LogEntry entry) 
     ASSIGN_OR_RETURN(parts.emplace_back(), codec_.open_entry(entry));
     if ((parts.front()[0] & kLastPartFlag) == 0) break;
     if ((parts.back()[0] & kFirstPartFlag) != 0) {
+      if (parts.size() > 1) RETURN_IF_ERROR(connection_.extend_timeout(sql::kScanTimeout));
       std::string bytes;
       for (const std::string& part : std::views::reverse(parts)) bytes.append(part, 1);
       return decode_transaction(schema_, bytes);

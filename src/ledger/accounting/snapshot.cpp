@@ -93,6 +93,7 @@ Result<> replay_diverged_changes(Connection& connection) {
 }  // namespace
 
 Result<Transaction> create_snapshot(Connection& connection, const sql::Schema& schema) {
+  RETURN_IF_ERROR(connection.extend_timeout(sql::kScanTimeout));
   Transaction snapshot{wire::TRANSACTION_KIND_SNAPSHOT};
   for (const auto& [table, columns] : schema) {
     if (is_payment_table(table)) continue;

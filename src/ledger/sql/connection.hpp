@@ -74,6 +74,8 @@ class Connection {
   // A read transaction sees one snapshot. A write transaction excludes all others, also those of
   // other processes. `timeout` bounds each wait for a database server.
   virtual Result<> begin_transaction(Access access, Duration timeout) = 0;
+  // Raises the timeout of the running transaction, which may then also stay idle for that long.
+  virtual Result<> extend_timeout(Duration /*timeout*/) { return {}; }
   // If a write transaction changed a row, success means that it and everything that it read survive
   // a power loss and a failover.
   virtual Result<> commit_transaction(Access access) = 0;

@@ -94,11 +94,14 @@ class PostgresqlConnection final : public Connection {
     RETURN_IF_ERROR(execute(is_read ? "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
                                     : "BEGIN ISOLATION LEVEL READ COMMITTED"));
     // A copy of the books leaves each of its two transactions idle while the other one works.
-    if (timeout > kStatementTimeout) {
-      RETURN_IF_ERROR(execute(
-          fmt::format("SET LOCAL idle_in_transaction_session_timeout = {}", timeout / 1ms)));
-    }
+    if (timeout > kStatementTimeout) RETURN_IF_ERROR(extend_timeout(timeout));
     return is_read ? Result<>() : execute("SELECT pg_advisory_xact_lock(1818325611)");
+  }
+
+  Result<> extend_timeout(Duration timeout) override {
+    timeout_ = timeout;
+    return execute(
+        fmt::format("SET LOCAL idle_in_transaction_session_timeout = {}", timeout / 1ms));
   }
 
   Result<> commit_transaction(Access access) override {
