@@ -68,6 +68,31 @@ with old or empty disks. Four deliberate faults, each against its 8 default seed
 | the round of a write that changes nothing | 1 |
 | the undo | 2 |
 
+`make accounts-campaign` passed its 10,000 seeds of at least 50 operations each, on SQLite in the simulator.
+
+## Costs
+
+All on one machine with two to five times as many runnable processes as cores, so the times are upper bounds.
+
+| `make bench-ledger`, 200,000 stored payments, one run of 15 s | SQLite | PostgreSQL |
+|---|---|---|
+| p99 at 1,260 payments a second | 208 ms | 313 ms |
+| paid, of 6,300 a second | 6,271 | 4,296 |
+| closing an epoch for 30,000 accounts, during which payments wait | 2.9 and 3.4 s | 8.2 and 8.6 s |
+
+The epoch took 0.5 s before, on an idle machine. Its profile is flat: hashing, allocation and hexadecimal decoding of over 100,000 row images.
+
+Once the log replaced the scan of the nodes, copying the database was most of a restore. Between two SQLite files it is now `VACUUM INTO`, which
+does not decode rows but, unlike a copy of the file, still walks every tree. With 5 million payments, alternately, in seconds of CPU:
+
+| | Row by row | `VACUUM INTO` |
+|---|---|---|
+| `backup` | 9.6, 8.9, 9.6 | 1.2, 1.4, 1.0 |
+| `restore` | 8.0, 8.0, 7.5 | 3.6, 2.5, 2.5 |
+
+Extrapolated linearly, a restore of 10 billion payments still takes 80 minutes or more, without the journal. As a prepared statement, the
+copy would have taken the writers' lock of the running ledger, so it runs as a script.
+
 ## What remains
 
 - The upgrade's snapshot is built in memory, and is limited to 2 GiB.
