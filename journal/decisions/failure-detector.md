@@ -23,13 +23,18 @@ the stated time, and twice that on one core. One seed often supplies most of a s
 | B, and a disputed report is saturation | 4 | 22 | 195 |
 | B, and both | 4 | 4 | 0 |
 | Final: saturation also needs a delay that the node has measured, and the three changes for stopped nodes below | 61 | 13 | 332 |
+| Final, but three overloaded peers replace that measurement (not kept) | 59 | 2 | 292 |
+| Final, but saturation sheds two rings (not kept) | 5 | 26 | 227 |
+
+Those seeds chose the design. On 6 others, 0.3.0 has 1,119, 1,483 and 942, and the final variant 3, 94 and 191; with shedding, 10, 73 and 100.
+At 14 and 20 ms, both versions still have about 200 and 350 table entries of dead nodes per run after 3.5 minutes.
 
 - **Nearly all false reports came from nodes that were not the subject's monitors.** They have no open connection, so all that they see is a
   handshake in a queue. Two of them made the whole section dial the subject, which then really was silent.
 - **Wrong guess: that spreading those dials is the cure.** The subject's queue is already longer than a probe when it is reported.
 - **What mattered was to learn of saturation early.** A node samples few peers, so its own slow dials come late. The starved node knows first, and
   a dispute tells the whole section.
-- **The price of the last row** is paid against liars: without a measurement, one peer's announcement would keep stopped nodes in all tables for minutes.
+- **The final variant is worse than the best one,** and no single change explains that. The measurement is needed against liars: without it, one peer's announcement would keep stopped nodes in all tables for minutes.
   What remains at 20 ms is largely relayed nodes whose relays have lost the connection, and nodes that are silent for over 3 minutes.
 - **A congested link** (`NodesOnCongestedLinksEvictNoHealthyPeer`): 63 evictions of healthy peers before, none now. A node whose handshakes
   all fail blames itself.

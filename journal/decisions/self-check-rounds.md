@@ -17,7 +17,7 @@ its kernel has decided, instead of calling it inconclusive. Simulated, failures 
 | Test | 0.3.0 | Now |
 |---|---|---|
 | Four closed ports withdraw within 120 s, at 7 ms a handshake | 7 | 0 |
-| The same at 10 ms | an expected failure | 2 |
+| The same at 10 ms | an expected failure | 3 |
 | 62 networks of four initial nodes each converge within 5 s | 0 | 2 |
 
 In the last row one node loses all its witnesses, and waits 12 s. Two nodes that were each other's last witness retried in lockstep, and each

@@ -58,7 +58,7 @@ void UndialablePeers::record_ping(const NodeRecord& sender,
     entries_.at(sender.key).has_stale_self_check = has_stale_self_check;
 }
 
-// Every node must be able to dial IPv4, so a node that cannot has no verdict on those that use it.
+// Every node must be able to dial IPv4, so a node that cannot has no result for those that use it.
 bool UndialablePeers::has_failed(const NodeRecord& record) const {
   const auto entry = entries_.find(record.key);
   if (entry == entries_.end() || entry->second.failed_sequence != record.sequence) return false;

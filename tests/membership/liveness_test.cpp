@@ -43,7 +43,7 @@ TEST_F(LivenessTest, PeerThatAcceptsConnectionsAndStaysSilentIsEvicted) {
   EXPECT_TRUE(wait_until_evicted(silent, 60s));
 }
 
-TEST_F(LivenessTest, HearsayDoesNotRefreshOrReadmitADeadPeer) {
+TEST_F(LivenessTest, UnverifiedReportDoesNotRefreshOrReadmitADeadPeer) {
   start_network(12);
   Member& dead = network.members[4];
   const RecordPtr record = dead.get_router().get_own_record();

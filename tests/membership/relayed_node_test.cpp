@@ -386,20 +386,19 @@ TEST_F(RelayedNodeTest, RelayedPeersDoNotRaiseTheNumberOfReportsThatTheSelfCheck
   EXPECT_TRUE(world.run_until([&] { return get_record(member)->is_relayed(); }, 90s));
 }
 
-TEST_F(RelayedNodeTest, StrangerCannotMakeTheSectionDialAtOnce) {
+TEST_F(RelayedNodeTest, UnauthenticatedPeerCannotMakeTheSectionDialAtOnce) {
   start_network(30);
-  Client& stranger = network.add_client();
+  Client& caller = network.add_client();
   NodeAnnouncement announcement{.endpoint = sim::get_endpoint(world.add_host()),
                                 .state = NodeState::kSyncing};
   announcement.set_bands({.syncing_mask = 1});
   wire::ConfirmSubnetRequest request;
   request.set_target_record(
-      sign_record(stranger.process.context.get_codec(), world.issue_identity(), announcement));
+      sign_record(caller.process.context.get_codec(), world.issue_identity(), announcement));
   // The answer follows the dial, which the host refuses at once.
   const auto answers_promptly = [&](const Member& member) {
-    const auto reply =
-        world.run_task(call_rpc(stranger.process.transport, get_destination(*get_record(member)),
-                                request, {.timeout = 1s}));
+    const auto reply = world.run_task(call_rpc(
+        caller.process.transport, get_destination(*get_record(member)), request, {.timeout = 1s}));
     return reply || reply.error().code != ErrorCode::kTimeout;
   };
   EXPECT_LT(std::ranges::count_if(network.members, answers_promptly), 8);

@@ -42,7 +42,7 @@ class SubnetWitnessTest : public RouterFixture, public testing::WithParamInterfa
   }
 };
 
-TEST_P(SubnetWitnessTest, NodeBehindNatThatRestartsBeforeItsVerdictIsNeverDirect) {
+TEST_P(SubnetWitnessTest, NodeBehindNatThatRestartsBeforeItsFirstResultIsNeverDirect) {
   start_nodes(16);
   for (int index = 0; index < 4; ++index) {
     Member& member = start_neighbor(sim::Firewall::kStatefulNat);
