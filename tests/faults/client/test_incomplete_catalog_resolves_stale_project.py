@@ -6,7 +6,7 @@ In the control, the nodes stay up.
 
 import pytest
 
-from harness.administration import restore_in_place
+from harness.administration import erase_log, restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_clips
@@ -29,6 +29,7 @@ def homes(stack, directory):
     backup = network.create_backup()
     card = write_clips(directory / "B001", "b.mov")
     laptop.run_command("put", card, "--into", "Film", "--verify")
+    erase_log(network)
     restore_in_place(network, backup)
     editor.try_command("wallet", "balance")
     network.run_command("reconcile", "--no-payouts")
@@ -67,6 +68,7 @@ def lose_newest_records(stack, directory):
     link = laptop.run_command("put", cards[0], "--into", "Film")["link"]
     backup = network.create_backup()
     laptop.run_command("put", cards[1], "--into", "Film")
+    erase_log(network)
     restore_in_place(network, backup)
     network.run_command("reconcile", "--no-payouts")
     rows = execute_sql(laptop.home / "state.sqlite", "SELECT address FROM catalog_records")

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness.administration import restore_in_place
+from harness.administration import erase_log, restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_clips
@@ -31,6 +31,7 @@ def test_running_put_never_fetches_absent_record(account, directory):
     wait_until(lambda: network.count_payments() > payment_count, 30, "a chunk is paid")
     if not IS_CONTROL:
         laptop.run_command("put", write_clips(directory / "B", "b.mov"))
+    erase_log(network)
     restore_in_place(network, backup)
     network.run_command("reconcile", "--no-payouts")
     require_condition(process.poll() is None, "put runs during the restore")
@@ -43,6 +44,7 @@ def test_absent_record_ignores_retry_for(account, directory):
     network, laptop, editor, backup = account
     if not IS_CONTROL:
         laptop.run_command("put", write_clips(directory / "B", "b.mov"))
+    erase_log(network)
     restore_in_place(network, backup)
     network.run_command("reconcile", "--no-payouts")
     network.stop_nodes()

@@ -1,9 +1,7 @@
-"""After lost commits, `reconcile` does not recover a revocation, and the next
-`revoke-node` succeeds without any effect on the network.
+"""After lost commits, the ledger replays a revocation, and the next `revoke-node` takes effect.
 
-The database is replaced by a lagging copy while the ledger runs. The ledger detects that, and the
-administrator continues with step 3 of a restore, as docs/guide/ledger-replication.md says.
-In the control the ledger process is restarted before `reconcile`.
+The database is replaced by a lagging copy while the ledger runs. In the control the ledger process
+is then restarted.
 """
 
 import shutil
@@ -62,11 +60,8 @@ def test_lost_commit_drops_revocations(directory):
         promote_copy(server_directory)
         for index in range(20):
             network.run_command("deposit", account, 1000, "--reference", f"bank-{index}")
-        if not network.run_command("status")["is_restore_pending"]:
-            raise RuntimeError("the ledger has not detected the lost commits")
         if IS_CONTROL:
             network.start_ledgers()
-        print("reconcile:", network.run_command("reconcile", "--no-payouts"))
         nodes = {node["node_id"]: node for node in network.run_command("nodes")["nodes"]}
         is_recovered = nodes[first_id]["is_revoked"]
         revocation = network.run_command("revoke-node", second_id)
@@ -77,7 +72,7 @@ def test_lost_commit_drops_revocations(directory):
             is_excluded = False
         assert_no_bug(
             not (is_recovered and is_excluded),
-            f"first revocation in the books after reconcile: {is_recovered}; second revoke-node "
+            f"first revocation in the books: {is_recovered}; second revoke-node "
             f"got sequence {revocation['sequence']}; its node left the peer table within "
             f"{REVOCATION_TIMEOUT_S} s: {is_excluded}",
         )

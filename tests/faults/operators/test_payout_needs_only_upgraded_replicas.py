@@ -38,9 +38,9 @@ def test_previous_release_nodes_confirm_no_rolled_back_payout(stack, directory):
     network.stop_nodes(range(3))
     shutil.rmtree(network.ledger_directory)
     snapshot.rename(network.ledger_directory)
-    network.start_ledgers()
+    network.ledgers[0].start()
     outcome = network.try_command("payout", "--reference", "march")
-    assert_no_bug(outcome.exit_status == 0, "rolled-back books have allowed a payout")
+    assert_no_bug(outcome.exit_status != 75, f"payout on a rolled-back database: {outcome.output}")
 
 
 @pytest.mark.slow
