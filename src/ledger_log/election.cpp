@@ -249,24 +249,24 @@ Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term 
 }
 
 Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter filter, Goal goal) {
-  Votes votes;
-  size_t pending_count = targets.size();
-  Condition answered(context_.loop);
-  wire::PromiseLogTermRequest request;
-  request.set_term(term);
-  const auto request_vote = [&](Replica replica) -> Task<> {
-    if (const auto response = co_await context_.client.call(replica, request)) {
-      auto vote = Vote::from_response(context_.codec, std::move(replica), *response);
-      if (vote && filter(*vote, response->is_granted())) votes.push_back(*std::move(vote));
-    }
-    --pending_count;
-    answered.notify_all();
-  };
+  Round round{term, std::move(filter), targets.size(), Condition(context_.loop)};
   TaskScope calls(context_.loop);
-  for (const Replica& replica : targets) calls.spawn(request_vote(replica));
-  while (pending_count > 0 && !goal(votes)) co_await answered.wait();
+  for (const Replica& replica : targets) calls.spawn(request_vote(replica, round));
+  while (round.pending_count > 0 && !goal(round.votes)) co_await round.answered.wait();
   calls.cancel_all();
-  co_return votes;
+  co_return std::move(round.votes);
+}
+
+Task<> Elector::request_vote(Replica replica, Round& round) {
+  wire::PromiseLogTermRequest request;
+  request.set_term(round.term);
+  if (const auto response = co_await context_.client.call(replica, request)) {
+    auto vote = Vote::from_response(context_.codec, std::move(replica), *response);
+    if (vote && round.filter(*vote, response->is_granted()))
+      round.votes.push_back(*std::move(vote));
+  }
+  --round.pending_count;
+  round.answered.notify_all();
 }
 
 void Elector::set_state(WriterState state) {

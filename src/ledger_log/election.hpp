@@ -29,6 +29,13 @@ class Elector {
   using Goal = std::function<bool(const Votes&)>;
   using Filter = std::function<bool(const Vote&, bool is_granted)>;
 
+  struct Round {
+    Term term;
+    Filter filter;
+    size_t pending_count;
+    Condition answered;
+    Votes votes{};
+  };
   struct Poll {
     LogCopy newest;
     Votes votes;
@@ -48,6 +55,7 @@ class Elector {
                                        bool waits_for_all);
   // Sends `term` to `targets`, until all have answered or the votes that pass `filter` meet `goal`.
   Task<Votes> run_round(ReplicaSet targets, Term term, Filter filter, Goal goal);
+  Task<> request_vote(Replica replica, Round& round);
   void set_state(WriterState state);
 
   WriterContext& context_;

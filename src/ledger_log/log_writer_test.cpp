@@ -27,6 +27,12 @@ class LogWriterTest : public testing::Test {
     commit_entry();
     return world.get_time() - start_time;
   }
+  Task<Duration> commit_after(Duration delay) {
+    co_await sleep_for(host.loop, delay);
+    const TimePoint start_time = host.loop.get_time();
+    EXPECT_TRUE(co_await first->commit_entry("payment"));
+    co_return host.loop.get_time() - start_time;
+  }
   void restart_with_log(size_t index, sim::MemoryLog log) {
     replicas[index].kill_replica();
     replicas[index].get_log() = std::move(log);
@@ -118,12 +124,6 @@ TEST_F(LogWriterTest, ConcurrentCommitsTakeOneRoundTrip) {
   for (sim::LogReplica& replica : replicas)
     replica.host.link.latency = kRoundTrip / 2 - host.link.latency;
   commit_entry();
-  const auto commit_after = [&](Duration delay) -> Task<Duration> {
-    co_await sleep_for(host.loop, delay);
-    const TimePoint start_time = host.loop.get_time();
-    EXPECT_TRUE(co_await first->commit_entry("payment"));
-    co_return host.loop.get_time() - start_time;
-  };
   std::vector<Task<Duration>> commits;
   for (Duration delay = 0s; delay < 3s; delay += Duration(1s) / 1260)
     commits.push_back(commit_after(delay));

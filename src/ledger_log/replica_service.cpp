@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxQueuedSize = 8 * kMiB;
 // What a queued request occupies besides its body.
 constexpr size_t kRequestOverhead = kKiB;
+// Longer than a restart of the ledger.
+constexpr Duration kUseTimeout = 2min;
 
 }  // namespace
 
@@ -25,6 +27,10 @@ ReplicaService::ReplicaService(Environment environment, const PublicKey& ledger_
   server.add_method(this, &ReplicaService::handle_get_prefix);
 }
 
+bool ReplicaService::is_in_use() const {
+  return append_time_ && environment_.loop.get_time() < *append_time_ + kUseTimeout;
+}
+
 Task<Result<wire::PromiseLogTermResponse>> ReplicaService::handle_promise(
     const wire::PromiseLogTermRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(check_caller(incoming));
@@ -39,6 +45,7 @@ Task<Result<wire::PromiseLogTermResponse>> ReplicaService::handle_promise(
 Task<Result<wire::AppendLogResponse>> ReplicaService::handle_append(
     const wire::AppendLogRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(check_caller(incoming));
+  append_time_ = environment_.loop.get_time();
   CO_ASSIGN_OR_RETURN(AppendBatch batch, AppendBatch::from_request(request));
   const int64_t unix_time_s = to_unix_seconds(environment_.loop.get_unix_time());
   auto append = [batch = std::move(batch), unix_time_s](LogTable& table) {

@@ -15,6 +15,8 @@ class ReplicaService {
                  RpcServer& server);
 
   bool is_admitted() const { return is_admitted_; }
+  // Returns whether the ledger has lately sent entries or a heartbeat.
+  bool is_in_use() const;
 
  private:
   struct Transaction {
@@ -46,6 +48,7 @@ class ReplicaService {
   bool is_admitted_ = false;
   bool has_started_empty_ = false;
   TimePoint writer_contact_time_;
+  std::optional<TimePoint> append_time_;
   std::shared_ptr<Transaction> next_transaction_;
   size_t queued_size_ = 0;
   bool is_running_ = false;

@@ -7,7 +7,7 @@
 
 namespace larkspur::node {
 
-// Stores the latest changes of the books for the ledger, in a ring of pages.
+// Stores the latest changes for a ledger of 0.3.0, in a ring of pages.
 class ChangeLogService {
  public:
   ChangeLogService(NetworkContext context, StateStore& state, RpcServer& server);

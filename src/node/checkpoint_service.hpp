@@ -7,7 +7,8 @@
 
 namespace larkspur::node {
 
-// Stores one checkpoint of the books for the ledger.
+// Stores one checkpoint for a ledger of 0.3.0, since nodes are upgraded first. A later ledger
+// reads it once, and leaves one that fences 0.3.0.
 class CheckpointService {
  public:
   CheckpointService(NetworkContext context, StateStore& state, RpcServer& server);

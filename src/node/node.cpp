@@ -62,6 +62,7 @@ NodeStatus Node::get_status() {
                                        : components_->router.get_reachability_reason(),
           .undialable_reason = components_->router.get_reachability_reason(),
           .has_one_way_admission = !components_->router.check_mutual_admission(),
+          .is_log_replica = components_->log_replica.is_in_use(),
           .price = components_->replicator.get_price(),
           .usage = usage,
           .replication = replication,

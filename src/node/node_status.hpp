@@ -26,6 +26,7 @@ struct NodeStatus {
   std::string state_reason;
   std::string undialable_reason;       // Empty if other nodes can dial this one.
   bool has_one_way_admission = false;  // See Membership::check_mutual_admission.
+  bool is_log_replica = false;
   Amount price;
   StoreUsage usage;
   ReplicationStatus replication;

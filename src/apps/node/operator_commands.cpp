@@ -46,6 +46,11 @@ std::string describe_backlog(const ReportedStatus& status) {
 }
 
 std::string describe_leave_result(const ReportedStatus& status) {
+  if (status.is_log_replica) {
+    return "The hand-off has ended, but keep this node running: it is a replica of the ledger's "
+           "log, which uploads need. Ask the administrator to replace it with `larkspur-ledger "
+           "replica`, and repeat this command a few minutes later.";
+  }
   return status.is_safe_to_switch_off
              ? "Other nodes hold all of this node's chunks. It is safe to switch it off and delete "
                "its data directory."

@@ -18,6 +18,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .port_mapping = json.at("port_mapping"),
                         .earned_text = json.at("earned_text"),
                         .has_one_way_admission = json.value("has_one_way_admission", false),
+                        .is_log_replica = json.value("is_log_replica", false),
                         .is_fetching_stalled = json.value("is_fetching_stalled", false),
                         .has_disk_failed = json.at("has_disk_failed"),
                         .is_leaving = json.at("is_leaving"),

@@ -23,6 +23,7 @@ struct ReportedStatus {
   std::string port_mapping;  // PortMapper's description.
   std::string earned_text;   // In the network's currency.
   bool has_one_way_admission = false;
+  bool is_log_replica = false;
   bool is_fetching_stalled = false;
   bool has_disk_failed = false;
   bool is_leaving = false;

@@ -158,6 +158,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"relays", list_relay_endpoints(record)},
       {"undialable_reason", status.undialable_reason},
       {"has_one_way_admission", status.has_one_way_admission},
+      {"is_log_replica", status.is_log_replica},
       {"is_fetching_stalled", status.replication.is_fetching_stalled},
       {"endpoint", record.endpoint.to_text()},
       {"positions", positions},
