@@ -76,6 +76,20 @@ It found no safety violation in the first implementation, but four ways not to r
 A unit test found that a running writer refilled two empty replicas before the election, which hid that a majority had been lost.
 A replica now reports that it started empty until it is admitted.
 
+Seeds above 1,000 found a crash: a process that adopted a term took a lagging majority's index, below its cache, for the commit index.
+After that, 20,000 seeds confirmed 2.6 million entries without a violation. 11 of them ended with two histories that needed a forced set.
+
+## What the model missed
+
+Real programs found these, because the model has one bad disk at a time, forces no set, and starts with one process:
+
+| Case | Wrong guess | Fix |
+|---|---|---|
+| Of five replicas one is old, one empty and one down: a payout was confirmed twice | An empty disk uses up the one tolerated loss | Discount the empty ones and one more |
+| Replicas that a force dropped return, and confirm an older backup | A step of 1,000 terms fences them | The writer keeps calling them, until they have the forced term |
+| All replicas are replaced and erased, and an older backup finds them empty | All members together always decide | Ask the bootstrap nodes first |
+| Two processes start together on a new network, and report a lost majority | Only a crash interrupts the first term | A voter of the newest term has lost nothing |
+
 ## Tests' replicas
 
 About 200 fault tests stop arbitrary nodes or run no node. Real nodes as extra replicas would change their groups and peer counts, so

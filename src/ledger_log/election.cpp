@@ -19,6 +19,12 @@ Tally count_votes(const ReplicaSet& members, const std::vector<Vote>& votes) {
   return tally;
 }
 
+// A quorum of empty replicas is not, since they may have been replaced and then erased.
+bool is_conclusive(const ReplicaSet& members, const std::vector<Vote>& votes) {
+  const Tally tally = count_votes(members, votes);
+  return tally.is_quorum() && tally.excludes_commit();
+}
+
 size_t count_members(const ReplicaSet& members, const std::vector<Vote>& votes) {
   return std::ranges::count_if(
       votes, [&](const Vote& vote) { return has_replica(members, vote.replica.key); });
@@ -52,6 +58,13 @@ Voters list_incarnations(const std::vector<Vote>& votes) {
   Voters voters;
   for (const Vote& vote : votes) voters[vote.replica.key] = vote.state.incarnation();
   return voters;
+}
+
+Control make_control(const Control& previous, ReplicaSet replicas, const std::vector<Vote>& votes) {
+  return {.replicas = std::move(replicas),
+          .voters = list_incarnations(votes),
+          .dropped = previous.dropped,
+          .drop_term = previous.drop_term};
 }
 
 Term get_max_term(Term term, const std::vector<Vote>& votes) {
@@ -112,9 +125,8 @@ Task<Result<LogSummary>> Elector::win_term() {
     co_return make_error(ErrorCode::kUnavailable, "the replica set has changed in the election");
   needs_all_votes_ = false;
 
-  const Control control{.replicas = members,
-                        .voters = list_incarnations(votes),
-                        .is_forced = has_lost_majority(source.log.control, votes)};
+  Control control = make_control(source.log.control, members, votes);
+  control.is_forced = has_lost_majority(source.log.control, votes);
   co_return co_await start_term(context_, std::move(source), term, control);
 }
 
@@ -133,8 +145,8 @@ Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, Repl
   CO_ASSIGN_OR_RETURN(Votes votes, co_await collect_promises(targets, term + 1, goal, false));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
   CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
-  co_return co_await start_term(context_, std::move(source), term + 1,
-                                {.replicas = replicas, .voters = list_incarnations(votes)});
+  const Control control = make_control(source.log.control, replicas, votes);
+  co_return co_await start_term(context_, std::move(source), term + 1, control);
 }
 
 Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
@@ -158,7 +170,7 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   };
   const Goal is_decided = [&, waits_for_all =
                                   !additional.empty() || needs_all_votes_](const Votes& votes) {
-    return !waits_for_all && count_votes(replicas_, votes).is_quorum();
+    return !waits_for_all && is_conclusive(replicas_, votes);
   };
   // Each further iteration has found a higher term, or is the one that adds the seeds.
   for (bool has_seeds = false;;) {
@@ -172,7 +184,7 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
       poll.max_term = std::max(poll.max_term, poll.newest.log.term);
       if (poll.newest.log.control.replicas != replicas_) continue;
     }
-    if (has_seeds || count_votes(replicas_, poll.votes).is_quorum()) co_return poll;
+    if (has_seeds || is_conclusive(replicas_, poll.votes)) co_return poll;
     has_seeds = true;
     poll.seeds = co_await identify_seeds();
     const size_t target_count = merge_sets(replicas_, additional).size();
@@ -200,8 +212,9 @@ Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
   for (const Result<Replica>& seed : poll.seeds) {
     if (!seed) {
       co_return make_error(ErrorCode::kUnavailable,
-                           "the first {} log replicas must all run, but {}", poll.seeds.size(),
-                           seed.error().message);
+                           "the first {} log replicas must all run, but {}; to use others, run "
+                           "`larkspur-ledger publish --bootstrap` or `serve --replica`",
+                           poll.seeds.size(), seed.error().message);
     }
     insert_replica(replicas, *seed);
   }
@@ -224,6 +237,8 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
     co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
   source = (co_await choose_copy(context_, outbox, votes)).value_or(source);
   control.voters = list_incarnations(votes);
+  control.dropped = merge_sets(source.log.control.replicas, source.log.control.dropped);
+  control.drop_term = term;
   co_return co_await start_term(context_, std::move(source), term, control);
 }
 

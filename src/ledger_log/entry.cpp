@@ -30,6 +30,20 @@ Digest decode_digest(const char* data) {
   return digest;
 }
 
+wire::LogControl::Replica encode_replica(const Replica& replica) {
+  wire::LogControl::Replica item;
+  item.set_key(replica.key.to_bytes());
+  item.set_address(replica.address.to_text());
+  return item;
+}
+
+Result<Replica> decode_replica(const wire::LogControl::Replica& item) {
+  const auto key = PublicKey::from_bytes(item.key());
+  if (!key) return make_error(ErrorCode::kCorruptData, "a log replica has an invalid key");
+  ASSIGN_OR_RETURN(HostPort address, HostPort::from_text(item.address()));
+  return Replica{*key, std::move(address)};
+}
+
 }  // namespace
 
 Result<LogEntry> LogEntry::from_bytes(std::string_view bytes) {
@@ -89,12 +103,12 @@ LogEntry EntryCodec::seal_control(const LogEntry& last, Term term, int64_t unix_
                                   const Control& control) const {
   wire::LogControl message;
   for (const Replica& replica : control.replicas) {
-    wire::LogControl::Replica& item = *message.add_replicas();
-    item.set_key(replica.key.to_bytes());
-    item.set_address(replica.address.to_text());
+    wire::LogControl::Replica& item = *message.add_replicas() = encode_replica(replica);
     if (control.voters.contains(replica.key))
       item.set_voter_incarnation(control.voters.at(replica.key));
   }
+  for (const Replica& replica : control.dropped) *message.add_dropped() = encode_replica(replica);
+  message.set_drop_term(control.drop_term);
   message.set_term_start_index(control.term_start_index);
   message.set_nonce(control.nonce);
   message.set_is_forced(control.is_forced);
@@ -109,14 +123,15 @@ Result<Control> EntryCodec::open_control(const LogEntry& entry) const {
   ASSIGN_OR_RETURN(const auto message, parse_message<wire::LogControl>(plaintext));
   Control control{.term_start_index = message.term_start_index(),
                   .nonce = message.nonce(),
-                  .is_forced = message.is_forced()};
+                  .is_forced = message.is_forced(),
+                  .drop_term = message.drop_term()};
   for (const wire::LogControl::Replica& item : message.replicas()) {
-    const auto key = PublicKey::from_bytes(item.key());
-    if (!key)
-      return make_error(ErrorCode::kCorruptData, "log entry {} has an invalid key", entry.index);
-    ASSIGN_OR_RETURN(HostPort address, HostPort::from_text(item.address()));
-    control.replicas.push_back({*key, std::move(address)});
-    if (item.voter_incarnation() != 0) control.voters[*key] = item.voter_incarnation();
+    ASSIGN_OR_RETURN(const Replica replica, decode_replica(item));
+    control.replicas.push_back(replica);
+    if (item.voter_incarnation() != 0) control.voters[replica.key] = item.voter_incarnation();
+  }
+  for (const wire::LogControl::Replica& item : message.dropped()) {
+    ASSIGN_OR_RETURN(control.dropped.emplace_back(), decode_replica(item));
   }
   return control;
 }

@@ -87,6 +87,9 @@ struct Control {
   // Committed entries may be missing before this one: the administrator has forced the set, or a
   // majority of the replicas had empty disks. It counts as a restore.
   bool is_forced = false;
+  // The members before the set was forced in `drop_term`. They may not know of the change.
+  ReplicaSet dropped{};
+  Term drop_term = 0;
 };
 
 // Encrypts and authenticates entries under the ledger's secret. Deterministic and thread-safe.

@@ -260,9 +260,11 @@ class LogWriter::Driver {
     std::string text;
     for (const ReplicaStatus& status : get_status().replicas) {
       if (status.is_admitted) continue;
-      text +=
-          fmt::format("; replica {} {}", status.replica.address.to_text(),
-                      status.is_reachable ? "has restarted and not caught up" : "does not answer");
+      const char* const problem =
+          status.error.empty() ? "has restarted, and needs a majority of the others to catch up"
+                               : "cannot store the log";
+      text += fmt::format("; replica {} {}", status.replica.address.to_text(),
+                          status.is_reachable ? problem : "does not answer");
     }
     return text;
   }

@@ -345,6 +345,68 @@ TEST_F(LogWriterTest, ForcedSetContinuesTheSurvivorsLog) {
   EXPECT_TRUE(has_forced_entry());
 }
 
+TEST_F(FiveReplicasTest, OldAndEmptyDiskFormNoQuorumWithLaggingReplicas) {
+  commit_entry();
+  world.run_for(1s);
+  const sim::MemoryLog snapshot = get_outbox(host);
+  cut_links(host, {3, 4});
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  get_outbox(host) = snapshot;
+  restart_with_log(0, snapshot);
+  restart_with_log(1, {});
+  cut_links(host, {2});
+  first = start_writer(host);
+  EXPECT_FALSE(commit_entry(*first));
+  cut_links(host, {});
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+}
+
+TEST_F(LogWriterTest, ReplicasThatReturnAfterForceLeadToTheNewSet) {
+  commit_entry();
+  world.run_for(1s);
+  const sim::MemoryLog backup = get_outbox(host);
+  cut_links(host, {0, 1, 2});
+  const sim::LogReplica successor(world);
+  ASSERT_TRUE(world.run_task(first->writer.force_replicas({successor.get_replica()}, kTimeout)));
+  first = nullptr;
+  first = start_writer(host);
+  cut_links(host, {});
+  world.run_for(20s);
+  const LogPosition committed = commit_entry();
+  EXPECT_EQ(has_position(replicas[0].get_log(), committed), false);
+  first = nullptr;
+  get_outbox(host) = backup;
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+}
+
+TEST_F(LogWriterTest, ErasedFormerReplicasDoNotHideTheLogOfTheSeeds) {
+  commit_entry();
+  const sim::MemoryLog backup = get_outbox(host);
+  const sim::LogReplicas successors(world, 1);
+  ASSERT_TRUE(world.run_task(first->writer.add_replica(successors[0].get_replica(), kTimeout)));
+  for (size_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(world.run_task(first->writer.remove_replica(replicas[index].key, kTimeout)));
+    restart_with_log(index, {});
+  }
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  get_outbox(host) = backup;
+  first = std::make_unique<TestWriter>(world, host, successors.get_addresses());
+  commit_entry();
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+}
+
+TEST_F(LogWriterTest, StatusShowsTheErrorOfAFailingDisk) {
+  commit_entry();
+  replicas[0].host.disk.is_failing = true;
+  replicas[1].kill_replica();
+  EXPECT_TRUE(commit_entry(*first).error().message.contains("cannot store the log"));
+}
+
 TEST_F(LogWriterTest, FindsMovedReplicaByKey) {
   commit_entry();
   world.get_network().assign_new_address(replicas[0].host);

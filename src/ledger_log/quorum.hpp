@@ -36,9 +36,9 @@ class Tally {
 
  private:
   // An old disk cannot know that it is old, so one of the restarted members is assumed to have
-  // one, unless empty disks show which have lost data.
+  // one, besides those with empty disks.
   size_t count_intact() const {
-    return count_ - std::max(empty_count_, std::min<size_t>(restarted_count_, 1));
+    return count_ - empty_count_ - std::min<size_t>(restarted_count_ - empty_count_, 1);
   }
 
   size_t member_count_;

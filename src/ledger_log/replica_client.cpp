@@ -50,9 +50,10 @@ ReplicaStatus ReplicaClient::get_status(const Replica& replica) const {
   const TimePoint now = loop_.get_time();
   if (status.error.empty() && now - peer.unanswered_call_time.value_or(now) >= kMaxAnswerDelay)
     status.error = fmt::format("no answer within {} s", kMaxAnswerDelay / 1s);
+  status.is_reachable = status.error.empty() && (peer.state || !peer.disk_error.empty());
+  if (status.is_reachable) status.error = peer.disk_error;
   if (!peer.state) return status;
-  status.is_reachable = status.error.empty();
-  status.is_admitted = status.is_reachable && peer.state->is_admitted();
+  status.is_admitted = status.error.empty() && peer.state->is_admitted();
   status.last_index = peer.state->last_index();
   return status;
 }
@@ -72,6 +73,11 @@ Task<Result<std::string>> ReplicaClient::send_request(Replica replica, MethodId 
   if (result) {
     peer.unanswered_call_time.reset();
     co_return std::move(result->message.body);
+  }
+  const ErrorCode code = result.error().code;
+  if (result.error().is_answer && (code == ErrorCode::kDiskFull || code == ErrorCode::kIoError)) {
+    peer.unanswered_call_time.reset();
+    peer.disk_error = std::exchange(peer.error, "");
   }
   if (!result.error().is_answer && peer.attempt_number == attempt_number) {
     ++peer.attempt_number;

@@ -21,7 +21,10 @@ class ReplicaClient {
         const std::string body,
         co_await send_request(replica, Rpc<Request>::kMethod, request.SerializeAsString()));
     CO_ASSIGN_OR_RETURN(auto response, parse_message<ResponseOf<Request>>(body));
-    if constexpr (requires { response.state(); }) peers_[replica.key].state = response.state();
+    if constexpr (requires { response.state(); }) {
+      peers_[replica.key].state = response.state();
+      if (response.state().is_admitted()) peers_[replica.key].disk_error.clear();
+    }
     co_return response;
   }
 
@@ -36,6 +39,7 @@ class ReplicaClient {
     uint64_t attempt_number = 0;
     std::optional<wire::LogReplicaState> state;
     std::string error;
+    std::string disk_error;  // It lasts until the replica is admitted, since reads still succeed.
     std::optional<TimePoint> unanswered_call_time;  // Of the first call since the last answer.
   };
 

@@ -1,5 +1,7 @@
 #include "ledger_log/replica_service.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "ledger_log/log_prefix.hpp"
 #include "ledger_log/replica_rules.hpp"
 
@@ -106,6 +108,8 @@ Task<> ReplicaService::run_transactions() {
           for (const LogStore::Body& body : bodies) RETURN_IF_ERROR(body(table));
           return {};
         });
+    if (!*transaction->result && is_admitted_)
+      spdlog::warn("cannot store the ledger's log: {}", transaction->result->error().message);
     // A disk that has failed may return with older content.
     if (!*transaction->result) start_incarnation();
     transaction_ended_.notify_all();

@@ -31,6 +31,9 @@ TermReplicator::TermReplicator(WriterContext& context, const LogSummary& outbox)
       scope_(context.loop) {
   scope_.spawn(follow_outbox());
   for (const Replica& replica : control_.replicas) scope_.spawn(follow_replica(replica));
+  for (const Replica& replica : control_.dropped) {
+    if (!has_replica(control_.replicas, replica.key)) scope_.spawn(retire_replica(replica));
+  }
 }
 
 void TermReplicator::request_entries(Index index) {
@@ -161,6 +164,19 @@ Task<Output> TermReplicator::query_outbox(LogAccess access, Function function) {
   co_return *std::move(value);
 }
 
+Task<> TermReplicator::retire_replica(Replica replica) {
+  TaskScope pipeline(context_.loop);
+  while (true) {
+    if (const auto response =
+            co_await context_.client.call(replica, wire::PromiseLogTermRequest())) {
+      const Term last_term = response->state().last_term();
+      if (last_term == 0 || last_term >= control_.drop_term) co_return;
+      if (pipeline.get_task_count() == 0) pipeline.spawn(follow_replica(replica));
+    }
+    co_await sleep_for(context_.loop, kHeartbeatInterval);
+  }
+}
+
 Task<> TermReplicator::follow_replica(Replica replica) {
   Backoff backoff(10ms, kHeartbeatInterval / 2);
   while (!is_stopped_) {
@@ -269,7 +285,7 @@ Task<Result<wire::AppendLogResponse>> TermReplicator::call_append(Replica replic
     const auto refusal = make_error(ErrorCode::kUnavailable, "{} has promised term {}",
                                     replica.address.to_text(), promised_term);
     tracker_.record_failure(replica.key);
-    if (replica != learner_ && is_plausible_term(promised_term, term_))
+    if (has_replica(control_.replicas, replica.key) && is_plausible_term(promised_term, term_))
       stop(refusal.error().message);
     co_return refusal;
   }

@@ -49,6 +49,8 @@ class TermReplicator {
   template <typename Function, typename Output = std::invoke_result_t<Function&, LogTable&>>
   Task<Output> query_outbox(LogAccess access, Function function);
 
+  // Sends a dropped replica the log until it names the new set, so that it confirms no old backup.
+  Task<> retire_replica(Replica replica);
   Task<> follow_replica(Replica replica);
   Task<Result<>> run_pipeline(Replica replica);
   Task<Result<wire::LogPrefix>> find_common_prefix(Replica replica);
