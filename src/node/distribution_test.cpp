@@ -67,10 +67,11 @@ TEST_F(NodeTest, TheCoordinatorSendsACopyAgainAfterAFailedForward) {
   world.get_network().set_partition([&](const Host& source, const Host& target) {
     return &target == &holders[6]->host && &source == &holders[5]->host;
   });
-  const uint64_t capacity_bytes = std::exchange(holders[6]->host.disk.capacity_bytes, 1);
+  holders[6]->host.disk.is_over_quota = true;
   ASSERT_TRUE(store(*holders[0], proof, payload));
   world.run_for(2s);
-  holders[6]->host.disk.capacity_bytes = capacity_bytes;
+  ASSERT_FALSE(holders[6]->has_chunk(address));
+  holders[6]->host.disk.is_over_quota = false;
   world.run_for(20s);
   EXPECT_EQ(holders[0]->get_node()->get_status().replication.counters.served_bytes, kMaxChunkSize);
   EXPECT_TRUE(holders[6]->has_chunk(address));
