@@ -31,3 +31,20 @@ protocol has both properties, because the share's only exclusive operation creat
 collision. A file takes about five more calls. A share that caches listings can hide a claimant; that was not tested.
 
 **Tests:** `test_get_claims_names_on_share.py` stops a `get` at each step; `test_killed_get_leaves_empty_file_on_share`.
+
+## Reversed: the reservation is back
+
+An independent review (by a model) paused `get` at the rename, and let `dd conv=excl` create the name through a second mount. Both exited with 0,
+and the file of `dd` was gone. With the reservation, `dd` fails instead. A share's cache of absent names can lengthen that interval, because only
+a creation must reach the server; that was not measured.
+
+The proof above holds: one of the two faults remains. But they differ in kind, so likelihood is the wrong measure. The empty file follows a
+failed command, sits beside its staging area, and is replaced by the repetition. The overwritten file may have had no other copy, and nobody is told.
+
+Also considered: a symbolic link to the partial file as the reservation (such shares often have none), a child process that outlives SIGKILL (not a
+lost connection), and renaming whole directories (not for one file, or `--update`).
+
+What the reservation does not stop: a program that overwrites without checking, in the same interval. A local drive keeps its lock and no
+reservation, as in 0.3.0; there the interval is two local system calls.
+
+**Tests:** `test_get_reserves_names_on_share.py` replaces the claim's tests. `test_killed_get_leaves_empty_file_on_share` is expected to fail again.

@@ -204,7 +204,6 @@ Result<> OutputTree::examine_published(Target& target) const {
       describe_failure(platform::get_status(path, platform::FollowLink::kNo), "examine", path));
   if (status.type != platform::FileType::kRegular) return make_conflict_error(target.path);
   if (status.size == target.size) {
-    platform::remove_claim(location.directory.get_handle(), location.name);
     if (target.size == 0) return {};
     ASSIGN_OR_RETURN(const File file, open_published(target.path, FileAccess::kReadRegular));
     return evict_pages(file);
@@ -215,7 +214,7 @@ Result<> OutputTree::examine_published(Target& target) const {
   ASSIGN_OR_RETURN(const File partial, open_partial(target, FileAccess::kReadRegular));
   ASSIGN_OR_RETURN(const platform::FileStatus partial_status, partial.get_status());
   if (partial_status.size != target.size) return make_conflict_error(target.path);
-  // A release up to 0.3.0 was killed after it had reserved the name with an empty file.
+  // An earlier run was killed in platform::rename_child, which had only reserved the name.
   target.is_published = false;
   return remove_path(path);
 }
@@ -326,12 +325,6 @@ Result<> OutputTree::publish_partial(const TargetPointer& target) {
     RETURN_IF_ERROR(copy_to_other_drive(target));
     RETURN_IF_ERROR(publish_partial(target));
     return remove_path(partial.get_path());
-  }
-  if (!result && result.error() == std::errc::operation_in_progress) {
-    return make_error(ErrorCode::kBusy,
-                      "an unfinished `get` of other content has claimed '{}'; repeat that one, or "
-                      "delete the hidden '.claim' directory beside it to abandon it",
-                      location.get_path().string());
   }
   if (!result && is_absent(partial.get_path())) {
     return make_error(ErrorCode::kIoError,

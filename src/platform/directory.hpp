@@ -29,14 +29,14 @@ SystemResult<> make_writable(const FileHandle& directory, const std::string& nam
 enum class Overwrite { kNo, kYes };
 
 // With Overwrite::kNo it fails with file_exists if `new_name` exists. Atomic, except on a file
-// system without an exclusive rename: there a crash may leave both names. On a share without hard
-// links it may leave a hidden claim on `new_name`, and until the same rename is repeated, that of
-// another `old_name` fails with operation_in_progress.
+// system without an exclusive rename: there a crash may leave both names, or, on a share without
+// hard links, `new_name` as an empty file.
 SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
                             const FileHandle& new_directory, const std::string& new_name,
                             Overwrite overwrite);
-// Removes the claim directory that remains of a crash just after a rename_child to `name`.
-void remove_claim(const FileHandle& directory, const std::string& name);
+// Precedes an exit that does not join the threads. Waits up to `timeout` for the calls of
+// rename_child that have created an empty `new_name`, and makes later ones of that kind fail.
+void finish_renames(std::chrono::milliseconds timeout);
 // Returns the names without "." and "..", in no particular order.
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "core/async.hpp"
+#include "platform/directory.hpp"
 #include "platform/process.hpp"
 #include "session/connectivity_monitor.hpp"
 
@@ -15,6 +16,7 @@ namespace {
 constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
 constexpr Duration kDeferredStopTimeout = 60s;
+constexpr auto kRenameTimeout = 30s;
 
 // Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
 size_t choose_compute_thread_count() {
@@ -99,6 +101,7 @@ Result<CommandOutput> run_command(const CommandOptions& options, Access access,
 
   const int exit_status = context.report.finish(result);
   if (exit_status == 0) context.on_success_reported();
+  platform::finish_renames(kRenameTimeout);
   if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
   // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
   std::_Exit(exit_status);

@@ -4,11 +4,12 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <algorithm>
+#include <atomic>
 #include <cstdio>
 #include <memory>
 #include <mutex>
 #include <set>
+#include <shared_mutex>
 #include <thread>
 
 #include "native_names.hpp"
@@ -22,6 +23,8 @@ constexpr std::chrono::milliseconds kLockRetryInterval(5);
 
 std::mutex timeout_mutex;
 std::set<std::pair<uint64_t, uint64_t>> timed_out_directory_ids;
+std::shared_timed_mutex reservation_mutex;
+std::atomic<bool> is_exiting = false;
 
 SystemResult<> check_absence(int directory, const char* name) {
   struct stat status{};
@@ -63,41 +66,21 @@ SystemResult<> rename_under_lock(int source, const char* old_name, int destinati
   return check_call(renameat(source, old_name, destination, new_name));
 }
 
-// Contains `name` itself, so that names that the drive takes as equal share their claim.
-std::string format_claim_name(std::string_view name) {
-  constexpr size_t kMaxKeptSize = 200;
-  size_t size = std::min(name.size(), kMaxKeptSize);
-  // A share may refuse a partial UTF-8 sequence.
-  while (size > 0 && size < name.size() && (name[size] & 0xc0) == 0x80) --size;
-  return ".larkspur-partial-" + std::string(name.substr(0, size)) + ".claim";
-}
-
-// For a share on which the only exclusive operation would leave an empty file under `new_name`.
-// Each claimant first names its file in a directory that stands for `new_name`, so of two at least
-// one sees the other. No timeout ends a claim, because its holder may only be paused.
-SystemResult<> rename_under_claim(int source, const char* old_name, int destination,
-                                  const char* new_name) {
-  const std::string claim_name = format_claim_name(new_name);
-  if (mkdirat(destination, claim_name.c_str(), 0777) != 0 && errno != EEXIST)
-    return get_last_error();
-  const auto claim = open_at(destination, claim_name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-  if (!claim) return std::unexpected(claim.error());
-  const std::string own_name = std::filesystem::path(old_name).filename().string();
-  if (const auto entry = open_child(*claim, own_name, FileAccess::kCreate); !entry)
-    return std::unexpected(entry.error());
-  const auto names = list_names(*claim);
-  SystemResult<> result =
-      names ? check_absence(destination, new_name) : std::unexpected(names.error());
-  if (result && std::ranges::count(*names, own_name) < std::ssize(*names))
-    result = make_failure(std::errc::operation_in_progress);
-  if (result) result = check_call(renameat(source, old_name, destination, new_name));
-  unlinkat(get_descriptor(*claim), own_name.c_str(), 0);
-  unlinkat(destination, claim_name.c_str(), AT_REMOVEDIR);
+SystemResult<> rename_over_reservation(int source, const char* old_name, int destination,
+                                       const char* new_name) {
+  const std::shared_lock lock(reservation_mutex);
+  if (is_exiting) return make_failure(std::errc::operation_canceled);
+  if (const auto reservation = open_at(destination, new_name, O_WRONLY | O_CREAT | O_EXCL, 0600);
+      !reservation) {
+    return std::unexpected(reservation.error());
+  }
+  const SystemResult<> result = check_call(renameat(source, old_name, destination, new_name));
+  if (!result) unlinkat(destination, new_name, 0);
   return result;
 }
 
-// For NFS and the many FUSE file systems that have no exclusive rename. The creation of a hard
-// link is exclusive there, also among the computers of a share.
+// For NFS and the many FUSE file systems that have no exclusive rename. Only the creation of an
+// entry is exclusive there, also among the computers of a share.
 SystemResult<> rename_by_creation(int source, const char* old_name, const FileHandle& new_directory,
                                   const char* new_name) {
   const int destination = get_descriptor(new_directory);
@@ -114,7 +97,7 @@ SystemResult<> rename_by_creation(int source, const char* old_name, const FileHa
     const SystemResult<> result = rename_under_lock(source, old_name, destination, new_name);
     if (result || result.error() != std::errc::operation_would_block) return result;
   }
-  return rename_under_claim(source, old_name, destination, new_name);
+  return rename_over_reservation(source, old_name, destination, new_name);
 }
 
 }  // namespace
@@ -164,13 +147,9 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   return check_call(renameat(source, old_name.c_str(), destination, new_name.c_str()));
 }
 
-void remove_claim(const FileHandle& directory, const std::string& name) {
-  const std::string claim_name = format_claim_name(name);
-  const auto claim = open_child(directory, claim_name, FileAccess::kDirectory);
-  if (!claim) return;
-  for (const std::string& entry : list_names(*claim).value_or(std::vector<std::string>()))
-    unlinkat(get_descriptor(*claim), entry.c_str(), 0);
-  unlinkat(get_descriptor(directory), claim_name.c_str(), AT_REMOVEDIR);
+void finish_renames(std::chrono::milliseconds timeout) {
+  is_exiting = true;
+  const std::unique_lock lock(reservation_mutex, timeout);
 }
 
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {

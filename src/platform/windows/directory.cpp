@@ -150,7 +150,7 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   return {};
 }
 
-void remove_claim(const FileHandle& /*directory*/, const std::string& /*name*/) {}
+void finish_renames(std::chrono::milliseconds /*timeout*/) {}
 
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
   std::vector<std::string> names;

@@ -1,10 +1,11 @@
-"""On a share without hard links, a `get` that stops at any step of a rename does no harm.
+"""On a share without hard links, a `get` that stops at any step of a rename overwrites nothing.
 
 Two FUSE mounts of one directory stand for two computers. The first blocks at one step.
 """
 
 import errno
 import multiprocessing
+import os
 import subprocess
 from contextlib import ExitStack
 from pathlib import Path
@@ -16,7 +17,7 @@ from harness.footage import write_random_file
 from harness.fuse_drive import FILES_NAME, FUSE, DriveOperations, FuseOSError
 from harness.programs import wait_until
 
-STEPS = ["create_claim", "rename", "remove_claim"]
+STEPS = ["create", "rename"]
 
 
 class BlockingShare(DriveOperations):
@@ -34,17 +35,14 @@ class BlockingShare(DriveOperations):
     def link(self, _new_path: str, _old_path: str) -> None:
         raise FuseOSError(errno.EPERM)
 
-    def mkdir(self, path: str, mode: int) -> None:
-        super().mkdir(path, mode)
-        self.pass_step("create_claim")
+    def create(self, path: str, mode: int) -> int:
+        if path == "/clip.mov":
+            self.pass_step("create")
+        return os.open(self.resolve_path(path), os.O_RDWR | os.O_CREAT | os.O_EXCL, mode)
 
     def rename(self, old_path: str, new_path: str) -> None:
         self.pass_step("rename")
         super().rename(old_path, new_path)
-
-    def rmdir(self, path: str) -> None:
-        self.pass_step("remove_claim")
-        super().rmdir(path)
 
 
 def mount_share(mount_point: Path, blocked_step: str | None = None) -> multiprocessing.Process:
@@ -89,12 +87,26 @@ def test_paused_get_overwrites_no_other_get(stack: ExitStack, directory: Path, s
 
 
 @pytest.mark.parametrize("step", STEPS)
+def test_paused_get_overwrites_no_other_program(
+    stack: ExitStack, directory: Path, step: str
+) -> None:
+    mount_share(directory / "first", step)
+    _, process = start_blocked_get(stack, directory)
+    command = ["dd", "conv=excl", "if=b", "of=second/clip.mov"]
+    statuses = {"b": subprocess.run(command, cwd=directory).returncode}
+    (directory / "share/gate").unlink()
+    statuses["a"] = process.wait(60)
+    (name,) = (name for name, status in statuses.items() if status == 0)
+    assert read_share(directory)["clip.mov"] == (directory / name).read_bytes()
+
+
+@pytest.mark.parametrize("step", STEPS)
 def test_get_resumes_after_a_disconnection(stack: ExitStack, directory: Path, step: str) -> None:
     server = mount_share(directory / "first", step)
     client, process = start_blocked_get(stack, directory)
     server.kill()
     process.wait(60)
     expected, copy = (directory / "a").read_bytes(), directory / "second/clip.mov"
-    assert not copy.exists() or copy.read_bytes() == expected
+    assert not copy.exists() or copy.read_bytes() in (b"", expected)
     client.run_command("get", "a", copy)
     assert read_share(directory) == {"clip.mov": expected}
