@@ -6,6 +6,7 @@
 #include <array>
 #include <charconv>
 #include <pugixml.hpp>
+#include <queue>
 
 #include "archive/link.hpp"
 #include "core/file.hpp"
@@ -132,9 +133,13 @@ Result<HashList> parse_hash_list(const fs::path& path, std::string_view text) {
         ErrorCode::kNotChecked);
   }
   HashList list;
-  for (const pugi::xml_node& parent : {root, find_child(root, "hashes")}) {
-    for (const pugi::xml_node& element : parent) {
-      if (get_local_name(element) != "hash") continue;
+  // A dialect may group its entries in any element. Only <metadata> has the user's own XML.
+  for (std::queue<pugi::xml_node> parents({root}); !parents.empty(); parents.pop()) {
+    for (const pugi::xml_node& element : parents.front()) {
+      if (const std::string_view name = get_local_name(element); name != "hash") {
+        if (name != "metadata") parents.push(element);
+        continue;
+      }
       list.files.push_back(read_listed_file(element));
       if (list.files.back().path.empty())
         return make_document_error(path, "has an element <hash> without a path");

@@ -112,7 +112,7 @@ Task<Result<Download>> Account::download_tree(Job& job, std::string upload,
     // The cards' histories and lists are fetched too. Without them, a damaged clip would count as
     // an original.
     options.included.push_back(fmt::format("{}/", mhl::kHistoryDirectoryName));
-    options.included.emplace_back("*.mhl");
+    options.included.emplace_back("*.[mM][hH][lL]");
     restore_options.included = PathPatterns(options.included);
     CO_ASSIGN_OR_RETURN(totals,
                         co_await sum_included(job.get_reader(), root, restore_options.included));

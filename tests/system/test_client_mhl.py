@@ -234,3 +234,16 @@ def test_unchecked_clip_is_neither_safe_nor_damaged(client, tmp_path):
     write_clips(card, "a.mov", size=10)
     result = client.try_command("put", card, "--verify", "--into", "Film").output
     assert (result["erase_check"], result["path"]) == ("failed", "A001 (unverified)")
+
+
+def test_grouped_entry_of_upper_case_list_is_checked(client, tmp_path):
+    card = write_clips(tmp_path / "A001", "a.mov", "b.mov")
+    first, second = (
+        f"<hashes><hash><file>{name}</file><size>{size}</size><null/></hash></hashes>"
+        for name, size in [("a.mov", 1000), ("b.mov", 2000)]
+    )
+    (card / "A001.MHL").write_text(f'<hashlist version="1.1">{first}{second}</hashlist>')
+    result = client.try_command("put", card, "--verify").output
+    outcome = client.try_command("get", "A001", tmp_path / "copy", "--mhl", "--include", "*.mov")
+    paths = [item["path"] for item in result["differences"]]
+    assert (paths, outcome.get_error_code()) == (["b.mov"], "hash_mismatch")
