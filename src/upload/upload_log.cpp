@@ -80,6 +80,29 @@ struct UploadLog::Run {
     return *id;
   }
 
+  // Clears the options of the earlier attempts at this path that lack one of this run's exclusions,
+  // so that no suggested command saves those files. They do not inherit the exclusion, because they
+  // may be of another card on the same mount point.
+  Result<> clear_outdated_options(Database& database) const {
+    if (!upload.options) return {};
+    std::vector<int64_t> ids;
+    RETURN_IF_ERROR(database.for_each_row(
+        "SELECT id, options FROM unfinished_uploads WHERE source = ?", {Blob{upload.source}},
+        [&](const Row& row) {
+          const auto earlier = parse_message<wire::UploadOptions>(row.get_bytes(1));
+          const auto is_new = [&](const std::string& pattern) {
+            return !earlier || std::ranges::count(earlier->excluded(), pattern) == 0;
+          };
+          if (std::ranges::any_of(upload.options->excluded(), is_new))
+            ids.push_back(row.get_integer(0));
+        }));
+    for (const int64_t id : ids) {
+      RETURN_IF_ERROR(
+          database.execute("UPDATE unfinished_uploads SET options = NULL WHERE id = ?", {id}));
+    }
+    return {};
+  }
+
   // Returns the id of the upload's row.
   Result<int64_t> add_chunk(Database& database, const ChunkAddress& address) const {
     ASSIGN_OR_RETURN(const int64_t id, ensure_row(database));
@@ -143,6 +166,7 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& ra
     return database.run_transaction([&]() -> Result<UploadLog> {
       const auto run = std::make_shared<Run>(upload, is_file, SeededRandom(seed));
       log.run_ = run;
+      RETURN_IF_ERROR(run->clear_outdated_options(database));
       ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
       RETURN_IF_ERROR(database.execute(
           "UPDATE unfinished_uploads SET name = ?, options = coalesce(?, x'') WHERE id = ?",

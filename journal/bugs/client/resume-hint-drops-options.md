@@ -16,3 +16,7 @@ not from a stored command line, and a command line also has relative paths, othe
 command did not exclude.
 
 **Tests:** `tests/system/test_client_resume.py`; the first two fail with 0.3.0.
+
+**A second case,** found by an independent tester (a model): `put CARD`, Ctrl-C, then `put CARD --exclude private`. The attempts differ in size, so the
+first stayed listed with `put 'CARD'`. A run now clears the options of each attempt at its path that lacks one of its patterns. Adding the pattern
+to them was rejected for the reason above. Test: `test_later_exclusion_withdraws_the_earlier_command`.

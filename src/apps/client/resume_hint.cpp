@@ -55,8 +55,10 @@ std::string format_resume_hint(const UnfinishedUpload& upload) {
   if (upload.source.starts_with(kRepairSourcePrefix)) return upload.source;
   if (upload.source == "-") return "repeat the command with the same input";
   if (!upload.options) {
-    return fmt::format("repeat the command for {} with all its options, which were not recorded",
-                       quote_argument(upload.source));
+    return fmt::format(
+        "repeat the command for {} with the options that it needs; they were not "
+        "recorded, or a later run has added an --exclude",
+        quote_argument(upload.source));
   }
   std::string text = "put " + quote_argument(upload.source);
   for (const auto& [flag, value] : list_options(*upload.options)) {
