@@ -28,3 +28,13 @@ beside `NAME`. `.TemporaryItems` can have the recording of a crashed program, so
 has earlier versions of files. An empty `.Trashes` that appears after the upload still denies the verdict, until `put` is repeated.
 
 **Tests:** `src/archive/system_files_test.cpp`, `tests/system/test_client_sources.py`.
+
+## Corrections after an independent review (by a model)
+
+- **Three directories were omitted by name alone.** A clip of 30 MiB in `System Volume Information`, which macOS and Linux show as an ordinary
+  directory, was SAFE TO ERASE. All four now have the limit of 64 KiB. A plain limit would have made a growing Spotlight index fail uploads again, so
+  its stores and the event logs do not count. A list of every name that a system writes there would be outdated by the next version of Windows.
+- **Unreadable content counted as 0 bytes.** Such a directory is now a `system_directory`, which the verdict counts as skipped.
+- **An upload that 0.3.0 began paid again for every pack after an omitted file:** 29 of 92 chunks for 61 frames of 1.5 MB with `._` files. `put` now keeps the metadata if the unfinished
+  upload's size shows that it had it. Absent options would not do as the sign: the first resumption records them, and another card may be on that path.
+  A *finished* upload of 0.3.0 that is `put` again still pays for those packs; `verify --source` is free.

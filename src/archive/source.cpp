@@ -26,7 +26,8 @@ SourceWalker::SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, Walk
                            MountPointLog mount_points)
     : loop_(loop),
       traversal_(std::make_shared<SourceTraversal>(snapshot.get_root(), snapshot.get_excluded(),
-                                                   mode, std::move(mount_points))) {}
+                                                   snapshot.get_metadata_policy(), mode,
+                                                   std::move(mount_points))) {}
 
 Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
   if (batch_.empty()) {
@@ -44,8 +45,8 @@ Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
 
 Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::filesystem::path root,
                                                        PathPatterns excluded,
-                                                       std::filesystem::path home,
-                                                       size_t max_depth) {
+                                                       std::filesystem::path home, size_t max_depth,
+                                                       MetadataPolicy metadata_policy) {
   std::string home_path;
   if (!home.empty()) {
     home_path = co_await run_offloaded(loop, WorkKind::kBlockingIo,
@@ -61,6 +62,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
   SourceSnapshot snapshot;
   snapshot.root_ = std::move(root);
   snapshot.excluded_ = std::move(excluded);
+  snapshot.metadata_policy_ = metadata_policy;
   SourceWalker walker(loop, snapshot, WalkMode::kInspect, MountPointLog(home));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());

@@ -18,10 +18,10 @@ class SourceSnapshot {
   // The error for unreadable entries names all of them, up to a limit, so that a user can mend them
   // at once and before anything is paid. The directory `home` has the MountPointLog, and is
   // omitted if it is in the tree.
-  static Task<Result<SourceSnapshot>> scan_tree(EventLoop& loop, std::filesystem::path root,
-                                                PathPatterns excluded = {},
-                                                std::filesystem::path home = {},
-                                                size_t max_depth = kMaxSourceDepth);
+  static Task<Result<SourceSnapshot>> scan_tree(
+      EventLoop& loop, std::filesystem::path root, PathPatterns excluded = {},
+      std::filesystem::path home = {}, size_t max_depth = kMaxSourceDepth,
+      MetadataPolicy metadata_policy = MetadataPolicy::kOmit);
 
   const std::filesystem::path& get_root() const { return root_; }
   // Returns the absolute path of the root, without symbolic links.
@@ -29,6 +29,7 @@ class SourceSnapshot {
   // Returns the name of the root's entry.
   const std::string& get_name() const { return name_; }
   const PathPatterns& get_excluded() const { return excluded_; }
+  MetadataPolicy get_metadata_policy() const { return metadata_policy_; }
   uint64_t get_size() const { return size_; }
   // Returns whether a file has bytes that no operating system has put there, as it does .DS_Store.
   bool has_user_data() const { return has_user_data_; }
@@ -51,6 +52,7 @@ class SourceSnapshot {
   std::filesystem::path resolved_root_;
   std::string name_;
   PathPatterns excluded_;
+  MetadataPolicy metadata_policy_ = MetadataPolicy::kOmit;
   uint64_t size_ = 0;
   uint64_t file_count_ = 0;
   uint64_t tail_size_ = 0;

@@ -52,6 +52,24 @@ void count_files(const fs::path& path, FollowLink follow_link, Omission& omissio
     count_files(path / name, FollowLink::kNo, omission, visited_count);
 }
 
+// Counts the files at and below `entry` that the system may not have written.
+Omission count_unrecognized_files(const SourceEntry& entry, EntryType type) {
+  Omission totals{entry.relative_path, OmissionReason::kSystemMetadata, ""};
+  // Every walk must reach the same decision, so this count has a limit of its own.
+  uint64_t visited_count = 0;
+  if (type == EntryType::kFile) {
+    count_files(entry.path, FollowLink::kNo, totals, visited_count);
+    return totals;
+  }
+  const auto names = list_stored_names(entry.path);
+  totals.is_lower_bound = !names;
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    if (!is_system_store(entry.metadata.name, name))
+      count_files(fs::path(entry.path) / name, FollowLink::kNo, totals, visited_count);
+  }
+  return totals;
+}
+
 }  // namespace
 
 Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
@@ -158,7 +176,7 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
 bool SourceTraversal::omit_system_metadata(const SourceEntry& entry,
                                            const SystemResult<platform::FileStatus>& status) {
   const std::string& name = entry.metadata.name;
-  if (!may_be_system_metadata(name)) return false;
+  if (metadata_policy_ == MetadataPolicy::kKeep || !may_be_system_metadata(name)) return false;
   // The system may have removed the entry since its directory was listed.
   if (!status) return status.error() == std::errc::no_such_file_or_directory;
   if (status->type != FileType::kRegular && status->type != FileType::kDirectory) return false;
@@ -170,12 +188,12 @@ bool SourceTraversal::omit_system_metadata(const SourceEntry& entry,
   const EntryType type =
       status->type == FileType::kRegular ? EntryType::kFile : EntryType::kDirectory;
   if (!is_system_metadata(name, type, 0)) return false;
-  Omission omission{entry.relative_path, OmissionReason::kSystemMetadata, ""};
-  // Every walk must reach the same decision, so this count has a limit of its own.
-  uint64_t visited_count = 0;
-  count_files(entry.path, FollowLink::kNo, omission, visited_count);
-  if (!is_system_metadata(name, type, omission.size)) return false;
-  if (mode_ == WalkMode::kInspect) findings_.system_metadata.push_back(std::move(omission));
+  const Omission unrecognized = count_unrecognized_files(entry, type);
+  if (!is_system_metadata(name, type, unrecognized.size)) return false;
+  // The verdict must name a directory whose content is unknown, as it does an unreadable trash.
+  add_omission(entry, type == EntryType::kDirectory && unrecognized.is_lower_bound
+                          ? OmissionReason::kSystemDirectory
+                          : OmissionReason::kSystemMetadata);
   return true;
 }
 
@@ -310,10 +328,12 @@ bool SourceTraversal::is_external_link(const SourceEntry& link) const {
 
 void SourceTraversal::add_omission(const SourceEntry& entry, OmissionReason reason) {
   if (mode_ != WalkMode::kInspect) return;
-  findings_.omissions.push_back({entry.relative_path, reason, entry.metadata.link_target});
+  std::vector<Omission>& omissions =
+      reason == OmissionReason::kSystemMetadata ? findings_.system_metadata : findings_.omissions;
+  omissions.push_back({entry.relative_path, reason, entry.metadata.link_target});
   count_files(entry.path,
               reason == OmissionReason::kExternalLink ? FollowLink::kYes : FollowLink::kNo,
-              findings_.omissions.back(), omitted_entry_count_);
+              omissions.back(), omitted_entry_count_);
 }
 
 }  // namespace larkspur

@@ -22,6 +22,9 @@ enum class WalkMode {
   kEvictCaches,
 };
 
+// What a walk does with system metadata; see is_system_metadata.
+enum class MetadataPolicy { kOmit, kKeep };
+
 // What WalkMode::kInspect finds besides the entries. Paths are relative to the root.
 struct SourceFindings {
   // An omitted directory stands for all of its entries.
@@ -39,10 +42,11 @@ struct SourceFindings {
 // root is resolved if it is a symbolic link. Blocks.
 class SourceTraversal {
  public:
-  SourceTraversal(std::filesystem::path root, PathPatterns excluded, WalkMode mode,
-                  MountPointLog mount_points)
+  SourceTraversal(std::filesystem::path root, PathPatterns excluded, MetadataPolicy metadata_policy,
+                  WalkMode mode, MountPointLog mount_points)
       : root_(std::move(root)),
         excluded_(std::move(excluded)),
+        metadata_policy_(metadata_policy),
         mode_(mode),
         mount_points_(std::move(mount_points)) {}
 
@@ -86,6 +90,7 @@ class SourceTraversal {
 
   std::filesystem::path root_;
   PathPatterns excluded_;
+  MetadataPolicy metadata_policy_;
   WalkMode mode_;
   MountPointLog mount_points_;
   std::optional<std::filesystem::path> canonical_root_;

@@ -18,7 +18,9 @@ constexpr auto kRecoveryDirectoryNames = std::to_array<std::string_view>(
 
 // A larger file is saved whatever its name is.
 constexpr uint64_t kMaxMetadataFileSize = 16 * kMiB;
-constexpr uint64_t kMaxTemporaryItemsSize = 64 * kKiB;
+// A program that crashed may have left a recording in .TemporaryItems, and other systems show
+// "System Volume Information" as an ordinary directory, into which a user may drop a clip.
+constexpr uint64_t kMaxMetadataDirectorySize = 64 * kKiB;
 // The size that macOS allocates for attributes. A larger file has a resource fork, which is
 // content.
 constexpr uint64_t kMaxAppleDoubleSize = 4096;
@@ -30,14 +32,18 @@ bool contains_name(std::span<const std::string_view> names, std::string_view nam
 }  // namespace
 
 bool is_system_metadata(std::string_view name, EntryType type, uint64_t size) {
-  if (type == EntryType::kDirectory) {
-    // A program that crashed while it saved a recording may have left it in .TemporaryItems.
-    return contains_name(kMetadataDirectoryNames, name) &&
-           (name != ".TemporaryItems" || size <= kMaxTemporaryItemsSize);
-  }
+  if (type == EntryType::kDirectory)
+    return contains_name(kMetadataDirectoryNames, name) && size <= kMaxMetadataDirectorySize;
   if (type != EntryType::kFile) return false;
   if (name.starts_with(kAppleDoublePrefix)) return size <= kMaxAppleDoubleSize;
   return contains_name(kMetadataFileNames, name) && size <= kMaxMetadataFileSize;
+}
+
+bool is_system_store(std::string_view directory_name, std::string_view name) {
+  if (directory_name == ".Spotlight-V100") return name == "Store-V1" || name == "Store-V2";
+  constexpr size_t kEventIdDigitCount = 16;
+  return directory_name == ".fseventsd" && name.size() == kEventIdDigitCount &&
+         name.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
 bool may_be_system_metadata(std::string_view name) {
@@ -47,6 +53,7 @@ bool may_be_system_metadata(std::string_view name) {
 
 bool is_in_system_metadata(std::string_view path, uint64_t size) {
   const std::vector<std::string> names = split_path(path);
+  if (std::ranges::adjacent_find(names, is_system_store) != names.end()) return true;
   return std::ranges::any_of(names, [&](const std::string& name) {
     return is_system_metadata(
         name, &name == &names.back() ? EntryType::kFile : EntryType::kDirectory, size);
@@ -55,8 +62,11 @@ bool is_in_system_metadata(std::string_view path, uint64_t size) {
 
 bool skip_system_metadata(TreeCursor& cursor, const TreeEntry& item) {
   const Metadata& metadata = item.entry.metadata;
-  if (!is_system_metadata(metadata.name, metadata.type, item.entry.get_totals().size)) return false;
-  if (metadata.type == EntryType::kDirectory) cursor.skip_directory();
+  // The totals of a directory include its stores. Whatever else it has is in the upload.
+  const bool is_directory = metadata.type == EntryType::kDirectory;
+  const uint64_t size = is_directory ? 0 : item.entry.get_totals().size;
+  if (!is_system_metadata(metadata.name, metadata.type, size)) return false;
+  if (is_directory) cursor.skip_directory();
   return true;
 }
 

@@ -8,9 +8,12 @@
 namespace larkspur {
 
 // Returns whether the entry is system metadata, which an upload omits: it is on a fixed list,
-// and has none of the user's content. `size` is the total of the files at and below the entry.
-// Trash and recovered files are not metadata.
+// and has none of the user's content. `size` is the total of the files at and below the entry,
+// without those of is_system_store. Trash and recovered files are not metadata.
 bool is_system_metadata(std::string_view name, EntryType type, uint64_t size);
+// Returns whether `name`, in the metadata directory `directory_name`, is an index or a log of the
+// system, which grows with the drive.
+bool is_system_store(std::string_view directory_name, std::string_view name);
 // Returns whether an entry of that name is system metadata for some type and size.
 bool may_be_system_metadata(std::string_view name);
 // Returns whether the file at `path` is system metadata, or is below such a directory.

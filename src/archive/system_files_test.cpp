@@ -64,6 +64,9 @@ TEST_F(SystemFilesTest, WhateverCanBeFootageIsSaved) {
            {"._notes", 10},
            {".DS_Store/b.mov", 10},
            {".fseventsd", 10},
+           {"Clips/.fseventsd/b.mov", kMiB},
+           {".Spotlight-V100/b.mov", kMiB},
+           {"System Volume Information/A002/b.mov", kMiB},
            {".TemporaryItems/recording.mov", kMiB}}) {
     SCOPED_TRACE(path);
     const Link earlier = write_source(source).value();
@@ -75,6 +78,15 @@ TEST_F(SystemFilesTest, WhateverCanBeFootageIsSaved) {
     EXPECT_FALSE(is_same_card(earlier, later));
     EXPECT_TRUE(read_range(later, path, 0, size).value() == content);
   }
+}
+
+TEST_F(SystemFilesTest, IndexesAndLogsOfTheSystemHaveNoSizeLimit) {
+  create_file(".Spotlight-V100/Store-V2/store.db", kMiB);
+  create_file(".fseventsd/00000000009a3f1c", kMiB);
+  const SourceSnapshot snapshot = scan_source();
+  EXPECT_EQ(snapshot.get_size(), 10);
+  ASSERT_EQ(snapshot.get_findings().system_metadata.size(), 2);
+  EXPECT_EQ(snapshot.get_findings().system_metadata.front().size, kMiB);
 }
 
 TEST_F(SystemFilesTest, UploadThatContainsMetadataEqualsItsSource) {

@@ -10,6 +10,8 @@ namespace {
 
 // The members that were not needed for a chunk's receipts may still be receiving it.
 constexpr Duration kNewUploadSettleDuration = 60s;
+// Small enough that an attempt with one more clip is not taken for one with system metadata.
+constexpr uint64_t kMaxMetadataSizeChange = 64 * kKiB;
 
 Result<> check_options(const PutOptions& options) {
   const bool has_stream = std::ranges::count(options.paths, "-") > 0;
@@ -50,6 +52,17 @@ wire::UploadOptions encode_options(const Job& job, const PutOptions& options) {
   if (const auto limit = job.get_options().max_price) message.set_max_price(limit->value);
   if (const auto limit = job.get_options().max_total) message.set_max_total(limit->value);
   return message;
+}
+
+// Returns whether `upload` has begun to save `source` with its system metadata, as releases up to
+// 0.3.0 did. The system may have changed some of it since.
+bool includes_system_metadata(const UnfinishedUpload& upload, const SourceSnapshot& source) {
+  uint64_t metadata_size = 0;
+  for (const Omission& item : source.get_findings().system_metadata) metadata_size += item.size;
+  const uint64_t total_size = source.get_size() + metadata_size;
+  return upload.source == source.get_resolved_root().string() &&
+         std::max(upload.size, total_size) - std::min(upload.size, total_size) <
+             std::min(metadata_size / 2, kMaxMetadataSizeChange);
 }
 
 // A source passes only when the command ends, so a step that has passed changes nothing.
@@ -100,6 +113,15 @@ class PutRun {
     if (item.argument == "-") co_return {};
     CO_ASSIGN_OR_RETURN(source.snapshot,
                         co_await scan_source_tree(job_, item.argument, options_.excluded));
+    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
+    // An omitted file would shift the packs that are already paid.
+    if (std::ranges::any_of(unfinished, [&](const UnfinishedUpload& upload) {
+          return includes_system_metadata(upload, *source.snapshot);
+        })) {
+      CO_ASSIGN_OR_RETURN(
+          source.snapshot,
+          co_await scan_source_tree(job_, item.argument, options_.excluded, MetadataPolicy::kKeep));
+    }
     source.path = source.snapshot->get_resolved_root().string();
     if (options_.name.empty()) source.name = source.snapshot->get_name();
     if (const Result<> uncached = check_uncached(*source.snapshot);
@@ -111,8 +133,6 @@ class PutRun {
     if (self_contained) co_return {};
     if (!source.snapshot->has_user_data()) {
       // A path with an unfinished upload had data before, so its card has been removed.
-      CO_ASSIGN_OR_RETURN(const auto unfinished,
-                          co_await list_unfinished_uploads(job_.get_state()));
       if (options_.should_verify ||
           std::ranges::count(unfinished, source.path, &UnfinishedUpload::source) > 0) {
         co_return self_contained;

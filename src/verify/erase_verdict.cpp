@@ -133,10 +133,12 @@ std::optional<std::string_view> find_remedy(OmissionReason reason) {
 }  // namespace
 
 Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
-                                              std::vector<std::string> excluded) {
+                                              std::vector<std::string> excluded,
+                                              MetadataPolicy metadata_policy) {
   const Home& home = job.get_session().get_home();
   co_return co_await SourceSnapshot::scan_tree(job.get_loop(), path, PathPatterns(excluded),
-                                               get_parent_directory(home.get_state_path()));
+                                               get_parent_directory(home.get_state_path()),
+                                               kMaxSourceDepth, metadata_policy);
 }
 
 Result<> check_uncached(const SourceSnapshot& source) {

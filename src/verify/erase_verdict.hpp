@@ -10,8 +10,9 @@
 namespace larkspur {
 
 // Omits the home, which the command itself changes.
-Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
-                                              std::vector<std::string> excluded);
+Task<Result<SourceSnapshot>> scan_source_tree(
+    Job& job, std::string path, std::vector<std::string> excluded,
+    MetadataPolicy metadata_policy = MetadataPolicy::kOmit);
 
 // Fails if a read of `source` may come from a cache instead of its device.
 Result<> check_uncached(const SourceSnapshot& source);

@@ -4,6 +4,7 @@ import os
 import shlex
 import subprocess
 
+from harness.footage import write_clips
 from harness.formats import execute_sql
 from harness.programs import wait_until
 
@@ -15,7 +16,11 @@ def interrupt_upload(client, card, *options):
     command = client.build_command("put", card, *options, "--bwlimit", "100K")
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process:
         try:
-            wait_until(lambda: client.run_command("ls")["entries"], 30, "the upload has begun")
+            wait_until(
+                lambda: any(entry["cost"] for entry in client.run_command("ls")["entries"]),
+                30,
+                "the upload has paid for a chunk",
+            )
         finally:
             process.kill()
     [entry] = client.run_command("ls")["entries"]
@@ -62,3 +67,24 @@ def test_upload_without_options_has_plain_hint(client, tmp_path):
     card = write_card(tmp_path / "card")
     interrupt_upload(client, card)
     assert read_hint(client) == f"put '{card}'"
+
+
+def test_later_exclusion_withdraws_the_earlier_command(client, tmp_path):
+    card = write_clips(tmp_path / "card", "clip.mov")
+    # It is read first, so the two attempts share too few chunks to be merged.
+    write_clips(card, "audition.mov", size=30 << 20)
+    interrupt_upload(client, card)
+    client.run_command("put", card, "--exclude", "audition.mov")
+    entries = client.run_command("ls")["entries"]
+    assert [entry["state"] for entry in entries] == ["saved", "unfinished"]
+    assert "resume_arguments" not in entries[1]
+    assert read_hint(client).startswith("repeat the command")
+
+
+def test_upload_that_began_with_system_metadata_keeps_it(client, tmp_path):
+    card = write_card(tmp_path / "card")
+    (card / "._clip.mov").write_bytes(os.urandom(4096))
+    size = interrupt_upload(client, card)["bytes"] + 4096
+    execute_sql(client.home / "state.sqlite", f"UPDATE unfinished_uploads SET size = {size}")
+    assert client.run_command("put", card, "--verify")["bytes"] == size
+    assert [entry["state"] for entry in client.run_command("ls")["entries"]] == ["saved"]

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness.devnet import Client
+from harness.drive_image import UnprivilegedClient
 from harness.footage import MIB, describe_tree, write_clips
 from harness.programs import wait_until
 
@@ -40,6 +41,15 @@ def test_system_metadata_makes_no_second_copy(
     (entry,) = client.run_command("ls")["entries"]
     assert entry["cost"] == balance - client.get_balance()
     assert client.run_command("put", write_clips(card, "Clips/a.mov"), *options)["link"] != link
+
+
+def test_unreadable_content_is_not_called_metadata(client: Client, tmp_path: Path) -> None:
+    card = write_clips(tmp_path / "A001", "a.mov", ".TemporaryItems/folders.502/b.mov", size=MIB)
+    (card / ".TemporaryItems/folders.502").chmod(0)
+    result = UnprivilegedClient(client.home).run_command("put", card, "--verify")
+    (card / ".TemporaryItems/folders.502").chmod(0o700)
+    assert [item["reason"] for item in result["skipped"]] == ["system_directory"]
+    assert client.run_command("ls")["entries"][0]["verdict"]["skipped_count"] == 1
 
 
 def test_command_gets_its_arguments_and_standard_input(client: Client, tmp_path: Path) -> None:
