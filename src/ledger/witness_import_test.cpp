@@ -146,6 +146,27 @@ TEST_F(WitnessImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }
 
+TEST_F(WitnessImportTest, LogOfRefusedUpgradeReplacesNoDatabase) {
+  const auto current = database;
+  const auto snapshot = snapshot_database(*database);
+  upgrade_and_serve(current);
+  ASSERT_THAT(deposit(payer, 20, "after the upgrade"), succeeds());
+  const sim::LogReplicas other_replicas(world);
+  ledger_options.initial_replicas = other_replicas.get_addresses();
+  for (int start_count = 0; start_count < 3; ++start_count) {
+    upgrade_and_serve(snapshot);
+    world.run_for(10s);
+  }
+  for (sim::LogReplica& replica : replicas) replica.kill_replica();
+  serve_database(current);
+  world.run_for(1min);
+  EXPECT_THAT(call(payer, wire::OpenAccountRequest()), fails_with(ErrorCode::kUnavailable));
+  for (sim::LogReplica& replica : replicas) replica.start_replica();
+  ledger_options.initial_replicas = replicas.get_addresses();
+  start_ledger();
+  EXPECT_EQ(get_balance(payer), kBalance + 21);
+}
+
 TEST_F(WitnessImportTest, SecondUpgradeKeepsChangesOfBothReleases) {
   const auto snapshot = snapshot_database(*database);
   upgrade_and_serve(database);

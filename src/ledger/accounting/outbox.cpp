@@ -29,6 +29,18 @@ Result<LogEntry> select_last_entry(Connection& connection, std::string_view cond
   return row ? LogEntry::from_bytes(row->front().get_bytes()) : LogEntry();
 }
 
+// A second upgrade of the network can leave another log on other nodes, even with a higher term.
+Result<> check_same_log(Connection& connection, ledger_log::Index common_index) {
+  constexpr std::string_view kQuery = R"(
+    SELECT 1 FROM books, log_state WHERE has_witnesses <> 0 AND needs_witness_import = 0
+      AND $1 < (SELECT MIN(log_index) FROM log_entries WHERE kind = 0))";
+  ASSIGN_OR_RETURN(const auto is_other_log, connection.find_row(kQuery, {common_index}));
+  if (!is_other_log) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "a node has the log of another upgrade than this database's; name its own "
+                    "replicas with `serve --replica`");
+}
+
 }  // namespace
 
 Result<ledger_log::LogPosition> get_log_position(Connection& connection) {
@@ -150,6 +162,7 @@ Result<> Outbox::append_entry(const LogEntry& entry) {
 }
 
 Result<> Outbox::truncate_after(Index index) {
+  RETURN_IF_ERROR(check_same_log(connection_, index));
   bool has_gap = false;
   ASSIGN_OR_RETURN(auto last, get_log_position(connection_));
   while (last.index > index) {
