@@ -80,6 +80,16 @@ void log_damage(StoreParts store, std::span<const RecordLocation> locations) {
   store.index.set_unlogged_damage(store.log.get_pending_entries());
 }
 
+void log_lost_records(StoreParts store, SegmentId id, std::span<const RecordLocation> locations,
+                      uint64_t segment_size) {
+  if (locations.empty()) return;
+  if (store.log.get_records().size() + locations.size() <= kMaxLoggedRecordCount) {
+    log_damage(store, locations);
+  } else {
+    log_damage(store, std::array{DamageLog::make_segment_entry(id, segment_size)});
+  }
+}
+
 Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& ids,
                                    const RecordFilter& is_suspect) {
   std::vector<RecordLocation> locations;

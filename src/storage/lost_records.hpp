@@ -21,6 +21,10 @@ using RecordFilter = std::function<bool(const RecordLocation&)>;
 // Adds `locations` to the log, and has the index keep the entries that the log cannot write.
 void log_damage(StoreParts store, std::span<const RecordLocation> locations);
 
+// Logs records that are not in their segment's file. Beyond a limit, it logs the segment instead.
+void log_lost_records(StoreParts store, SegmentId id, std::span<const RecordLocation> locations,
+                      uint64_t segment_size);
+
 // Logs and hides those records of the segments `ids` that pass `is_suspect` and have no intact
 // header. Returns their number.
 Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& ids,

@@ -8,15 +8,32 @@
 namespace larkspur::storage {
 namespace {
 
-// Returns the records of the segment's table that the file still has. A scan finds any others,
-// because the index then accounts for less than the file's data.
-Result<std::vector<RecordLocation>> read_live_records(StoreParts store, SegmentId id,
-                                                      uint64_t file_size) {
+// Omits the records that were removed, or are known to be damaged.
+Result<SegmentTable> read_current_table(StoreParts store, SegmentId id) {
   ASSIGN_OR_RETURN(SegmentTable table, store.segments.get_tables().read_table(id));
   std::erase_if(table.records, [&](const RecordLocation& record) {
     return table.removed_offsets.contains(record.offset) ||
            store.log.find_record(id, record.offset);
   });
+  return table;
+}
+
+// A table is deleted before its segment, so one without a segment shows a loss.
+Result<> log_missing_segments(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
+  ASSIGN_OR_RETURN(const auto table_sizes, store.segments.list_files(kTableExtension));
+  for (const auto& [id, table_size] : table_sizes) {
+    if (file_sizes.contains(id)) continue;
+    if (const auto table = read_current_table(store, id))
+      log_lost_records(store, id, table->records, table->segment_size);
+  }
+  return {};
+}
+
+// Returns the records of the segment's table that the file still has. A scan finds any others,
+// because the index then accounts for less than the file's data.
+Result<std::vector<RecordLocation>> read_live_records(StoreParts store, SegmentId id,
+                                                      uint64_t file_size) {
+  ASSIGN_OR_RETURN(SegmentTable table, read_current_table(store, id));
   if (table.segment_size != file_size) {
     if (!table.records.empty() && table.records.back().get_end_offset() > file_size)
       log_damage(store, std::array{DamageLog::make_segment_entry(id, table.segment_size)});
@@ -25,14 +42,18 @@ Result<std::vector<RecordLocation>> read_live_records(StoreParts store, SegmentI
                       std::to_underlying(id), file_size, table.segment_size);
   }
   ASSIGN_OR_RETURN(const Extents extents, store.segments.list_extents(id));
-  std::erase_if(table.records,
-                [&](const RecordLocation& record) { return overlaps_hole(record, extents); });
+  const auto lost_records = std::ranges::partition(
+      table.records, [&](const RecordLocation& record) { return !overlaps_hole(record, extents); });
+  // If a power loss has undone a tombstone, `leave` only asks for that chunk's other copies.
+  log_lost_records(store, id, lost_records, file_size);
+  table.records.erase(lost_records.begin(), lost_records.end());
   return std::move(table.records);
 }
 
 // Fills an empty index from the tables. A segment without one gets the indexed size 0, which tells
 // it from a new segment, whose end may be torn.
 Result<> build_index(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
+  RETURN_IF_ERROR(log_missing_segments(store, file_sizes));
   // In any other order, each insertion would write another page.
   RecordSorter sorter(store.segments.get_directory(),
                       std::bind_front(&ChunkIndex::load_records, &store.index));

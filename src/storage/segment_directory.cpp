@@ -17,9 +17,10 @@ std::string get_segment_name(SegmentId id) {
   return fmt::format("{:016x}{}", std::to_underlying(id), kSegmentExtension);
 }
 
-std::optional<SegmentId> parse_segment_name(const std::filesystem::path& path) {
+std::optional<SegmentId> parse_file_name(const std::filesystem::path& path,
+                                         std::string_view extension) {
   const auto id_bytes = decode_hex(path.stem().string());
-  if (path.extension() != kSegmentExtension || !id_bytes || id_bytes->size() != sizeof(SegmentId)) {
+  if (path.extension() != extension || !id_bytes || id_bytes->size() != sizeof(SegmentId)) {
     return std::nullopt;
   }
   return SegmentId{decode_big_endian<uint64_t>(id_bytes->data())};
@@ -141,10 +142,15 @@ bool SegmentWriter::is_truncated() const {
 }
 
 Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_segments() const {
+  return list_files(kSegmentExtension);
+}
+
+Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_files(
+    std::string_view extension) const {
   std::map<SegmentId, uint64_t> sizes;
   try {
     for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path())) {
-      if (const auto id = parse_segment_name(entry.path())) sizes[*id] = entry.file_size();
+      if (const auto id = parse_file_name(entry.path(), extension)) sizes[*id] = entry.file_size();
     }
   } catch (const std::filesystem::filesystem_error& error) {
     return make_error(ErrorCode::kIoError, "{}", error.what());

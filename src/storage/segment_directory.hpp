@@ -86,6 +86,8 @@ class SegmentDirectory {
 
   // Returns the size of each segment.
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
+  // Returns the size of each file that is named by a segment id and `extension`.
+  Result<std::map<SegmentId, uint64_t>> list_files(std::string_view extension) const;
   Result<Extents> list_extents(SegmentId id) const;
   // Returns a lower and an upper bound of a segment's size without its holes. They differ if blocks
   // exceed kBlockSize, as on ZFS, where an erasure leaves zeros on each side of a hole.

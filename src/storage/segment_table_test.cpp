@@ -106,6 +106,29 @@ TEST_F(SegmentTableTest, ShowsATruncationThatPrecedesARebuild) {
   EXPECT_EQ(store->get_usage().unreadable_segment_count, 1);
 }
 
+TEST_F(SegmentTableTest, NamesTheChunksOfASegmentThatIsLostWithTheIndex) {
+  ASSERT_TRUE(remove_chunk(chunks[1]));
+  store.reset();
+  fs::rename(segment_path, directory.get_path() / "moved");
+  reopen_without_index();
+  EXPECT_THAT(loop.run_task(store->list_corrupt_chunks()).value(),
+              testing::UnorderedElementsAre(chunks[0].address, chunks[2].address));
+  fs::rename(directory.get_path() / "moved", segment_path);
+  reopen_store();
+  expect_exact_content({chunks[0], chunks[2]});
+  EXPECT_THAT(loop.run_task(store->list_corrupt_chunks()).value(), testing::IsEmpty());
+}
+
+TEST_F(SegmentTableTest, NamesTheChunkOfAHoleThatPrecedesARebuild) {
+  ASSERT_TRUE(remove_chunk(chunks[1]));
+  store.reset();
+  punch_record(0);
+  reopen_without_index();
+  expect_exact_content({chunks[2]});
+  EXPECT_THAT(loop.run_task(store->list_corrupt_chunks()).value(),
+              testing::ElementsAre(chunks[0].address));
+}
+
 TEST_F(SegmentTableTest, KeepsTheIntactCopyOfAChunkThatTwoTablesList) {
   const std::string segment = read_file(segment_path, kMiB).value();
   const std::string table = read_file(table_path, kMiB).value();

@@ -6,7 +6,7 @@ namespace larkspur::storage {
 namespace {
 
 std::string get_table_name(SegmentId id) {
-  return fmt::format("{:016x}.table", std::to_underlying(id));
+  return fmt::format("{:016x}{}", std::to_underlying(id), kTableExtension);
 }
 
 Result<> append_bytes(const File& file, std::string_view bytes) {

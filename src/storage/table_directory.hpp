@@ -5,6 +5,8 @@
 
 namespace larkspur::storage {
 
+inline constexpr std::string_view kTableExtension = ".table";
+
 // Blocking, thread-safe access to the tables of the sealed segments. A table only saves the scan of
 // its segment, so any of them may be missing.
 class TableDirectory {
