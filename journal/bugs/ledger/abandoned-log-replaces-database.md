@@ -1,6 +1,6 @@
 # The log of a refused second upgrade can replace the true one
 
-Open at `88c33a4b`. Test: `test_abandoned_log_replaces_no_database`.
+Found at `88c33a4b`, and fixed in `28a64c19`: an upgraded database never undoes the first term of its log. Test: `test_abandoned_log_replaces_no_database`.
 
 1. A network upgrades from 0.3.0 with `serve --replica`, and no replica is a bootstrap node, against the guide's advice.
 2. The ledger's host goes back to before the upgrade, and upgrades again without that option. The fence on the witnesses makes the ledger refuse
@@ -13,4 +13,3 @@ On the real programs, a deposit and four payments disappeared, and 400,000 units
 
 Terms of two logs are not comparable. Each control entry should carry the nonce of its log's first term, and an election should ignore
 replicas with another one. Reading the fence before the first set is created would also keep the second log from existing.
-Until then, delete `ledger_log.sqlite*` on the bootstrap nodes after such a refusal.

@@ -16,7 +16,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_abandoned_log_replaces_no_database(stack, directory):
     programs.PROGRAM_DIRECTORY = Path(os.environ["RELEASE_0_3_BIN"])
     network = start_network(stack, directory, 5)
