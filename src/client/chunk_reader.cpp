@@ -26,7 +26,8 @@ constexpr uint64_t kGigabitReadAheadBytes = 224 * kMiB;
 constexpr size_t kMinEndCount = 40;
 constexpr size_t kMaxUrgentCount = 4;
 constexpr double kMinUrgentDialBudget = 0.5;
-// Ranges are not relayed, so they use the reserve of the dial budget down to this share.
+// Ranges are relayed only in a retry, so they use the reserve of the dial budget down to this
+// share.
 constexpr double kMinRangedDialBudget = 0.1;
 constexpr size_t kMaxSourceCount = 4;
 constexpr size_t kMaxUrgentSourceCount = 6;
@@ -54,6 +55,7 @@ class ChunkReader::Fetch {
         start_time_(context_.loop.get_time()) {}
 
   Task<Result<Payload>> run(Semaphore::Permit lead, bool is_retry) {
+    may_relay_ranges_ = is_retry;
     while (list_candidates().empty()) {
       if (!search_.widen_search()) co_return std::unexpected(search_.describe_failure());
       co_await changed_.wait_for(kSilentLinkHedgeDelay);
@@ -226,7 +228,8 @@ class ChunkReader::Fetch {
     if (slots != nullptr) slot = co_await slots->acquire();
     const TimePoint request_time = context_.loop.get_time();
     auto reply = co_await call_rpc(
-        context_.transport, is_range ? get_destination(*node) : get_relayable_destination(node),
+        context_.transport,
+        is_range && !may_relay_ranges_ ? get_destination(*node) : get_relayable_destination(node),
         request,
         {.priority = Priority::kClient,
          .max_response_payload_size = is_range ? kBlockSize : kMaxChunkSize,
@@ -282,6 +285,7 @@ class ChunkReader::Fetch {
   std::set<size_t> received_indices_;
   std::vector<SourcePtr> suppliers_;  // An entry is null once its flow has failed.
   bool has_busy_holder_ = false;
+  bool may_relay_ranges_ = false;  // The client may lack a path to the only holder.
 };
 
 ChunkReader::ChunkReader(ClientContext context, GroupLocator& locator, TransferWindow& window)

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/fallback_transport.hpp"
 #include "client/prober.hpp"
 #include "client/relaying_transport.hpp"
 #include "client/uploader.hpp"
@@ -15,7 +16,10 @@ struct Client::Components {
       : options(std::move(client_options)),
         delays(network_context.loop),
         peer_transport(network_context),
-        transport(peer_transport.make_context(), statistics),
+        fallback_transport(peer_transport.make_context()),
+        transport(
+            {network_context, network_context.network, fallback_transport, network_context.records},
+            statistics),
         context{{network_context, network_context.network, transport, network_context.records},
                 options,
                 ledger,
@@ -28,6 +32,7 @@ struct Client::Components {
   client::DelayLog delays;
   ClientStatistics statistics;
   PeerTransport peer_transport;
+  client::FallbackTransport fallback_transport;
   client::RelayingTransport transport;
   client::ClientContext context;
   client::QueueProbe queue_probe{context};

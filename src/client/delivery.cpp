@@ -53,8 +53,10 @@ class ChunkSender::Delivery {
     const TimePoint deadline = loop_.get_time() + 2 * kMaxCallDuration;
     while (!view_.is_saved()) {
       const RouteSchedule::Step step = schedule_.choose_step(get_conditions());
-      if (step == RouteSchedule::Step::kFail || loop_.get_time() > deadline)
+      if (step == RouteSchedule::Step::kFail || loop_.get_time() > deadline) {
+        if (!error_.is_answer) error_.message += view_.describe_refusals();
         co_return std::unexpected(error_);
+      }
       if (step == RouteSchedule::Step::kStartCoordinator) {
         start_coordinator_route();
       } else if (step == RouteSchedule::Step::kWait && is_receiver_suspect()) {

@@ -31,6 +31,7 @@ void GroupView::add_attestation(VerifiedAttestation attestation) {
                       fmt::format("node {} is full", attestation.signer->endpoint.to_text())});
   }
   candidate.error.reset();
+  candidate.error_answer.reset();
   if (!candidate.receipt) failed_ids_.erase(attestation.signer->id);
   if (attestation.quote) candidate.quote = std::move(attestation.quote);
   if (attestation.receipt) candidate.receipt = std::move(attestation.receipt);
@@ -40,6 +41,7 @@ void GroupView::add_attestation(VerifiedAttestation attestation) {
 void GroupView::add_error(const NodeId& id, Error error) {
   failed_ids_.insert(id);
   if (const auto entry = candidates_.find(id); entry != candidates_.end()) {
+    if (error.is_answer) entry->second.error_answer = error;
     entry->second.error = std::move(error);
   }
 }
@@ -156,6 +158,17 @@ std::vector<NodeStatement> GroupView::list_receipts() const {
     if (has_receipt(member->id)) receipts.push_back(*candidates_.at(member->id).receipt);
   }
   return receipts;
+}
+
+std::string GroupView::describe_refusals() const {
+  std::string text;
+  std::set<ErrorCode> codes;
+  for (const RecordPtr& member : list_members()) {
+    const std::optional<Error>& error = candidates_.at(member->id).error_answer;
+    if (error && !has_receipt(member->id) && codes.insert(error->code).second)
+      text += "; " + error->message;
+  }
+  return text;
 }
 
 GroupView::Candidate& GroupView::add_candidate(const RecordPtr& record) {

@@ -80,6 +80,8 @@ class GroupView {
   std::vector<NodeStatement> list_quotes(const Agreement& agreement) const;
   // Returns the members' receipts for the paid price.
   std::vector<NodeStatement> list_receipts() const;
+  // Returns "; " and the message for each kind of refusal by the members without a receipt.
+  std::string describe_refusals() const;
   bool is_saved() const { return list_receipts().size() >= parameters_.get_majority(); }
 
  private:
@@ -89,6 +91,7 @@ class GroupView {
     std::optional<VerifiedQuote> refusal;  // It counts only for the price.
     std::optional<NodeStatement> receipt;
     std::optional<Error> error;
+    std::optional<Error> error_answer;  // The last error that the node itself has sent.
     bool is_unconfirmed = false;
   };
 

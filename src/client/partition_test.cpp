@@ -1,4 +1,6 @@
+#include "rpc/chunk_rpc.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
+#include "testing/cluster/delaying_transport.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -62,6 +64,25 @@ TEST_P(BootstrapMinorityTest, NewClientFindsTheHoldersOfEachChunk) {
   }
 }
 
+TEST_P(BootstrapMinorityTest, NewClientCountsTheCopiesInTheMajority) {
+  world.run_for(4min);
+  const auto reader = cluster.start_client(user);
+  for (const UploadedChunk& chunk : earlier_chunks) {
+    const auto payload = world.run_task(reader->client.fetch_chunk(chunk.address));
+    ASSERT_TRUE(payload) << payload.error().message;
+    const auto prober = cluster.start_client(user);
+    const auto challenge = world.run_task(prober->client.prepare_challenge(*payload));
+    const auto probe = world.run_task(prober->client.probe_chunk(chunk.address, challenge));
+    ASSERT_TRUE(probe) << probe.error().message;
+    EXPECT_GE(probe->holders.size(), 5);
+  }
+}
+
+TEST_P(BootstrapMinorityTest, NewClientReadsEachChunkWhileTheLedgerIsDown) {
+  cluster.kill_ledger();
+  for (const UploadedChunk& chunk : earlier_chunks) EXPECT_TRUE(download({chunk}));
+}
+
 TEST_P(BootstrapMinorityTest, OneBootstrapNodeOfTheMajorityReplacesTheLedger) {
   cluster.kill_ledger();
   const auto reader = cluster.start_client(user);
@@ -79,6 +100,57 @@ INSTANTIATE_TEST_SUITE_P(Cases, BootstrapMinorityTest,
                                          PartitionCase{8, 2, 0, 10min},
                                          PartitionCase{30, 10, 0, 10min},
                                          PartitionCase{90, 3, 1, 6min}));
+
+// The client cannot dial one node that all others reach, as behind a router without hairpin NAT.
+class MissingPathTest : public ClusterTest {
+ protected:
+  MissingPathTest() {
+    // No node repairs a copy that a test removes.
+    for (int index = 0; index < 5; ++index)
+      cluster.register_node({}, make_delaying_wrapper(Rpc<wire::FetchChunkRequest>::kMethod, 1h));
+    cluster.start_nodes();
+    world.get_network().set_dial_filter([this](const Host& source, const Host& target) {
+      return &source == &user.host && &target == &cluster.nodes.back().host;
+    });
+    chunks = upload(*cluster.start_client(user), {"file", 3});
+    world.run_for(2min);
+  }
+
+  Chunks chunks;
+};
+
+TEST_F(MissingPathTest, ProbeCountsTheCopyOnThatNode) {
+  const auto client = cluster.start_client(user);
+  const auto probe = world.run_task(client->client.probe_chunk(chunks.at(0).address, std::nullopt));
+  ASSERT_TRUE(probe) << probe.error().message;
+  EXPECT_EQ(probe->holders.size(), 5);
+}
+
+TEST_F(MissingPathTest, ReadGetsTheOnlyCopyFromThatNode) {
+  const ChunkAddress address = chunks.at(0).address;
+  for (size_t index = 0; index < 4; ++index) cluster.nodes[index].get_replicas().erase(address);
+  const auto client = cluster.start_client(user);
+  EXPECT_TRUE(world.run_task(client->client.fetch_chunk(address)));
+  EXPECT_FALSE(cluster.nodes[0].has_chunk(address));
+}
+
+using IsolatedGroupTest = ClusterTest;
+
+TEST_F(IsolatedGroupTest, PaidChunkNamesTheIsolation) {
+  cluster.add_nodes(20);
+  const auto client = cluster.start_client(cluster.add_user({.up_bytes_per_second = 250e3}));
+  auto task = upload_file(client->context.loop, client->client, {"file", 100}, variants);
+  task.start();
+  world.run_for(15s);
+  for (size_t index = 11; index < 20; ++index) cluster.nodes[index].kill_node();
+  world.run_for(70s);
+  for (int step = 0; step < 10; ++step) {
+    world.run_for(2s);
+    const std::optional<Error> reason = client->client.get_delay_reason();
+    ASSERT_TRUE(reason);
+    EXPECT_TRUE(reason->message.contains("isolated")) << reason->message;
+  }
+}
 
 }  // namespace
 }  // namespace larkspur::sim

@@ -32,6 +32,12 @@ struct Prober::Round {
     return probe.holders.empty() && errors.empty() &&
            (has_silent_node || (challenge && is_challenge_fetched));
   }
+  // Returns whether copies may be missing only because the lookup ended in a partition's minority.
+  bool may_lack_other_side(size_t group_size) const {
+    return probe.holders.empty() || nodes.size() < group_size ||
+           (probe.holders.size() < group_size &&
+            std::ranges::any_of(probe.backlogs, &RepairBacklog::may_be_in_minority));
+  }
   Error describe_missing_proof() const {
     return {ErrorCode::kUnavailable,
             fmt::format("no node has proved chunk {} yet", address.to_hex())};
@@ -94,8 +100,6 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
     const size_t holder_count = round.probe.holders.size();
     if (round.errors.empty() || (is_confirmed && holder_count > 0) ||
         holder_count >= context_.get_parameters().group_size) {
-      if (holder_count + round.errors.size() < round.nodes.size())
-        round.probe.backlogs = co_await list_backlogs(round.nodes);
       // Otherwise each lost chunk would extend the retry budgets of the others.
       if (holder_count > 0) context_.delays.record_progress();
       co_return std::move(round.probe);
@@ -137,6 +141,14 @@ Task<Result<>> Prober::run_round(Round& round) {
     (is_member ? round.probe.group : round.probe.standbys).push_back(node->id);
   }
   co_await challenge_nodes(round, round.nodes);
+  if (round.probe.holders.size() + round.errors.size() < round.nodes.size())
+    round.probe.backlogs = co_await list_backlogs(round.nodes);
+  if (!round.has_repeated_lookup &&
+      round.may_lack_other_side(context_.get_parameters().group_size) &&
+      co_await locator_.check_omissions(round.address)) {
+    round = {.address = round.address, .challenge = round.challenge, .has_repeated_lookup = true};
+    co_return co_await run_round(round);
+  }
   if (round.probe.holders.empty()) CO_RETURN_IF_ERROR(co_await challenge_section(round));
   if (context_.options.has_proxy && (!round.errors.empty() || round.has_silent_node) &&
       round.responder && round.probe.holders.size() < context_.get_parameters().group_size) {
@@ -146,11 +158,6 @@ Task<Result<>> Prober::run_round(Round& round) {
 }
 
 Task<Result<>> Prober::challenge_section(Round& round) {
-  // The round's lookup may have ranked only the minority of a partition.
-  if (!round.has_repeated_lookup && co_await locator_.check_omissions(round.address)) {
-    round = {.address = round.address, .challenge = round.challenge, .has_repeated_lookup = true};
-    co_return co_await run_round(round);
-  }
   CO_ASSIGN_OR_RETURN(auto nodes, co_await locator_.find_neighborhood(round.address));
   CO_ASSIGN_OR_RETURN(const auto sources, co_await locator_.find_sources(round.address));
   for (const RecordPtr& source : sources) {

@@ -2,7 +2,9 @@
 #include "core/shared_result.hpp"
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
+#include "rpc/relay_rpc.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
+#include "testing/cluster/delaying_transport.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -258,6 +260,8 @@ TEST_F(ReadTest, AnOutageOfTheClientsLinkHidesNoHolderFromAProbe) {
 }
 
 TEST_F(ReadTest, AChunkWhoseHoldersCannotBeAskedIsNotMissing) {
+  process =
+      cluster.start_client(user, {}, make_delaying_wrapper(Rpc<wire::RelayRequest>::kMethod, 1h));
   world.get_network().set_partition([&](const Host& source, const Host& target) {
     return &source == &user.host &&
            std::ranges::any_of(holders, [&](NodeHost* node) { return &node->host == &target; });

@@ -107,6 +107,7 @@ struct RepairBacklog {
   NodeId node_id;
   uint64_t byte_count = 0;
   std::optional<Duration> estimated_duration;  // Absent while the node's rate is unknown.
+  bool may_be_in_minority = false;
 };
 
 // What a probe needs of a chunk's bytes.

@@ -1,7 +1,9 @@
 #include "core/async.hpp"
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
+#include "rpc/relay_rpc.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
+#include "testing/cluster/delaying_transport.hpp"
 
 namespace larkspur::sim {
 namespace {
@@ -183,7 +185,9 @@ TEST_F(UploadTest, OutsidersSignNothingWhileTheGroupIsHiddenFromTheClient) {
     return &source == &user.host && members.contains(&target);
   });
   // Only a variant with a visible group can be paid and saved.
-  const UploadedChunk chunk = upload(*cluster.start_client(user), {"file"}).at(0);
+  const auto process =
+      cluster.start_client(user, {}, make_delaying_wrapper(Rpc<wire::RelayRequest>::kMethod, 1h));
+  const UploadedChunk chunk = upload(*process, {"file"}).at(0);
   EXPECT_GT(chunk.saved.reference.variant, 0);
   expect_receipts_from_group(chunk);
   EXPECT_EQ(fetch_spent_amount(user), chunk.saved.price);

@@ -195,7 +195,7 @@ Task<Result<std::vector<RecordPtr>>> GroupFinder::find_omitted_nodes(LedgerClien
   std::erase_if(
       listed, [&](const RecordPtr& record) { return !section.contains(record->id.get_prefix()); });
   dht::OmittedNodes omitted =
-      co_await dht::search_omitted_nodes(state_->context, ledger, section, listed);
+      co_await dht::search_omitted_nodes(state_->context, ledger, section, listed, sample_cached());
   std::erase_if(omitted.records, [&](const RecordPtr& record) {
     return state_->revocations.is_revoked(record->id);
   });

@@ -48,6 +48,7 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
       probes_.spawn(probe_node(record));
   }
   size_t live_count = 0;
+  size_t silent_count = 0;
   for (const RecordPtr& record : sample) {
     const ProbeState& state = states_[record->id];
     while (state.is_running) co_await probe_ended_.wait();
@@ -55,10 +56,12 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
     if (state.is_active && (!failure_time || context_.loop.get_time() - *failure_time <
                                                  request.grace_period_s() * 1s)) {
       ++live_count;
+      if (failure_time) ++silent_count;
       if (request.includes_records()) response.add_records(record->encoded);
     }
   }
   response.set_node_count(live_count * candidate_count / sample.size());
+  response.set_silent_node_count(silent_count * candidate_count / sample.size());
   co_return response;
 }
 

@@ -125,6 +125,7 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
     is_inconclusive =
         !result && is_caused_by_load(result.error()) && view_.health.is_near_overload();
     if (result) break;
+    view_.record_failed_dial(*record, result.error());
     // A dial that started before the report of the peer's return does not refute that report.
     if (!was_returning && view_.evicted_peers.is_returning(record->id, view_.get_time())) continue;
     // A joiner would otherwise complete its view without a node that is renewing its reservations.

@@ -164,6 +164,8 @@ Task<Result<size_t>> Discovery::admit_siblings() {
       return !view_.table.is_sibling(*record) || std::ranges::count(listed, record) > 0;
     });
     std::ranges::copy(listing.records, std::back_inserter(listed));
+    // The view is complete only after their dials, so a false list needs no second report here.
+    for (const RecordPtr& record : listing.records) view_.report_sibling(record);
     std::ranges::move(nominate_candidates(std::move(listing.records), Admission::Source::kListing),
                       std::back_inserter(candidates));
     if (!candidates.empty()) update_depth(candidates);
@@ -226,6 +228,8 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
   if (!listing) co_return;
   std::ranges::sort(listing->records, {}, &NodeRecord::id);
   monitor_.resend_missed_reports(peer, listing->records);
+  for (const RecordPtr& record : listing->records)
+    view_.report_sibling(record, peer->id.get_prefix());
   const bool is_overloaded = view_.suspects_overload(peer->id.get_prefix());
   // An omission is news if another peer makes it, or this one has listed the member since.
   const uint64_t key_offset =

@@ -21,7 +21,16 @@ class EvictedPeers {
   // this node has verified before, and happens at most once in kMaxFailureDetectionTime.
   bool record_return(const RecordPtr& record, TimePoint now);
   void cancel_return(const NodeId& id);
+  // Records that a sibling has signed `record`, which has no positions.
+  void record_withdrawal(const RecordPtr& record, TimePoint now);
+  // Returns whether the peer was evicted with an older record than `record`.
+  bool is_superseded_by(const NodeRecord& record) const;
+  // Returns whether a withdrawal is newer than `record`.
+  bool is_withdrawn(const NodeRecord& record) const;
+  // Returns the withdrawals after `time`, in id order. They are kept for kMaxGracePeriod.
+  std::vector<RecordPtr> list_withdrawals_since(TimePoint time) const;
 
+  bool contains(const NodeId& id) const { return evictions_.contains(id); }
   // Returns whether the peer is evicted, and no other node has reported that it has reached it.
   bool is_absent(const NodeId& id) const {
     return evictions_.contains(id) && !returns_.contains(id);
@@ -35,6 +44,11 @@ class EvictedPeers {
   struct Eviction {
     IpAddress address;
     TimePoint time;
+    uint64_t sequence;
+  };
+  struct Withdrawal {
+    RecordPtr record;
+    TimePoint time;
   };
   struct Return {
     RecordPtr record;  // Null once it is cancelled.
@@ -43,6 +57,7 @@ class EvictedPeers {
 
   std::map<NodeId, Eviction> evictions_;
   std::map<NodeId, Return> returns_;
+  std::map<NodeId, Withdrawal> withdrawals_;
 };
 
 }  // namespace larkspur::membership

@@ -14,6 +14,13 @@ constexpr double kBurstCount = 8;
 constexpr int kConfirmationCount = 2;
 // Refuted reports count too, so this bounds the dials that two colluders can cause in a minute.
 constexpr int kMaxReportCountPerReporter = 32;
+// The subjects may be stopping too, so a shutdown is also sent to this many other siblings.
+constexpr size_t kShutdownReceiverCount = 4;
+
+Task<Result<>> wait_for_tasks(TaskScope& scope) {
+  co_await scope.wait_for_all();
+  co_return {};
+}
 
 }  // namespace
 
@@ -34,6 +41,23 @@ void Gossip::spread_record(RecordPtr record) {
     view_.health.record_starvation();
   unsent_records_[id_prefix] = std::move(record);
   woken_.notify_all();
+}
+
+Task<> Gossip::announce_shutdown() {
+  if (!view_.get_own_record()->has_positions()) co_return;
+  view_.own.sign_final_record();
+  wire::GossipRequest request;
+  request.add_records(view_.get_own_record()->encoded);
+  std::vector<RecordPtr> receivers = list_receivers();
+  for (RecordPtr& sibling : view_.table.get_index().sample_dialable(
+           view_.context.random, kShutdownReceiverCount, view_.table.get_sibling_range())) {
+    if (std::ranges::count(receivers, sibling) == 0) receivers.push_back(std::move(sibling));
+  }
+  EventLoop& loop = view_.context.loop;
+  TaskScope requests(loop);
+  for (RecordPtr& receiver : receivers)
+    requests.spawn(send_request(std::move(receiver), request.SerializeAsString()));
+  std::ignore = co_await run_with_timeout(loop, 2 * kRedialDelay, wait_for_tasks(requests));
 }
 
 void Gossip::report_failure(const NodeRecord& subject) {
@@ -97,6 +121,7 @@ void Gossip::handle_admission(const NodeRecord& peer) {
 }
 
 void Gossip::resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects) {
+  resend_withdrawals(receiver, subjects);
   wire::GossipRequest request;
   for (const Report& report : reports_) {
     if (report.accuses(report.subject_id_prefix, view_.get_time()) &&
@@ -108,6 +133,21 @@ void Gossip::resend_reports(const RecordPtr& receiver, const std::set<uint64_t>*
     }
     const int count = request.failure_reports_size();
     if (count == kMaxBatchSize || (count > 0 && &report == &reports_.back()))
+      scope_.spawn(send_request(receiver, std::exchange(request, {}).SerializeAsString()));
+  }
+}
+
+void Gossip::resend_withdrawals(const RecordPtr& receiver, const std::set<uint64_t>* subjects) {
+  const std::vector<RecordPtr> records =
+      view_.evicted_peers.list_withdrawals_since(view_.get_time() - kMaxFailureDetectionTime);
+  // The flood misses a node only if several of its monitors have stopped too.
+  if (records.size() < kShutdownReceiverCount) return;
+  wire::GossipRequest request;
+  for (const RecordPtr& record : records) {
+    if (subjects == nullptr || subjects->contains(record->id.get_prefix()))
+      request.add_records(record->encoded);
+    const int count = request.records_size();
+    if (count == kMaxBatchSize || (count > 0 && &record == &records.back()))
       scope_.spawn(send_request(receiver, std::exchange(request, {}).SerializeAsString()));
   }
 }
@@ -127,8 +167,13 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
     // An honest sender has verified them all, so the first invalid one ends the signature checks.
     CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
     if (sibling) {
-      admission_.nominate_reached_node(std::move(record));
+      admission_.nominate_reached_node(record);
+      // Honest nodes pass on the return of an evicted peer unverified, so that is no second report.
+      if (admission_.find_candidate(record->id.get_prefix()) &&
+          !view_.evicted_peers.contains(record->id))
+        view_.report_sibling(record, sibling->id.get_prefix());
     } else {
+      if (record->key == incoming.peer_key) view_.report_sibling(record);
       admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
     }
   }

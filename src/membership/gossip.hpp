@@ -18,6 +18,8 @@ class Gossip {
   std::function<void(uint64_t id_prefix)> on_report;
 
   void spread_record(RecordPtr record);
+  // See Router::announce_shutdown.
+  Task<> announce_shutdown();
   void report_failure(const NodeRecord& subject);
   // Counts the recent reports about records of the node with at least `min_subject_sequence`.
   int64_t count_reports(uint64_t id_prefix, uint64_t min_subject_sequence) const;
@@ -31,8 +33,8 @@ class Gossip {
   void refute_reports(uint64_t id_prefix);
   // Refutes the reports about `peer`, and those that its return discredits.
   void handle_admission(const NodeRecord& peer);
-  // Sends the recent reports to a node that may have had no working monitor or route meanwhile.
-  // With `subjects`, it sends only those about the nodes with these id prefixes.
+  // Sends the recent reports and withdrawals to a node that may have had no working monitor or
+  // route meanwhile. With `subjects`, it sends only those about the nodes with these id prefixes.
   void resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects = nullptr);
 
  private:
@@ -60,6 +62,7 @@ class Gossip {
   // Returns whether `report` is new, and within the limits for its subject and its reporter.
   bool is_needed(const Report& report);
   void add_report(const Report& report, wire::Signed envelope);
+  void resend_withdrawals(const RecordPtr& receiver, const std::set<uint64_t>* subjects);
   void remove_expired_reports();
   Task<> send_news();
   Task<> send_request(RecordPtr receiver, std::string body);

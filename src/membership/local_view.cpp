@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "rpc/error_class.hpp"
+
 namespace larkspur::membership {
 
 LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endpoint endpoint)
@@ -52,6 +54,37 @@ std::vector<RecordPtr> LocalView::rank_members(const dht::Query& request) const 
   return query.rank_candidates(nearest);
 }
 
+bool LocalView::may_be_outranked(Position target) const {
+  std::vector<RecordPtr> nodes = pending_siblings_.list_siblings(get_time());
+  std::erase_if(nodes, [&](const RecordPtr& node) {
+    return find_peer(node->id) || !needs_dial(*node) ||
+           evicted_peers.is_returning(node->id, get_time());
+  });
+  // Under overload gossip is late, so a sibling may have activated its positions unnoticed.
+  const bool may_lack_news = health.is_overloaded() || health.is_overload_shared();
+  if (nodes.empty() && !may_lack_news) return false;
+  const NetworkParameters& parameters = context.get_parameters();
+  const auto ranks_within = [&](size_t count, PositionSet set) {
+    const dht::Query query =
+        dht::Query{target, count, set, parameters.failure_domain}.with_sanctions(
+            revocations.get_sanctions(), parameters);
+    std::vector<RecordPtr> candidates = rank_members(query);
+    std::ranges::copy(nodes, std::back_inserter(candidates));
+    return std::ranges::count(query.rank_candidates(candidates), get_own_record()) > 0;
+  };
+  if (!ranks_within(parameters.group_size, PositionSet::kActive)) return true;
+  // A majority of each group keeps signing, or a mass join would stall uploads for hours.
+  return may_lack_news && !ranks_within(parameters.get_majority(), PositionSet::kActive) &&
+         !ranks_within(parameters.group_size, PositionSet::kActiveAndSyncing);
+}
+
+std::vector<NodeId> LocalView::list_withdrawn() const {
+  std::vector<NodeId> ids;
+  std::ranges::transform(evicted_peers.list_withdrawals_since(get_time() - kMaxGracePeriod),
+                         std::back_inserter(ids), &NodeRecord::id);
+  return ids;
+}
+
 uint64_t LocalView::compute_digest(AddressRange range) const {
   uint64_t sum = is_member_of(range) ? dht::compute_fingerprint(*get_own_record()) : 0;
   for (const RecordPtr& peer : table.get_index().get_records(range)) {
@@ -94,11 +127,31 @@ bool LocalView::needs_dial(const NodeRecord& record) const {
          table.has_room_for(record) && !revocations.is_revoked(record.id);
 }
 
+void LocalView::report_sibling(const RecordPtr& record, std::optional<uint64_t> reporter) {
+  if (find_peer(record->id) || !table.is_sibling(*record) || !needs_dial(*record) ||
+      evicted_peers.is_withdrawn(*record))
+    return;
+  const bool is_admission_slow = health.is_near_overload();
+  const Duration lifetime = is_admission_slow ? kMaxGracePeriod : kMaxFailureDetectionTime;
+  // Otherwise the news of an activation would end at each node that has yet to admit the sibling.
+  if (pending_siblings_.add_report(record, reporter, get_time(), lifetime) && is_admission_slow)
+    on_news(record);
+}
+
+void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {
+  // A full accept queue drops a dial, as a firewall does.
+  const bool may_be_late = is_caused_by_load(error) ||
+                           classify_error(error) == ErrorClass::kLocal ||
+                           (error.code == ErrorCode::kTimeout && health.is_overload_shared());
+  if (!may_be_late) pending_siblings_.remove_sibling(record);
+}
+
 void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
   const RecordPtr& record = peer.get_record();
   if (!needs_dial(*record)) return;
   const bool is_new = !find_peer(record->id);
   table_.insert_peer(peer);
+  pending_siblings_.remove_sibling(*record);
   admissions_.insert_key(record->id.get_prefix());
   evicted_keys.erase_key(record->key.get_prefix());
   if (evicted_peers.record_admission(record->id)) on_readmission(record);
@@ -114,6 +167,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
 
 void LocalView::apply_record(const RecordPtr& record) {
   undialable_peers.apply_record(record);
+  if (!record->has_positions() && table.is_sibling(*record)) apply_withdrawal(record);
   const RecordPtr known = find_peer(record->id);
   if (!known || known->sequence >= record->sequence) return;
   if (!table.has_room_for(*record)) {
@@ -126,6 +180,18 @@ void LocalView::apply_record(const RecordPtr& record) {
   }
   report_table_change();
   if (table.is_sibling(*record)) on_news(record);
+}
+
+// A withdrawal can arrive after the probe that has found the node stopped.
+void LocalView::apply_withdrawal(const RecordPtr& record) {
+  pending_siblings_.remove_sibling(*record);
+  const RecordPtr known = find_peer(record->id);
+  if (known ? known->sequence >= record->sequence : !evicted_peers.is_superseded_by(*record))
+    return;
+  evicted_peers.record_withdrawal(record, get_time());
+  if (known) return;
+  changes.report_table_change();
+  on_news(record);
 }
 
 void LocalView::evict_peer(RecordPtr record, EvictionReason reason, std::string_view detail) {

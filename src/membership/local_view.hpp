@@ -11,6 +11,7 @@
 #include "membership/eviction_reason.hpp"
 #include "membership/local_health.hpp"
 #include "membership/own_record.hpp"
+#include "membership/pending_siblings.hpp"
 #include "membership/undialable_peers.hpp"
 
 namespace larkspur::membership {
@@ -49,6 +50,9 @@ class LocalView {
   uint64_t compute_digest(AddressRange range) const;
   // See Membership::rank_nearest.
   std::vector<RecordPtr> rank_members(const dht::Query& request) const;
+  // See Membership for both.
+  bool may_be_outranked(Position target) const;
+  std::vector<NodeId> list_withdrawn() const;
   double estimate_node_count() const;
   // Returns the record, or an error unless it is valid, belongs to `key` and is not revoked.
   Result<RecordPtr> identify_node(std::string_view encoded, const PublicKey& key) const;
@@ -60,6 +64,10 @@ class LocalView {
   void set_table_depth(int depth);
   // Returns whether the table has a use for `record`, and only a dial can admit it.
   bool needs_dial(const NodeRecord& record) const;
+  // Calls PendingSiblings::add_report if the table lacks the sibling.
+  void report_sibling(const RecordPtr& record, std::optional<uint64_t> reporter = {});
+  // Ends the rank of a pending sibling, unless lateness can explain `error`.
+  void record_failed_dial(const NodeRecord& record, const Error& error);
   void admit_peer(const dht::VerifiedPeer& peer);
   bool was_admitted_recently(uint64_t id_prefix) const { return admissions_.contains(id_prefix); }
   // Returns whether overload at either end can explain a late answer of the peer.
@@ -96,11 +104,13 @@ class LocalView {
  private:
   bool is_member_of(AddressRange range) const;
   Result<RecordPtr> reject_if_revoked(Result<RecordPtr> record) const;
+  void apply_withdrawal(const RecordPtr& record);
   void report_table_change();
 
   dht::PeerTable table_;
   uint64_t table_version_ = 0;
   dht::ExpiringSet admissions_;
+  PendingSiblings pending_siblings_;
 };
 
 }  // namespace larkspur::membership

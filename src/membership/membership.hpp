@@ -42,6 +42,10 @@ class Membership {
   // Ranks the table with rank_nodes, and the own record if `target` is in get_known_range().
   virtual std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                               PositionSet set) const = 0;
+  // Returns whether siblings that the table lacks, but that have called this node or that its peers
+  // list, would take its rank in the group of `target`. Under overload, up to two syncing ones
+  // count too.
+  virtual bool may_be_outranked(Position target) const = 0;
   // Looks up `target` in the network, as GroupFinder::find_nearest does. The result includes this
   // node if it ranks. It works in every state.
   virtual Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
@@ -63,6 +67,9 @@ class Membership {
   virtual std::vector<RecordPtr> list_undialable_callers() const = 0;
   // Returns the nodes that a suspension has removed from all groups, which can include this one.
   virtual std::vector<NodeId> list_suspended() const = 0;
+  // Returns the former siblings that have recently signed a record without positions, as at a
+  // shutdown, in id order.
+  virtual std::vector<NodeId> list_withdrawn() const = 0;
 
   // Reports that a call to a peer got no answer. Routing confirms that before it evicts the peer.
   virtual void report_failure(const NodeId& id) = 0;

@@ -34,6 +34,12 @@ void OwnRecord::set_positions(NodeState state, const Bands& bands) {
   replace_record(announcement);
 }
 
+void OwnRecord::sign_final_record() {
+  on_change = [] {};
+  set_positions(NodeState::kUnreachable, {});
+  is_final_ = true;
+}
+
 void OwnRecord::exceed_sequence(uint64_t sequence) {
   NodeAnnouncement announcement = *record_;
   announcement.sequence = std::max(announcement.sequence, sequence);
@@ -55,7 +61,7 @@ Result<RecordPtr> OwnRecord::sign_announcement(NodeAnnouncement announcement) co
 }
 
 void OwnRecord::replace_record(const NodeAnnouncement& announcement) {
-  if (announcement == static_cast<const NodeAnnouncement&>(*record_)) return;
+  if (is_final_ || announcement == static_cast<const NodeAnnouncement&>(*record_)) return;
   // Its addresses come from peers, so an invalid one is not a bug of this program.
   auto record = sign_announcement(announcement);
   if (!record) return spdlog::error("keeping the previous record: {}", record.error().message);

@@ -23,6 +23,8 @@ class OwnRecord {
   // Both sign a new record unless nothing changes.
   void set_route(Endpoint endpoint, RelayRoute route);
   void set_positions(NodeState state, const Bands& bands);
+  // Signs a record without positions, and no other one afterwards. It does not call on_change.
+  void sign_final_record();
 
   // Signs a new record unless the current sequence is at least `sequence`.
   void exceed_sequence(uint64_t sequence);
@@ -36,6 +38,7 @@ class OwnRecord {
   NetworkContext context_;
   NodeIdentity identity_;
   RecordPtr record_;
+  bool is_final_ = false;
 };
 
 }  // namespace larkspur::membership

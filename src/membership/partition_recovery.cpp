@@ -13,12 +13,13 @@ constexpr double kVisitingNodeCount = 50;
 }  // namespace
 
 PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& seeds,
-                                     Discovery& discovery)
+                                     Discovery& discovery, RpcServer& server)
     : view_(view),
       pinger_(pinger),
       seeds_(seeds),
       discovery_(discovery),
       scope_(view.context.loop) {
+  server.add_method(this, &PartitionRecovery::list_lost_peers);
   scope_.spawn(retry_evicted_peers());
   scope_.spawn(visit_bootstrap_nodes());
 }
@@ -29,6 +30,17 @@ void PartitionRecovery::record_eviction(RecordPtr record) {
   std::erase_if(evicted_peers_, [&](const RecordPtr& peer) { return peer->id == record->id; });
   if (evicted_peers_.size() == kMaxEvictedPeerCount) evicted_peers_.erase(evicted_peers_.begin());
   if (!view_.revocations.is_revoked(record->id)) evicted_peers_.push_back(std::move(record));
+}
+
+Task<Result<wire::ListLostPeersResponse>> PartitionRecovery::list_lost_peers(
+    const wire::ListLostPeersRequest& /*request*/, IncomingRequest& /*incoming*/) {
+  std::vector<RecordPtr> peers = evicted_peers_;
+  std::erase_if(peers, [&](const RecordPtr& peer) { return view_.find_peer(peer->id) != nullptr; });
+  std::ranges::shuffle(peers, view_.context.random);
+  peers.resize(std::min(peers.size(), kMaxLostPeerCount));
+  wire::ListLostPeersResponse response;
+  for (const RecordPtr& peer : peers) response.add_records(peer->encoded);
+  co_return response;
 }
 
 Task<> PartitionRecovery::retry_evicted_peers() {

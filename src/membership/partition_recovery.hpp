@@ -11,12 +11,15 @@ class PartitionRecovery {
  public:
   static constexpr size_t kMaxEvictedPeerCount = 256;
 
-  PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& seeds, Discovery& discovery);
+  PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& seeds, Discovery& discovery,
+                    RpcServer& server);
 
   void record_eviction(RecordPtr record);
   const std::vector<RecordPtr>& get_evicted_peers() const { return evicted_peers_; }
 
  private:
+  Task<Result<wire::ListLostPeersResponse>> list_lost_peers(
+      const wire::ListLostPeersRequest& request, IncomingRequest& incoming);
   Task<> retry_evicted_peers();
   Task<> retry_peer(RecordPtr record);
   Task<> visit_bootstrap_nodes();

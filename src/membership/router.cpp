@@ -40,7 +40,7 @@ struct Router::Components {
         discovery(view, admission, monitor, lookups, seeds),
         sources(view, pinger, server),
         lookup_service(view, seeds, sources, server),
-        recovery(view, pinger, seeds, discovery),
+        recovery(view, pinger, seeds, discovery, server),
         relay_links(view, discovery, seeds),
         relay_service(view, self_check, server),
         delivery_service(view, transport, server),
@@ -121,6 +121,7 @@ void Router::Components::connect_table() {
   };
   pinger.on_candidate = [this](RecordPtr record) {
     if (view.table.get_peer_count() == 0) seeds.add_caller(record);
+    view.report_sibling(record);
     admission.nominate_candidate(std::move(record), Admission::Source::kSelf);
   };
   pinger.on_message = [this](const RecordPtr& peer, const wire::NodeCondition& condition) {
@@ -313,6 +314,10 @@ std::vector<RecordPtr> Router::rank_nearest(Position target, size_t count, Posit
       {target, count, set, get_context().get_parameters().failure_domain});
 }
 
+bool Router::may_be_outranked(Position target) const {
+  return components_->view.may_be_outranked(target);
+}
+
 Task<Result<std::vector<RecordPtr>>> Router::find_nearest(Position target, size_t count,
                                                           PositionSet set) {
   check_invariant(count >= 1 && count <= kMaxLookupCount, "count is 1 to kMaxLookupCount");
@@ -365,6 +370,10 @@ std::vector<NodeId> Router::list_suspended() const {
   return components_->view.revocations.get_sanctions().list_suspended(
       get_context().get_parameters().section_depth);
 }
+
+std::vector<NodeId> Router::list_withdrawn() const { return components_->view.list_withdrawn(); }
+
+Task<> Router::announce_shutdown() { return components_->gossip.announce_shutdown(); }
 
 void Router::report_failure(const NodeId& id) {
   components_->monitor.raise_suspicion(id.get_prefix());

@@ -55,6 +55,7 @@ class Router final : public Membership {
   AddressRange get_known_range() const override;
   std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                       PositionSet set) const override;
+  bool may_be_outranked(Position target) const override;
   Task<Result<std::vector<RecordPtr>>> find_nearest(Position target, size_t count,
                                                     PositionSet set) override;
   Task<Result<std::vector<RecordPtr>>> find_section(Position target) override;
@@ -64,6 +65,7 @@ class Router final : public Membership {
   std::vector<RecordPtr> list_peers() const override;
   std::vector<RecordPtr> list_undialable_callers() const override;
   std::vector<NodeId> list_suspended() const override;
+  std::vector<NodeId> list_withdrawn() const override;
   void report_failure(const NodeId& id) override;
   void report_caller(const PublicKey& key) override;
   void add_change_listener(std::function<void()> listener) override;
@@ -71,6 +73,9 @@ class Router final : public Membership {
   // Replaces RouterOptions::advertised_endpoint, as after a port mapping, and repeats the
   // self-check if that changes the endpoint.
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
+  // Withdraws all positions for the rest of this process, and tells the section. It takes at most
+  // a second.
+  Task<> announce_shutdown();
   // Repeats the self-check now.
   void recheck_reachability();
   // Offers a record as a candidate, as a third party's listing does. Tests inject hearsay with it.

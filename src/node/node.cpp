@@ -85,6 +85,8 @@ AddressRange Node::get_sibling_range() const { return components_->router.get_si
 
 void Node::recheck_reachability() { components_->router.recheck_reachability(); }
 
+Task<> Node::announce_shutdown() { return components_->router.announce_shutdown(); }
+
 void Node::start_leaving() { components_->replicator.start_leaving(); }
 
 void Node::cancel_leaving() { components_->replicator.cancel_leaving(); }

@@ -40,6 +40,7 @@ class Node {
   AddressRange get_sibling_range() const;
   void set_advertised_endpoint(std::optional<Endpoint> endpoint);
   void recheck_reachability();
+  Task<> announce_shutdown();
 
   // These forward to the Replicator.
   void start_leaving();

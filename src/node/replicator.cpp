@@ -33,10 +33,10 @@ struct Replicator::Components {
                .on_health_change = [this] { bands.request_update(); },
                .on_stored = [this](const ChunkEntry& entry) { section.add_stored_chunk(entry); }}),
         saved_slots(context, store, state_store, options.max_unsaved_chunk_count),
-        bands(context, state, store, section, reconciler, options.position_count),
+        bands(context, state, store, section, gate.get_state(), reconciler, options.position_count),
         verifier(context, access, sources, server),
         scrubber(context, store, access, state_store),
-        service(context, store, access, section, reconciler, bands, hinted_handoff, server) {
+        service(context, store, access, section, reconciler, gate, hinted_handoff, server) {
     server.add_method(this, &Components::handle_get_repair_status);
     membership.add_change_listener([this] { update_departure(); });
   }
@@ -83,6 +83,7 @@ struct Replicator::Components {
     response.set_has_member_space(space.has_member_space());
     const StoreUsage usage = store.get_usage();
     response.set_loss_count(usage.unlisted_chunk_count + usage.recovery_count);
+    response.set_may_be_in_minority(!gate.get_state().check_majority());
     response.set_is_handing_off(!handoff.is_complete());
     co_return response;
   }
@@ -96,8 +97,9 @@ struct Replicator::Components {
   SourceTracker sources{context};
   SavedSlots saved_slots;
   SectionTracker section{context, store, state, saved_slots};
+  AttestationGate gate{context, state, section};
   Fetcher fetcher{context, store, pool, access, sources, section};
-  Reconciler reconciler{context, store, section, sources, fetcher};
+  Reconciler reconciler{context, store, section, gate, sources, fetcher};
   BandController bands;
   OfferSender sender{context, access, sources};
   HintedHandoff hinted_handoff{context, sender};
@@ -131,6 +133,12 @@ Result<Placement> Replicator::check_attestation(const ChunkAddress& address,
       placement.members.end()) {
     return make_error(ErrorCode::kWrongGroup, "the node is not in the group of address {}",
                       address.to_hex());
+  }
+  if (components_->context.membership.may_be_outranked(address.get_prefix())) {
+    return make_error(
+        ErrorCode::kWrongGroup,
+        "joining or returning nodes may have replaced the node in the group of address {}",
+        address.to_hex());
   }
   if (!is_refusal && !components_->bands.has_caught_up(address.get_prefix())) {
     return make_error(ErrorCode::kSyncing, "the node has not caught up at address {}",

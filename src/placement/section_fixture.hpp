@@ -32,7 +32,7 @@ struct TestSection {
   const ViewPtr& update_view(Duration elapsed_time = 1s) {
     time += elapsed_time;
     history.update_view(time, records.front(), {records.begin() + 1, records.end()},
-                        get_section(*records.front()), parameters);
+                        get_section(*records.front()), parameters, {}, withdrawn_ids);
     return history.get_view();
   }
 
@@ -56,6 +56,7 @@ struct TestSection {
   SeededRandom random{1};
   NetworkParameters parameters{.slot_count = kMaxSlotCount};
   std::vector<RecordPtr> records;
+  std::vector<NodeId> withdrawn_ids;
   SectionHistory history;
   TimePoint time;
 };

@@ -27,7 +27,8 @@ SectionNode make_absent_node(TimePoint now, const RememberedNode& remembered) {
           .failure_domain = remembered.failure_domain,
           .bands = {.section_depth = remembered.section_depth},
           .held_mask = remembered.held_mask,
-          .change_time = was_present ? now : now - remembered.absence_duration};
+          .change_time = was_present ? now : now - remembered.absence_duration,
+          .is_lost = was_present};
 }
 
 }  // namespace
@@ -45,7 +46,8 @@ std::vector<RememberedNode> SectionHistory::list_remembered_nodes(TimePoint now)
 void SectionHistory::update_view(TimePoint now, const RecordPtr& own_record,
                                  std::vector<RecordPtr> peers, AddressRange known_range,
                                  const NetworkParameters& parameters,
-                                 std::span<const NodeId> suspended_ids) {
+                                 std::span<const NodeId> suspended_ids,
+                                 std::span<const NodeId> withdrawn_ids) {
   SectionView view{.parameters = parameters,
                    .known_range = known_range,
                    .own_id_prefix = own_record->id.get_prefix()};
@@ -79,12 +81,17 @@ void SectionHistory::update_view(TimePoint now, const RecordPtr& own_record,
     if (node.held_mask == 0 || !known_range.contains(node.id_prefix) ||
         view.find_node(node.id_prefix) != nullptr)
       continue;
-    if (!is_before(now, (node.record ? now : node.change_time) + kMaxAbsence)) continue;
+    const TimePoint change_time = node.record ? now : node.change_time;
+    if (!is_before(now, change_time + kMaxAbsence)) continue;
+    const bool is_lost =
+        is_before(now, change_time + kIsolationTimeout) && (node.record || node.is_lost) &&
+        !std::ranges::binary_search(withdrawn_ids, node.id_prefix, {}, &NodeId::get_prefix);
     absent_nodes.push_back({.id_prefix = node.id_prefix,
                             .failure_domain = node.failure_domain,
                             .bands = {node.held_mask, 0, 0, node.bands.section_depth},
                             .held_mask = node.held_mask,
-                            .change_time = node.record ? now : node.change_time});
+                            .change_time = change_time,
+                            .is_lost = is_lost});
   }
   view.nodes.insert(view.nodes.end(), absent_nodes.begin(), absent_nodes.end());
   std::ranges::sort(view.nodes, {}, &SectionNode::id_prefix);
@@ -136,10 +143,9 @@ void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
       (own.bands.syncing_mask & ~own.held_mask) != 0 || is_before(now, joiner_deadline_);
   view.has_restarted =
       own.change_time != TimePoint() && is_before(now, own.change_time + kReturnTimeout);
-  size_t present_count = 0;  // All four count only nodes that have held chunks.
+  size_t present_count = 0;  // All three count only nodes that have held chunks.
   size_t returning_count = 0;
   size_t awaited_count = 0;
-  size_t missing_count = 0;
   for (SectionNode& node : view.nodes) {
     if (node.record) {
       node.presence = classify_present_node(now, node, is_joining);
@@ -150,9 +156,7 @@ void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
     const bool is_recent = is_before(now, node.change_time + view.parameters.standby_refill_delay);
     node.presence = is_recent ? kRecentlyAbsent : kAbsent;
     if (is_before(now, node.change_time + kReturnTimeout)) ++awaited_count;
-    if (is_before(now, node.change_time + kIsolationTimeout)) ++missing_count;
   }
-  view.is_isolated = is_mass_absence(present_count, present_count + missing_count);
 
   const size_t limit_percent =
       is_before(now, return_deadline_) ? kRestartPercent : kMassAbsencePercent;

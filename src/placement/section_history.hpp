@@ -41,10 +41,11 @@ class SectionHistory {
   std::vector<RememberedNode> list_remembered_nodes(TimePoint now) const;
 
   const ViewPtr& get_view() const { return view_; }
-  // `peers` may include nodes outside `known_range`.
+  // `peers` may include nodes outside `known_range`. `withdrawn_ids` is in ascending order.
   void update_view(TimePoint now, const RecordPtr& own_record, std::vector<RecordPtr> peers,
                    AddressRange known_range, const NetworkParameters& parameters,
-                   std::span<const NodeId> suspended_ids = {});
+                   std::span<const NodeId> suspended_ids = {},
+                   std::span<const NodeId> withdrawn_ids = {});
   // Returns when the view changes even if the table does not.
   TimePoint get_expiry_time() const { return expiry_time_; }
 

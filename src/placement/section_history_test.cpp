@@ -19,6 +19,11 @@ class SectionHistoryTest : public testing::Test {
                               &SectionNode::presence);
   }
 
+  size_t count_lost_nodes(Duration elapsed_time) {
+    return std::ranges::count(section.update_view(elapsed_time)->nodes, true,
+                              &SectionNode::is_lost);
+  }
+
   TestSection section{100};
 };
 
@@ -34,8 +39,18 @@ TEST_F(SectionHistoryTest, HalfOfTheNodesAreAwaitedAndIsolateForBoundedTimes) {
   section.records.resize(50);
   EXPECT_EQ(count_nodes(Presence::kAwaited), 50);
   EXPECT_EQ(count_nodes(Presence::kAwaited, kReturnTimeout), 0);
-  EXPECT_TRUE(section.history.get_view()->is_isolated);
-  EXPECT_FALSE(section.update_view(kIsolationTimeout - kReturnTimeout)->is_isolated);
+  EXPECT_EQ(count_lost_nodes(0s), 50);
+  EXPECT_EQ(count_lost_nodes(kIsolationTimeout - kReturnTimeout), 0);
+}
+
+TEST_F(SectionHistoryTest, ANodeThatSignsItsWithdrawalIsNotLostEvenIfThatArrivesLate) {
+  const NodeId early_id = section.records[99]->id;
+  const NodeId late_id = section.records[98]->id;
+  section.records.resize(97);
+  section.withdrawn_ids = {early_id};
+  EXPECT_EQ(count_lost_nodes(1s), 2);
+  section.withdrawn_ids = {late_id};
+  EXPECT_EQ(count_lost_nodes(1s), 1);
 }
 
 TEST_F(SectionHistoryTest, FewerNodesAreAwaitedOnlyWhileSomeReturn) {

@@ -36,6 +36,8 @@ struct SectionNode {
   RecordPtr record;  // Null unless the node is in the table.
   // It takes no rank, but holds the chunks that it would have, so that it can pass audits.
   bool is_suspended = false;
+  // It has left within kIsolationTimeout and signed no withdrawal, as in a partition.
+  bool is_lost = false;
 
   uint64_t get_band_mask() const {
     return bands.active_mask | bands.syncing_mask | bands.parent_mask;
@@ -49,8 +51,6 @@ struct SectionView {
   AddressRange known_range;
   uint64_t own_id_prefix = 0;
   std::vector<SectionNode> nodes;  // In id order.
-  // So many nodes have just left that this node may be in the minority of a partition.
-  bool is_isolated = false;
   // The own node has just returned, so the awaited nodes are probably part of the same restart.
   bool has_restarted = false;
 

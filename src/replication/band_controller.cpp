@@ -24,13 +24,14 @@ constexpr Duration kStallDuration = placement::kIsolationTimeout + kMaxDetection
 
 BandController::BandController(ReplicationContext context, PersistentState& state,
                                const MonitoredStore& store, const SectionTracker& section,
-                               Reconciler& reconciler, size_t band_count)
+                               const AttestationState& attestation, Reconciler& reconciler,
+                               size_t band_count)
     : context_(context),
       state_(state),
       store_(store),
       section_(section),
+      attestation_(attestation),
       reconciler_(reconciler),
-      majority_check_(context, state, section),
       band_count_(band_count),
       update_requested_(context.loop),
       tasks_(context.loop) {
@@ -71,19 +72,14 @@ Result<> BandController::check_ready() const {
     return make_error(
         ErrorCode::kSyncing,
         "all downloads from other nodes fail; check the connection, its firewall and its MTU");
-  if (section_.get_view()->is_isolated ||
-      (reconciler_.is_in_minority() && majority_check_.get_result())) {
-    return make_error(
-        ErrorCode::kSyncing,
-        "isolated: many nodes of the section are missing; waiting up to {} minutes for them",
-        placement::kIsolationTimeout / 1min);
-  }
-  RETURN_IF_ERROR(majority_check_.get_result());
+  // That check is part of each first catch-up.
+  if (!attestation_.is_in<AttestationState::Checking>())
+    RETURN_IF_ERROR(attestation_.check_majority());
   if (((bands_.active_mask & ~pending_mask_) | bands_.parent_mask) == 0 ||
       !context_.membership.has_complete_view()) {
     return make_error(ErrorCode::kSyncing, "catching up with the other holders");
   }
-  return {};
+  return attestation_.check_majority();
 }
 
 bool BandController::has_caught_up(Position target) const {
@@ -173,7 +169,6 @@ void BandController::update_bands() {
     is_catch_up_running_ = false;
     activation_time_ = context_.get_time();
   }
-  majority_check_.update_state();
   advance_catch_up();
   if (bands_.parent_mask != 0 && can_leave_parent_section()) {
     record_coverage<"replication.parent_bands_withdrawn">();
@@ -193,10 +188,9 @@ void BandController::advance_catch_up() {
   const SectionNode* own = view.find_node(view.own_id_prefix);
   if (pending_mask_ == 0 || own == nullptr || own->bands != bands_) return;
   if (!std::exchange(is_catch_up_running_, true)) reconciler_.start_catch_up();
-  if (view.is_isolated || majority_check_.is_pending() || !can_fetch_ ||
+  if (!attestation_.may_activate(own->held_mask == 0) || !can_fetch_ ||
       !context_.membership.has_complete_view())
     return;
-  if (own->held_mask == 0 && majority_check_.is_outnumbered()) return;
 
   const uint64_t ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
   const bool is_batch_due = ready_mask == pending_mask_ ||

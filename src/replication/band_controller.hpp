@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "replication/majority_check.hpp"
 #include "replication/monitored_store.hpp"
 #include "replication/reconciler.hpp"
 
@@ -13,7 +12,8 @@ namespace larkspur::replication {
 class BandController {
  public:
   BandController(ReplicationContext context, PersistentState& state, const MonitoredStore& store,
-                 const SectionTracker& section, Reconciler& reconciler, size_t band_count);
+                 const SectionTracker& section, const AttestationState& attestation,
+                 Reconciler& reconciler, size_t band_count);
 
   // Call after a change of the persistent state or of the disk's health.
   void request_update() { update_requested_.notify_all(); }
@@ -27,9 +27,6 @@ class BandController {
 
   // Fails with kSyncing, and a message for the operator, if the node may not attest at all.
   Result<> check_ready() const;
-  bool needs_majority_confirmation() const {
-    return majority_check_.is_pending() || !majority_check_.get_result();
-  }
   // Returns false if the node may lack chunks near `target` because it has not asked for them yet.
   bool has_caught_up(Position target) const;
   // Returns why the node is not simply active, or an empty string.
@@ -49,8 +46,8 @@ class BandController {
   PersistentState& state_;
   const MonitoredStore& store_;
   const SectionTracker& section_;
+  const AttestationState& attestation_;
   Reconciler& reconciler_;
-  MajorityCheck majority_check_;
   size_t band_count_;
   Bands bands_;
   // The syncing bands, and after a pause or an outage the active ones, until they have caught up.

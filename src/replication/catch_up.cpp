@@ -75,25 +75,12 @@ void CatchUp::record_comparison(uint64_t peer, bool has_succeeded, TimePoint now
 void CatchUp::remove_peer(uint64_t peer) {
   awaited_peers_.erase(peer);
   failed_peers_.erase(peer);
-  node_counts_.erase(peer);
 }
 
 bool CatchUp::is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
 
-bool CatchUp::is_in_minority(const SectionView& view) const {
-  const size_t present_count = std::ranges::count_if(
-      view.nodes, [](const SectionNode& node) { return node.record && node.held_mask != 0; });
-  int vote_margin = 0;
-  for (const auto& [peer, node_count] : node_counts_) {
-    if (node_count > 0)
-      vote_margin += placement::is_mass_absence(present_count, node_count) ? 1 : -1;
-  }
-  return vote_margin > 0;
-}
-
 uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder,
                                        const SectionView& view) const {
-  if (is_in_minority(view)) return ~uint64_t{0};
   if (is_stalled(now)) record_coverage<"replication.catch_up_stalled">();
   const size_t peer_count =
       std::ranges::count_if(view.nodes, &RecordPtr::operator bool, &SectionNode::record) - 1;

@@ -30,8 +30,6 @@ class CatchUp {
   // Records the end of a comparison. Only the first one with each peer restarts the timeouts, or
   // peers that recover one by one would delay the bands for as long as that takes.
   void record_comparison(uint64_t peer, bool has_succeeded, TimePoint now);
-  // Records the node_count of a peer's answer.
-  void record_node_count(uint64_t peer, size_t node_count) { node_counts_[peer] = node_count; }
   void remove_peer(uint64_t peer);
   // Records that a peer did not supply a list, or a chunk that it may have for `band_mask`.
   void record_failure(uint64_t peer, uint64_t band_mask = 0) { failed_peers_[peer] |= band_mask; }
@@ -41,9 +39,6 @@ class CatchUp {
   }
   // Returns whether nothing has arrived for so long that all sources count as failed.
   bool is_stalled(TimePoint now) const;
-  // Returns whether most peers with a history expect far more nodes than `view` has. So a node
-  // without a history of its own is isolated together with its peers.
-  bool is_in_minority(const placement::SectionView& view) const;
 
   // Returns the bands that have not caught up.
   uint64_t compute_pending_mask(TimePoint now, const Remainder& remainder,
@@ -52,7 +47,6 @@ class CatchUp {
  private:
   std::map<uint64_t, bool> awaited_peers_;     // The value tells whether a comparison has failed.
   std::map<uint64_t, uint64_t> failed_peers_;  // With the bands of the chunks that were given up.
-  std::map<uint64_t, size_t> node_counts_;
   TimePoint answer_time_;
   TimePoint progress_time_;
 };

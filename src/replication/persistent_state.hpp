@@ -17,7 +17,7 @@ class PersistentState {
     size_t released_position_count = 0;
     bool declines_standby_copies = false;
     size_t position_count = 0;  // From which released_position_count was taken, or 0 if unknown.
-    // The node began without a history or was in a minority, and no MajorityCheck has passed since.
+    // See AttestationState::needs_confirmation.
     bool needs_majority_check = true;
   };
 

@@ -27,9 +27,10 @@ void add_range(std::set<AddressRange>& ranges, AddressRange range) {
 }  // namespace
 
 Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTracker& section,
-                       SourceTracker& sources, Fetcher& fetcher)
+                       AttestationGate& gate, SourceTracker& sources, Fetcher& fetcher)
     : context_(context),
       section_(section),
+      gate_(gate),
       sources_(sources),
       fetcher_(fetcher),
       client_(context, store, sources),
@@ -37,7 +38,7 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
       comparer_(context, section, sources, client_, lists_,
                 [this](uint64_t peer, const Result<size_t>& node_count) {
                   const bool has_succeeded = node_count.has_value();
-                  if (catch_up_ && has_succeeded) catch_up_->record_node_count(peer, *node_count);
+                  if (catch_up_ && has_succeeded) gate_.record_peer_count(peer, *node_count);
                   lists_changed_.notify_all();
                   if (!catch_up_ || !catch_up_->is_awaited(peer)) return;
                   catch_up_->record_comparison(peer, has_succeeded, context_.get_time());
@@ -46,7 +47,7 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
       lists_changed_(context.loop),
       rounds_(context.loop),
       tasks_(context.loop) {
-  section.set_listener(std::bind_front(&Reconciler::apply_change, this));
+  section.add_listener(std::bind_front(&Reconciler::apply_change, this));
   fetcher.set_listeners(
       {.on_progress =
            [this](uint64_t source) {
@@ -66,7 +67,8 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
 
 void Reconciler::start_catch_up() {
   catch_up_.emplace(context_.get_time());
-  awaits_new_peers_ = !section_.has_complete_view() || section_.get_view()->is_isolated;
+  gate_.clear_peer_counts();
+  awaits_new_peers_ = may_lack_peers();
   const SectionView& view = *section_.get_view();
   const SectionNode& own = *view.find_node(view.own_id_prefix);
   const bool has_new_bands =
@@ -106,6 +108,7 @@ uint64_t Reconciler::compute_pending_mask() const {
 
 void Reconciler::end_catch_up() {
   catch_up_.reset();
+  gate_.clear_peer_counts();
   lists_.end_catch_up();
 }
 
@@ -157,7 +160,7 @@ void Reconciler::apply_change(const placement::ViewChange& change,
     lists_.remove_all_peers();
   }
   update_peers(change);
-  awaits_new_peers_ &= !section_.has_complete_view() || view.is_isolated;
+  awaits_new_peers_ &= may_lack_peers();
   for (const uint64_t peer : gaining_peers) comparer_.announce_lists(peer);
   if (change.is_empty()) return;
 
@@ -201,6 +204,10 @@ void Reconciler::reconsider_declined_ranges(const placement::ViewChange& change)
   });
 }
 
+bool Reconciler::may_lack_peers() const {
+  return !section_.has_complete_view() || gate_.get_state().is_in<AttestationState::Isolated>();
+}
+
 void Reconciler::await_peer(uint64_t peer) {
   if (section_.get_view()->find_peer(peer) == nullptr) return;
   catch_up_->await_peer(peer, context_.get_time());
@@ -220,8 +227,7 @@ Task<> Reconciler::run_anti_entropy() {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kAntiEntropyInterval));
     const bool is_retry_due = round % (kRetryInterval / kAntiEntropyInterval) == 0;
     if (co_await section_.update_index()) comparer_.compare_next_peer(is_retry_due);
-    // A joiner also counts as a minority until it has admitted most of its section.
-    if (is_in_minority() && section_.has_complete_view()) compare_peers_in({});
+    if (gate_.get_state().is_minority_by_peers()) compare_peers_in({});
     if (!is_retry_due) continue;
     retry_failed_ranges();
     // A holder that stays without active positions may be unable to dial, and so to announce.

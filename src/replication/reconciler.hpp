@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/attestation_gate.hpp"
 #include "replication/comparer.hpp"
 #include "replication/fetcher.hpp"
 
@@ -10,7 +11,7 @@ namespace larkspur::replication {
 class Reconciler {
  public:
   Reconciler(ReplicationContext context, ChunkStore& store, SectionTracker& section,
-             SourceTracker& sources, Fetcher& fetcher);
+             AttestationGate& gate, SourceTracker& sources, Fetcher& fetcher);
 
   // Compares with all peers, and has the bands wait for what they list.
   void start_catch_up();
@@ -19,10 +20,7 @@ class Reconciler {
   void end_catch_up();
   // Has all lists read again, because the store has lost chunks that it had when they were read.
   void reopen_lists() { lists_.reopen_lists({}); }
-  // See CatchUp::is_in_minority and Fetcher::is_failing.
-  bool is_in_minority() const {
-    return catch_up_ && catch_up_->is_in_minority(*section_.get_view());
-  }
+  // See Fetcher::is_failing.
   bool can_fetch() const { return !fetcher_.is_failing(); }
   bool has_overdue_member_copy() const { return fetcher_.has_overdue_member_copy(); }
 
@@ -43,6 +41,7 @@ class Reconciler {
   void apply_change(const placement::ViewChange& change, const std::set<uint64_t>& gaining_peers);
   void update_peers(const placement::ViewChange& change);
   void reconsider_declined_ranges(const placement::ViewChange& change);
+  bool may_lack_peers() const;
   void await_peer(uint64_t peer);
   void compare_peers_in(AddressRange range);
   Task<> run_anti_entropy();
@@ -59,6 +58,7 @@ class Reconciler {
 
   ReplicationContext context_;
   SectionTracker& section_;
+  AttestationGate& gate_;
   SourceTracker& sources_;
   Fetcher& fetcher_;
   ListClient client_;

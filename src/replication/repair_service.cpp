@@ -14,18 +14,6 @@ Result<> check_count(int count, size_t limit, std::string_view field_name) {
                     limit);
 }
 
-// Returns the node_count of a CompareListsResponse. It includes the nodes that have left after
-// `min_time`.
-size_t count_expected_nodes(const placement::SectionView& view, AddressRange range,
-                            TimePoint min_time) {
-  const placement::SectionNode* own = view.find_node(view.own_id_prefix);
-  if (own == nullptr || own->held_mask == 0) return 0;
-  return std::ranges::count_if(view.nodes, [&](const placement::SectionNode& node) {
-    return range.contains(node.id_prefix) &&
-           (node.record ? node.record->has_active_positions() : node.change_time > min_time);
-  });
-}
-
 template <typename T>
 Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
   const Semaphore::Permit permit = co_await semaphore.acquire();
@@ -36,14 +24,14 @@ Task<Result<T>> run_with_permit(Semaphore& semaphore, Task<Result<T>> task) {
 
 RepairService::RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
                              SectionTracker& section, Reconciler& reconciler,
-                             const BandController& bands, HintedHandoff& hinted_handoff,
+                             const AttestationGate& gate, HintedHandoff& hinted_handoff,
                              RpcServer& server)
     : context_(context),
       store_(store),
       access_(access),
       section_(section),
       reconciler_(reconciler),
-      bands_(bands),
+      gate_(gate),
       hinted_handoff_(hinted_handoff),
       query_slots_(context.loop, kMaxRunningQueryCount) {
   server.add_method(this, &RepairService::handle_compare_lists);
@@ -80,13 +68,7 @@ Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
   const auto caller_range = AddressRange::from_prefix(
       context_.get_own_id().get_prefix(),
       static_cast<int>(std::min<uint32_t>(request.known_prefix_length(), kMaxSectionDepth)));
-  // A joiner that cannot ask the ledger must not activate in a minority either.
-  const placement::SectionNode* caller = section_.get_view()->find_peer(incoming.peer_key);
-  const bool is_joiner = caller == nullptr || caller->held_mask == 0;
-  const TimePoint min_time = is_joiner && bands_.needs_majority_confirmation()
-                                 ? TimePoint::min()
-                                 : context_.get_time() - placement::kIsolationTimeout;
-  response.set_node_count(count_expected_nodes(*section_.get_view(), caller_range, min_time));
+  response.set_node_count(gate_.count_expected_nodes(incoming.peer_key, caller_range));
   if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) co_return response;
   CO_RETURN_IF_ERROR(
       identify_peer(incoming.peer_key, request.section_depth(), request.band_mask()));

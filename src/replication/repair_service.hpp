@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/semaphore.hpp"
-#include "replication/band_controller.hpp"
 #include "replication/hinted_handoff.hpp"
 #include "replication/reconciler.hpp"
 
@@ -11,7 +10,7 @@ namespace larkspur::replication {
 class RepairService {
  public:
   RepairService(ReplicationContext context, ChunkStore& store, ChunkAccess& access,
-                SectionTracker& section, Reconciler& reconciler, const BandController& bands,
+                SectionTracker& section, Reconciler& reconciler, const AttestationGate& gate,
                 HintedHandoff& hinted_handoff, RpcServer& server);
 
   // Fails with kWrongGroup unless the table ranks this node as a holder of `address`, now or after
@@ -46,7 +45,7 @@ class RepairService {
   ChunkAccess& access_;
   SectionTracker& section_;
   Reconciler& reconciler_;
-  const BandController& bands_;
+  const AttestationGate& gate_;
   HintedHandoff& hinted_handoff_;
   Semaphore query_slots_;
 };

@@ -1,7 +1,7 @@
 // Repair after failures, and the life cycle of positions.
 #include "replication/comparison_fixture.hpp"
 #include "replication/test_network.hpp"
-#include "testing/support/known_bug.hpp"
+#include "testing/cluster/file_transfer.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -359,9 +359,40 @@ class PartitionedMinority : public ::testing::Test {
   TestNetwork network{24};
 };
 
-TEST_F(PartitionedMinority, DoesNotAttestAfterTenMinutes) {
-  network.world.run_for(10min);
-  EXPECT_KNOWN_BUG(!attests_any_chunk());
+// No program on that side can tell the partition from a loss of the other nodes.
+TEST_F(PartitionedMinority, SavesOnlyWhatIsReadableAtOnceAndReachesItsGroupAfterHealing) {
+  sim::World& world = network.world;
+  world.get_network().set_partition({});
+  const sim::User user = network.add_user();
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return (is_in_minority(source) || &source == &user.host) !=
+           (is_in_minority(target) || &target == &user.host);
+  });
+  world.run_for(1min);
+  EXPECT_FALSE(network.wait_until([&] { return attests_any_chunk(); }, 4min));
+  world.run_for(5min);
+  sim::VariantChoices variants;
+  const auto writer = network.start_client(user);
+  const auto chunks =
+      world.run_task(sim::upload_file(user.host.loop, writer->client, {"file", 100}, variants));
+  ASSERT_TRUE(chunks) << chunks.error().message;
+  const std::vector<ChunkAddress> addresses = sim::list_addresses(*chunks);
+  std::ranges::copy(addresses, std::back_inserter(network.addresses));
+  ASSERT_GT(network.count_missing_member_replicas(), 200);
+  const auto read_chunks = [&](const sim::User& reader) {
+    const auto process = network.start_client(reader);
+    return world.run_task(sim::download_file(reader.host.loop, process->client, addresses));
+  };
+  EXPECT_TRUE(read_chunks(user));
+
+  world.get_network().set_partition({});
+  const TimePoint deadline = world.get_time() + 10min;
+  // This reader starts from a node of the majority, which has yet to hear of the healing.
+  const auto endpoints = std::exchange(world.get_config().bootstrap_endpoints,
+                                       {sim::get_host_port(network.nodes.back().host)});
+  EXPECT_TRUE(read_chunks({world.add_host(), world.generate_key_pair()}));
+  world.get_config().bootstrap_endpoints = endpoints;
+  EXPECT_TRUE(network.wait_until_repaired(deadline - world.get_time()));
 }
 
 TEST_F(PartitionedMinority, DoesNotAttestAfterItsStateIsLost) {

@@ -70,8 +70,10 @@ Task<> SectionTracker::run_updates() {
     if (context_.get_time() >= save_time_ + kAbsenceSaveInterval) save_nodes();
     std::set<uint64_t> gaining_peers;
     update_result_ = co_await index_.update_slots(history_.get_view(), gaining_peers);
-    listener_(placement::ViewChange(std::exchange(view_, history_.get_view()), history_.get_view()),
-              gaining_peers);
+    for (const placement::ViewChange change(std::exchange(view_, history_.get_view()),
+                                            history_.get_view());
+         const Listener& listener : listeners_)
+      listener(change, gaining_peers);
     saved_slots_.save_if_due(index_);
     ++finished_update_count_;
     update_finished_.notify_all();
@@ -101,7 +103,7 @@ void SectionTracker::update_view() {
   std::ranges::move(membership.list_undialable_callers(), std::back_inserter(peers));
   history_.update_view(view_time_, membership.get_own_record(), std::move(peers),
                        membership.get_known_range(), context_.get_parameters(),
-                       membership.list_suspended());
+                       membership.list_suspended(), membership.list_withdrawn());
   save_nodes();
 }
 

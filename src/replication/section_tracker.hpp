@@ -18,8 +18,8 @@ class SectionTracker {
   SectionTracker(ReplicationContext context, ChunkStore& store, PersistentState& state,
                  SavedSlots& saved_slots);
 
-  // `listener` is called after each update.
-  void set_listener(Listener listener) { listener_ = std::move(listener); }
+  // The listeners are called after each update, in the order of their addition.
+  void add_listener(Listener listener) { listeners_.push_back(std::move(listener)); }
   const placement::ViewPtr& get_view() const { return view_; }
   const placement::SlotIndex& get_index() const { return index_; }
 
@@ -46,7 +46,7 @@ class SectionTracker {
   placement::SectionHistory history_;
   placement::SlotIndex index_;
   placement::ViewPtr view_ = history_.get_view();  // That of the last update.
-  Listener listener_;
+  std::vector<Listener> listeners_;
   uint64_t own_sequence_ = 0;  // Of the own record in the view.
   bool is_view_complete_ = false;
   bool has_table_changed_ = true;

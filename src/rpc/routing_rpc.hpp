@@ -14,5 +14,8 @@ LARKSPUR_DEFINE_RPC(DeliverNonce, 6);
 LARKSPUR_DEFINE_RPC(ListSection, 7);
 LARKSPUR_DEFINE_RPC(Gossip, 8);
 LARKSPUR_DEFINE_RPC(AnnounceSource, 9);
+LARKSPUR_DEFINE_RPC(ListLostPeers, 19);
+
+inline constexpr size_t kMaxLostPeerCount = 32;
 
 }  // namespace larkspur

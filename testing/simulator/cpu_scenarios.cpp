@@ -254,6 +254,32 @@ void run_fast_restart(Simulation& simulation) {
   simulation.verify_recovery();
 }
 
+// The test bed's saturated-cores: a quarter more nodes join, a tenth restart and some ports close,
+// while the cores cannot keep up with the admissions.
+void run_saturated_cores(Simulation& simulation) {
+  constexpr size_t kSaturatedNodeCountPerCore = 50;
+  simulation.start_network(30s);
+  simulation.run_for(2min);
+  const size_t node_count = simulation.nodes.size();
+  const NodeList joiners = simulation.add_nodes(node_count / 7, node_count / 9);
+  NodeList nodes = simulation.list_nodes([](const NodeMachine&) { return true; });
+  for (NodeMachine* node : simulation.list_bootstrap_nodes()) std::erase(nodes, node);
+  const CoreList cores =
+      share_cores(simulation.world, nodes, std::array{3.0}, kSaturatedNodeCountPerCore);
+  simulation.workload = {.uploads_per_second = 0.5};
+  simulation.figures["core_load"] = measure_core_load(simulation, cores, [&] {
+    simulation.start_nodes(joiners, 30s);
+    const NodeList restarted = simulation.draw_responsive_nodes(node_count / 10);
+    for (NodeMachine* node : restarted) node->kill_process();
+    simulation.start_nodes(restarted, 30s);
+    for (NodeMachine* node :
+         simulation.draw_responsive_nodes(node_count / 20, &NodeMachine::is_dialable))
+      node->host.firewall = sim::Firewall::kDrop;
+    simulation.run_for(10min);
+  });
+  simulation.verify_recovery();
+}
+
 void use_full_sections(FleetOptions& options, Random& /*random*/) {
   constexpr size_t kSectionSize = 470;
   const size_t node_count = options.dialable_count + options.undialable_count;
@@ -274,6 +300,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"fast-restart",
      "a section of 470 starts within 40 s and restarts within 30 s, with 10 nodes on each core",
      run_fast_restart, 314, 314, use_full_sections},
+    {"saturated-cores", "joins, restarts and closing ports under uploads, on saturated cores",
+     run_saturated_cores, 130, 130, use_full_sections},
 });
 
 }  // namespace

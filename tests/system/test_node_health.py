@@ -22,8 +22,8 @@ def test_every_report_shows_the_loss_of_all_peers_and_of_the_ledger(browser, tmp
         wait_until(lambda: count_problems(node) == 0, 60, "no problem")
 
         devnet.run_command("down")
-        status = node.wait_for_status(lambda status: status["peer_count"] == 0, "no peer")
-        assert status["earned_amount"] is None
+        node.wait_for_status(lambda status: status["peer_count"] == 0, "no peer")
+        node.wait_for_status(lambda status: status["earned_amount"] is None, "no earnings")
         outcome = node.try_command("doctor")
         verdicts = {check["check"]: check["verdict"] for check in outcome.output["checks"]}
         assert (verdicts["reachability"], verdicts["ledger"]) == ("failed", "warning")

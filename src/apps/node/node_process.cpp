@@ -228,6 +228,7 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
         follow_advertised_name(loop, node, *config.advertise, options.routing.advertised_endpoint));
   }
   co_await stop.wait_for_result();
+  co_await node.announce_shutdown();
   const auto saved =
       co_await run_with_timeout(loop, kFinalSaveTimeout, save_counters(traffic, recorder));
   if (!saved) spdlog::warn("cannot save the history: {}", saved.error().message);

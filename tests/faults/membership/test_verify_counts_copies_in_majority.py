@@ -13,8 +13,7 @@ from harness.footage import MIB
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
-def test_verify_stays_in_minority(directory):
+def test_verify_counts_copies_in_majority(directory):
     cluster = FirewalledCluster(directory)
     addresses = [cluster.add_node().ip for _ in range(8)]
     cluster.wait_until_active()

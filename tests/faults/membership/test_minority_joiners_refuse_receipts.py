@@ -1,5 +1,4 @@
-"""Nodes that join in the minority of a partition become active without their chunks, and sign
-receipts.
+"""Nodes that join in the minority of a partition stay syncing, and sign no receipts.
 
 18 nodes store a file. Three of them, the ledger and the client are cut off from the other 15, and
 three new nodes join on that side. The control starts those three before the partition, so all six
@@ -10,14 +9,14 @@ import os
 
 import pytest
 
-from harness.fault_test import IS_CONTROL, BrokenPromiseError, log_message
+from harness.fault_test import IS_CONTROL, BrokenPromiseError, assert_no_bug, describe_outcome
 from harness.firewalled_cluster import FirewalledCluster
 from harness.footage import MIB
 from harness.programs import wait_until
 
 
 @pytest.mark.slow
-def test_minority_joiners_sign_receipts(directory):
+def test_minority_joiners_refuse_receipts(directory):
     cluster = FirewalledCluster(directory)
     nodes = [cluster.add_node() for _ in range(21 if IS_CONTROL else 18)]
     cluster.wait_until_active()
@@ -40,19 +39,21 @@ def test_minority_joiners_sign_receipts(directory):
         minority += [cluster.add_node() for _ in range(3)]
     joiners = minority[3:]
 
+    def count_receipts():
+        return sum(node.get_status().get("receipt_count", 0) for node in minority)
+
+    earlier_receipt_count = count_receipts()
     source.write_bytes(os.urandom(8 * MIB))
     outcome = client.try_command("put", source, "--retry-for", "150s")
-    for node in minority:
-        status = node.get_status()
-        print(
-            node.index,
-            status["state"],
-            repr(status["state_reason"]),
-            "receipt_count",
-            status["receipt_count"],
-        )
     if "link" not in outcome.output:
-        log_message(f"put in the minority was refused: {outcome.get_error_code()}")
+        is_refused = (outcome.exit_status, outcome.get_error_code()) == (75, "unavailable")
+        assert_no_bug(
+            not is_refused or "isolated" not in outcome.output["error"]["message"],
+            f"put does not fail because of the isolation: {describe_outcome(outcome)}",
+        )
+        assert_no_bug(count_receipts() != earlier_receipt_count, "the minority has signed receipts")
+        states = {node.get_status()["state"] for node in joiners}
+        assert_no_bug(states != {"active" if IS_CONTROL else "syncing"}, f"joiners are {states}")
         return
     holders = cluster.map_holders()
     members = cluster.map_members(old_addresses)
