@@ -1,0 +1,25 @@
+# Runs of `saturated-cores` and `absent-holders`
+
+The goal was five seeds of each without a violation of P1, and with all uploads finished. **It was not met, and not run in full.**
+These are all runs. Each had 12 cores of one machine, which compilers also used: one look during the second run showed them with more CPU time
+than the nodes. So no two runs are comparable. 442 nodes on 12 cores is the density of 590 on 16.
+
+| Scenario | Programs | Valid | `P1.group` | Uploads |
+|---|---|---|---|---|
+| `saturated-cores`, 442 nodes, 330 s | 0.3.0 | yes | 4 of 667 wrong | 5 of 24 finished |
+| the same, 840 s | pending siblings, with syncing ones counted under any overload | no: late shaper | 128 of 1,023 wrong; `P1.catalog` failed too, untraced | 14 of 24 |
+| `absent-holders`, seed 102, load average about 200 | the same | yes | passed | 36 of 40; the last node was active after 296 s |
+| the same, load average about 75 | 0.3.0 | yes | passed, as did every check | all; active by 261 s |
+| `saturated-cores` with 300 nodes, and `absent-holders` twice | with the ledger's log | no: the test bed's set-up did not work with the log yet | | |
+
+**Most violations are slow joins.** In all 4 of the first run and 126 of the 128, the signers had their ranks among the nodes whose status said that they were active. The checker also counts
+a node that has been healthy for 135 s but is still syncing, and over a hundred joins took minutes. The first run ended too early to show many.
+Most of those joiners were not in the signer's table. The other 2 signers had missed an active node.
+I had expected incomplete tables to be the main cause, and that was wrong. The check passes only once joins are fast.
+
+## Simulator
+
+`larkspur-sim run saturated-cores` has 243 nodes on 5 slow cores. Its checker allows a view 90 s, and found no wrong rank even without pending siblings.
+With the old self-check, seed 1 had 2 to 4 receipts of nodes whose ports had closed, and all 357 uploads finished.
+With the final rules and the new self-check, seed 3 had no violation. Seed 2 reached the limit of 100 with uploads that broke P5 by their duration
+(mean 352 s), which can hide later violations.
