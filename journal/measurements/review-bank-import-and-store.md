@@ -14,7 +14,7 @@ By a model that wrote none of them. Real programs on one loaded machine.
 
 | Trial | Result |
 |---|---|
-| 6 stores written by 0.3.0, 22 starts each. Between starts: old, truncated, bit-flipped or deleted index; edited summaries; damaged or swapped tables; lost, truncated, punched or restored segments; a full disk; SIGKILL during the start | Each start listed every intact record, and erased none. A record with a hole in its payload alone stays listed until it is read, as with any payload damage |
+| 6 stores written by 0.3.0, 22 starts each. Between starts: old, truncated, bit-flipped or deleted index; edited summaries; damaged or swapped tables; lost, truncated, punched or restored segments; a full disk; SIGKILL during the start | Each start listed every intact record, and erased none. 8 of the 132 also listed one damaged record, probably one with a hole in its payload alone, which only a read finds |
 | Then `leave` to five empty nodes, three of 0.3.0 | Succeeded for the 3 restored stores, with all 42 chunks on all five. Refused for the other 3, with the exact number of lost chunks |
 | `leave` after all other copies were corrupted unnoticed, with old and new nodes on both sides | all copies were replaced first |
 | A segment, or its data, lost together with the index | **"safe to switch off"** with no copy anywhere, as in 0.3.0, although the table named all 16 chunks. A rebuild now logs them. Without a table nothing can |
