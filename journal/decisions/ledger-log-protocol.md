@@ -77,7 +77,7 @@ A unit test found that a running writer refilled two empty replicas before the e
 A replica now reports that it started empty until it is admitted.
 
 Seeds above 1,000 found a crash: a process that adopted a term took a lagging majority's index, below its cache, for the commit index.
-After that, 20,000 seeds confirmed 2.6 million entries without a violation. 11 of them ended with two histories that needed a forced set.
+After that, 20,000 seeds confirmed 2.6 million entries without a violation. 11 to 18 of them, by version, ended with two histories that needed a forced set.
 
 ## What the model missed
 
@@ -88,6 +88,7 @@ Real programs found these, because the model has one bad disk at a time, forces 
 | Of five replicas one is old, one empty and one down: a payout was confirmed twice | An empty disk uses up the one tolerated loss | Discount the empty ones and one more |
 | Replicas that a force dropped return, and confirm an older backup | A step of 1,000 terms fences them | The writer keeps calling them, until they have the forced term |
 | All replicas are replaced and erased, and an older backup finds them empty | All members together always decide | Ask the bootstrap nodes first |
+| Without a quorum, the ledger followed an abandoned log on the bootstrap nodes, which had a higher term | One key has one log | An id in every control entry |
 | Two processes start together on a new network, and report a lost majority | Only a crash interrupts the first term | A voter of the newest term has lost nothing |
 
 ## Tests' replicas

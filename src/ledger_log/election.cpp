@@ -64,7 +64,8 @@ Control make_control(const Control& previous, ReplicaSet replicas, const std::ve
   return {.replicas = std::move(replicas),
           .voters = list_incarnations(votes),
           .dropped = previous.dropped,
-          .drop_term = previous.drop_term};
+          .drop_term = previous.drop_term,
+          .log_id = previous.log_id};
 }
 
 Term get_max_term(Term term, const std::vector<Vote>& votes) {
@@ -158,6 +159,7 @@ Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
 void Elector::record_term(const LogSummary& outbox) {
   own_term_ = std::max(own_term_, outbox.term);
   replicas_ = outbox.control.replicas;
+  log_id_ = outbox.control.log_id;
   has_had_term_ = true;
   set_state(WriterState::kRecovering);
 }
@@ -175,6 +177,7 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   // Each further iteration has found a higher term, or is the one that adds the seeds.
   for (bool has_seeds = false;;) {
     replicas_ = poll.newest.log.control.replicas;
+    log_id_ = poll.newest.log.control.log_id;
     if (!replicas_.empty() && state_ == WriterState::kNoReplicaSet)
       set_state(WriterState::kRecovering);
     poll.votes = co_await run_round(merge_sets(replicas_, additional), 0, is_plausible, is_decided);
@@ -239,6 +242,7 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
   control.voters = list_incarnations(votes);
   control.dropped = merge_sets(source.log.control.replicas, source.log.control.dropped);
   control.drop_term = term;
+  control.log_id = source.log.last.term > 0 ? source.log.control.log_id : context_.random() | 1;
   co_return co_await start_term(context_, std::move(source), term, control);
 }
 
@@ -277,7 +281,9 @@ Task<> Elector::request_vote(Replica replica, Round& round) {
   request.set_term(round.term);
   if (const auto response = co_await context_.client.call(replica, request)) {
     auto vote = Vote::from_response(context_.codec, std::move(replica), *response);
-    if (vote && round.filter(*vote, response->is_granted()))
+    const uint64_t log_id = vote ? vote->log.control.log_id : 0;
+    const bool is_other_log = log_id != 0 && log_id_ != 0 && log_id != log_id_;
+    if (vote && !is_other_log && round.filter(*vote, response->is_granted()))
       round.votes.push_back(*std::move(vote));
   }
   --round.pending_count;

@@ -61,6 +61,7 @@ class Elector {
   WriterContext& context_;
   WriterState state_ = WriterState::kRecovering;
   ReplicaSet replicas_;
+  uint64_t log_id_ = 0;
   Term own_term_ = 0;  // The highest one that this process has requested or written in.
   bool has_had_term_ = false;
   bool needs_all_votes_ = false;  // The first quorum of the last attempt did not decide the log.

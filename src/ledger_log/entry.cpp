@@ -108,6 +108,7 @@ LogEntry EntryCodec::seal_control(const LogEntry& last, Term term, int64_t unix_
       item.set_voter_incarnation(control.voters.at(replica.key));
   }
   for (const Replica& replica : control.dropped) *message.add_dropped() = encode_replica(replica);
+  message.set_log_id(control.log_id);
   message.set_drop_term(control.drop_term);
   message.set_term_start_index(control.term_start_index);
   message.set_nonce(control.nonce);
@@ -124,7 +125,8 @@ Result<Control> EntryCodec::open_control(const LogEntry& entry) const {
   Control control{.term_start_index = message.term_start_index(),
                   .nonce = message.nonce(),
                   .is_forced = message.is_forced(),
-                  .drop_term = message.drop_term()};
+                  .drop_term = message.drop_term(),
+                  .log_id = message.log_id()};
   for (const wire::LogControl::Replica& item : message.replicas()) {
     ASSIGN_OR_RETURN(const Replica replica, decode_replica(item));
     control.replicas.push_back(replica);

@@ -90,6 +90,7 @@ struct Control {
   // The members before the set was forced in `drop_term`. They may not know of the change.
   ReplicaSet dropped{};
   Term drop_term = 0;
+  uint64_t log_id = 0;  // Drawn with the first set, and then not 0.
 };
 
 // Encrypts and authenticates entries under the ledger's secret. Deterministic and thread-safe.

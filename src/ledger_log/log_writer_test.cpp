@@ -400,6 +400,22 @@ TEST_F(LogWriterTest, ErasedFormerReplicasDoNotHideTheLogOfTheSeeds) {
   EXPECT_EQ(has_position(get_outbox(host), committed), true);
 }
 
+TEST_F(LogWriterTest, IgnoresAnotherLogOnTheSeeds) {
+  const LogPosition committed = commit_entry();
+  const sim::LogReplicas seeds(world);
+  for (int index = 0; index < 3; ++index) {
+    TestWriter abandoned(world, other_host, seeds.get_addresses());
+    ASSERT_TRUE(commit_entry(abandoned));
+  }
+  cut_links(host, {0, 1});
+  first = std::make_unique<TestWriter>(world, host, seeds.get_addresses());
+  world.run_for(1min);
+  EXPECT_FALSE(commit_entry(*first));
+  cut_links(host, {});
+  EXPECT_TRUE(commit_entry(*first));
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+}
+
 TEST_F(LogWriterTest, StatusShowsTheErrorOfAFailingDisk) {
   commit_entry();
   replicas[0].host.disk.is_failing = true;

@@ -11,5 +11,5 @@ Found at `88c33a4b`, and fixed in `28a64c19`: an upgraded database never undoes 
 
 On the real programs, a deposit and four payments disappeared, and 400,000 units of earnings were paid out again.
 
-Terms of two logs are not comparable. Each control entry should carry the nonce of its log's first term, and an election should ignore
+Terms of two logs are not comparable. Each control entry therefore also carries its log's id, and an election ignores
 replicas with another one. Reading the fence before the first set is created would also keep the second log from existing.
