@@ -11,6 +11,9 @@ than the nodes. So no two runs are comparable. 442 nodes on 12 cores is the dens
 | `absent-holders`, seed 102, load average about 200 | the same | yes | passed | 36 of 40; the last node was active after 296 s |
 | the same, load average about 75 | 0.3.0 | yes | passed, as did every check | all; active by 261 s |
 | `saturated-cores` with 300 nodes, and `absent-holders` twice | with the ledger's log | no: the test bed's set-up did not work with the log yet | | |
+| `absent-holders`, seed 102, load average about 220 | final | yes | passed, with 147 cases | 8 of 18; 29 nodes were still joining after 190 s |
+
+Only a quiet machine can show whether the unfinished uploads of `absent-holders` come from the load or from a regression.
 
 **Most violations are slow joins.** In all 4 of the first run and 126 of the 128, the signers had their ranks among the nodes whose status said that they were active. The checker also counts
 a node that has been healthy for 135 s but is still syncing, and over a hundred joins took minutes. The first run ended too early to show many.
