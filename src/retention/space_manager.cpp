@@ -199,6 +199,8 @@ Task<bool> SpaceManager::have_neighbors_spare_space(bool is_urgent) {
   const placement::SectionView& view = *section_.get_view();
   std::vector<RecordPtr> peers;
   for (const placement::SectionNode& node : view.nodes) {
+    // The repair of an awaited node's chunks is deferred, so the peers report its space as free.
+    if (node.presence == placement::Presence::kAwaited) co_return false;
     if (node.record && !node.is_suspended && node.id_prefix != view.own_id_prefix)
       peers.push_back(node.record);
   }
