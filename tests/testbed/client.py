@@ -16,6 +16,7 @@ from testbed import content
 from testbed.administration import observe_report, run_until_success
 from testbed.command import ObservedCommand
 from testbed.context import HostContext
+from testbed.identities import create_secret_file
 from testbed.peer_cache import write_peer_cache
 from testbed.plan import ClientPlan, Read, Upload
 from testbed.product import TEMPORARY_FAILURE_STATUS, ClientCommands, Command, format_recovery_key
@@ -50,7 +51,10 @@ class Client:
     def set_up(self) -> str:
         """Creates the home and the input files, and returns the account."""
         self._directory.mkdir(parents=True)
-        command = self._build_init_command(self._commands, self.plan.secret)
+        if self.plan.secret:
+            # `init --recovery-key` would wait for the log replicas, which start later.
+            create_secret_file(self._commands.home, self.plan.secret)
+        command = self._commands.init(self._context.paths.network_file)
         self._account = account = str(run_until_success(self._recorder, command)["account"])
         self._recorder.record_event(
             "account", client=self.plan.name, account=account, deposit=self.plan.balance

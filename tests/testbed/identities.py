@@ -5,7 +5,13 @@ import json
 import subprocess
 from pathlib import Path
 
-from testbed.product import IDENTITY_FILE_NAME, LEDGER_KEY_FILE_NAME, NETWORK_FILE_NAME
+from testbed.product import (
+    IDENTITY_FILE_NAME,
+    LEDGER_KEY_FILE_NAME,
+    NETWORK_FILE_NAME,
+    SECRET_FILE_NAME,
+    format_recovery_key,
+)
 
 ED25519_KEY_LENGTH = 32
 ED25519_PKCS8_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
@@ -39,6 +45,13 @@ def create_identity_file(
     identity = {"format_version": 1, "network_id": network_id, "secret_key": secret_key}
     path.touch(mode=0o600)
     path.write_text(json.dumps(identity))
+
+
+def create_secret_file(home: Path, secret: str) -> None:
+    """`init` completes a home that has only this file."""
+    home.mkdir(mode=0o700)
+    (home / SECRET_FILE_NAME).touch(mode=0o600)
+    (home / SECRET_FILE_NAME).write_text(format_recovery_key(bytes.fromhex(secret)) + "\n")
 
 
 def _derive_public_key(seed: bytes) -> bytes:

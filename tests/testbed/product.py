@@ -19,6 +19,7 @@ SAVED_CHUNKS_QUERY = (
     " FROM saved_chunks WHERE rowid > ? ORDER BY rowid"
 )
 LEDGER_KEY_FILE_NAME = "ledger.key"
+SECRET_FILE_NAME = "secret.key"
 IDENTITY_FILE_NAME = "identity.json"
 EVICTION_PATTERN = re.compile(rb"evicting peer ([0-9a-f]{64}) at \S+(?: reason=(\w+))?")
 RECOVERY_KEY_PREFIX = "LARKSPUR-SECRET-1"

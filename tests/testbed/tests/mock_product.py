@@ -75,7 +75,7 @@ def save_upload() -> str:
 def run_client() -> None:
     output: dict[str, Any] = {"account": "account"}
     if "init" in WORDS:
-        Path(get_word_after("--home")).mkdir()
+        Path(get_word_after("--home")).mkdir(exist_ok=True)
     elif "ls" in WORDS:
         output["entries"] = [{"name": path.name, "link": path.name} for path in STORE.iterdir()]
     elif "put" in WORDS:
