@@ -30,3 +30,8 @@ relays were all on the lost one is not exempt.
 
 `full-scale` stores about 8 GB on each node host, by the estimate of 8.5 stored bytes per uploaded byte. A disk that fills would end the run in its last
 minutes, so a host now refuses to start with less than 1.5 times its estimate.
+
+## Homes before the quorum
+
+With the ledger's log, deposits wait for the bootstrap nodes. I moved them into the timeline, and overlooked that `init --recovery-key` asks for the account too.
+No scenario could start until the test bed wrote `secret.key` itself and ran a plain `init`. A recovery is still exercised at the end of each run.

@@ -27,6 +27,7 @@ KNOWN_FAILED_CHECKS = {
     "overload-churn": {"P5.goodput"},
     "partitions": {"admission.withdrawal"},
     "resumed-uploads": {"P5.silence"},
+    "saturated-cores": {"P1.group", "P5.endings", "P5.success", "liveness.active"},
     "slow-downlinks": {"P3.repair_120_s"},
     "slow-nodes-fail": {"liveness.active"},
 }

@@ -20,3 +20,6 @@ while no thread has a core. So a pending SIGSTOP also counts as stopped.
 which is after a node's last action. On one machine the PID namespace ends them; on many hosts a runner that gets SIGKILL leaves them running.
 
 Earlier failures of `P1.group` in scenarios with pauses, such as `absent-holders`, may have had this cause. Their records do not say how they were launched.
+
+With its new cap, `nights-long --nodes 48` (seed 1) kept the price at 100 for twelve days and at 136 for two. It failed another check, which this change did not touch:
+on days 9 and 10 the repair after a departure took 7,680 and 8,040 s, against bounds of 617 and 4,013 s. The cause is not isolated.
