@@ -87,7 +87,7 @@ class FailureDetector {
 
   std::variant<Idle, Requested, Checking, Suspect> state_;
   TimePoint probe_time_ = TimePoint::max();
-  TimePoint message_time_;
+  TimePoint message_time_ = TimePoint::min();
   TimePoint min_request_time_;
   RttEstimator probe_duration_;
   int pending_count_ = 0;
