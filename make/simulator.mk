@@ -1,5 +1,5 @@
 # Long simulations; see docs/testing/simulator.md.
-# Huge pages and a larger thread cache in malloc; see journal/simulator-scheduler.md.
+# Huge pages and a larger thread cache in malloc; see journal/decisions/simulator-scheduler.md.
 HUGE_PAGES := glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864
 THREAD_CACHE := glibc.malloc.tcache_count=4000:glibc.malloc.mxfast=0
 SIMULATOR := GLIBC_TUNABLES=$(HUGE_PAGES):$(THREAD_CACHE) build/release/bin/larkspur-sim

@@ -30,5 +30,5 @@ The code is not shorter.
 - A withdrawal is not stored. A node that restarts within 5 minutes of a mass shutdown is isolated, since it cannot know who has returned meanwhile.
 
 **Tests.** `attestation_state_test.cpp`, `attestation_gate_test.cpp`, `ShutdownTest` (45% and 60% of 60 nodes, a third relayed).
-`PartitionedMinority.DoesNotAttestAfterTenMinutes` required what [no program can do](../bug-partitioned-minority-signs-receipts.md). Its replacement uploads in that
+`PartitionedMinority.DoesNotAttestAfterTenMinutes` required what [no program can do](../bugs/membership/partitioned-minority-signs-receipts.md). Its replacement uploads in that
 minority, and requires the chunks to be readable from the majority at the healing, and on their true groups within 10 minutes.

@@ -4,7 +4,7 @@
 
 1. Runs of `link-300` with one seed saved at 49 to 83% of the link. Each drew other sections, and the weakest one sets the rate.
    A prototype seemed to gain 30 points, and had only had good draws.
-2. A host that is lost takes its log with it. The checker then did not know the ids of its nodes. In the [run of 7,500](../scale-0.2.0.md) it could
+2. A host that is lost takes its log with it. The checker then did not know the ids of its nodes. In the [run of 7,500](../measurements/scale-0.2.0.md) it could
    not tell 643 correct evictions from false ones. It also attributed any unknown signer to a lost node, without evidence.
 
 | Option | Verdict |

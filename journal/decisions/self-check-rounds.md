@@ -38,7 +38,7 @@ The exemption now needs a lagging loop, or three overloaded peers.
 
 ## Left open
 
-- **A node behind NAT with a new address and identity, whose NAT admits every node.** Its trace [equals that of an open port](../bug-stateful-nat-without-witness.md),
+- **A node behind NAT with a new address and identity, whose NAT admits every node.** Its trace [equals that of an open port](../bugs/membership/stateful-nat-without-witness.md),
   so no rule passes the test's 100 s. Reserved witnesses would find it after the NAT's timeout. They need only be listed as uncontacted by
   `SeedList::list_round_candidates`, and be spared by the other callers.
 - **A node that few siblings cannot dial.** Those could admit it after a third node's fresh dial, as in SWIM's indirect probe, and call it through that node.

@@ -14,7 +14,7 @@ reach was the whole slot, in which every sibling has a position. One failure mad
 | Quarters of slots, each with its own lists | Stores each list twice, and a few distant surplus copies widen a quarter's reach to all of it |
 | **64 parts with only a reach and a fingerprint** | Chosen. A stale part is ranked under the old view and subtracted, then under the new one and added |
 
-[Running fingerprints](../slots.md) were once rejected because a cancelled write can still take effect. A stored chunk is now only a hint: it is applied if the store's own summary
+[Running fingerprints](slots.md) were once rejected because a cancelled write can still take effect. A stored chunk is now only a hint: it is applied if the store's own summary
 of the slot confirms it. The saved summaries are checked the same way, so they need no ordering with the store's writes.
 
 Saving them was not enough. A restarted node's bands are syncing, which changes the view at every one of its chunks, although no assignment changes; `get_assignment_effect` omits such changes.

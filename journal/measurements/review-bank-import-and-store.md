@@ -6,8 +6,8 @@ By a model that wrote none of them. Real programs on one loaded machine.
 
 | Trial | Result |
 |---|---|
-| 17 CSV cases, each with a profile from one settled row | 16 were wrong. [14 are fixed](../bugs/bank/csv-profile-credits-unknown-shapes.md); `PENDING:` in free text and a future date are still credited |
-| Correct decisions about equal transfers in two formats | [credited twice](../bugs/bank/recorded-row-takes-wrong-deposit.md); fixed |
+| 17 CSV cases, each with a profile from one settled row | 16 were wrong. [14 are fixed](../bugs/bank-import/csv-profile-credits-unknown-shapes.md); `PENDING:` in free text and a future date are still credited |
+| Correct decisions about equal transfers in two formats | [credited twice](../bugs/bank-import/recorded-row-takes-wrong-deposit.md); fixed |
 | 32 camt, MT940 and OFX cases: pending, reversed, returned, batches, charges, currencies, overdraft, truncated and concatenated files | all right |
 
 ## Store

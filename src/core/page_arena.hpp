@@ -10,7 +10,7 @@ namespace larkspur {
 
 // A heap for bulk buffers, in transparent huge pages if the kernel has them. A buffer from malloc
 // costs a page fault, a TLB entry and a segment of a direct disk transfer per 4 KiB; see
-// journal/speed-local.md. Thread-safe.
+// journal/measurements/speed-local.md. Thread-safe.
 class PageArena {
  public:
   static constexpr size_t kPageSize = 4 * kKiB;

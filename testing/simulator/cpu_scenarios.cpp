@@ -11,7 +11,8 @@ namespace larkspur::simulator {
 namespace {
 
 constexpr size_t kNodeCountPerCore = 50;
-// Of a virtual machine, with its packet tunnel and steal time; see journal/join-cost.md.
+// Of a virtual machine, with its packet tunnel and steal time; see
+// journal/measurements/join-cost.md.
 constexpr sim::CpuCosts kCosts{.handshake = 2300us, .message = 300us, .received_kibibyte = 300us};
 constexpr Duration kStartDuration = 400s;
 constexpr Duration kJoinTimeout = 5min;
@@ -182,7 +183,7 @@ void run_storm(Simulation& simulation, const CoreList& cores, size_t victim_coun
 
 // The tables of 1,000 nodes are smaller than those of 30,000, so the nodes die twice as fast. The
 // cost factors stand for the payloads, which the model does not charge for: they give the load that
-// the real machines had before their storm (journal/storm-dials.md).
+// the real machines had before their storm (journal/decisions/storm-dials.md).
 void run_shared_core_storm(Simulation& simulation) {
   constexpr double kKilledFraction = 0.075;
   constexpr Duration kStormDuration = 5min;
@@ -221,8 +222,8 @@ void run_dense_sections(Simulation& simulation) {
   run_storm(simulation, cores, static_cast<size_t>(kKilledFraction * node_count), 10min);
 }
 
-// The start that collapsed on real machines (journal/scale-0.2.0.md), whose costs were 1.8 times
-// those of run_dense_sections. It exceeds kJoinTimeout, which is an open bug.
+// The start that collapsed on real machines (journal/measurements/scale-0.2.0.md), whose costs
+// were 1.8 times those of run_dense_sections. It exceeds kJoinTimeout, which is an open bug.
 void run_fast_start(Simulation& simulation) {
   constexpr size_t kFastStartNodeCountPerCore = 43;
   const CoreList cores = start_on_shared_cores(simulation, 330s, std::array{2.7, 1.8, 1.8, 1.8},

@@ -5,9 +5,9 @@ entry of unknown content. Each case below was first reproduced in `src/sdk/lost_
 
 | Wrong answer | Cause | Fix |
 |---|---|---|
-| [A name led to an older project](../../bug-undecrypted-record-resolves-stale-project.md) | Undecrypted records were taken for a thief's | They block names as missing ones do, and the same command accepts their loss |
-| [A verdict listed a project twice](../../bug-verdict-after-accepted-loss-forks-project.md) | Any later entry listed a replaced link again | An entry that keeps a listed link and its name is an amendment, which does not |
-| [`--retry-for` was ignored](../../bug-running-put-never-fetches-absent-record.md) | One fetch of 8 s | Whatever needs the record repeats the fetch |
+| [A name led to an older project](../catalog/undecrypted-record-resolves-stale-project.md) | Undecrypted records were taken for a thief's | They block names as missing ones do, and the same command accepts their loss |
+| [A verdict listed a project twice](../erase-verdict/verdict-after-accepted-loss-forks-project.md) | Any later entry listed a replaced link again | An entry that keeps a listed link and its name is an amendment, which does not |
+| [`--retry-for` was ignored](running-put-never-fetches-absent-record.md) | One fetch of 8 s | Whatever needs the record repeats the fetch |
 | `put --name D` did not reach the other computer | The stale entry already had that name, so nothing was written, and the missing `rename` won. The original sighting left no log, so this is the only cause found, not a proven one | `--name` writes while any entry is unknown |
 | A returning `forget` hid a card that was SAFE TO ERASE | A new entry skipped one revision per absent record, but the absent one had itself skipped four | While any entry is unknown, revisions follow the ledger's clock |
 

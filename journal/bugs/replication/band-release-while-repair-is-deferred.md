@@ -9,7 +9,7 @@ The peers' member copies therefore still took under 80% of their disks, and they
 A node with no room that could delete nothing trusted those reports. On seed 1 it went from 16 bands to 0 between 235 s and 371 s.
 After 380 s, when the wait had ended, only the two large nodes reported space.
 
-**Wrong guess:** that nodes with released bands still reported space, as in [the earlier cascade](../../bug-band-release-cascades.md).
+**Wrong guess:** that nodes with released bands still reported space, as in [the earlier cascade](band-release-cascades.md).
 On seed 1 only one node ever released a band. Such reports do occur on other seeds, at a fullness of 80% to 90%; that rule is unchanged.
 
 **Options**, simulated with the test's workload:

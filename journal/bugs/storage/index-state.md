@@ -6,4 +6,4 @@
 | A crash in an empty store's first write made `leave` need `--ignore-damaged` | An index without segments was taken for a rebuild | The index records durably that it is built | `DamageReportTest.OmitsTheTornFirstWriteOfAnEmptyStore` |
 | After `mv` and `cp` of the open segment, puts succeeded, so receipts were signed, for chunks that no read found | The check was the link count and the size, and the moved file kept both | After each sync, the path must still lead to the open file | `SegmentStoreTest.NeverAcknowledgesWriteToSegmentThatACopyHasReplaced` |
 
-Keeping the rows until the log is written had been [rejected](../../bug-full-disk-drops-damage-log.md), because it stops puts. The entries are still lost if the index is lost too before the log can be written.
+Keeping the rows until the log is written had been [rejected](full-disk-drops-damage-log.md), because it stops puts. The entries are still lost if the index is lost too before the log can be written.

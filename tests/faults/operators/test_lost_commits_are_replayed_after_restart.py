@@ -3,7 +3,6 @@
 In the control, the ledger process keeps running while the lagging copy replaces the database.
 """
 
-
 from harness.database_server import DatabaseServer
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug

@@ -1,0 +1,132 @@
+# Journal
+
+Why the design is as it is: each problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time.
+[The docs](../README.md#documentation) describe the present.
+
+## Bugs
+
+One file for each bug, named for its symptom.
+
+- [bank-import](bugs/bank-import/)
+- [catalog](bugs/catalog/)
+- [client](bugs/client/)
+- [erase-verdict](bugs/erase-verdict/)
+- [gateway](bugs/gateway/)
+- [ledger](bugs/ledger/)
+- [membership](bugs/membership/)
+- [node](bugs/node/)
+- [replication](bugs/replication/)
+- [storage](bugs/storage/)
+- [testing](bugs/testing/)
+- [transport](bugs/transport/)
+
+## Decisions
+
+- [Faulty access networks](decisions/access-networks.md)
+- [CSV exports: a confirmed profile instead of word lists](decisions/bank-csv-profiles.md)
+- [Which libraries read bank statements](decisions/bank-statement-libraries.md)
+- [How an import recognizes a transfer](decisions/bank-transfer-identity.md)
+- [The catalog](decisions/catalog.md)
+- [Restarts and failures that must copy nothing](decisions/catch-up.md)
+- [The checker](decisions/checker.md)
+- [Segment files or a file per chunk](decisions/chunk-store.md)
+- [The client as a library](decisions/client-library.md)
+- [The client's heap](decisions/client-memory.md)
+- [The client on Windows and macOS](decisions/client-port.md)
+- [Every holder's uplink forwards](decisions/delegated-forwarding.md)
+- [Transient faults of a disk](decisions/disk-outages.md)
+- [What SAFE TO ERASE may say](decisions/erase-verdict.md)
+- [A failure detector that busy nodes can run](decisions/failure-detector.md)
+- [The first byte of a range](decisions/first-byte.md)
+- [From the client to seven copies](decisions/forwarding.md)
+- [How co-holders describe what they share](decisions/holder-cells.md)
+- [The size of the home](decisions/home-size.md)
+- [One HTTP server, and one judgement of health](decisions/http-server.md)
+- [A start that reads no rows, and a rebuild that reads no headers](decisions/index-summaries.md)
+- [The reads and the concurrency of `leave`](decisions/leave-proofs.md)
+- [Keeping the treasurer's changes on the nodes](decisions/ledger-change-log.md)
+- [How the ledger notices that its books have gone back in time](decisions/ledger-checkpoints.md)
+- [No proof for a row that a failover can lose](decisions/ledger-failover.md)
+- [The protocol of the ledger's log](decisions/ledger-log-protocol.md)
+- [Restoring a backup that has forgotten payments](decisions/ledger-restore.md)
+- [One accounting for two databases](decisions/ledger-transactions.md)
+- [What the ledger logs: rows, not requests](decisions/logged-transactions.md)
+- [The manifest and the packing of small files](decisions/manifest.md)
+- [Uploads during a mass join](decisions/mass-join.md)
+- [What a read says about a chunk that nobody supplies](decisions/missing-chunks.md)
+- [Monitors in place of heartbeats](decisions/monitors.md)
+- [Multiplexing: nghttp2 or own frames](decisions/multiplexing.md)
+- [Network files that disagree](decisions/network-parameters.md)
+- [The order of repair when nodes are off at night](decisions/nights.md)
+- [Never a new identity by accident](decisions/node-identity.md)
+- [One state machine decides whether a node is in the majority](decisions/one-owner-for-attestation.md)
+- [Making overload lower the load](decisions/overload.md)
+- [Parity and mirrored manifests](decisions/parity.md)
+- [One payment for all variants of a content](decisions/payment-tags.md)
+- [Siblings that await their dial keep their ranks](decisions/pending-siblings.md)
+- [The seed fixes the node ids](decisions/planned-identities.md)
+- [The price of a group with missing quotes](decisions/price-agreement.md)
+- [Read-ahead across files](decisions/read-ahead.md)
+- [Reaching nodes behind NAT](decisions/relayed-nodes.md)
+- [Naming a file on a share without hard links](decisions/rename-on-shares-without-hard-links.md)
+- [Repair on slow links: why real nodes lagged the simulator](decisions/repair-on-slow-links.md)
+- [Repair near the bandwidth bound](decisions/repair-scheduling.md)
+- [Writing a fetched tree](decisions/restore.md)
+- [Finding dead peers cheaply](decisions/routing-liveness.md)
+- [When a lookup may stop](decisions/routing-lookup.md)
+- [A self-check for networks of 3 and of 30,000 nodes](decisions/routing-self-check.md)
+- [One protocol implementation for processes and the simulator](decisions/runtime.md)
+- [One round for all obstacles](decisions/self-check-rounds.md)
+- [When a promise applies in the simulator](decisions/simulator-checks.md)
+- [Running 30,000 simulated nodes on several threads, deterministically](decisions/simulator-scheduler.md)
+- [A proof of possession hashes a copy once](decisions/single-hash-proofs.md)
+- [Slot summaries that follow the change](decisions/slot-patches.md)
+- [Slots and lists in place of cells](decisions/slots.md)
+- [A client among slow nodes](decisions/slow-nodes.md)
+- [Socket I/O: batches, the unsent limit and congestion control](decisions/socket-io.md)
+- [A stopped client, and a client that seems stopped](decisions/stalled-client.md)
+- [Telling a starved node from a firewalled or dead one](decisions/starved-nodes.md)
+- [The dials of a storm](decisions/storm-dials.md)
+- [What a storm costs replication](decisions/storm-repair.md)
+- [Suspending nodes that do not store, and measuring health](decisions/suspensions.md)
+- [Files that an operating system writes to a card](decisions/system-metadata.md)
+- [The test bed](decisions/testbed.md)
+- [Passed, failed and not checked](decisions/three-way-erase-check.md)
+- [A monthly traffic limit, and the uplink](decisions/traffic-limit.md)
+- [Filling the client's link](decisions/transfer-window.md)
+- [Transport limits: refusing floods without refusing slow honest peers](decisions/transport-limits.md)
+- [Reading the card, not a cache](decisions/uncached-reads.md)
+- [Writes that never end](decisions/unfinished-writes.md)
+- [Healthy peers evicted under overload](decisions/uplink-overflow.md)
+- [Coordinators when a third of the nodes are relayed](decisions/upload-coordinators.md)
+- [The start and the end of a gigabit upload](decisions/upload-start-and-end.md)
+- [Filling the link under loss-based TCP, and the upload's tail](decisions/upload-tail.md)
+- [Warnings and defaults](decisions/warnings-and-defaults.md)
+- [Three cases in which no program can tell right from wrong](decisions/what-the-client-cannot-observe.md)
+- [Repair at year one: against 0.1.0, and against P3](decisions/year-one-repair.md)
+
+## Measurements and reviews
+
+- [Bank import: real files, variants and cost](measurements/bank-import.md)
+- [The baseline](measurements/baseline.md)
+- [The client with a million files, and a home of many TB](measurements/client-at-year-five.md)
+- [Review of the design before release 0.2.0](measurements/design-review.md)
+- [First use from the packages](measurements/first-use.md)
+- [Fuzzing](measurements/fuzzing.md)
+- [The cost of a join](measurements/join-cost.md)
+- [What the code assumes of its libraries](measurements/library-assumptions.md)
+- [The nodes' CPU time per saved chunk](measurements/node-cpu.md)
+- [The node process's memory and threads](measurements/node-footprint.md)
+- [The promise check before the release](measurements/promise-check.md)
+- [Figures of release 0.1.0](measurements/results-0.1.0.md)
+- [Review of the bank import, the node's store and the test gates](measurements/review-bank-import-and-store.md)
+- [An independent review of the client's verdict, resumption and `get`](measurements/review-client.md)
+- [Independent test of the ledger's log](measurements/review-ledger-log.md)
+- [Review of the changed membership and attestation tests](measurements/review-membership-tests.md)
+- [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
+- [Release 0.2.0 on real machines](measurements/scale-0.2.0.md)
+- [Climbing to 30,000 real nodes](measurements/scale.md)
+- [Speed on one machine](measurements/speed-local.md)
+- [Speed on real links](measurements/speed-wan.md)
+- [Fault tests that were loosened](measurements/test-changes.md)
+- [Runs of `saturated-cores` and `absent-holders`](measurements/wrong-signers.md)

@@ -1,18 +1,0 @@
-# A stateful NAT passes the self-check if every witness has been contacted (open)
-
-**Found by:** a review of the project's records (a model).
-
-**Symptom:** A node with a new address and a new identity, whose NAT already has mappings for all nodes, becomes
-`direct`.
-
-**Cause:** While every node can dial it, no dial by a node tells that NAT from an open port. Treating the doubt as a NAT
-would make the first nodes of a network relayed, with no relay.
-
-**No rule can fix it:** The test was run twice, once with the NAT and once with an open port after the restart. The trace digests, which cover the
-times of all events, were equal after its 100 s and after 20 more minutes. No dial is dropped, so a rule that makes this node relayed does the same to one with an
-open port. Only silence toward a node for longer than the NAT's timeout would differ. That timeout is unknown, up to 10 minutes, and the node could not join meanwhile.
-
-**Wrong guess:** That later joiners reveal the NAT. After five joiners, 5 minutes apart, the node was still `direct` and in all tables, presumably because its own dial
-of each opens a mapping. One failed witness [must not suffice](bug-few-siblings-cannot-dial.md).
-
-**Tests:** `RelayedNodeTest.NodeBehindStatefulNatStaysRelayedAfterANewAddressAndANewIdentity` shows it.
