@@ -330,9 +330,9 @@ void Monitor::record_probe_duration(const NodeRecord& record, const PingOptions&
                                     Duration duration) {
   // One stopped relay suffices to stall the probe of a relayed peer, and an early message can be
   // the last one of a peer that has stopped.
-  const Duration silence =
-      view_.get_time() - detectors_.at(record.id.get_prefix()).get_message_time();
-  if (!record.is_relayed() && duration >= kProbeTimeout && silence < duration - kProbeHedgeDelay)
+  const TimePoint message_time = detectors_.at(record.id.get_prefix()).get_message_time();
+  const bool was_running = message_time > view_.get_time() - duration + kProbeHedgeDelay;
+  if (!record.is_relayed() && duration >= kProbeTimeout && was_running)
     view_.health.record_starvation();
   if (options.use_fresh_connection) {
     view_.health.record_dial(record.endpoint.address, duration);
