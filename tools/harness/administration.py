@@ -2,10 +2,12 @@
 
 import os
 import shutil
+import socket
 from pathlib import Path
 
 from harness import programs
 from harness.ledger import LedgerNetwork
+from harness.programs import wait_until
 
 CURRENT_PROGRAM_DIRECTORY = programs.PROGRAM_DIRECTORY
 
@@ -33,6 +35,16 @@ def erase_log(network: LedgerNetwork) -> None:
         replica.kill()
         shutil.rmtree(replica.command[replica.command.index("--dir") + 1])
         replica.start()
+    # A ledger that starts before its replicas refuses the set-up's next command.
+    commands = [replica.command for replica in network.log_replicas.daemons]
+    endpoints = [command[command.index("--listen") + 1] for command in commands]
+    wait_until(lambda: all(map(_is_listening, endpoints)), 60, "the log replicas listen")
+
+
+def _is_listening(endpoint: str) -> bool:
+    host, port = endpoint.split(":")
+    with socket.socket() as connection:
+        return connection.connect_ex((host, int(port))) == 0
 
 
 def select_released_programs() -> None:
