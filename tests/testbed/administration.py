@@ -13,9 +13,11 @@ RETRY_DELAY_S = 1
 USAGE_ERROR_STATUS = 2
 
 
-def run_until_success(recorder: Recorder, command: Command) -> dict[str, Any]:
+def run_until_success(
+    recorder: Recorder, command: Command, extra_timeout_s: float = 0
+) -> dict[str, Any]:
     """Returns the command's JSON output. It retries, since the ledger may not be up yet."""
-    deadline = time.monotonic() + RETRY_TIMEOUT_S
+    deadline = time.monotonic() + RETRY_TIMEOUT_S + extra_timeout_s
 
     def is_expired() -> bool:
         return time.monotonic() > deadline or recorder.aborted.is_set()

@@ -118,7 +118,8 @@ class Client:
         if self.plan.balance and self._recorder.wait_until(0):
             ledger = self._context.paths.ledger_commands
             deposit = ledger.deposit(self._account, self.plan.balance, reference=self.plan.name)
-            run_until_success(self._recorder, deposit)
+            # A replica's host may be late, and only the first upload needs the balance.
+            run_until_success(self._recorder, deposit, extra_timeout_s=self.plan.start_s)
 
     def _build_init_command(self, commands: ClientCommands, secret: str | None) -> Command:
         key_file = None

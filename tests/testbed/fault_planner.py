@@ -102,7 +102,7 @@ class FaultPlanner:
         strata = _list_strata(index, fault, population, candidates)
         # A partition separates IP addresses, which the nodes of one host share.
         if self._context.hosts.addresses and (fault.whole_hosts or fault.kind == "partition"):
-            groups = _sample_hosts(candidates, available, sum(c for _, c in strata), random)
+            groups = _sample_hosts(fault, candidates, available, sum(c for _, c in strata), random)
             hosts = {group[0].host for group in groups}
             if fault.silent and sum(map(len, groups)) < sum(n.host in hosts for n in self._nodes):
                 raise ScenarioError(f"faults[{index}] is silent, but other faults hit its hosts")
@@ -221,11 +221,19 @@ def _list_strata(
 
 
 def _sample_hosts(
-    candidates: Sequence[NodePlan], available: Sequence[NodePlan], count: int, random: Random
+    fault: Fault,
+    candidates: Sequence[NodePlan],
+    available: Sequence[NodePlan],
+    count: int,
+    random: Random,
 ) -> list[list[NodePlan]]:
     """Returns the available nodes of enough hosts to cover `count` candidates."""
     hosts = sorted({node.host for node in candidates})
     random.shuffle(hosts)
+    if not fault.include_bootstrap:
+        # Hosts with a bootstrap node are drawn last, since the ledger's log needs those nodes.
+        bootstrap_hosts = {node.host for node in available if node.is_bootstrap}
+        hosts.sort(key=lambda host: host not in bootstrap_hosts)
     groups = []
     while count > 0:
         host = hosts.pop()

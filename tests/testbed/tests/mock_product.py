@@ -52,6 +52,8 @@ def run_ledger() -> None:
     elif "serve" in WORDS:
         sqlite3.connect(directory / "ledger.sqlite").execute("PRAGMA user_version = 1")
         time.sleep(3600)
+    elif "deposit" in WORDS:
+        STORE.with_name(f"{get_word_after('--reference')}.deposit").write_text(str(time.time()))
     print(json.dumps({"tokens": ["token"]}))
 
 

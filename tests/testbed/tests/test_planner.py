@@ -124,6 +124,16 @@ def test_invalid_scenario_names_the_cause(override, message):
         plan_scenario("smoke", override)
 
 
+@pytest.mark.parametrize("include_bootstrap", [False, True])
+def test_host_fault_hits_bootstrap_nodes_only_if_it_includes_them(include_bootstrap):
+    option = f"include_bootstrap={str(include_bootstrap).lower()}"
+    faults = f"faults=[{{kind='kill',at_s=725,count=500,whole_hosts=true,{option}}}]"
+    plan = plan_scenario("two-sections", faults, hosts=create_hosts(24))
+    killed = {action.target for action in plan.actions if action.operation == "kill"}
+    assert len(killed) >= 500
+    assert any(n.name in killed for n in plan.nodes if n.is_bootstrap) == include_bootstrap
+
+
 def test_scale_plan_balances_hosts_and_silences_a_third_of_the_storm():
     plan = plan_scenario("full-scale", hosts=create_hosts(760, 16))
     counts = Counter(node.host for node in plan.nodes if node.reachability == "dialable")
@@ -134,3 +144,4 @@ def test_scale_plan_balances_hosts_and_silences_a_third_of_the_storm():
     silent_hosts = {node.host for node in plan.nodes if node.name in silent_names}
     assert silent_names == {node.name for node in plan.nodes if node.host in silent_hosts}
     assert len(kills) - len(silent_names) == 1000 <= 2 * len(silent_names)
+    assert not {action.target for action in kills} & {n.name for n in plan.nodes if n.is_bootstrap}

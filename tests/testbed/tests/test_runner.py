@@ -87,6 +87,12 @@ def test_one_machine_records_every_action_and_observation(start_testbed, tmp_pat
     assert actions == sorted((action["target"], action["operation"]) for action in plan["actions"])
     assert_uploads_were_read_back(run)
 
+    # The log replicas start with the timeline, so no earlier deposit can be confirmed.
+    deposit_time = float((tmp_path / "bin/stream-0.deposit").read_text())
+    (ready,) = find_events(run, "host_ready")
+    (funded_put,) = find_events(run, "command", operation="put", client="stream-0")
+    assert 0 <= deposit_time - ready["start_time"] <= funded_put["started"]
+
     puts = find_events(run, "command", operation="put", client="crashing-0")
     assert [(put["killed_by"], put["stderr_tail"]) for put in puts] == [
         ("crash", []),
