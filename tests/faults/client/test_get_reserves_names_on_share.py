@@ -107,6 +107,7 @@ def test_get_resumes_after_a_disconnection(stack: ExitStack, directory: Path, st
     server.kill()
     process.wait(60)
     expected, copy = (directory / "a").read_bytes(), directory / "second/clip.mov"
-    assert not copy.exists() or copy.read_bytes() in (b"", expected)
+    # Only a disconnection between the reservation and the rename leaves a file, an empty one.
+    assert read_share(directory).get(copy.name) == {"create": None, "rename": b""}[step]
     client.run_command("get", "a", copy)
     assert read_share(directory) == {"clip.mov": expected}
