@@ -13,6 +13,10 @@ constexpr std::string_view kPageEnd =
     "</main><footer>Every byte is checked against the link before it is sent. Anyone who has the "
     "link in this page's address can read all that it holds.</footer>\n";
 
+constexpr std::string_view kWaitingTitle = "Waiting for the storage nodes";
+constexpr std::string_view kWaitingText =
+    "They have not supplied the footage yet. The gateway keeps trying, and continues by itself.";
+
 std::string render_name(std::string_view name) { return http::escape_html(escape_text(name)); }
 
 std::string render_page_start(std::string_view title) {
@@ -85,6 +89,11 @@ std::string render_home_page() {
          R"(autocomplete="off" required autofocus><button>Open</button></form>)";
 }
 
+std::string render_waiting_page() {
+  return render_page_start(kWaitingTitle) +
+         fmt::format("<h1>{}</h1><p>{}</p>", kWaitingTitle, kWaitingText);
+}
+
 std::string render_error_page(unsigned status, const std::string& message,
                               std::string_view root_url, std::optional<ErrorCode> code,
                               std::string_view parent_url) {
@@ -107,20 +116,30 @@ std::string render_player_page(const std::vector<std::string>& path, const Entry
   const auto [outage_title, outage_remedy] = explain_status(503, ErrorCode::kUnavailable);
   return render_entry_start(path, false) +
          fmt::format(
-             R"(<p>{0}{1}</p><{2} id="player" src="?format=raw" preload="metadata" controls>)"
-             R"(</{2}><section id="unplayable" hidden><h2>This browser cannot play the clip</h2>)"
+             R"(<p>{0}{1}</p><{2} id="player" src="?format=raw" preload="metadata" controls )"
+             R"(data-size="{7}"></{2}>)"
+             R"(<section id="waiting" role="status" hidden><h2>{8}</h2>{9}</section>)"
+             R"(<section id="empty" hidden><h2>The clip is empty</h2>)"
+             "It had 0 bytes when it was saved. Check the card or the copy that it came from."
+             R"(</section><section id="truncated" hidden><h2>The clip is incomplete</h2>)"
+             "It was saved without its end or its index, as after an interrupted recording or "
+             "copy. The network has returned it unchanged. Check the card that it came from, or "
+             "download it for the camera maker's recovery tool.</section>"
+             R"(<section id="unplayable" hidden><h2>This browser cannot play the clip</h2>)"
              "<p>Most browsers cannot decode camera formats such as ProRes. Download the clip, "
              "or open this address as a network stream in VLC, mpv or ffplay:</p>"
-             R"(<input id="address" aria-label="Address of the clip" readonly></section>)"
-             R"(<section id="interrupted" hidden><h2>Playback was interrupted</h2>)"
-             R"(<a href="">Reload the page</a> to try again.</section>)"
+             R"(<input id="address" aria-label="Address of the clip" readonly>)"
+             "<p>If none of them plays it, it was damaged before it was saved.</p></section>"
+             R"(<section id="disconnected" hidden><h2>The gateway does not answer</h2>)"
+             "Check this computer's connection to it, and that <code>larkspur gateway</code> runs. "
+             R"(Then <a href="">reload the page</a>.</section>)"
              R"(<section id="unavailable" hidden><h2>{4}</h2>{5}</section>)"
              R"(<p id="sound-only" hidden>The clip has no picture that this browser can show.</p>)"
              R"(<script type="module" src="{6}player.js"></script>{3})",
              format_size(file.get_totals().size),
              time ? ", " + format_local_time(time->seconds) : "",
              get_kind(file.metadata) == "audio" ? "audio" : "video", kPageEnd, outage_title,
-             outage_remedy, root_url);
+             outage_remedy, root_url, file.get_totals().size, kWaitingTitle, kWaitingText);
 }
 
 std::string DirectoryPageRenderer::render_start() {

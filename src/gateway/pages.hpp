@@ -9,6 +9,7 @@
 namespace larkspur::gateway {
 
 std::string render_home_page();
+std::string render_waiting_page();
 // `code` selects the advice. An empty URL gets no link.
 std::string render_error_page(unsigned status, const std::string& message,
                               std::string_view root_url, std::optional<ErrorCode> code = {},

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "archive/pasted_path.hpp"
+#include "core/async.hpp"
 #include "gateway/assets.hpp"
 #include "gateway/media_type.hpp"
 #include "gateway/pages.hpp"
@@ -14,6 +15,9 @@
 
 namespace larkspur::gateway {
 namespace {
+
+// A browser shows nothing until a response arrives, so after this time it gets an interim page.
+constexpr Duration kWaitingPageDelay = 4s;
 
 // The result has no final slash.
 std::string encode_path(std::string_view path) {
@@ -46,6 +50,23 @@ bool is_browser_navigation(const http::Request& request) {
   const std::string destination = request.get_header("sec-fetch-dest");
   return request.get_header("accept").contains("application/xhtml+xml") &&
          (destination.empty() || destination == "document") && request.get_header("range").empty();
+}
+
+// Returns once the manifest that the page of `location` begins with is cached, or has failed.
+Task<Result<Entry>> open_page_entry(ArchiveReader& reader, LinkPath location) {
+  CO_ASSIGN_OR_RETURN(Entry entry, co_await reader.open_entry(location));
+  if (entry.metadata.type == EntryType::kDirectory) {
+    DirectoryCursor cursor(reader, entry);
+    CO_RETURN_IF_ERROR(co_await cursor.read_next());
+  }
+  co_return entry;
+}
+
+// The browser displays this page while it repeats the request with a query, which waits.
+Task<Result<>> send_waiting_page(http::Connection& connection) {
+  http::Response response = make_page_response(503);
+  response.headers.emplace_back("Refresh", "0; url=?wait");
+  return connection.write_response(std::move(response), render_waiting_page());
 }
 
 }  // namespace
@@ -103,7 +124,14 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
   }
   const auto location = LinkPath::from_text(path->substr(1));
   if (!location) co_return co_await send_error(connection, location.error());
-  auto entry = co_await reader_.open_entry(*location);
+  const bool has_waiting_page = is_browser_navigation(request) && request.query.empty();
+  Task<Result<Entry>> opening = has_waiting_page
+                                    ? run_with_timeout(reader_.get_loop(), kWaitingPageDelay,
+                                                       open_page_entry(reader_, *location))
+                                    : reader_.open_entry(*location);
+  auto entry = co_await opening;
+  if (has_waiting_page && !entry && entry.error().code == ErrorCode::kTimeout)
+    co_return co_await send_waiting_page(connection);
   if (entry && entry->metadata.type == EntryType::kSymbolicLink) {
     entry = make_error(ErrorCode::kNotFound, "symbolic links are not followed");
   } else if (entry && entry->metadata.type == EntryType::kFile && request.path.ends_with('/')) {

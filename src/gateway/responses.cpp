@@ -2,6 +2,7 @@
 
 #include "archive/link.hpp"
 #include "core/hash.hpp"
+#include "core/utf8.hpp"
 #include "gateway/pages.hpp"
 #include "http/syntax.hpp"
 
@@ -17,6 +18,21 @@ constexpr std::string_view kPagePolicy =
 std::string format_home_url(const http::Connection& connection) {
   const std::string& path = connection.get_request_path();
   return path.empty() ? "" : format_root_url(path);
+}
+
+// Only a browser gets a page. WebDAV clients and download tools print the body or log it.
+Task<Result<>> send_failure(http::Connection& connection, unsigned status,
+                            const std::string& message, std::optional<http::Header> header,
+                            std::optional<ErrorCode> code, std::string_view parent_url) {
+  const bool is_page = connection.accepts_html();
+  http::Response response =
+      is_page ? make_page_response(status) : make_response(status, "text/plain; charset=utf-8");
+  response.headers.emplace_back("Vary", "Accept");
+  if (header) response.headers.push_back(*std::move(header));
+  return connection.write_response(
+      std::move(response),
+      is_page ? render_error_page(status, message, format_home_url(connection), code, parent_url)
+              : escape_text(message) + "\n");
 }
 
 }  // namespace
@@ -50,19 +66,13 @@ http::Header make_disposition_header(std::string_view disposition, std::string_v
 
 Task<Result<>> send_status(http::Connection& connection, unsigned status,
                            const std::string& message, std::optional<http::Header> header) {
-  http::Response response = make_page_response(status);
-  if (header) response.headers.push_back(*header);
-  return connection.write_response(std::move(response),
-                                   render_error_page(status, message, format_home_url(connection)));
+  return send_failure(connection, status, message, std::move(header), std::nullopt, "");
 }
 
 Task<Result<>> send_error(http::Connection& connection, const Error& error,
                           std::string_view parent_url) {
-  const unsigned status = http::get_error_status(error.code);
-  return connection.write_response(
-      make_page_response(status),
-      render_error_page(status, error.message, format_home_url(connection), error.code,
-                        parent_url));
+  return send_failure(connection, http::get_error_status(error.code), error.message, std::nullopt,
+                      error.code, parent_url);
 }
 
 std::string compute_entity_tag(const Entry& file) {

@@ -18,7 +18,8 @@ http::Response make_page_response(unsigned status);
 // `disposition` is "inline" or "attachment".
 http::Header make_disposition_header(std::string_view disposition, std::string_view file_name);
 
-// Both send a page with advice and a way back, which is `parent_url` unless that is empty.
+// Both send a browser a page with advice and a way back, which is `parent_url` unless that is
+// empty. Other clients get the message as one line of text.
 Task<Result<>> send_status(http::Connection& connection, unsigned status,
                            const std::string& message, std::optional<http::Header> header = {});
 Task<Result<>> send_error(http::Connection& connection, const Error& error,

@@ -80,7 +80,7 @@ Task<Result<Request>> Connection::read_request() {
 }
 
 Task<Result<Request>> Connection::parse_request() {
-  is_keep_alive_ = is_head_ = false;
+  is_keep_alive_ = is_head_ = accepts_html_ = false;
   request_path_.clear();
   Parser parser;
   parser.header_limit(kMaxHeaderSize);
@@ -108,6 +108,7 @@ Task<Result<Request>> Connection::parse_request() {
   can_chunk_ = message.version() >= 11;
   CO_ASSIGN_OR_RETURN(Request request, convert_request(message));
   request_path_ = request.path;
+  accepts_html_ = request.get_header("accept").contains("html");
   if (parser.is_done()) request.body = message.body();
   co_return request;
 }

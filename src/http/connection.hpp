@@ -31,6 +31,8 @@ class Connection {
 
   // Returns the path of the current request, which is empty if none could be read.
   const std::string& get_request_path() const { return request_path_; }
+  // Returns whether the current request's Accept header names HTML, as a browser's navigation does.
+  bool accepts_html() const { return accepts_html_; }
   bool is_keep_alive() const { return is_keep_alive_; }
   // Returns since when the connection awaits a request or the peer's reading, or has sent nothing
   // to a peer that has closed its side.
@@ -56,6 +58,7 @@ class Connection {
   TimePoint progress_time_ = loop_.get_time();
   bool is_keep_alive_ = false;
   bool is_head_ = false;
+  bool accepts_html_ = false;
   bool can_chunk_ = false;
   bool is_chunked_ = false;
 };

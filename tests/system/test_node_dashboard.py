@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 from selenium.webdriver.common.by import By
 
@@ -60,3 +61,23 @@ def test_isolated_node_is_not_said_to_earn_nothing(browser, tmp_path):
         wait_until(lambda: banner.get_attribute("data-verdict") == "failed", 180, "a failed check")
         assert "reduces or ends its earnings" in banner.text
         assert "earns nothing" not in banner.text
+
+
+def test_traffic_chart_has_a_gap_for_an_outage(browser, node):
+    outage_s = 6
+    node.start()
+    node.wait_for_state("active")
+    time.sleep(2)
+    node.stop()
+    time.sleep(outage_s)
+    node.start()
+    node.wait_for_state("active")
+    time.sleep(1)
+    browser.get(node.status_url)
+    script = (
+        "return [...document.querySelectorAll('#traffic-chart .curve.series-0')]"
+        ".map((curve) => [curve.getBBox().x, curve.getBBox().x + curve.getBBox().width])"
+    )
+    wait_until(lambda: len(browser.execute_script(script)) == 2, 15, "the chart has two curves")
+    (_, first_end), (second_start, _) = browser.execute_script(script)
+    assert second_start - first_end > 20

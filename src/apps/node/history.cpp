@@ -15,7 +15,7 @@ History History::from_json(std::string_view text) {
     for (const Json& item : json.at("samples")) {
       history.samples_.push_back({item.at("unix_time_s"), item.at("stored_bytes"),
                                   item.at("sent_bytes"), item.at("received_bytes"),
-                                  item.at("earned_amount")});
+                                  item.at("earned_amount"), item.value("downtime_s", int64_t{0})});
     }
   } catch (const Json::exception&) {
     return {};
@@ -30,7 +30,8 @@ Json History::to_json() const {
                        {"stored_bytes", sample.stored_bytes},
                        {"sent_bytes", sample.sent_bytes},
                        {"received_bytes", sample.received_bytes},
-                       {"earned_amount", sample.earned_amount}});
+                       {"earned_amount", sample.earned_amount},
+                       {"downtime_s", sample.downtime_s}});
   }
   return {{"samples", std::move(samples)}};
 }

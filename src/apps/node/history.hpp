@@ -15,10 +15,11 @@ inline constexpr const char* kHistoryName = "history";
 struct HistorySample {
   int64_t unix_time_s = 0;
   uint64_t stored_bytes = 0;
-  // These three are running totals, so dropping a sample loses no traffic or earnings.
+  // These are running totals, so dropping a sample loses no traffic, earnings or downtime.
   uint64_t sent_bytes = 0;
   uint64_t received_bytes = 0;
   int64_t earned_amount = 0;
+  int64_t downtime_s = 0;  // In which the node was stopped, or its machine was suspended.
 
   bool operator==(const HistorySample&) const = default;
 };

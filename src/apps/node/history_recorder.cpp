@@ -19,7 +19,9 @@ HistoryRecorder::HistoryRecorder(NetworkContext context, History history, const 
       state_(state),
       earnings_(earnings),
       tasks_(context.loop) {
-  if (!history_.get_samples().empty()) previous_totals_ = history_.get_samples().back();
+  previous_totals_ = history_.get_samples().empty()
+                         ? HistorySample{to_unix_seconds(context.loop.get_unix_time())}
+                         : history_.get_samples().back();
   tasks_.spawn(record_samples());
   tasks_.spawn(save_periodically());
 }
@@ -36,10 +38,14 @@ Task<Result<>> HistoryRecorder::save_history() {
 
 HistorySample HistoryRecorder::take_sample() const {
   const TransportStatistics traffic = context_.transport.get_statistics();
-  return {to_unix_seconds(context_.loop.get_unix_time()), chunks_.get_usage().stored_bytes,
+  const int64_t unix_time_s = to_unix_seconds(context_.loop.get_unix_time());
+  const int64_t uptime_s = (context_.loop.get_time() - start_time_) / 1s;
+  return {unix_time_s,
+          chunks_.get_usage().stored_bytes,
           previous_totals_.sent_bytes + traffic.sent_bytes,
           previous_totals_.received_bytes + traffic.received_bytes,
-          earnings_.get_last_amount().value_or(Amount{previous_totals_.earned_amount}).value};
+          earnings_.get_last_amount().value_or(Amount{previous_totals_.earned_amount}).value,
+          previous_totals_.downtime_s + unix_time_s - previous_totals_.unix_time_s - uptime_s};
 }
 
 Task<> HistoryRecorder::record_samples() {

@@ -30,6 +30,7 @@ class HistoryRecorder {
   const ChunkStore& chunks_;
   StateStore& state_;
   EarningsCache& earnings_;
+  TimePoint start_time_ = context_.loop.get_time();
   TaskScope tasks_;
 };
 

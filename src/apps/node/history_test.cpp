@@ -26,7 +26,7 @@ TEST(HistoryTest, StaysOrderedWhenTheClockIsSetBack) {
 
 TEST(HistoryTest, RestoresSavedSamplesAndIgnoresOtherText) {
   History history;
-  history.add_sample({1, 2, 3, 4, 5});
+  history.add_sample({1, 2, 3, 4, 5, 6});
   EXPECT_EQ(History::from_json(history.to_json().dump()).get_samples(), history.get_samples());
   EXPECT_THAT(History::from_json(R"({"samples": [1]})").get_samples(), testing::IsEmpty());
 }

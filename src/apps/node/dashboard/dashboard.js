@@ -1,6 +1,8 @@
 // Text from the node, which may quote a peer, enters the page only as textContent.
 
 const REFRESH_INTERVAL_MS = 3000;
+// The node rounds its clocks to seconds.
+const MAX_CLOCK_ERROR_S = 2;
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 const CHART_MARGIN = { left: 72, right: 4, top: 8, bottom: 22 };
 const HEALTHY_SUMMARY = "The node is reachable, stores footage and earns for holding it.";
@@ -143,18 +145,18 @@ function roundUp(value, unit) {
   return magnitude * [1, 2, 4, 6, 8, 10].find((factor) => factor * magnitude >= value);
 }
 
-// Each series is a list of [time, value] with the same times.
+// Each series has a list of [time, value] for each period in which the node ran.
 function drawChart(id, seriesList, formatValue, getUnit) {
   const chart = getElement(id);
   const { width, height } = chart.getBoundingClientRect();
-  const times = seriesList[0].map(([time]) => time);
+  const times = seriesList[0].flat().map(([time]) => time);
   chart.replaceChildren();
   if (times.length < 2) {
     addShape(chart, "text", { x: "50%", y: "50%", "text-anchor": "middle" }, "Collecting samples");
     return;
   }
   const span = times.at(-1) - times[0];
-  const maxValue = Math.max(2, ...seriesList.flat().map(([, value]) => value));
+  const maxValue = Math.max(2, ...seriesList.flat(2).map(([, value]) => value));
   const axisMax = roundUp(maxValue, getUnit(maxValue));
   const [left, right] = [CHART_MARGIN.left, width - CHART_MARGIN.right];
   const [top, bottom] = [CHART_MARGIN.top, height - CHART_MARGIN.bottom];
@@ -171,20 +173,42 @@ function drawChart(id, seriesList, formatValue, getUnit) {
       formatTime(time, span));
   }
   seriesList.forEach((series, index) => {
-    const points = series.map(([time, value]) => `${getX(time)},${getY(value)}`).join(" ");
-    addShape(chart, "polygon",
-      { class: `area series-${index}`, points: `${left},${bottom} ${points} ${right},${bottom}` });
-    addShape(chart, "polyline", { class: `curve series-${index}`, points });
+    for (const period of series.filter((points) => points.length > 0)) {
+      const points = period.map(([time, value]) => `${getX(time)},${getY(value)}`).join(" ");
+      const [start, end] = [getX(period[0][0]), getX(period.at(-1)[0])];
+      addShape(chart, "polygon",
+        { class: `area series-${index}`, points: `${start},${bottom} ${points} ${end},${bottom}` });
+      addShape(chart, "polyline", { class: `curve series-${index}`, points });
+    }
+  });
+}
+
+// Splits the samples wherever the node was down for most of the time between two of them.
+function splitAtOutages(visibleSamples) {
+  const periods = [];
+  visibleSamples.forEach((sample, index) => {
+    const getIncrease = (key) => sample[key] - visibleSamples[index - 1][key];
+    if (index === 0 || getIncrease("downtime_s") > Math.max(getIncrease("unix_time_s") / 2, MAX_CLOCK_ERROR_S)) {
+      periods.push([]);
+    }
+    periods.at(-1).push(sample);
+  });
+  return periods;
+}
+
+// Returns the mean rate before each sample. The first one gets the rate after it.
+function computeRates(period, key) {
+  if (period.length < 2) return [];
+  return period.map((sample, index) => {
+    const [first, last] = period.slice(Math.max(index - 1, 0));
+    return [sample.unix_time_s, (last[key] - first[key]) / (last.unix_time_s - first.unix_time_s)];
   });
 }
 
 function drawCharts() {
-  const visible = samples.filter((s) => s.unix_time_s >= samples.at(-1).unix_time_s - rangeSeconds);
-  const getValues = (key) => visible.map((sample) => [sample.unix_time_s, sample[key]]);
-  const getRates = (key) => visible.slice(1).map((sample, index) => [
-    sample.unix_time_s,
-    (sample[key] - visible[index][key]) / (sample.unix_time_s - visible[index].unix_time_s),
-  ]);
+  const periods = splitAtOutages(samples.filter((s) => s.unix_time_s >= samples.at(-1).unix_time_s - rangeSeconds));
+  const getValues = (key) => periods.map((period) => period.map((sample) => [sample.unix_time_s, sample[key]]));
+  const getRates = (key) => periods.map((period) => computeRates(period, key));
   const getByteUnit = (value) => 1024 ** getByteExponent(value);
   drawChart("stored-chart", [getValues("stored_bytes")], formatBytes, getByteUnit);
   drawChart("traffic-chart", [getRates("received_bytes"), getRates("sent_bytes")],
