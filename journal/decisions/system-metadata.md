@@ -38,3 +38,19 @@ has earlier versions of files. An empty `.Trashes` that appears after the upload
 - **An upload that 0.3.0 began paid again for every pack after an omitted file:** 29 of 92 chunks for 61 frames of 1.5 MB with `._` files. `put` now keeps the metadata if the unfinished
   upload's size shows that it had it. Absent options would not do as the sign: the first resumption records them, and another card may be on that path.
   A *finished* upload of 0.3.0 that is `put` again still pays for those packs; `verify --source` is free.
+
+## A finished upload of 0.3.0
+
+| Option | Against it |
+|---|---|
+| Keep the metadata, as for an unfinished upload | Finder rewrites `.DS_Store` whenever the card is opened, and another size shifts the packs as well |
+| Compare, and return the earlier link | A repeated `put` must also store lost chunks again, and collect receipts |
+| **Write the earlier tree's metadata files into the walk** | Chosen |
+
+Their bytes come from the card if size and time are unchanged, and otherwise from the upload. All other files are read from the source, so changed footage is still saved.
+The chunks and the link are then those of 0.3.0, whatever has happened to the metadata since. A directory that has grown keeps the old metadata too, and pays 4 chunks for one more small file.
+
+At most four trees are examined, chosen by name and size from the catalog and the directory of `--into`. A card that 0.3.0 saved in *another* project directory is not found,
+nor one from which a file was deleted. Those pay for the shifted packs once.
+
+**Tests:** `src/sdk/earlier_layout_test.cpp`.

@@ -19,8 +19,9 @@ class ChunkWalk {
   }
 
   // Returns why a part of the manifest is missing, if one is.
-  Task<Result<std::optional<Error>>> visit_location(LinkPath location) {
-    CO_RETURN_IF_ERROR(tolerate_missing_chunk(co_await visit_tree(std::move(location))));
+  Task<Result<std::optional<Error>>> visit_location(LinkPath location,
+                                                    const PathSelection* selection = nullptr) {
+    CO_RETURN_IF_ERROR(tolerate_missing_chunk(co_await visit_tree(std::move(location), selection)));
     co_return manifest_error_;
   }
 
@@ -33,7 +34,7 @@ class ChunkWalk {
     return {};
   }
 
-  Task<Result<>> visit_tree(LinkPath location) {
+  Task<Result<>> visit_tree(LinkPath location, const PathSelection* selection) {
     CO_ASSIGN_OR_RETURN(Entry root, co_await reader_.open_entry(std::move(location)));
     TreeCursor cursor(reader_, std::move(root));
     while (true) {
@@ -41,7 +42,10 @@ class ChunkWalk {
       CO_RETURN_IF_ERROR(tolerate_missing_chunk(item));
       if (!item) continue;
       if (!*item) co_return {};
-      if ((*item)->entry.metadata.type == EntryType::kFile) {
+      const EntryType type = (*item)->entry.metadata.type;
+      if (selection != nullptr && !selection->contains((*item)->path)) {
+        if (type == EntryType::kDirectory) cursor.skip_directory();
+      } else if (type == EntryType::kFile) {
         CO_RETURN_IF_ERROR(co_await visit_file(**item));
       }
     }
@@ -128,14 +132,15 @@ Task<Result<>> visit_new_directories(ArchiveReader& reader, Link link, BlockSet&
 }  // namespace
 
 Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
-                                    FileVisitor on_file) {
+                                    FileVisitor on_file, const PathSelection* selection) {
   std::set<ChunkAddress> addresses;
   const auto add_address = [&](const ChunkAddress& address, const Slice& /*slice*/) {
     addresses.insert(address);
   };
   RecordingSource recorder(source);
   ChunkWalk walk(loop, recorder, add_address, std::move(on_file));
-  CO_ASSIGN_OR_RETURN(auto manifest_error, co_await walk.visit_location(std::move(location)));
+  CO_ASSIGN_OR_RETURN(auto manifest_error,
+                      co_await walk.visit_location(std::move(location), selection));
   co_return ChunkList{{addresses.begin(), addresses.end()},
                       std::move(manifest_error),
                       recorder.get_failed_addresses()};

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "archive/path_selection.hpp"
 #include "archive/reader.hpp"
 
 namespace larkspur {
@@ -18,9 +19,10 @@ struct ChunkList {
 using FileVisitor = std::function<void(const TreeEntry& file, const std::vector<Slice>& pieces)>;
 
 // Lists every manifest and data chunk that reading `location` needs, with their mirrors and parity.
-// Fetches only the manifest.
+// Fetches only the manifest. With a `selection`, it omits the other files.
 Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
-                                    FileVisitor on_file = {});
+                                    FileVisitor on_file = {},
+                                    const PathSelection* selection = nullptr);
 
 // By Slice::get_stripe_key and address, so the members of a stripe are consecutive.
 using SliceMap = std::map<std::pair<CipherKey, ChunkAddress>, Slice>;

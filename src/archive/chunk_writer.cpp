@@ -33,7 +33,7 @@ ChunkWriter::ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secr
                          ProgressCallback on_progress, ErrorCallback on_error)
     : loop_(loop),
       sink_(sink),
-      piece_key_(derive_key(secret_key, "piece")),
+      piece_key_(derive_piece_key(secret_key)),
       on_progress_(std::move(on_progress)),
       on_error_(std::move(on_error)),
       address_waits_(loop),

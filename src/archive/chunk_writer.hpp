@@ -26,6 +26,11 @@ struct EncryptedChunk {
 // Shared, because every piece of a pack awaits it.
 using PendingChunk = SharedResult<std::shared_ptr<const WrittenChunk>>;
 
+// Returns the key from which, with its content, the key of each piece is derived.
+inline CipherKey derive_piece_key(const CipherKey& secret_key) {
+  return derive_key(secret_key, "piece");
+}
+
 // Reads, encrypts and stores chunks concurrently.
 class ChunkWriter {
  public:

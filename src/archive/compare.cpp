@@ -9,16 +9,6 @@
 namespace larkspur {
 namespace {
 
-// Compares by component, as the walks order their entries.
-int compare_paths(std::string_view left, std::string_view right) {
-  const auto [left_rest, right_rest] = std::ranges::mismatch(left, right);
-  const auto get_rank = [](auto position, auto end) {
-    if (position == end) return -1;
-    return *position == '/' ? 0 : int{static_cast<unsigned char>(*position)};
-  };
-  return get_rank(left_rest, left.end()) - get_rank(right_rest, right.end());
-}
-
 class TreeComparison {
  public:
   TreeComparison(ArchiveReader& reader, const SourceSnapshot& source, ProgressCallback on_progress,
@@ -34,8 +24,9 @@ class TreeComparison {
         tasks_(loop_) {}
 
   // Ends at the first error, because the visitor of a later piece may wait for the failed one.
-  Task<Result<FailureList>> compare_root(Entry root) {
-    tasks_.spawn(forward_result(merge_walks(std::move(root)), result_));
+  Task<Result<FailureList>> compare_root(Entry root, const StoredNames* names) {
+    tasks_.spawn(forward_result(
+        names ? look_up_entries(std::move(root), *names) : merge_walks(std::move(root)), result_));
     return result_.wait_for_result();
   }
 
@@ -61,6 +52,29 @@ class TreeComparison {
     co_return co_await finish();
   }
 
+  Task<Result<FailureList>> look_up_entries(Entry root, const StoredNames& names) {
+    // The stored counterparts of the current entry and of the directories above it.
+    std::vector<std::optional<TreeEntry>> counterparts;
+    for (SourceWalker walker(loop_, source_, WalkMode::kEvictCaches);;) {
+      CO_ASSIGN_OR_RETURN(const auto local, co_await walker.read_next());
+      if (!local) co_return co_await finish();
+      counterparts.resize(local->depth);
+      std::optional<Entry> entry;
+      if (counterparts.empty()) {
+        entry = root;
+      } else if (counterparts.back()) {
+        const auto renamed = names.find(local->relative_path);
+        CO_ASSIGN_OR_RETURN(entry,
+                            co_await find_exact_child(
+                                reader_, counterparts.back()->entry,
+                                renamed == names.end() ? local->metadata.name : renamed->second));
+      }
+      std::optional<TreeEntry>& stored = counterparts.emplace_back();
+      if (entry) stored.emplace(local->relative_path, local->depth, *std::move(entry));
+      CO_RETURN_IF_ERROR(co_await compare_next(stored ? 0 : -1, local, stored));
+    }
+  }
+
   struct OpenFile {
     SourceEntry local;
     std::string path;
@@ -70,7 +84,7 @@ class TreeComparison {
   int compare_positions(const std::optional<SourceEntry>& local,
                         const std::optional<TreeEntry>& stored) const {
     if (!local || !stored) return local ? -1 : 1;
-    return compare_paths(local->relative_path, stored->path);
+    return compare_walk_order(local->relative_path, stored->path);
   }
 
   void add_difference(std::string path, std::string reason) {
@@ -155,10 +169,11 @@ class TreeComparison {
 
 Task<Result<FailureList>> compare_tree(ArchiveReader& reader, Entry root,
                                        const SourceSnapshot& source, ProgressCallback on_progress,
-                                       ChunkVisitor visit, PieceVisitor visit_piece) {
+                                       ChunkVisitor visit, PieceVisitor visit_piece,
+                                       const StoredNames* names) {
   TreeComparison comparison(reader, source, std::move(on_progress), std::move(visit),
                             std::move(visit_piece));
-  co_return co_await comparison.compare_root(std::move(root));
+  co_return co_await comparison.compare_root(std::move(root), names);
 }
 
 }  // namespace larkspur

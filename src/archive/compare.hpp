@@ -2,7 +2,7 @@
 
 #include "archive/failure_list.hpp"
 #include "archive/reader.hpp"
-#include "archive/source.hpp"
+#include "archive/tree_update.hpp"
 
 namespace larkspur {
 
@@ -13,8 +13,10 @@ using PieceVisitor = std::function<Task<>(const SourceEntry& file, uint64_t offs
 // Rereads the whole source from its device and returns the paths whose presence, type, content or
 // link target differs from the tree `root`. Times and modes are not compared, because on a FAT card
 // they depend on how it is mounted. `visit` gets the chunks that the source reproduces.
+// With `names`, `root` is the result of an update, and so may have further entries.
 Task<Result<FailureList>> compare_tree(ArchiveReader& reader, Entry root,
                                        const SourceSnapshot& source, ProgressCallback on_progress,
-                                       ChunkVisitor visit, PieceVisitor visit_piece = {});
+                                       ChunkVisitor visit, PieceVisitor visit_piece = {},
+                                       const StoredNames* names = nullptr);
 
 }  // namespace larkspur

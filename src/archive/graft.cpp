@@ -39,19 +39,6 @@ class ReplaySink final : public ChunkSink {
   std::map<ChunkAddress, Payload> chunks_;
 };
 
-size_t find_extension(const Metadata& metadata) {
-  const size_t size = metadata.name.size();
-  return metadata.type == EntryType::kFile ? std::min(metadata.name.rfind('.'), size) : size;
-}
-
-// Returns, for example, "A001", "A001 (2)" or "clip (unverified) (2).mov".
-std::string format_numbered_name(const Metadata& metadata, int number,
-                                 std::string_view label = "") {
-  return std::string(metadata.name)
-      .insert(find_extension(metadata),
-              number == 1 ? std::string(label) : fmt::format("{} ({})", label, number));
-}
-
 bool is_unverified_name(std::string_view name, const Metadata& original) {
   return fold_case(name).starts_with(
       fold_case(original.name.substr(0, find_extension(original)).append(kUnverifiedLabel)));
@@ -103,6 +90,7 @@ Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<
     co_return make_error(ErrorCode::kAlreadyExists, "'{}' exists and is not a directory", name);
   }
   directories_.push_back({entry.metadata});
+  stored_directory_ = std::move(existing);
   for (const Span& span : entry.spans) blocks_[span.slice.chunk.address] = span.slice;
   DirectoryCursor cursor(reader, entry);
   while (true) {
@@ -148,10 +136,40 @@ Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) con
 Task<Result<LinkPath>> GraftPoint::add_entry(WriteContext context, Entry entry) const {
   CO_ASSIGN_OR_RETURN(const auto copy, co_await find_copy(entry));
   if (!copy) co_return co_await insert_entry(context, std::move(entry), "");
+  CO_RETURN_IF_ERROR(co_await restore_blocks());
+  co_return LinkPath{*root_, path_prefix_ + copy->metadata.name};
+}
+
+Task<Result<>> GraftPoint::restore_blocks() const {
   for (const auto& [address, block] : blocks_) {
     CO_RETURN_IF_ERROR(co_await reader_->get_chunk_loader().restore_manifest_chunk(block));
   }
-  co_return LinkPath{*root_, path_prefix_ + copy->metadata.name};
+  co_return {};
+}
+
+Task<Result<GraftPoint::Merge>> GraftPoint::merge_entries(WriteContext context, Entry additions,
+                                                          StoredNames& names) const {
+  Merge merge{{{additions.record}, path_prefix_}, additions.get_totals().size};
+  if (!path_prefix_.empty()) merge.location.path.pop_back();
+  const Metadata& metadata = directories_.back().metadata;
+  ChangedEntry changed{stored_directory_.value_or(additions)};
+  if (stored_directory_) {
+    CO_RETURN_IF_ERROR(co_await merge_directory(*reader_, changed, additions, names));
+    merge.added_size = changed.added_size;
+    if (changed.children.empty()) {
+      CO_RETURN_IF_ERROR(co_await restore_blocks());
+      merge.location.link = *root_;
+      co_return merge;
+    }
+  } else if (path_prefix_.empty() && !metadata.modification_time) {
+    co_return merge;
+  }
+  changed.entry.metadata.name = metadata.name;
+  if (metadata.modification_time)
+    changed.entry.metadata.modification_time = metadata.modification_time;
+  CO_ASSIGN_OR_RETURN(merge.location.link,
+                      co_await write_directories(context, directories_.size() - 1, changed));
+  co_return merge;
 }
 
 Task<Result<LinkPath>> GraftPoint::label_entry(WriteContext context, Entry entry,
@@ -183,7 +201,8 @@ Task<Result<LinkPath>> GraftPoint::insert_entry(const WriteContext& context, Ent
     co_return make_error(ErrorCode::kAlreadyExists,
                          "'{}' exists, and is too long for a number to be added", original.name);
   }
-  CO_ASSIGN_OR_RETURN(const Link link, co_await write_directories(context, entry));
+  CO_ASSIGN_OR_RETURN(const Link link,
+                      co_await write_directories(context, directories_.size(), {entry}));
   co_return LinkPath{link, path_prefix_ + entry.metadata.name};
 }
 
@@ -205,16 +224,17 @@ Task<Result<bool>> GraftPoint::restore_addition(const CipherKey& secret_key, Ent
 }
 
 Task<Result<Link>> GraftPoint::write_directories(const WriteContext& context,
-                                                 const Entry& new_entry) const {
+                                                 size_t directory_count,
+                                                 const ChangedEntry& new_entry) const {
   ChunkWriter chunks(context.loop, context.sink, context.secret_key, context.on_progress,
                      [](const Error& /*error*/) {});
   ManifestWriter manifest(context.loop, chunks, context.secret_key);
   // For each directory, the children that follow the path in walk order.
   std::vector<std::span<const Entry>> later_children;
-  for (size_t depth = 0; depth < directories_.size(); ++depth) {
+  for (size_t depth = 0; depth < directory_count; ++depth) {
     CO_RETURN_IF_ERROR(co_await manifest.add_entry(directories_[depth].metadata, depth));
     const Metadata& next =
-        depth + 1 < directories_.size() ? directories_[depth + 1].metadata : new_entry.metadata;
+        depth + 1 < directory_count ? directories_[depth + 1].metadata : new_entry.entry.metadata;
     std::span<const Entry> children = directories_[depth].children;
     for (; !children.empty() && children.front().metadata.name < next.name;
          children = children.subspan(1)) {
@@ -222,7 +242,7 @@ Task<Result<Link>> GraftPoint::write_directories(const WriteContext& context,
     }
     later_children.push_back(children);
   }
-  CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(new_entry, directories_.size()));
+  CO_RETURN_IF_ERROR(co_await write_changed_entry(*reader_, manifest, new_entry, directory_count));
   for (; !later_children.empty(); later_children.pop_back()) {
     for (const Entry& child : later_children.back()) {
       CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(child, later_children.size()));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/reader.hpp"
+#include "archive/tree_update.hpp"
 #include "archive/writer.hpp"
 
 namespace larkspur {
@@ -21,6 +21,18 @@ class GraftPoint {
   // has the entry's name, the entry becomes "NAME (2)". If the directory has the same content under
   // one of those names, the tree stays as it is, and the chunks that lead there are stored again.
   Task<Result<LinkPath>> add_entry(WriteContext context, Entry entry) const;
+
+  struct Merge {
+    LinkPath location;  // Of the directory.
+    uint64_t added_size = 0;
+  };
+  // Applies merge_directory to the directory. A new directory gets the metadata of `additions`.
+  Task<Result<Merge>> merge_entries(WriteContext context, Entry additions,
+                                    StoredNames& names) const;
+
+  // Returns nullopt if the tree does not have the directory yet.
+  const std::optional<Entry>& get_stored_directory() const { return stored_directory_; }
+  const std::vector<Entry>& get_children() const { return directories_.back().children; }
 
   // Renames the directory's copy of `entry` to "NAME (unverified)", which frees its name for a
   // better copy, or back if `is_verified`. add_entry also finds the same content under that name.
@@ -45,12 +57,16 @@ class GraftPoint {
   Task<Result<std::optional<Entry>>> find_copy(const Entry& entry) const;
   Task<Result<LinkPath>> insert_entry(const WriteContext& context, Entry entry,
                                       std::string_view label) const;
-  Task<Result<Link>> write_directories(const WriteContext& context, const Entry& new_entry) const;
+  Task<Result<>> restore_blocks() const;
+  // Writes the first `directory_count` directories, with `new_entry` in the last of them.
+  Task<Result<Link>> write_directories(const WriteContext& context, size_t directory_count,
+                                       const ChangedEntry& new_entry) const;
 
   ArchiveReader* reader_ = nullptr;
   std::map<ChunkAddress, Slice> blocks_;  // One in each chunk from which `directories_` were read.
   std::optional<Link> root_;
-  std::vector<Directory> directories_;  // From the root downward.
+  std::vector<Directory> directories_;     // From the root downward.
+  std::optional<Entry> stored_directory_;  // The last of them.
   std::string path_prefix_;
 };
 

@@ -10,6 +10,8 @@
 namespace larkspur {
 namespace {
 
+constexpr size_t kEntriesPerLoopTurn = 256;
+
 // Returns the path of `directory` relative to `root`, or "" unless both exist and it is below.
 std::string find_inner_path(const std::filesystem::path& root,
                             const std::filesystem::path& directory) {
@@ -25,11 +27,17 @@ std::string find_inner_path(const std::filesystem::path& root,
 SourceWalker::SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode,
                            MountPointLog mount_points)
     : loop_(loop),
-      traversal_(std::make_shared<SourceTraversal>(snapshot.get_root(), snapshot.get_excluded(),
-                                                   snapshot.get_metadata_policy(), mode,
-                                                   std::move(mount_points))) {}
+      traversal_(std::make_shared<SourceTraversal>(
+          snapshot.get_root(), snapshot.get_excluded(), snapshot.selection_,
+          snapshot.get_metadata_policy(), mode, std::move(mount_points))),
+      recorded_entries_(snapshot.recorded_entries_) {}
 
 Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
+  if (recorded_entries_) {
+    if (next_recorded_index_ == recorded_entries_->size()) co_return std::nullopt;
+    if (next_recorded_index_ % kEntriesPerLoopTurn == 0) co_await sleep_for(loop_, 0s);
+    co_return (*recorded_entries_)[next_recorded_index_++];
+  }
   if (batch_.empty()) {
     CO_ASSIGN_OR_RETURN(
         batch_, co_await run_offloaded(loop_, WorkKind::kBlockingIo, [traversal = traversal_] {
@@ -43,10 +51,10 @@ Task<Result<std::optional<SourceEntry>>> SourceWalker::read_next() {
   co_return entry;
 }
 
-Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::filesystem::path root,
-                                                       PathPatterns excluded,
-                                                       std::filesystem::path home, size_t max_depth,
-                                                       MetadataPolicy metadata_policy) {
+Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(
+    EventLoop& loop, std::filesystem::path root, PathPatterns excluded, std::filesystem::path home,
+    size_t max_depth, MetadataPolicy metadata_policy,
+    std::shared_ptr<const PathSelection> selection) {
   std::string home_path;
   if (!home.empty()) {
     home_path = co_await run_offloaded(loop, WorkKind::kBlockingIo,
@@ -62,6 +70,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
   SourceSnapshot snapshot;
   snapshot.root_ = std::move(root);
   snapshot.excluded_ = std::move(excluded);
+  snapshot.selection_ = std::move(selection);
   snapshot.metadata_policy_ = metadata_policy;
   SourceWalker walker(loop, snapshot, WalkMode::kInspect, MountPointLog(home));
   while (true) {
@@ -71,16 +80,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
       co_return make_error(ErrorCode::kSourceUnreadable,
                            "'{}' exceeds the limit of {} directory levels", entry->path, max_depth);
     }
-    if (entry->depth == 0) snapshot.name_ = entry->metadata.name;
-    snapshot.size_ += entry->size;
-    if (!snapshot.has_user_data_ && entry->size > 0) {
-      snapshot.has_user_data_ =
-          std::ranges::none_of(split_path(entry->relative_path), is_system_name);
-    }
-    snapshot.file_count_ += entry->metadata.type == EntryType::kFile ? 1 : 0;
-    snapshot.tail_size_ += entry->size % kPieceSize;
-    snapshot.anchor_count_ += is_pack_anchor(entry->metadata.name, entry->size) ? 1 : 0;
-    snapshot.fingerprints_.push_back(entry->fingerprint);
+    snapshot.add_entry(*entry);
   }
   snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
   snapshot.findings_ = walker.traversal_->take_findings();
@@ -88,6 +88,52 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(EventLoop& loop, std::fil
     if (omits_home && omission.path == home_path) omission.reason = OmissionReason::kHome;
   }
   co_return snapshot;
+}
+
+void SourceSnapshot::add_entry(const SourceEntry& entry) {
+  if (entry.depth == 0) name_ = entry.metadata.name;
+  size_ += entry.size;
+  if (!has_user_data_ && entry.size > 0) {
+    has_user_data_ = std::ranges::none_of(split_path(entry.relative_path), is_system_name);
+  }
+  file_count_ += entry.metadata.type == EntryType::kFile ? 1 : 0;
+  tail_size_ += entry.size % kPieceSize;
+  anchor_count_ += is_pack_anchor(entry.metadata.name, entry.size) ? 1 : 0;
+  fingerprints_.push_back(entry.fingerprint);
+}
+
+SourceSnapshot SourceSnapshot::from_entries(std::filesystem::path root, RecordedEntries entries,
+                                            PathPatterns excluded, SourceFindings findings) {
+  SourceSnapshot snapshot;
+  snapshot.root_ = snapshot.resolved_root_ = std::move(root);
+  snapshot.excluded_ = std::move(excluded);
+  snapshot.findings_ = std::move(findings);
+  for (const SourceEntry& entry : *entries) snapshot.add_entry(entry);
+  snapshot.recorded_entries_ = std::move(entries);
+  return snapshot;
+}
+
+Task<Result<SourceSnapshot>> SourceSnapshot::select_entries(EventLoop& loop,
+                                                            PathSelection selection) const {
+  if (recorded_entries_) {
+    const auto entries = std::make_shared<std::vector<SourceEntry>>();
+    std::ranges::copy_if(
+        *recorded_entries_, std::back_inserter(*entries),
+        [&](const SourceEntry& entry) { return selection.contains(entry.relative_path); });
+    co_return from_entries(root_, entries, excluded_, findings_);
+  }
+  SourceSnapshot part;
+  part.root_ = root_;
+  part.resolved_root_ = resolved_root_;
+  part.excluded_ = excluded_;
+  part.selection_ = std::make_shared<PathSelection>(std::move(selection));
+  part.metadata_policy_ = metadata_policy_;
+  part.findings_ = findings_;
+  for (SourceWalker walker(loop, part, WalkMode::kTrackWrites);;) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) co_return part;
+    part.add_entry(*entry);
+  }
 }
 
 Result<> SourceSnapshot::check_entry(size_t index, const SourceEntry& entry) const {
@@ -103,6 +149,15 @@ Task<Result<>> SourceSnapshot::check_unchanged(EventLoop& loop) const {
     if (!entry) co_return make_changed_error({.path = root_.string()});
     CO_RETURN_IF_ERROR(check_entry(index, *entry));
   }
+}
+
+int compare_walk_order(std::string_view left, std::string_view right) {
+  const auto [left_rest, right_rest] = std::ranges::mismatch(left, right);
+  const auto get_rank = [](auto position, auto end) {
+    if (position == end) return -1;
+    return *position == '/' ? 0 : int{static_cast<unsigned char>(*position)};
+  };
+  return get_rank(left_rest, left.end()) - get_rank(right_rest, right.end());
 }
 
 bool is_pack_anchor(std::string_view name, uint64_t size) {

@@ -12,16 +12,25 @@
 // Walking a local file or tree. Errors are kSourceUnreadable or kSourceChanged, and name the path.
 namespace larkspur {
 
+// The entries that a tree had earlier, in walk order. Each file has a SourceEntry::read_range.
+using RecordedEntries = std::shared_ptr<const std::vector<SourceEntry>>;
+
 // The state of a tree at one time, in 8 bytes per entry.
 class SourceSnapshot {
  public:
   // The error for unreadable entries names all of them, up to a limit, so that a user can mend them
   // at once and before anything is paid. The directory `home` has the MountPointLog, and is
-  // omitted if it is in the tree.
+  // omitted if it is in the tree. With a `selection`, all other paths count as excluded.
   static Task<Result<SourceSnapshot>> scan_tree(
       EventLoop& loop, std::filesystem::path root, PathPatterns excluded = {},
       std::filesystem::path home = {}, size_t max_depth = kMaxSourceDepth,
-      MetadataPolicy metadata_policy = MetadataPolicy::kOmit);
+      MetadataPolicy metadata_policy = MetadataPolicy::kOmit,
+      std::shared_ptr<const PathSelection> selection = {});
+  // Returns a snapshot whose walks return `entries`, whatever is at the resolved path `root` now.
+  static SourceSnapshot from_entries(std::filesystem::path root, RecordedEntries entries,
+                                     PathPatterns excluded, SourceFindings findings);
+  // Returns a snapshot of the present state of some entries, which no change of the others affects.
+  Task<Result<SourceSnapshot>> select_entries(EventLoop& loop, PathSelection selection) const;
 
   const std::filesystem::path& get_root() const { return root_; }
   // Returns the absolute path of the root, without symbolic links.
@@ -30,6 +39,7 @@ class SourceSnapshot {
   const std::string& get_name() const { return name_; }
   const PathPatterns& get_excluded() const { return excluded_; }
   MetadataPolicy get_metadata_policy() const { return metadata_policy_; }
+  bool is_recorded() const { return recorded_entries_ != nullptr; }
   uint64_t get_size() const { return size_; }
   // Returns whether a file has bytes that no operating system has put there, as it does .DS_Store.
   bool has_user_data() const { return has_user_data_; }
@@ -48,10 +58,16 @@ class SourceSnapshot {
   Task<Result<>> check_unchanged(EventLoop& loop) const;
 
  private:
+  friend class SourceWalker;
+
+  void add_entry(const SourceEntry& entry);
+
   std::filesystem::path root_;
   std::filesystem::path resolved_root_;
   std::string name_;
   PathPatterns excluded_;
+  std::shared_ptr<const PathSelection> selection_;
+  RecordedEntries recorded_entries_;
   MetadataPolicy metadata_policy_ = MetadataPolicy::kOmit;
   uint64_t size_ = 0;
   uint64_t file_count_ = 0;
@@ -77,8 +93,13 @@ class SourceWalker {
 
   EventLoop& loop_;
   std::shared_ptr<SourceTraversal> traversal_;
-  std::vector<SourceEntry> batch_;  // In reverse order.
+  std::vector<SourceEntry> batch_;    // In reverse order.
+  RecordedEntries recorded_entries_;  // If not null, they replace `traversal_`.
+  size_t next_recorded_index_ = 0;
 };
+
+// Compares relative paths by component, as the walks order their entries.
+int compare_walk_order(std::string_view left, std::string_view right);
 
 // An anchor starts a new pack, whatever precedes it. An added or resized file therefore shifts
 // the packs only up to the next anchor, and a second upload does not pay for the later ones.

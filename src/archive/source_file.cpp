@@ -56,6 +56,11 @@ std::unexpected<Error> make_unreadable_error(const std::string& path, std::error
 }
 
 Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<char> buffer) {
+  if (file.read_range) {
+    ASSIGN_OR_RETURN(const Payload bytes, file.read_range(offset, buffer.size()));
+    bytes.get_bytes().copy(buffer.data(), buffer.size());
+    return {};
+  }
   ASSIGN_OR_RETURN(const File input, open_source_file(file, FileAccess::kReadRegular));
   const auto count = input.read_at(offset, buffer);
   if (!count) return make_error(ErrorCode::kSourceUnreadable, "{}", count.error().message);
@@ -63,6 +68,7 @@ Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<c
 }
 
 Result<Payload> read_source_uncached(const SourceEntry& file, uint64_t offset, size_t size) {
+  if (file.read_range) return file.read_range(offset, size);
   ASSIGN_OR_RETURN(const File input, open_source_file(file, FileAccess::kReadUncached));
   const size_t padding_size = offset % kDirectIoAlignment;
   const size_t required_size = padding_size + size;

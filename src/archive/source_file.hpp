@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <span>
 #include <string>
@@ -20,6 +21,8 @@ struct SourceEntry {
   uint64_t fingerprint = 0;  // Changes whenever the file does, if `has_reliable_times`.
   // False if the walk has found that a store through a mapping may leave the times unchanged.
   bool has_reliable_times = true;
+  // If set, it supplies the file's bytes instead of `path`. It blocks, and is thread-safe.
+  std::function<Result<Payload>(uint64_t offset, size_t size)> read_range{};
 };
 
 uint64_t compute_fingerprint(const std::string& path, const platform::FileStatus& status);

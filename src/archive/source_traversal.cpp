@@ -149,6 +149,10 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
     return {};
   }
   if (!is_root && omit_system_metadata(entry, status)) return {};
+  if (!is_selected(entry.relative_path)) {
+    add_omission(entry, OmissionReason::kExcluded);
+    return {};
+  }
   if (!status) return handle_unreadable(entry, status.error());
   if (status->type == FileType::kSpecial) {
     add_omission(entry, OmissionReason::kSpecialFile);
@@ -281,7 +285,8 @@ uint64_t SourceTraversal::compute_directory_fingerprint(const SourceEntry& entry
                                                         const Directory& directory) const {
   std::string text = fmt::format("{} {}", entry.metadata.mode, entry.path);
   for (const std::string& name : directory.remaining_names) {
-    if (may_be_system_metadata(name) || excluded_.matches(directory.relative_prefix + name, true))
+    const std::string path = directory.relative_prefix + name;
+    if (may_be_system_metadata(name) || excluded_.matches(path, true) || !is_selected(path))
       continue;
     text.append(1, '\0').append(name);
   }

@@ -8,6 +8,7 @@
 #include "archive/mount_point_log.hpp"
 #include "archive/omission.hpp"
 #include "archive/path_patterns.hpp"
+#include "archive/path_selection.hpp"
 #include "archive/source_file.hpp"
 
 namespace larkspur {
@@ -42,10 +43,12 @@ struct SourceFindings {
 // root is resolved if it is a symbolic link. Blocks.
 class SourceTraversal {
  public:
-  SourceTraversal(std::filesystem::path root, PathPatterns excluded, MetadataPolicy metadata_policy,
+  SourceTraversal(std::filesystem::path root, PathPatterns excluded,
+                  std::shared_ptr<const PathSelection> selection, MetadataPolicy metadata_policy,
                   WalkMode mode, MountPointLog mount_points)
       : root_(std::move(root)),
         excluded_(std::move(excluded)),
+        selection_(std::move(selection)),
         metadata_policy_(metadata_policy),
         mode_(mode),
         mount_points_(std::move(mount_points)) {}
@@ -67,6 +70,9 @@ class SourceTraversal {
     uint64_t file_system_id = 0;
   };
 
+  bool is_selected(std::string_view path) const {
+    return !selection_ || selection_->contains(path);
+  }
   Result<> visit_root();
   // Completes `entry`, of which the paths and the name are set, and appends it unless it is
   // omitted.
@@ -90,6 +96,7 @@ class SourceTraversal {
 
   std::filesystem::path root_;
   PathPatterns excluded_;
+  std::shared_ptr<const PathSelection> selection_;  // Null selects all.
   MetadataPolicy metadata_policy_;
   WalkMode mode_;
   MountPointLog mount_points_;

@@ -14,7 +14,7 @@ constexpr uint64_t kConcurrentReadCount = 3;
 
 struct IndexedEntry {
   SourceEntry entry;
-  size_t index = 0;
+  size_t index = 0;  // In the snapshot, or its entry count if it lacks the entry.
 };
 
 struct ChunkInput {
@@ -73,15 +73,26 @@ Task<Result<PayloadBuffer>> read_pieces_in_turn(EventLoop& loop, Semaphore& read
   co_return std::move(input.buffer);
 }
 
+Task<> add_entry(TreeWriter& writer, SourceEntry entry, size_t index) {
+  const auto file = std::make_shared<const IndexedEntry>(std::move(entry), index);
+  return writer.add_entry(file->entry.metadata, file->entry.depth, file->entry.size, file);
+}
+
 Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSnapshot& snapshot,
-                            ReadLog& log) {
+                            const std::optional<EarlierLayout>& layout, ReadLog& log) {
   SourceWalker walker(loop, snapshot);
+  std::optional<LayoutCursor> layout_cursor;
+  if (layout) layout_cursor.emplace(*layout, snapshot);
   for (size_t index = 0;; ++index) {
     CO_ASSIGN_OR_RETURN(auto entry, co_await walker.read_next());
+    while (layout_cursor) {
+      CO_ASSIGN_OR_RETURN(auto metadata, co_await layout_cursor->read_before(entry));
+      if (!metadata) break;
+      co_await add_entry(writer, *std::move(metadata), snapshot.get_entry_count());
+    }
     if (!entry) break;
     CO_RETURN_IF_ERROR(snapshot.check_entry(index, *entry));
-    const auto file = std::make_shared<const IndexedEntry>(std::move(*entry), index);
-    co_await writer.add_entry(file->entry.metadata, file->entry.depth, file->entry.size, file);
+    co_await add_entry(writer, *std::move(entry), index);
   }
   co_await writer.finish_content();
   // The root is stored while the last data chunks are being sent. The first check avoids paying
@@ -126,12 +137,13 @@ Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer, Stream stream
 
 }  // namespace
 
-Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot) {
+Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot,
+                              std::optional<EarlierLayout> layout) {
   Semaphore read_slots(context.loop, kConcurrentReadCount);
   ReadLog log;
   TreeWriter writer(context, std::bind_front(read_pieces_in_turn, std::ref(context.loop),
                                              std::ref(read_slots), std::ref(log)));
-  co_return co_await writer.run_task(add_tree(context.loop, writer, snapshot, log));
+  co_return co_await writer.run_task(add_tree(context.loop, writer, snapshot, layout, log));
 }
 
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "archive/chunk_io.hpp"
+#include "archive/earlier_layout.hpp"
 #include "archive/link.hpp"
 #include "archive/source.hpp"
 #include "core/file.hpp"
@@ -22,7 +23,8 @@ struct WriteContext {
 
 // Returns kSourceChanged, without storing the root, if the tree differs from `snapshot` when the
 // rest is saved.
-Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot);
+Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot,
+                              std::optional<EarlierLayout> layout = {});
 
 // Stores `input` as a file with `name` and no modification time. Returns kSourceChanged, without
 // storing the root, if its size is not `expected_size`.

@@ -166,16 +166,16 @@ std::string format_generation_name(uint64_t sequence, const fs::path& root, std:
   return fmt::format("{:04}_{}_{}.mhl", sequence, is_usable ? name : "root", date);
 }
 
-Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, Draft& draft,
-                                    const std::string& date) {
+Result<Generation> write_generation(const TreeRecords& records, const HashedFiles& files,
+                                    size_t prefix_size, Draft& draft, const std::string& date) {
   pugi::xml_document document;
   pugi::xml_node list = document.append_child("hashlist");
   append_header(list, draft.history, date);
   if (!draft.file_paths.empty()) list.append_child("hashes");
   for (const std::string& path : draft.file_paths) {
-    const HashedFile& file = tree.get_files().at(path);
+    const HashedFile& file = files.at(path);
     append_file(list.last_child().append_child("hash"), path.substr(prefix_size), file,
-                choose_action(tree.get_records(), path, file), date);
+                choose_action(records, path, file), date);
   }
   if (!draft.references.empty()) list.append_child("references");
   for (const Generation& reference : draft.references) {
@@ -201,9 +201,13 @@ Result<Generation> write_generation(const TreeHasher& tree, size_t prefix_size, 
 
 }  // namespace
 
-Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::path& root,
-                                             int64_t unix_time_s) {
-  const TreeRecords& records = tree.get_records();
+std::string WrittenGenerations::describe_omissions() const {
+  return fmt::format("the ASC MHL omits {} that XML cannot name, such as '{}'",
+                     format_count(omitted_paths.size(), "file"), omitted_paths.front());
+}
+
+Result<WrittenGenerations> write_generations(const TreeRecords& records, const HashedFiles& files,
+                                             const fs::path& root, int64_t unix_time_s) {
   if (!records.get_histories().contains(""))
     RETURN_IF_ERROR(check_history_directory(root / kHistoryDirectoryName));
   std::map<std::string, Draft> drafts = {{"", start_draft({root})}};
@@ -211,7 +215,7 @@ Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::p
     drafts[prefix] = start_draft(history);
 
   WrittenGenerations written;
-  for (const auto& [path, file] : tree.get_files()) {
+  for (const auto& [path, file] : files) {
     const std::string prefix = find_prefix(drafts, path);
     Draft& draft = drafts.at(prefix);
     if (is_ignored(draft.ignore_rules, path.substr(prefix.size()))) continue;
@@ -223,8 +227,8 @@ Result<WrittenGenerations> write_generations(const TreeHasher& tree, const fs::p
   }
   // In reverse order, each history precedes those above it.
   for (auto& [prefix, draft] : drafts | std::views::reverse) {
-    ASSIGN_OR_RETURN(Generation generation,
-                     write_generation(tree, prefix.size(), draft, format_utc_time(unix_time_s)));
+    ASSIGN_OR_RETURN(Generation generation, write_generation(records, files, prefix.size(), draft,
+                                                             format_utc_time(unix_time_s)));
     generation.path = fmt::format("{}{}/{}", prefix, kHistoryDirectoryName, generation.path);
     written.paths.push_back(root / generation.path);
     if (!prefix.empty() && escape_text(prefix) == prefix)

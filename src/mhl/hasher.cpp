@@ -175,4 +175,6 @@ std::string compute_hash(HashFormat format, std::string_view bytes) {
   return hasher.finish_hashes().at(format);
 }
 
+uint64_t compute_xxh3(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
 }  // namespace larkspur::mhl

@@ -42,5 +42,6 @@ class Hasher {
 };
 
 std::string compute_hash(HashFormat format, std::string_view bytes);
+uint64_t compute_xxh3(std::string_view bytes);
 
 }  // namespace larkspur::mhl

@@ -214,7 +214,7 @@ TEST_F(TreeRecordsTest, OnlyAVerificationReplacesAnUnsupportedHash) {
 TEST_F(TreeRecordsTest, FileWithOnlyAFailedHashIsNotChecked) {
   add_generation("<xxh64 action='failed'>44bc2cf5ad770999</xxh64>");
   EXPECT_EQ(check_clip("abc"), kNotChecked);
-  write_generations(*hasher, root, 0).value();
+  write_generations(hasher->get_records(), hasher->get_files(), root, 0).value();
   EXPECT_EQ(check_tree(), kNotChecked);
 }
 
@@ -224,7 +224,10 @@ TEST_F(TreeRecordsTest, HistoryOutsideTheSchemaIsCheckedAndExtendedWithinIt) {
   EXPECT_EQ(check_clip("abc"), kPassed);
   const fs::path chain_path = root / "ascmhl/ascmhl_chain.xml";
   const std::string earlier_chain = read_document(chain_path).value();
-  const std::string text = read_document(write_generations(*hasher, root, 0)->paths.back()).value();
+  const std::string text =
+      read_document(
+          write_generations(hasher->get_records(), hasher->get_files(), root, 0)->paths.back())
+          .value();
   EXPECT_THAT(text, AllOf(HasSubstr("<xxh64 action=\"verified\""), Not(HasSubstr("sha256"))));
   EXPECT_TRUE(extends_chain(read_document(chain_path).value(), earlier_chain));
 }

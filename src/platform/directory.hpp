@@ -47,6 +47,8 @@ bool decomposes_names(const FileHandle& directory);
 bool is_designated_mount_point(const std::filesystem::path& resolved_path);
 // Returns paths whose parents are resolved.
 std::vector<std::filesystem::path> list_mount_points();
+// Returns the serial number or UUID of the file system of `path`, or "" if it is unknown.
+std::string get_volume_id(const std::filesystem::path& path);
 // Removes a file or a tree. An absent `path` is no error.
 SystemResult<> remove_tree(const std::filesystem::path& path);
 

@@ -21,14 +21,10 @@ Task<Result<>> write_mhl_generation(Job& job, const std::string& output_path,
   mhl::TreeHasher hasher(loop, tree);
   CO_RETURN_IF_ERROR(co_await hasher.read_lists(options.included));
   CO_RETURN_IF_ERROR(co_await hasher.read_files(job.get_progress().get_callback()));
-  CO_ASSIGN_OR_RETURN(
-      const auto written,
-      mhl::write_generations(hasher, output_path, to_unix_seconds(loop.get_unix_time())));
-  if (!written.omitted_paths.empty()) {
-    job.log_warning("the ASC MHL omits {} that XML cannot name, such as '{}'",
-                    format_count(written.omitted_paths.size(), "file"),
-                    written.omitted_paths.front());
-  }
+  CO_ASSIGN_OR_RETURN(const auto written,
+                      mhl::write_generations(hasher.get_records(), hasher.get_files(), output_path,
+                                             to_unix_seconds(loop.get_unix_time())));
+  if (!written.omitted_paths.empty()) job.log_warning("{}", written.describe_omissions());
 
   // A card that was deleted and fetched again lacks the generations that only this copy had.
   if (options.is_update) {

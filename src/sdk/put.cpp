@@ -3,6 +3,7 @@
 #include "archive/graft.hpp"
 #include "core/scope_exit.hpp"
 #include "sdk/account.hpp"
+#include "sdk/source_preparation.hpp"
 #include "upload/project_replay.hpp"
 
 namespace larkspur {
@@ -10,59 +11,19 @@ namespace {
 
 // The members that were not needed for a chunk's receipts may still be receiving it.
 constexpr Duration kNewUploadSettleDuration = 60s;
-// Small enough that an attempt with one more clip is not taken for one with system metadata.
-constexpr uint64_t kMaxMetadataSizeChange = 64 * kKiB;
-
-Result<> check_options(const PutOptions& options) {
-  const bool has_stream = std::ranges::count(options.paths, "-") > 0;
-  if (options.paths.empty() || (has_stream && !options.stream && options.command_line.empty())) {
-    return make_error(ErrorCode::kInvalidArgument, "there is neither a path nor a stream to save");
-  }
-  if (has_stream && options.should_verify) {
-    return make_error(ErrorCode::kInvalidArgument, "--verify cannot reread standard input");
-  }
-  if (options.stream_size && !has_stream) {
-    return make_error(ErrorCode::kInvalidArgument, "--size needs the PATH -");
-  }
-  if (options.paths.size() > 1 && (has_stream || !options.name.empty())) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "--name and the PATH - need a single PATH, but there are {}",
-                      options.paths.size());
-  }
-  return {};
-}
-
-// Returns whether every later source would wait for the same error.
-bool is_outage(ErrorCode code) {
-  return code == ErrorCode::kNetworkUnreachable || code == ErrorCode::kLedgerUnavailable;
-}
 
 bool is_regular_file(const File& file) {
   const auto status = file.get_status();
   return status && status->type == platform::FileType::kRegular;
 }
 
-wire::UploadOptions encode_options(const Job& job, const PutOptions& options) {
-  wire::UploadOptions message;
-  message.set_name(options.name);
-  message.set_project_path(options.project_path.value_or(""));
-  message.mutable_excluded()->Assign(options.excluded.begin(), options.excluded.end());
-  message.set_should_verify(options.should_verify);
-  message.set_trusts_cache(options.trusts_cache);
-  if (const auto limit = job.get_options().max_price) message.set_max_price(limit->value);
-  if (const auto limit = job.get_options().max_total) message.set_max_total(limit->value);
-  return message;
-}
-
-// Returns whether `upload` has begun to save `source` with its system metadata, as releases up to
-// 0.3.0 did. The system may have changed some of it since.
-bool includes_system_metadata(const UnfinishedUpload& upload, const SourceSnapshot& source) {
-  uint64_t metadata_size = 0;
-  for (const Omission& item : source.get_findings().system_metadata) metadata_size += item.size;
-  const uint64_t total_size = source.get_size() + metadata_size;
-  return upload.source == source.get_resolved_root().string() &&
-         std::max(upload.size, total_size) - std::min(upload.size, total_size) <
-             std::min(metadata_size / 2, kMaxMetadataSizeChange);
+UpdateSummary summarize_update(const Source& source, const StoredNames& names) {
+  const uint64_t file_count = source.snapshot->get_file_count();
+  const uint64_t added_count = source.additions ? source.additions->get_file_count() : file_count;
+  // The additions include files that have appeared since the snapshot.
+  UpdateSummary summary{added_count, file_count - std::min(file_count, added_count)};
+  for (const auto& [path, name] : names) summary.renamed_paths[path] = get_stored_path(names, path);
+  return summary;
 }
 
 // A source passes only when the command ends, so a step that has passed changes nothing.
@@ -79,9 +40,15 @@ class PutRun {
   Task<Result<>> run_steps() {
     // All sources are scanned first, so that a user sees their faults before leaving for the night.
     job_.get_progress().start_phase("scanning");
-    for (SourceOutcome& item : sources_) record_failure(item, co_await scan_source(item));
+    for (SourceOutcome& item : sources_)
+      record_failure(item, co_await open_source(job_, options_, item));
+    for (SourceOutcome& item : sources_) {
+      if (!item.has_failed())
+        record_failure(item, co_await make_local_copies(job_, options_, item));
+    }
     if (!std::ranges::all_of(sources_, &SourceOutcome::has_failed))
       CO_RETURN_IF_ERROR(co_await job_.classify_outage(co_await save_sources()));
+    for (SourceOutcome& item : sources_) co_await close_source(item);
 
     const auto failed = std::ranges::find_if(sources_, &SourceOutcome::has_failed);
     if (failed == sources_.end()) co_return {};
@@ -103,43 +70,14 @@ class PutRun {
     if (sources_.size() > 1) log_warning(item, result.error());
   }
 
-  Task<Result<>> scan_source(SourceOutcome& item) {
-    Source& source = item.source = {.path = item.argument,
-                                    .name = options_.name.empty() ? "stdin" : options_.name};
-    source.stream_size = options_.stream_size;
-    source.options = encode_options(job_, options_);
-    source.stream = options_.stream;
-    source.command_line = options_.command_line;
-    if (item.argument == "-") co_return {};
-    CO_ASSIGN_OR_RETURN(source.snapshot,
-                        co_await scan_source_tree(job_, item.argument, options_.excluded));
-    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
-    // An omitted file would shift the packs that are already paid.
-    if (std::ranges::any_of(unfinished, [&](const UnfinishedUpload& upload) {
-          return includes_system_metadata(upload, *source.snapshot);
-        })) {
-      CO_ASSIGN_OR_RETURN(
-          source.snapshot,
-          co_await scan_source_tree(job_, item.argument, options_.excluded, MetadataPolicy::kKeep));
+  Task<> close_source(SourceOutcome& item) {
+    if (!item.has_failed()) {
+      if (const Result<> result = co_await finish_local_copies(job_, options_, item); !result)
+        log_warning(item, result.error());
+    } else if (item.error->code == ErrorCode::kSourceUnreadable ||
+               item.error->code == ErrorCode::kSourceChanged) {
+      item.is_device_absent |= co_await is_source_absent(job_, item);
     }
-    source.path = source.snapshot->get_resolved_root().string();
-    if (options_.name.empty()) source.name = source.snapshot->get_name();
-    if (const Result<> uncached = check_uncached(*source.snapshot);
-        !uncached && options_.should_verify && !options_.trusts_cache) {
-      log_warning(item, uncached.error());
-    }
-
-    const Result<> self_contained = check_self_contained(*source.snapshot);
-    if (self_contained) co_return {};
-    if (!source.snapshot->has_user_data()) {
-      // A path with an unfinished upload had data before, so its card has been removed.
-      if (options_.should_verify ||
-          std::ranges::count(unfinished, source.path, &UnfinishedUpload::source) > 0) {
-        co_return self_contained;
-      }
-    }
-    log_warning(item, self_contained.error());
-    co_return {};
   }
 
   // An answer of the nodes shows that the network file is right, so the command then waits through
@@ -151,6 +89,11 @@ class PutRun {
   Task<> connect_to_ledger() { std::ignore = co_await job_.call_ledger(wire::GetBeaconRequest()); }
 
   Task<Result<>> save_sources() {
+    if (options_.acquire_upload_turn) {
+      job_.get_progress().start_phase("queued");
+      upload_turn_ = co_await options_.acquire_upload_turn();
+      sources_.back().source.on_input_ended = [this] { upload_turn_.reset(); };
+    }
     job_.enable_offline_wait();
     auto connection = connect_to_nodes();
     connection.start();
@@ -165,6 +108,7 @@ class PutRun {
     CO_RETURN_IF_ERROR(co_await check_project(destination));
     // All sources are saved before any is verified, so that a wait for copies delays no upload.
     CO_RETURN_IF_ERROR(co_await run_step("reading", &PutRun::save_source, destination));
+    upload_turn_.reset();
     if (!options_.should_verify) co_return {};
     // A cancellation also ends their probes.
     const ScopeExit release_verdicts([&] { verdicts_.clear(); });
@@ -220,7 +164,17 @@ class PutRun {
     co_return {};
   }
 
-  Task<Result<>> save_source(SourceOutcome& item, UploadDestination& destination) {
+  // A single file has nothing to merge, and is added as without an update.
+  UploadDestination& select_destination(const SourceOutcome& item, UploadDestination& parent) {
+    if (!options_.is_update ||
+        item.source.snapshot->get_entry_count() == item.source.snapshot->get_file_count())
+      return parent;
+    return updates_.emplace(&item, parent.select_update_directory(item.source.name)).first->second;
+  }
+
+  Task<Result<>> save_source(SourceOutcome& item, UploadDestination& parent) {
+    UploadDestination& destination = select_destination(item, parent);
+    CO_RETURN_IF_ERROR(co_await plan_upload(job_, item.source, destination));
     if (options_.is_dry_run) {
       CO_ASSIGN_OR_RETURN(item.estimate, co_await estimate_upload(job_, item.source, destination));
     } else {
@@ -234,6 +188,9 @@ class PutRun {
         added_sources_.insert(&item);
       }
     }
+    if (destination.is_update())
+      item.update = summarize_update(item.source, destination.get_stored_names());
+    CO_RETURN_IF_ERROR(check_local_copies(item));
     if (item.argument == "-" && options_.command_line.empty() && !options_.stream_size &&
         !options_.is_dry_run && !is_regular_file(*options_.stream)) {
       job_.log_warning(
@@ -252,13 +209,23 @@ class PutRun {
         .trusts_cache = options_.trusts_cache,
         .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
         .is_reported_later = &item != &sources_.back()};
-    if (options_.project_path) {
+    if (item.copied_source)
+      options.check_original = std::bind_front(&PutRun::check_original, this, std::ref(item));
+    if (const auto update = updates_.find(&item); update != updates_.end()) {
+      options.stored_names = update->second.get_stored_names();
+    } else if (options_.project_path) {
       options.on_compared =
           std::bind_front(&PutRun::label_copy, this, std::ref(item), std::ref(destination));
     }
     const auto [verdict, is_new] = verdicts_.try_emplace(&item, job_, catalog_, *item.location,
                                                          *item.source.snapshot, options);
     co_return record_check(item, co_await verdict->second.check_source(item.evidence));
+  }
+
+  Task<CheckOutcome> check_original(SourceOutcome& item) {
+    CO_RETURN_IF_ERROR(check_local_copies(item));
+    co_return co_await item.copied_source->check_original(job_, options_.excluded,
+                                                          options_.selection, item.has_other_card);
   }
 
   // A copy that differs from its source stays in the project, because it may be the last that a
@@ -299,17 +266,83 @@ class PutRun {
   const PutOptions& options_;
   std::vector<SourceOutcome>& sources_;
   std::set<const SourceOutcome*> added_sources_;  // Their copies were not in the catalog before.
+  std::map<const SourceOutcome*, UploadDestination> updates_;
   std::map<SourceOutcome*, EraseVerdict> verdicts_;
+  std::shared_ptr<void> upload_turn_;
 };
 
 }  // namespace
 
+Result<> check_put_options(const PutOptions& options) {
+  const bool has_stream = std::ranges::count(options.paths, "-") > 0;
+  if (options.paths.empty() || (has_stream && !options.stream && options.command_line.empty())) {
+    return make_error(ErrorCode::kInvalidArgument, "there is neither a path nor a stream to save");
+  }
+  if (has_stream && options.should_verify) {
+    return make_error(ErrorCode::kInvalidArgument, "--verify cannot reread standard input");
+  }
+  if (has_stream && (options.is_update || !options.copy_directories.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--update and --copy-to need a file or directory");
+  }
+  if (options.copy_directories.size() > kMaxLocalCopyCount ||
+      std::ranges::count(options.copy_directories, "") > 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--copy-to takes at most {} directories, and no empty path",
+                      kMaxLocalCopyCount);
+  }
+  if (options.stream_size && !has_stream) {
+    return make_error(ErrorCode::kInvalidArgument, "--size needs the PATH -");
+  }
+  if (options.paths.size() > 1 && (has_stream || !options.name.empty())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--name and the PATH - need a single PATH, but there are {}",
+                      options.paths.size());
+  }
+  return {};
+}
+
+bool is_outage(ErrorCode code) {
+  return code == ErrorCode::kNetworkUnreachable || code == ErrorCode::kLedgerUnavailable;
+}
+
+wire::UploadOptions encode_put_options(const PutOptions& options, const JobOptions& limits) {
+  wire::UploadOptions message;
+  message.set_name(options.name);
+  message.set_project_path(options.project_path.value_or(""));
+  message.mutable_excluded()->Assign(options.excluded.begin(), options.excluded.end());
+  message.set_should_verify(options.should_verify);
+  message.set_trusts_cache(options.trusts_cache);
+  if (const auto limit = limits.max_price) message.set_max_price(limit->value);
+  if (const auto limit = limits.max_total) message.set_max_total(limit->value);
+  for (const std::string& directory : options.copy_directories)
+    message.add_copy_directories(resolve_existing_prefix(directory).string());
+  message.set_is_update(options.is_update);
+  return message;
+}
+
+PutOptions decode_put_options(const wire::UploadOptions& message) {
+  PutOptions options{
+      .name = message.name(),
+      .excluded = {message.excluded().begin(), message.excluded().end()},
+      .should_verify = message.should_verify(),
+      .trusts_cache = message.trusts_cache(),
+      .copy_directories = {message.copy_directories().begin(), message.copy_directories().end()},
+      .is_update = message.is_update()};
+  if (!message.project_path().empty()) options.project_path = message.project_path();
+  return options;
+}
+
 Task<PutOutcome> Account::put_sources(Job& job, PutOptions options) {
-  PutOutcome outcome{.result = check_options(options)};
+  PutOutcome outcome{.result = check_put_options(options)};
   if (!outcome.result) co_return outcome;
   for (const std::string& path : options.paths) outcome.sources.push_back({.argument = path});
   PutRun run(job, get_catalog(), options, outcome.sources);
   outcome.result = co_await job.run_cancellable(run.run_steps());
+  for (SourceOutcome& item : outcome.sources) {
+    item.source.on_input_ended = {};
+    std::ignore = check_local_copies(item);
+  }
   co_return outcome;
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
+#include "upload/copied_source.hpp"
 #include "upload/source_upload.hpp"
 #include "verify/erase_verdict.hpp"
 
 // The arguments and results of Account::put_sources.
 namespace larkspur {
+
+struct SourceOutcome;
 
 struct PutOptions {
   std::vector<std::string> paths;  // "-" is the stream.
@@ -18,6 +21,36 @@ struct PutOptions {
   std::optional<uint64_t> stream_size{};
   std::shared_ptr<const File> stream{};
   platform::CommandLine command_line{};
+
+  // Each gets a verified copy of each source, from the first of which it is then uploaded.
+  std::vector<std::string> copy_directories{};
+  // Adds the new files of a directory to the upload or the project's directory of its name.
+  bool is_update = false;
+  // If not null, the other paths are skipped, and may change meanwhile.
+  std::shared_ptr<const PathSelection> selection{};
+  // Of the only path. No other card there is read, and one that is copied is not needed again. If
+  // another card's copy has the name, this one's gets a number. An empty fingerprint matches any.
+  std::optional<SourceIdentity> expected_identity{};
+  // Runs once the card is no longer needed, before any use of the network, and also on a resume.
+  std::function<void(const SourceOutcome&)> on_copied{};
+  // Awaited before the first use of the network. Its result is released once the last source is
+  // read to its end, or has failed.
+  std::function<Task<std::shared_ptr<void>>()> acquire_upload_turn{};
+};
+
+Result<> check_put_options(const PutOptions& options);
+// Returns whether every later source would wait for the same error.
+bool is_outage(ErrorCode code);
+
+// These two convert the options that a command line can give, except for the paths.
+wire::UploadOptions encode_put_options(const PutOptions& options, const JobOptions& limits = {});
+PutOptions decode_put_options(const wire::UploadOptions& message);
+
+struct UpdateSummary {
+  uint64_t added_file_count = 0;
+  uint64_t unchanged_file_count = 0;
+  // The stored paths of the entries whose names had other content, by their paths in the source.
+  std::map<std::string, std::string> renamed_paths{};
 };
 
 // A source that was interrupted or never started is neither finished nor failed.
@@ -35,7 +68,21 @@ struct SourceOutcome {
   CheckResult erase_check = CheckResult::kNotChecked;
   std::optional<Error> error{};
   bool is_finished = false;
+  // It has failed because its card or the drive of a copy is absent, or another card is there.
+  bool is_device_absent = false;
+  std::optional<UpdateSummary> update{};
 
+  std::vector<LocalCopy> copies{};
+  std::shared_ptr<CopiedSource> copied_source{};
+  std::optional<int64_t> read_unix_time_s{};  // When the card was last read for `copies`.
+  bool is_resumed_from_copies = false;        // This run has not read the card.
+  bool has_other_card = false;  // At the time of the verdict, which does not cover that card.
+
+  bool is_copied() const {
+    return copied_source && std::ranges::none_of(copies, [](const LocalCopy& copy) {
+             return copy.error.has_value();
+           });
+  }
   bool has_failed() const { return error.has_value(); }
 };
 

@@ -1,1 +1,1 @@
-larkspur_add_module(upload PUBLIC larkspur_catalog)
+larkspur_add_module(upload PUBLIC larkspur_verify)

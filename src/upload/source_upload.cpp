@@ -4,6 +4,7 @@
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
 #include "home/home_locks.hpp"
+#include "upload/layout_search.hpp"
 
 namespace larkspur {
 namespace {
@@ -24,9 +25,11 @@ class Upload {
   Task<Result<UploadEstimate>> compute_estimate(const UploadDestination& destination) {
     CountingSink sink(job_, variants_, std::numeric_limits<uint64_t>::max());
     UploadEstimate estimate;
-    CO_RETURN_IF_ERROR(co_await write_source("counting", sink, estimate.size));
-    estimate.chunk_count = sink.get_chunk_count() + destination.estimate_chunk_count();
-    estimate.unpaid_chunk_count = sink.get_unpaid_count() + destination.estimate_chunk_count();
+    if (!source_.is_empty_update()) {
+      CO_RETURN_IF_ERROR(co_await write_source("counting", sink, estimate.size));
+      estimate.chunk_count = sink.get_chunk_count() + destination.estimate_chunk_count();
+      estimate.unpaid_chunk_count = sink.get_unpaid_count() + destination.estimate_chunk_count();
+    }
     CO_ASSIGN_OR_RETURN(estimate.cost, co_await estimate_cost(estimate.unpaid_chunk_count));
     co_return estimate;
   }
@@ -34,14 +37,14 @@ class Upload {
   // Refuses an upload that cannot be paid in full. Only if the funds might not suffice does it read
   // the source, to learn which chunks are already paid.
   Task<Result<>> check_funds(Amount balance, const UploadDestination& destination) {
-    if (!source_.snapshot && !source_.stored_root) co_return {};
+    if ((!source_.snapshot && !source_.stored_root) || source_.is_empty_update()) co_return {};
     const NetworkParameters& parameters = job_.get_network().parameters;
     const Budget& limits = *job_.get_budget();
     const Amount budget =
         limits.max_total ? std::min(balance, *limits.max_total - limits.paid_amount) : balance;
     const uint64_t project_count = destination.estimate_chunk_count();
     const uint64_t max_count =
-        project_count + (source_.snapshot ? estimate_max_chunk_count(*source_.snapshot)
+        project_count + (source_.snapshot ? estimate_max_chunk_count(get_tree())
                                           : source_.get_size() / kStoredBytesPerNewChunk + 3);
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
     const Result<CostEstimate> cost = co_await estimate_cost(max_count);
@@ -66,14 +69,14 @@ class Upload {
         is_limit ? "the rest of --max-total"
                  : "the balance of account " + job_.get_secret().derive_account_id().to_text(),
         job_.format_amount(budget), format_count(unpaid_count, "chunk"),
-        format_size(source_.get_size()), job_.format_amount({mean_price}));
+        format_size(source_.get_upload_size()), job_.format_amount({mean_price}));
   }
 
   Task<Result<LinkPath>> save_source(UploadDestination& destination,
                                      std::shared_ptr<UploadSummary> summary) {
     CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
     CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload());
-    SavingSink sink(job_, variants_, std::move(log), summary);
+    SavingSink sink(job_, variants_, std::move(log), summary, source_.on_input_ended);
     summary->has_started = true;
     const ScopeExit stop_clock(
         [&] { summary->elapsed_time = job_.get_loop().get_time() - start_time_; });
@@ -90,7 +93,7 @@ class Upload {
     CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
     CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload());
     SavingSink sink(job_, variants_, std::move(log), std::move(summary));
-    const SavedSource saved{.link = {copy.record},
+    const SavedSource saved{.link = Link{copy.record},
                             .name = source_.name,
                             .log = sink.get_log(),
                             .context = make_write_context(sink),
@@ -103,9 +106,17 @@ class Upload {
   }
 
  private:
+  const SourceSnapshot& get_tree() const {
+    return source_.additions ? *source_.additions : *source_.snapshot;
+  }
+
+  std::string get_log_key() const {
+    return source_.card_id.empty() ? source_.path : source_.path + '\0' + source_.card_id;
+  }
+
   Task<Result<UploadLog>> begin_upload() {
     return UploadLog::begin_upload(job_.get_state(), job_.get_random(),
-                                   {.source = source_.path,
+                                   {.source = get_log_key(),
                                     .name = source_.name,
                                     .unix_time_s = to_unix_seconds(job_.get_loop().get_unix_time()),
                                     .size = source_.get_size(),
@@ -117,7 +128,7 @@ class Upload {
   Result<std::optional<LockFile>> lock_source() const {
     if (source_.path == "-") return std::nullopt;
     const Home& home = job_.get_session().get_home();
-    const Digest id = compute_sha256({encode_big_endian(source_.get_size()), source_.path});
+    const Digest id = compute_sha256({encode_big_endian(source_.get_size()), get_log_key()});
     auto lock = LockFile::acquire(
         home.get_state_path().replace_filename(fmt::format("upload-{:.16}.lock", id.to_hex())));
     if (lock) return std::optional(*std::move(lock));
@@ -128,8 +139,13 @@ class Upload {
 
   Task<Result<LinkPath>> save_and_list(UploadDestination& destination, SavingSink& sink,
                                        UploadSummary& summary) {
-    CO_ASSIGN_OR_RETURN(const Link link, co_await write_source("saving", sink, summary.saved_size));
-    summary.location = {link, ""};
+    std::optional<Link> link;
+    if (source_.is_empty_update()) {
+      sink.end_input();
+    } else {
+      CO_ASSIGN_OR_RETURN(link, co_await write_source("saving", sink, summary.saved_size));
+      if (!source_.additions) summary.location = {*link, ""};
+    }
     const SavedSource saved{
         link,
         source_.name,
@@ -138,7 +154,8 @@ class Upload {
         sink.get_cost(),
         sink.get_log(),
         make_write_context(sink),
-        source_.stored_root ? std::optional(Link{source_.stored_root->record}) : std::nullopt};
+        source_.stored_root ? std::optional(Link{source_.stored_root->record}) : std::nullopt,
+        source_.is_partial};
     CO_ASSIGN_OR_RETURN(summary.location, co_await destination.add_source(saved));
     CO_RETURN_IF_ERROR(
         co_await destination.get_catalog().replicate_link(job_, summary.location->link));
@@ -152,13 +169,13 @@ class Upload {
 
   // Adds the bytes of the files to `completed_size` as `sink` stores them.
   Task<Result<Link>> write_source(std::string phase, ChunkSink& sink, uint64_t& completed_size) {
-    job_.get_progress().start_phase(std::move(phase), source_.get_size());
+    job_.get_progress().start_phase(std::move(phase), source_.get_upload_size());
     WriteContext context = make_write_context(sink);
     context.on_progress = [this, &completed_size](uint64_t byte_count) {
       completed_size += byte_count;
       job_.get_progress().add_completed(byte_count);
     };
-    if (source_.snapshot) return write_tree(context, *source_.snapshot);
+    if (source_.snapshot) return write_tree(context, get_tree(), source_.layout);
     if (source_.stored_root) return rewrite_tree(context, job_.get_reader(), *source_.stored_root);
     if (!source_.command_line.empty())
       return write_command_output(context, source_.command_line, source_.name, source_.stream_size);
@@ -196,7 +213,37 @@ class Upload {
   TimePoint start_time_ = job_.get_loop().get_time();
 };
 
+// The result ignores the entries that appear later.
+Task<Result<SourceSnapshot>> select_present_entries(EventLoop& loop, const SourceSnapshot& source) {
+  PathSelection selection;
+  for (SourceWalker walker(loop, source);;) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) co_return co_await source.select_entries(loop, std::move(selection));
+    selection.add_path(entry->relative_path);
+  }
+}
+
 }  // namespace
+
+Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination) {
+  if (destination.is_update()) {
+    CO_ASSIGN_OR_RETURN(const auto point, co_await destination.open_directory());
+    if (const std::optional<Entry>& directory = point->get_stored_directory()) {
+      source.is_partial = true;
+      job.get_progress().start_phase("comparing", source.get_size());
+      CO_ASSIGN_OR_RETURN(
+          source.additions,
+          co_await select_absent_entries(
+              job.get_reader(), *directory, *source.snapshot, job.get_secret().derive_archive_key(),
+              job.get_progress().get_callback(), destination.get_stored_names()));
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(source.additions,
+                        co_await select_present_entries(job.get_loop(), *source.snapshot));
+  }
+  CO_ASSIGN_OR_RETURN(source.layout, co_await find_earlier_layout(job, source, destination));
+  co_return {};
+}
 
 Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,
                                              const UploadDestination& destination) {

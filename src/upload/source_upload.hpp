@@ -15,11 +15,20 @@ struct Source {
   std::shared_ptr<const File> stream{};
   wire::UploadOptions options{};         // Stored with the upload until it is finished.
   platform::CommandLine command_line{};  // If not empty, its output replaces `stream`.
+  // Tells apart the copied cards of one path and size, whose uploads may overlap.
+  std::string card_id{};
+  std::optional<EarlierLayout> layout{};
+  // Of an update: the part of `snapshot` that the destination lacks.
+  std::optional<SourceSnapshot> additions{};
+  bool is_partial = false;  // The destination has the directory, and all but `additions`.
+  std::function<void()> on_input_ended{};  // See ChunkSink::end_input.
 
   uint64_t get_size() const {
     if (stored_root) return stored_root->get_totals().size;
     return snapshot ? snapshot->get_size() : 0;
   }
+  uint64_t get_upload_size() const { return additions ? additions->get_size() : get_size(); }
+  bool is_empty_update() const { return is_partial && additions->get_entry_count() == 1; }
 };
 
 struct UploadEstimate {
@@ -28,6 +37,9 @@ struct UploadEstimate {
   uint64_t unpaid_chunk_count = 0;
   CostEstimate cost{};  // Of the unpaid chunks.
 };
+
+// Compares `source` with what the account has, and sets its `additions` or its `layout`.
+Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination);
 
 // Reads `source`, and pays nothing.
 Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,

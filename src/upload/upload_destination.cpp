@@ -1,14 +1,10 @@
 #include "upload/upload_destination.hpp"
 
-#include "archive/graft.hpp"
 #include "archive/same_content.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
 namespace {
-
-// Of an upload of a release up to 0.3.0. It spares the manifests of other cards with the same name.
-constexpr uint64_t kMaxSystemMetadataSize = 64 * kMiB;
 
 Task<Result<GraftPoint>> open_project(Job& job, const wire::CatalogEntry& project,
                                       std::string path) {
@@ -48,7 +44,7 @@ Task<Result<bool>> is_same_directory(ArchiveReader& reader, Link earlier_link, L
 Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
                                                     const CatalogIndex& index,
                                                     const SavedSource& source) {
-  if (index.find_link(source.link.to_text())) co_return std::nullopt;
+  if (index.find_link(source.link->to_text())) co_return std::nullopt;
   for (const wire::CatalogEntry& upload : index.list_uploads()) {
     if (upload.name() != source.name || upload.size() < source.size ||
         upload.size() - source.size > kMaxSystemMetadataSize) {
@@ -57,7 +53,7 @@ Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
     // An upload of release 0.1.0 has no parity.
     if (!link.record.mirror) continue;
-    const Result<bool> is_same = co_await is_same_directory(reader, link, source.link);
+    const Result<bool> is_same = co_await is_same_directory(reader, link, *source.link);
     if (!is_same && !is_missing_chunk(is_same.error().code))
       co_return std::unexpected(is_same.error());
     if (is_same && *is_same) co_return link;
@@ -74,6 +70,24 @@ UploadDestination::UploadDestination(Job& job, Catalog& catalog,
   if (!project_path) return;
   project_name_ = project_path->substr(0, project_path->find('/'));
   directory_path_ = project_path->substr(project_name_->size());
+}
+
+UploadDestination UploadDestination::select_update_directory(const std::string& name) const {
+  UploadDestination destination = *this;
+  destination.stored_names_.emplace();
+  if (project_name_) {
+    destination.directory_path_ += "/" + name;
+  } else {
+    destination.project_name_ = name;
+  }
+  return destination;
+}
+
+Task<Result<std::optional<GraftPoint>>> UploadDestination::open_directory() {
+  if (!project_name_) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
+  co_return co_await open_project(job_, project, directory_path_);
 }
 
 Result<wire::CatalogEntry> UploadDestination::find_project() {
@@ -99,13 +113,10 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
 }
 
 Task<Result<>> UploadDestination::check_project() {
-  if (!project_name_) co_return {};
-  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
-  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
-  CO_RETURN_IF_ERROR(co_await open_project(job_, project, directory_path_));
-  if (project.link().empty()) {
+  CO_RETURN_IF_ERROR(co_await open_directory());
+  if (project_name_ && project_link_.empty()) {
     // The name may be mistyped, or another computer may have renamed the project.
-    job_.log_notice("'{}' is not in the catalog, so it will be a NEW project", project.name());
+    job_.log_notice("'{}' is not in the catalog, so it will be a NEW project", *project_name_);
   }
   co_return {};
 }
@@ -134,7 +145,7 @@ Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
 
 Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
                                                               const wire::UploadCharge& charge) {
-  const std::string link = source.link.to_text();
+  const std::string link = source.link->to_text();
   std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
   // An unreadable record may have given the upload another name.
   const bool needs_name =
@@ -170,7 +181,7 @@ Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) 
   }
   CO_RETURN_IF_ERROR(
       co_await catalog_.apply_change(job_, [&] { return compute_upload_entry(source, charge); }));
-  co_return LinkPath{source.link, ""};
+  co_return LinkPath{*source.link, ""};
 }
 
 Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& source) {
@@ -183,19 +194,19 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
     }
     add_charge(entry, charge);
     // A repeated `put` of the same files has the same new link, and a link has only one entry.
-    if (const auto other = catalog_.get_index().find_link(source.link.to_text());
+    if (const auto other = catalog_.get_index().find_link(source.link->to_text());
         other && other->link() != old_link) {
-      if (other->name() != entry.name() || other->link() != source.link.to_text()) return {};
+      if (other->name() != entry.name() || other->link() != source.link->to_text()) return {};
       entry.set_cost(entry.cost() + other->cost());
     }
     entry.set_replaced_link(old_link);
-    entry.set_link(source.link.to_text());
+    entry.set_link(source.link->to_text());
     // `source` does not count the chunks of the files that already had parity.
     entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
     return {};
   };
   CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, old_link, replace_link));
-  co_return LinkPath{source.link, ""};
+  co_return LinkPath{*source.link, ""};
 }
 
 Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource& source,
@@ -208,9 +219,21 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
     co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
   }
   CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
-  const auto write_project = [&] {
-    return source.is_verified ? point.label_entry(source.context, root, *source.is_verified)
-                              : point.add_entry(source.context, root);
+  uint64_t added_size = source.size;
+  const auto write_project = [&]() -> Task<Result<LinkPath>> {
+    if (source.is_verified)
+      co_return co_await point.label_entry(source.context, root, *source.is_verified);
+    if (!is_update()) co_return co_await point.add_entry(source.context, root);
+    // The files that the update has omitted must still be there.
+    if (source.is_partial && !point.get_stored_directory()) {
+      co_return make_error(ErrorCode::kBusy,
+                           "another command has just removed '{}'; the same command resumes",
+                           source.name);
+    }
+    CO_ASSIGN_OR_RETURN(const auto merge,
+                        co_await point.merge_entries(source.context, root, *stored_names_));
+    added_size = merge.added_size;
+    co_return merge.location;
   };
   CO_ASSIGN_OR_RETURN(location, co_await write_project());
   // A link has only one entry, so it must not be that of another project with the same cards. The
@@ -229,16 +252,24 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   project.set_replaced_link(project.link());
   project.set_link(location.link.to_text());
   project.set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
-  project.set_size(project.size() + source.size);
+  project.set_size(project.size() + added_size);
   project.set_chunk_count(project.chunk_count() + source.chunk_count);
-  // A verdict on the whole project does not cover the new source, but its damage remains.
-  if (project.verdict().path().empty() && project.verdict().result() != "damaged")
+  // A verdict on a directory does not cover its new entries, but its damage remains.
+  const std::string verified_prefix = project.verdict().path() + "/";
+  const std::string added_prefix = location.path + "/";
+  if (project.verdict().result() != "damaged" &&
+      (verified_prefix == "/" || added_prefix == "/" || added_prefix.starts_with(verified_prefix) ||
+       verified_prefix.starts_with(added_prefix))) {
     project.clear_verdict();
+  }
   co_return project;
 }
 
 Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
-  CO_ASSIGN_OR_RETURN(Entry root, co_await job_.get_reader().open_entry({source.link, ""}));
+  Entry root{.metadata = {.type = EntryType::kDirectory}};
+  if (source.link) {
+    CO_ASSIGN_OR_RETURN(root, co_await job_.get_reader().open_entry({*source.link, ""}));
+  }
   root.metadata.name = source.name;
   LinkPath location;
   const auto compute_entry = [&] { return compute_project_entry(source, root, location); };

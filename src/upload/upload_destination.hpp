@@ -1,14 +1,17 @@
 #pragma once
 
-#include "archive/writer.hpp"
+#include "archive/graft.hpp"
 #include "catalog/catalog.hpp"
 #include "upload/upload_log.hpp"
 
 namespace larkspur {
 
+// Of an upload of a release up to 0.3.0. It spares the manifests of other cards with the same name.
+inline constexpr uint64_t kMaxSystemMetadataSize = 64 * kMiB;
+
 // A source all of whose chunks are saved.
 struct SavedSource {
-  Link link;
+  std::optional<Link> link;  // Absent if an update has nothing to add.
   std::string name;
   uint64_t size = 0;
   uint64_t chunk_count = 0;
@@ -16,6 +19,7 @@ struct SavedSource {
   const UploadLog& log;
   WriteContext context;               // Saves further chunks as a part of the same upload.
   std::optional<Link> replaced_link;  // Of the listed upload from which the source was read.
+  bool is_partial = false;            // See Source.
   // If present, the project has the source already; see GraftPoint::label_entry.
   std::optional<bool> is_verified{};
   LinkPath copy_location{};  // With `is_verified`: the copy that was compared.
@@ -27,6 +31,14 @@ class UploadDestination {
   // `project_path` is "NAME[/PATH]". With `renames_upload`, a listed source gets its new name.
   UploadDestination(Job& job, Catalog& catalog, const std::optional<std::string>& project_path,
                     bool renames_upload);
+  // Returns the destination that adds the entries of a source to the directory `name` in this one.
+  UploadDestination select_update_directory(const std::string& name) const;
+
+  bool is_update() const { return stored_names_.has_value(); }
+  // Requires is_update. add_source adds the names of its additions.
+  StoredNames& get_stored_names() { return *stored_names_; }
+  // Returns nullopt without a project.
+  Task<Result<std::optional<GraftPoint>>> open_directory();
 
   Catalog& get_catalog() const { return catalog_; }
   // Returns how many chunks add_source usually stores: a project's directories and their mirror.
@@ -57,6 +69,7 @@ class UploadDestination {
   std::string project_link_;
   std::string directory_path_;
   bool renames_upload_;
+  std::optional<StoredNames> stored_names_;
 };
 
 }  // namespace larkspur

@@ -127,17 +127,22 @@ struct UploadLog::Run {
     for (const auto& [other_id, chunk_count] : similar_chunk_counts) {
       std::optional<Amount> amount;
       RETURN_IF_ERROR(database.for_each_row(
-          "SELECT paid_amount, token, source = ?4 OR size = ?6, source"
-          " FROM unfinished_uploads WHERE id = ?2"
-          " AND ?3 = (SELECT count(*) FROM upload_chunks WHERE upload_id = ?2)"
-          " AND (source = ?4 AND (?5 OR ?3 = 0) OR size = 0 AND ?3 = 0 OR ?3 BETWEEN 1 AND 2 *"
+          "SELECT paid_amount, token, source = ?4 OR size = ?6, source,"
+          " source = ?4 AND (?5 OR ?3 = 0) OR size = 0 AND ?3 = 0 OR ?3 BETWEEN 1 AND 2 *"
           "  (SELECT count(*) FROM upload_chunks AS own JOIN upload_chunks AS other"
-          "   USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2))",
+          "   USING (address) WHERE own.upload_id = ?1 AND other.upload_id = ?2)"
+          " FROM unfinished_uploads WHERE id = ?2"
+          " AND ?3 = (SELECT count(*) FROM upload_chunks WHERE upload_id = ?2)",
           {id, other_id, chunk_count, Blob{upload.source}, is_file, upload.size},
           [&](const Row& row) {
-            if (row.get_integer(2) == 0 && !can_contain_source(decode_source(row.get_bytes(3))))
-              return;
-            amount = Amount{row.get_integer(0)} - counted_charges[row.get_integer(1)];
+            const Amount paid_amount{row.get_integer(0)};
+            const Amount counted_amount = counted_charges[row.get_integer(1)];
+            // An update has none of the chunks of one that was killed after it was listed.
+            const bool is_listed = paid_amount > Amount() && counted_amount == paid_amount;
+            if ((row.get_integer(4) != 0 || is_listed) &&
+                (row.get_integer(2) != 0 || can_contain_source(decode_source(row.get_bytes(3))))) {
+              amount = paid_amount - counted_amount;
+            }
           }));
       if (!amount) continue;
       RETURN_IF_ERROR(add_paid_amount(database, id, *amount));
@@ -146,7 +151,8 @@ struct UploadLog::Run {
     return id;
   }
 
-  // A stream's source has a zero byte and a random suffix, which make its row unique.
+  // The source of a stream or a copied card has a zero byte and a suffix, which make its row
+  // unique.
   UnfinishedUpload upload;
   bool is_file = false;
   mutable SeededRandom tokens;  // Each new row gets another.

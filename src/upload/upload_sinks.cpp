@@ -33,11 +33,12 @@ Task<Result<VariantPolicy>> load_variant_policy(Job& job) {
 }
 
 SavingSink::SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
-                       std::shared_ptr<UploadSummary> summary)
+                       std::shared_ptr<UploadSummary> summary, std::function<void()> on_input_ended)
     : job_(job),
       variants_(variants),
       records_(std::make_shared<Records>(std::move(log), std::move(summary))),
-      input_(job.get_client().announce_input()) {}
+      input_(job.get_client().announce_input()),
+      on_input_ended_(std::move(on_input_ended)) {}
 
 Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
                                                      ReferenceCallback on_paid) {

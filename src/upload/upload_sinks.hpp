@@ -28,14 +28,17 @@ class SavingSink final : public ChunkSink {
  public:
   // A payment that is answered after the sink's destruction still reaches `log` and `summary`.
   SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
-             std::shared_ptr<UploadSummary> summary);
+             std::shared_ptr<UploadSummary> summary, std::function<void()> on_input_ended = {});
 
   Task<Semaphore::Permit> reserve_chunk() override {
     return job_.get_client().acquire_upload_permit(kMaxChunkSize);
   }
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
                                            ReferenceCallback on_paid) override;
-  void end_input() override { input_ = {}; }
+  void end_input() override {
+    input_ = {};
+    if (on_input_ended_) on_input_ended_();
+  }
 
   const UploadLog& get_log() const { return records_->log; }
   // Returns the sum of the saved chunks' prices, whichever run paid them.
@@ -60,6 +63,7 @@ class SavingSink final : public ChunkSink {
   const VariantPolicy& variants_;
   std::shared_ptr<Records> records_;
   Semaphore::Permit input_;
+  std::function<void()> on_input_ended_;
   Semaphore query_slots_{job_.get_loop(), 4};
   // These two are keyed by the address of variant 0.
   std::map<ChunkAddress, ChunkReference> saved_references_;

@@ -16,8 +16,9 @@ std::string describe_first_path(const FailureList& failures, const std::filesyst
 
 Task<Result<CheckFindings>> compare_source(Job& job, ChunkProber& prober, mhl::TreeHasher& hasher,
                                            LinkPath location, const SourceSnapshot& source,
-                                           EraseEvidence& evidence) {
-  CO_RETURN_IF_ERROR(co_await hasher.read_lists());
+                                           EraseEvidence& evidence,
+                                           const std::optional<StoredNames>& names) {
+  if (!source.is_recorded()) CO_RETURN_IF_ERROR(co_await hasher.read_lists());
   CO_ASSIGN_OR_RETURN(Entry root, co_await job.get_reader().open_entry(std::move(location)));
   job.get_progress().start_phase("comparing", source.get_size());
   // The source reproduces most chunks, so their probes need no download.
@@ -26,37 +27,11 @@ Task<Result<CheckFindings>> compare_source(Job& job, ChunkProber& prober, mhl::T
                       co_await compare_tree(job.get_reader(), std::move(root), source,
                                             job.get_progress().get_callback(),
                                             std::bind_front(&ChunkProber::start_probe, &prober),
-                                            std::bind_front(&mhl::TreeHasher::add_piece, &hasher)));
+                                            std::bind_front(&mhl::TreeHasher::add_piece, &hasher),
+                                            names ? &*names : nullptr));
   if (hasher.get_records().has_lists()) evidence.mhl_counts = hasher.check_files(findings);
   evidence.findings = findings;
   co_return findings;
-}
-
-// Of the errors that end a read of the source, only a change shows that it differs.
-CheckOutcome classify_source_error(Result<> result) {
-  if (result || result.error().code == ErrorCode::kSourceChanged)
-    return CheckOutcome::from_finding(std::move(result));
-  return std::unexpected(result.error());
-}
-
-CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
-                                  const SourceSnapshot& source) {
-  if (!findings) return classify_source_error(std::unexpected(findings.error()));
-  switch (findings->get_result()) {
-    case CheckResult::kPassed:
-      return CheckOutcome::make_passed();
-    case CheckResult::kNotChecked: {
-      Error error = describe_unchecked(findings->unchecked, source.get_root());
-      error.message += "; verify that list with the program that wrote it, then --exclude the list";
-      return std::unexpected(std::move(error));
-    }
-    case CheckResult::kFailed:
-      return CheckOutcome::from_finding(
-          make_error(ErrorCode::kSourceChanged, "the source differs in {}; {}",
-                     format_count(findings->differences.count, "path"),
-                     describe_first_path(findings->differences, source.get_root())));
-  }
-  std::unreachable();
 }
 
 TreeProbe keep_damaged_files(const TreeProbe& probe) {
@@ -71,35 +46,6 @@ Result<> check_replicated(const Job& job, const TreeProbe& probe) {
                     "fewer than {} holders proved possession of {}; verify again later",
                     job.get_network().parameters.group_size,
                     format_count(probe.chunks.under_replicated_count, "chunk"));
-}
-
-Task<CheckOutcome> check_upload(Job& job, ChunkProber& prober, LinkPath& location,
-                                const SourceSnapshot& source,
-                                const EraseVerdict::Options& verdict_options,
-                                EraseEvidence& evidence) {
-  CO_RETURN_IF_ERROR(check_self_contained(source));
-  SourceHashes hashes;
-  mhl::TreeHasher hasher(job.get_loop(), source, std::bind_front(&SourceHashes::add_file, &hashes));
-  const Result<CheckFindings> findings =
-      co_await compare_source(job, prober, hasher, location, source, evidence);
-  const CheckOutcome comparison = summarize_comparison(findings, source);
-  if (verdict_options.on_compared && findings) {
-    location = co_await verdict_options.on_compared(comparison.get_result());
-  }
-  // Once the source has denied the verdict, no further chunk is probed: each would be downloaded.
-  TreeProbeOptions options;
-  if (!comparison.has_passed() && (findings || !is_temporary(findings.error().code)))
-    options.sample_size = 0;
-  const Result<TreeProbe> probe = co_await probe_tree(job, prober, location, options);
-  if (probe) evidence.probe = keep_damaged_files(*probe);
-  if (!comparison.has_passed()) co_return comparison;
-  if (!probe) co_return std::unexpected(probe.error());
-
-  if (const Result<> recorded = co_await hashes.record_hashes(job.get_state(), probe->files);
-      !recorded) {
-    job.log_warning("reports will lack the hashes of the files: {}", recorded.error().message);
-  }
-  co_return CheckOutcome::from_finding(check_replicated(job, *probe));
 }
 
 Task<> publish_verdict(Job& job, Catalog& catalog, const LinkPath& location,
@@ -134,11 +80,12 @@ std::optional<std::string_view> find_remedy(OmissionReason reason) {
 
 Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
                                               std::vector<std::string> excluded,
-                                              MetadataPolicy metadata_policy) {
+                                              MetadataPolicy metadata_policy,
+                                              std::shared_ptr<const PathSelection> selection) {
   const Home& home = job.get_session().get_home();
-  co_return co_await SourceSnapshot::scan_tree(job.get_loop(), path, PathPatterns(excluded),
-                                               get_parent_directory(home.get_state_path()),
-                                               kMaxSourceDepth, metadata_policy);
+  co_return co_await SourceSnapshot::scan_tree(
+      job.get_loop(), path, PathPatterns(excluded), get_parent_directory(home.get_state_path()),
+      kMaxSourceDepth, metadata_policy, std::move(selection));
 }
 
 Result<> check_uncached(const SourceSnapshot& source) {
@@ -179,6 +126,32 @@ Error describe_unchecked(const FailureList& unchecked, const std::filesystem::pa
                       describe_first_path(unchecked, root))};
 }
 
+CheckOutcome classify_source_error(Result<> result) {
+  if (result || result.error().code == ErrorCode::kSourceChanged)
+    return CheckOutcome::from_finding(std::move(result));
+  return std::unexpected(result.error());
+}
+
+CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
+                                  const SourceSnapshot& source) {
+  if (!findings) return classify_source_error(std::unexpected(findings.error()));
+  switch (findings->get_result()) {
+    case CheckResult::kPassed:
+      return CheckOutcome::make_passed();
+    case CheckResult::kNotChecked: {
+      Error error = describe_unchecked(findings->unchecked, source.get_root());
+      error.message += "; verify that list with the program that wrote it, then --exclude the list";
+      return std::unexpected(std::move(error));
+    }
+    case CheckResult::kFailed:
+      return CheckOutcome::from_finding(
+          make_error(ErrorCode::kSourceChanged, "the source differs in {}; {}",
+                     format_count(findings->differences.count, "path"),
+                     describe_first_path(findings->differences, source.get_root())));
+  }
+  std::unreachable();
+}
+
 EraseVerdict::EraseVerdict(Job& job, Catalog& catalog, LinkPath location,
                            const SourceSnapshot& source, Options options)
     : job_(job),
@@ -190,13 +163,61 @@ EraseVerdict::EraseVerdict(Job& job, Catalog& catalog, LinkPath location,
   if (options_.is_reported_later) prober_.enable_second_round();
 }
 
+Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sample_size) {
+  if (!options_.stored_names)
+    co_return co_await probe_tree(job_, prober_, location_, {sample_size});
+  PathSelection selection;
+  SourceWalker walker(job_.get_loop(), source_);
+  for (size_t index = 0;; ++index) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) break;
+    CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
+    selection.add_path(get_stored_path(*options_.stored_names, entry->relative_path));
+  }
+  co_return co_await probe_tree(job_, prober_, location_,
+                                {.sample_size = sample_size, .selection = &selection});
+}
+
+Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
+  CO_RETURN_IF_ERROR(check_self_contained(source_));
+  SourceHashes hashes;
+  const auto add_hash = [&](const std::string& path, const mhl::HashedFile& file) {
+    hashes.add_file(options_.stored_names ? get_stored_path(*options_.stored_names, path) : path,
+                    file);
+  };
+  mhl::TreeHasher hasher(job_.get_loop(), source_, add_hash);
+  const Result<CheckFindings> findings = co_await compare_source(
+      job_, prober_, hasher, location_, source_, evidence, options_.stored_names);
+  const CheckOutcome comparison = summarize_comparison(findings, source_);
+  if (options_.on_compared && findings)
+    location_ = co_await options_.on_compared(comparison.get_result());
+  // Once the source has denied the verdict, no further chunk is probed: each would be downloaded.
+  std::optional<uint64_t> sample_size;
+  if (!comparison.has_passed() && (findings || !is_temporary(findings.error().code)))
+    sample_size = 0;
+  const Result<TreeProbe> probe = co_await probe_upload(sample_size);
+  if (probe) evidence.probe = keep_damaged_files(*probe);
+  if (!comparison.has_passed()) co_return comparison;
+  if (!probe) co_return classify_source_error(std::unexpected(probe.error()));
+
+  if (const Result<> recorded = co_await hashes.record_hashes(job_.get_state(), probe->files);
+      !recorded) {
+    job_.log_warning("reports will lack the hashes of the files: {}", recorded.error().message);
+  }
+  co_return CheckOutcome::from_finding(check_replicated(job_, *probe));
+}
+
+Task<CheckOutcome> EraseVerdict::check_unchanged() {
+  if (source_.is_recorded()) co_return co_await options_.check_original();
+  co_return classify_source_error(co_await source_.check_unchanged(job_.get_loop()));
+}
+
 Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
-  const CheckOutcome outcome =
-      co_await check_upload(job_, prober_, location_, source_, options_, evidence);
+  const CheckOutcome outcome = co_await check_upload(evidence);
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
-  co_return classify_source_error(co_await source_.check_unchanged(job_.get_loop()));
+  co_return co_await check_unchanged();
 }
 
 Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
@@ -209,15 +230,14 @@ Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
 
 Task<CheckOutcome> EraseVerdict::confirm_holders(EraseEvidence& evidence) {
   prober_.start_second_round(options_.settle_duration);
-  const Result<TreeProbe> probe = co_await probe_tree(job_, prober_, location_);
+  const Result<TreeProbe> probe = co_await probe_upload();
   if (!probe) co_return co_await renew_verdict(std::unexpected(probe.error()));
   evidence.probe = keep_damaged_files(*probe);
   co_return co_await renew_verdict(CheckOutcome::from_finding(check_replicated(job_, *probe)));
 }
 
 Task<CheckOutcome> EraseVerdict::confirm_unchanged() {
-  const Result<> result = co_await source_.check_unchanged(job_.get_loop());
-  co_return co_await renew_verdict(classify_source_error(result));
+  co_return co_await renew_verdict(co_await check_unchanged());
 }
 
 Task<CheckOutcome> EraseVerdict::renew_verdict(CheckOutcome outcome) {

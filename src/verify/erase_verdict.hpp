@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/check_result.hpp"
-#include "archive/source.hpp"
+#include "archive/tree_update.hpp"
 #include "catalog/catalog.hpp"
 #include "mhl/tree_records.hpp"
 #include "verify/tree_probe.hpp"
@@ -12,7 +12,8 @@ namespace larkspur {
 // Omits the home, which the command itself changes.
 Task<Result<SourceSnapshot>> scan_source_tree(
     Job& job, std::string path, std::vector<std::string> excluded,
-    MetadataPolicy metadata_policy = MetadataPolicy::kOmit);
+    MetadataPolicy metadata_policy = MetadataPolicy::kOmit,
+    std::shared_ptr<const PathSelection> selection = {});
 
 // Fails if a read of `source` may come from a cache instead of its device.
 Result<> check_uncached(const SourceSnapshot& source);
@@ -26,6 +27,11 @@ Result<> check_self_contained(const SourceSnapshot& source);
 std::string describe_source(const SourceSnapshot& source);
 // Requires at least one path, which is relative to `root`.
 Error describe_unchecked(const FailureList& unchecked, const std::filesystem::path& root);
+
+// Of the errors that end a read of a source, only kSourceChanged shows that it differs.
+CheckOutcome classify_source_error(Result<> result);
+CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
+                                  const SourceSnapshot& source);
 
 // What the checks of a source have found. A member is absent unless its check has ended.
 struct EraseEvidence {
@@ -46,6 +52,10 @@ class EraseVerdict {
     bool is_reported_later = false;
     // Runs once the whole source is compared, and returns the location that the verdict is about.
     std::function<Task<LinkPath>(CheckResult comparison)> on_compared{};
+    // Present if the location is the result of an update. Its other entries are then ignored.
+    std::optional<StoredNames> stored_names{};
+    // Required for a recorded source, whose MHL lists and present state only it can check.
+    std::function<Task<CheckOutcome>()> check_original{};
   };
 
   EraseVerdict(Job& job, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
@@ -59,6 +69,9 @@ class EraseVerdict {
   Task<CheckOutcome> confirm_unchanged();
 
  private:
+  Task<CheckOutcome> check_upload(EraseEvidence& evidence);
+  Task<CheckOutcome> check_unchanged();
+  Task<Result<TreeProbe>> probe_upload(std::optional<uint64_t> sample_size = {});
   Task<CheckOutcome> run_checks(EraseEvidence& evidence);
   // Withdraws the recorded verdict unless `outcome` has passed.
   Task<CheckOutcome> renew_verdict(CheckOutcome outcome);

@@ -64,7 +64,8 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
   // A failed fetch may be an outage. Only the holders' answers show that the manifest is damaged.
   ChunkList list;
   for (int listing_count = 1;; ++listing_count) {
-    CO_ASSIGN_OR_RETURN(list, co_await list_chunks(job.get_loop(), job, location, add_file));
+    CO_ASSIGN_OR_RETURN(
+        list, co_await list_chunks(job.get_loop(), job, location, add_file, options.selection));
     if (!list.manifest_error) break;
     if (options.shows_progress) job.get_progress().start_phase("probing");
     CO_ASSIGN_OR_RETURN(const bool has_returned, co_await has_returned_chunk(prober, list));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/path_selection.hpp"
 #include "core/hash.hpp"
 #include "verify/probed_files.hpp"
 
@@ -19,6 +20,7 @@ struct TreeProbe {
 struct TreeProbeOptions {
   std::optional<uint64_t> sample_size{};  // Probes only this many chunks, chosen uniformly.
   bool shows_progress = true;
+  const PathSelection* selection = nullptr;  // See list_chunks.
 };
 
 // Probes those chunks of `location` that `prober` has not seen yet.

@@ -81,9 +81,10 @@ void report_findings(const CheckFindings& findings, CommandOutput& output) {
   add_failures(output, "unchecked_path", findings.unchecked);
 }
 
-std::string format_verdict_line(bool is_safe, const SourceSnapshot& source) {
+std::string format_verdict_line(bool is_safe, const SourceSnapshot& source,
+                                std::string_view coverage) {
   return fmt::format("{}: '{}' ({})\n", is_safe ? "SAFE TO ERASE" : "NOT SAFE TO ERASE",
-                     escape_text(source.get_root().string()), describe_source(source));
+                     escape_text(source.get_root().string()), coverage);
 }
 
 void report_evidence(const EraseEvidence& evidence, CommandOutput& output) {

@@ -10,7 +10,8 @@ namespace larkspur::client_app {
 void report_source(const SourceSnapshot& source, CommandOutput& output);
 void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output);
 void report_findings(const CheckFindings& findings, CommandOutput& output);
-std::string format_verdict_line(bool is_safe, const SourceSnapshot& source);
+std::string format_verdict_line(bool is_safe, const SourceSnapshot& source,
+                                std::string_view coverage);
 
 void report_evidence(const EraseEvidence& evidence, CommandOutput& output);
 

@@ -102,13 +102,19 @@ class CommandLine : public CommandBuilder {
                       "Add the sources to this directory of the project NAME, creating either one")
         ->type_name("NAME/PATH");
     add_pattern_option(put, "--exclude", put_.excluded, "Skip the matching files and directories");
+    put.add_option("--copy-to", put_.copy_directories,
+                   "First make a verified copy DIR/NAME, and upload from it; up to three times")
+        ->allow_extra_args(false)
+        ->type_name("DIR");
+    put.add_flag("--update", put_.is_update,
+                 "Add new and differing files to the upload or project directory of that name");
     add_spending_options(put);
     CLI::Option* dry_run = put.add_flag("--dry-run", put_.is_dry_run,
                                         "Read the source and show the cost; pay nothing");
     put.add_flag("--verify", put_.should_verify,
                  "Then reread the source, and fail unless it is safe to erase")
         ->excludes(dry_run);
-    put.add_flag("--trust-cache", put_.trusts_cache, kTrustCacheDescription)->needs("--verify");
+    put.add_flag("--trust-cache", put_.trusts_cache, kTrustCacheDescription);
     add_size_option(put, "--size", put_.stream_size,
                     "Fail unless standard input has exactly this size");
     add_transfer_options(put);

@@ -43,6 +43,56 @@ void report_relabeling(const Job& job, const SourceOutcome& outcome, CommandOutp
                              escape_text(path), link.to_text());
 }
 
+void report_update(const UpdateSummary& update, CommandOutput& output) {
+  output.json["added_file_count"] = update.added_file_count;
+  output.json["unchanged_file_count"] = update.unchanged_file_count;
+  output.text +=
+      fmt::format("{} new or different, {} saved before.\n",
+                  format_count(update.added_file_count, "file"), update.unchanged_file_count);
+  Json& items = output.json["renamed"] = Json::array();
+  for (const auto& [path, stored_path] : update.renamed_paths) {
+    set_name_member(items.emplace_back(), "path", path);
+    set_name_member(items.back(), "stored_path", stored_path);
+    output.text +=
+        fmt::format("'{}' differs from the earlier entry of that name, and is saved as '{}'.\n",
+                    escape_text(path), escape_text(stored_path));
+  }
+}
+
+void report_copies(const SourceOutcome& outcome, CommandOutput& output) {
+  if (outcome.read_unix_time_s) output.json["read_at"] = format_utc_time(*outcome.read_unix_time_s);
+  for (const LocalCopy& copy : outcome.copies) {
+    Json& item = output.json["copies"].emplace_back();
+    set_name_member(item, "path", copy.path.string());
+    item["is_verified"] = copy.is_verified;
+    if (copy.error) item["error"] = format_error(*copy.error);
+    const bool is_absent = outcome.copied_source && !copy.error;
+    const char* failure = is_absent ? "Copied, but absent now" : "NOT COPIED";
+    output.text += fmt::format("{}: '{}'\n", copy.is_verified ? "Copied and verified" : failure,
+                               escape_text(copy.path.string()));
+  }
+}
+
+// Returns what a verdict covers, such as "312 files, 61.0 GiB, as read at 2027-01-09 18:30".
+std::string describe_coverage(const SourceOutcome& outcome) {
+  std::string text = describe_source(*outcome.source.snapshot);
+  if (outcome.read_unix_time_s)
+    text += ", as read at " + format_local_time(*outcome.read_unix_time_s);
+  if (outcome.has_other_card) text += "; NOT the card that is there now";
+  return text;
+}
+
+void announce_copies(const Job& job, const SourceOutcome& outcome) {
+  if (outcome.is_resumed_from_copies) {
+    job.log_notice("'{}' is absent, so its upload resumes from its copy ({})", outcome.argument,
+                   describe_coverage(outcome));
+  } else {
+    job.log_notice(
+        "'{}' is copied and verified ({}). The card can be removed, but do not erase it yet",
+        outcome.argument, describe_source(*outcome.source.snapshot));
+  }
+}
+
 std::vector<CommandOutput> format_sources(const Job& job,
                                           const std::vector<SourceOutcome>& outcomes) {
   std::vector<CommandOutput> outputs(outcomes.size());
@@ -52,6 +102,8 @@ std::vector<CommandOutput> format_sources(const Job& job,
     const SourceOutcome& outcome = outcomes[index];
     CommandOutput& output = outputs[index];
     if (outcome.source.snapshot) report_source(*outcome.source.snapshot, output);
+    report_copies(outcome, output);
+    if (outcome.update) report_update(*outcome.update, output);
     if (outcome.estimate) report_estimate(job, *outcome.estimate, output);
     report_upload(job, *outcome.upload, unconfirmed_amount, output);
     if (outcome.upload->has_started) unconfirmed_amount = {};
@@ -66,8 +118,7 @@ std::string format_table_row(const PutOptions& options, const SourceOutcome& out
   if (options.should_verify) verdict = "SAFE TO ERASE";
   std::string row =
       fmt::format("{:17}  '{}'", (outcome.is_finished ? "" : "NOT ") + verdict, outcome.argument);
-  if (outcome.source.snapshot)
-    row += fmt::format(" ({})", describe_source(*outcome.source.snapshot));
+  if (outcome.source.snapshot) row += fmt::format(" ({})", describe_coverage(outcome));
   if (!outcome.is_finished)
     row += ": " + (outcome.has_failed() ? outcome.error->message : "unfinished");
   return escape_text(row) + "\n";
@@ -85,6 +136,8 @@ CommandOutput summarize_sources(const Job& job, const PutOptions& options,
       if (json.contains(key))
         summary.json[key] = summary.json.value(key, int64_t{0}) + json[key].get<int64_t>();
     }
+    for (const Json& copy : json.value("copies", Json::array()))
+      summary.json["copies"].push_back(copy);
     if (json.contains("balance")) summary.json["balance"] = json["balance"];
     if (!outputs[index].text.empty())
       summary.text +=
@@ -114,7 +167,8 @@ void report_sources(CommandContext& context, const PutOptions& options,
     output.json["erase_check"] = get_result_name(
         std::ranges::max_element(outcomes, {}, &SourceOutcome::erase_check)->erase_check);
     if (outcomes.size() == 1 && outcomes[0].source.snapshot)
-      output.text += format_verdict_line(outcomes[0].is_finished, *outcomes[0].source.snapshot);
+      output.text += format_verdict_line(outcomes[0].is_finished, *outcomes[0].source.snapshot,
+                                         describe_coverage(outcomes[0]));
   }
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const SourceOutcome& outcome = outcomes[index];
@@ -171,6 +225,10 @@ void report_upload(const Job& job, const UploadSummary& upload, Amount unconfirm
 Task<Result<>> run_put(CommandContext& context, PutOptions options) {
   if (std::ranges::count(options.paths, "-") > 0 && options.command_line.empty())
     options.stream = std::make_shared<File>(File::open_standard_input());
+  if (options.trusts_cache && !options.should_verify && options.copy_directories.empty())
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "--trust-cache requires --verify or --copy-to");
+  options.on_copied = std::bind_front(announce_copies, std::cref(context.job));
   const PutOutcome outcome = co_await context.account.put_sources(context.job, options);
   if (!outcome.sources.empty()) report_sources(context, options, outcome.sources);
   co_return outcome.result;

@@ -29,6 +29,8 @@ std::vector<Option> list_options(const wire::UploadOptions& stored) {
   if (!stored.name().empty()) options.push_back({"--name", stored.name()});
   if (!stored.project_path().empty()) options.push_back({"--into", stored.project_path()});
   for (const std::string& pattern : stored.excluded()) options.push_back({"--exclude", pattern});
+  for (const std::string& path : stored.copy_directories()) options.push_back({"--copy-to", path});
+  if (stored.is_update()) options.push_back({"--update"});
   if (stored.should_verify()) options.push_back({"--verify"});
   if (stored.trusts_cache()) options.push_back({"--trust-cache"});
   if (stored.has_max_price())

@@ -26,7 +26,7 @@ Task<Result<>> verify_source(CommandContext& context, const VerifyOptions& optio
   report_evidence(evidence, output);
   output.json["safe_to_erase"] = outcome.has_passed();
   output.json["erase_check"] = get_result_name(outcome.get_result());
-  output.text += format_verdict_line(outcome.has_passed(), source);
+  output.text += format_verdict_line(outcome.has_passed(), source, describe_source(source));
   co_return outcome.require_passed();
 }
 

@@ -163,4 +163,18 @@ std::vector<std::filesystem::path> list_mount_points() {
   return paths;
 }
 
+// The f_fsid of FAT and exFAT is only the number of the reader's device.
+std::string get_volume_id(const std::filesystem::path& path) {
+  const auto file = open_file(path, FileAccess::kReadRegular);
+  const std::optional<Mount> mount = file ? find_mount(*file) : std::nullopt;
+  if (!mount || !mount->source.is_absolute()) return "";
+  std::error_code error;
+  for (std::filesystem::directory_iterator item("/dev/disk/by-uuid", error);
+       !error && item != end(item); item.increment(error)) {
+    if (std::error_code ignored; std::filesystem::equivalent(item->path(), mount->source, ignored))
+      return item->path().filename();
+  }
+  return "";
+}
+
 }  // namespace larkspur::platform

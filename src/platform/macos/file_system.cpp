@@ -1,6 +1,8 @@
+#include <sys/attr.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 #include <unistd.h>
+#include <uuid/uuid.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -91,6 +93,24 @@ std::vector<std::filesystem::path> list_mount_points() {
   std::vector<std::filesystem::path> paths;
   for (const struct statfs& status : mounts) paths.emplace_back(status.f_mntonname);
   return paths;
+}
+
+std::string get_volume_id(const std::filesystem::path& path) {
+  struct statfs status{};
+  attrlist request{};
+  request.bitmapcount = ATTR_BIT_MAP_COUNT;
+  request.volattr = ATTR_VOL_INFO | ATTR_VOL_UUID;
+  struct {
+    uint32_t size;
+    uuid_t id;
+  } reply{};
+  if (statfs(path.c_str(), &status) != 0 ||
+      getattrlist(status.f_mntonname, &request, &reply, sizeof reply, 0) != 0) {
+    return "";
+  }
+  uuid_string_t text{};
+  uuid_unparse(reply.id, text);
+  return text;
 }
 
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {

@@ -74,6 +74,17 @@ std::string get_entry_name(const fs::path& resolved_path) {
   return fs::path(label.data()).string();
 }
 
+std::string get_volume_id(const fs::path& path) {
+  std::array<wchar_t, MAX_PATH + 1> root{};
+  DWORD serial_number = 0;
+  if (!GetVolumePathNameW(path.c_str(), root.data(), root.size()) ||
+      !GetVolumeInformationW(root.data(), nullptr, 0, &serial_number, nullptr, nullptr, nullptr,
+                             0)) {
+    return "";
+  }
+  return std::to_string(serial_number);
+}
+
 SystemResult<std::string> read_symbolic_link(const fs::path& path) {
   std::error_code error;
   const fs::path target = fs::read_symlink(make_verbatim_path(path), error);

@@ -1,0 +1,233 @@
+#include "archive/tree_update.hpp"
+
+#include "archive/same_content.hpp"
+#include "core/async.hpp"
+
+namespace larkspur {
+namespace {
+
+// Few concurrent reads keep a hard disk nearly sequential.
+constexpr size_t kConcurrentReadCount = 4;
+
+// Compares all but the bytes of a file and the entries of a directory.
+bool may_be_equal(const Entry& stored, const Metadata& metadata, uint64_t size) {
+  return stored.metadata.type == metadata.type &&
+         stored.metadata.link_target == metadata.link_target &&
+         (metadata.type != EntryType::kFile || stored.get_totals().size == size);
+}
+
+class AbsenceSearch {
+ public:
+  AbsenceSearch(ArchiveReader& reader, const CipherKey& secret_key, ProgressCallback on_progress)
+      : reader_(reader),
+        piece_key_(derive_piece_key(secret_key)),
+        on_progress_(std::move(on_progress)) {}
+
+  Task<Result<PathSelection>> list_absent_paths(Entry root, const SourceSnapshot& source,
+                                                StoredNames& names) {
+    PathSelection absent;
+    // The stored counterparts of the current entry and of the directories above it.
+    std::vector<std::optional<Entry>> counterparts{std::move(root)};
+    for (SourceWalker walker(reader_.get_loop(), source);;) {
+      CO_ASSIGN_OR_RETURN(const auto local, co_await walker.read_next());
+      if (!local) co_return absent;
+      if (local->depth == 0) continue;
+      counterparts.resize(local->depth);
+      unreported_size_ = local->size;
+      std::optional<Entry> stored;
+      if (counterparts.back()) {
+        CO_ASSIGN_OR_RETURN(stored, co_await find_counterpart(*counterparts.back(), *local));
+      }
+      report_progress(unreported_size_);
+      if (!stored) {
+        absent.add_path(local->relative_path);
+      } else if (stored->metadata.name != local->metadata.name) {
+        names[local->relative_path] = stored->metadata.name;
+      }
+      counterparts.push_back(std::move(stored));
+    }
+  }
+
+ private:
+  // A file counts once, also if it is compared with several.
+  void report_progress(uint64_t size) {
+    size = std::min(size, unreported_size_);
+    unreported_size_ -= size;
+    on_progress_(size);
+  }
+
+  Task<Result<std::optional<Entry>>> find_counterpart(const Entry& directory,
+                                                      const SourceEntry& local) {
+    for (int number = 1;; ++number) {
+      CO_ASSIGN_OR_RETURN(auto stored,
+                          co_await find_exact_child(reader_, directory,
+                                                    format_numbered_name(local.metadata, number)));
+      if (!stored) co_return std::nullopt;
+      if (!may_be_equal(*stored, local.metadata, local.size)) continue;
+      if (local.metadata.type != EntryType::kFile) co_return stored;
+      // A copy whose manifest can no longer be read is no reason to omit the file.
+      const Result<bool> is_equal = co_await compare_file(local, *stored);
+      if (!is_equal && !is_missing_chunk(is_equal.error().code))
+        co_return std::unexpected(is_equal.error());
+      if (is_equal && *is_equal) co_return stored;
+    }
+  }
+
+  // The key of a piece is a keyed hash of its content.
+  Task<Result<bool>> compare_piece(const SourceEntry& local, const Leaf& piece) {
+    auto compare = [local, piece, key = piece_key_]() -> Result<bool> {
+      PayloadBuffer buffer(piece.span.slice.length);
+      RETURN_IF_ERROR(read_source_range(local, piece.offset, buffer.get_span()));
+      return derive_content_key(key, std::move(buffer).to_payload().get_bytes()) ==
+             piece.span.slice.key;
+    };
+    return run_offloaded(reader_.get_loop(), WorkKind::kBlockingIo, std::move(compare));
+  }
+
+  Task<Result<bool>> compare_file(const SourceEntry& local, const Entry& stored) {
+    for (LeafCursor pieces(reader_, stored);;) {
+      std::vector<Task<Result<bool>>> comparisons;
+      uint64_t size = 0;
+      while (comparisons.size() < kConcurrentReadCount) {
+        CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
+        if (!piece) break;
+        size += piece->span.slice.length;
+        comparisons.push_back(compare_piece(local, *piece));
+      }
+      if (comparisons.empty()) co_return true;
+      for (const Result<bool>& is_equal :
+           co_await gather(reader_.get_loop(), std::move(comparisons))) {
+        if (!is_equal || !*is_equal) co_return is_equal;
+      }
+      report_progress(size);
+    }
+  }
+
+  ArchiveReader& reader_;
+  CipherKey piece_key_;
+  ProgressCallback on_progress_;
+  uint64_t unreported_size_ = 0;  // Of the current file.
+};
+
+// Adds `entry` to `directory` as `name`, or finds it there. Returns false if that name has other
+// content.
+Task<Result<bool>> merge_entry(ArchiveReader& reader, ChangedEntry& directory, const Entry& entry,
+                               std::string name, StoredNames& names, std::string path) {
+  const auto [position, is_new] = directory.children.try_emplace(name);
+  ChangedEntry& child = position->second;
+  if (is_new) {
+    CO_ASSIGN_OR_RETURN(const auto stored,
+                        co_await find_exact_child(reader, directory.entry, name));
+    child.entry = stored.value_or(entry);
+    child.entry.metadata.name = name;
+    if (!stored) {
+      directory.added_size += entry.get_totals().size;
+      co_return true;
+    }
+  }
+  bool is_merged = may_be_equal(child.entry, entry.metadata, entry.get_totals().size);
+  if (is_merged && entry.metadata.type == EntryType::kDirectory) {
+    const uint64_t earlier_size = child.added_size;
+    CO_RETURN_IF_ERROR(co_await merge_directory(reader, child, entry, names, path + "/"));
+    directory.added_size += child.added_size - earlier_size;
+  } else if (is_merged) {
+    const Result<bool> is_same = co_await has_same_content(reader, child.entry, entry);
+    if (!is_same && !is_missing_chunk(is_same.error().code)) co_return is_same;
+    is_merged = is_same.value_or(false);
+  }
+  if (is_new && child.children.empty()) directory.children.erase(position);
+  co_return is_merged;
+}
+
+}  // namespace
+
+size_t find_extension(const Metadata& metadata) {
+  const size_t size = metadata.name.size();
+  return metadata.type == EntryType::kFile ? std::min(metadata.name.rfind('.'), size) : size;
+}
+
+std::string format_numbered_name(const Metadata& metadata, int number, std::string_view label) {
+  return std::string(metadata.name)
+      .insert(find_extension(metadata),
+              number == 1 ? std::string(label) : fmt::format("{} ({})", label, number));
+}
+
+Task<Result<std::optional<Entry>>> find_exact_child(ArchiveReader& reader, const Entry& directory,
+                                                    std::string name) {
+  if (directory.metadata.type != EntryType::kDirectory) co_return std::nullopt;
+  DirectoryCursor cursor(reader, directory, name);
+  CO_ASSIGN_OR_RETURN(auto child, co_await cursor.read_next());
+  if (child && child->metadata.name != name) child.reset();
+  co_return child;
+}
+
+std::string get_stored_path(const StoredNames& names, std::string_view source_path) {
+  if (names.empty()) return std::string(source_path);
+  std::string prefix;
+  std::string stored_path;
+  for (const std::string& name : split_path(source_path)) {
+    const char* separator = prefix.empty() ? "" : "/";
+    const auto renamed = names.find(prefix.append(separator).append(name));
+    stored_path.append(separator).append(renamed == names.end() ? name : renamed->second);
+  }
+  return stored_path;
+}
+
+Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry directory,
+                                                   const SourceSnapshot& source,
+                                                   CipherKey secret_key,
+                                                   ProgressCallback on_progress,
+                                                   StoredNames& names) {
+  AbsenceSearch search(reader, secret_key, std::move(on_progress));
+  CO_ASSIGN_OR_RETURN(PathSelection absent,
+                      co_await search.list_absent_paths(std::move(directory), source, names));
+  co_return co_await source.select_entries(reader.get_loop(), std::move(absent));
+}
+
+Task<Result<>> merge_directory(ArchiveReader& reader, ChangedEntry& directory,
+                               const Entry& additions, StoredNames& names, std::string prefix) {
+  // These get their numbers last, so that they take the name of no other addition.
+  std::vector<Entry> conflicts;
+  for (DirectoryCursor cursor(reader, additions);;) {
+    CO_ASSIGN_OR_RETURN(auto entry, co_await cursor.read_next());
+    if (!entry) break;
+    const std::string& name = entry->metadata.name;
+    names.erase(prefix + name);
+    CO_ASSIGN_OR_RETURN(const bool is_merged, co_await merge_entry(reader, directory, *entry, name,
+                                                                   names, prefix + name));
+    if (!is_merged) conflicts.push_back(*std::move(entry));
+  }
+  for (const Entry& entry : conflicts) {
+    const std::string path = prefix + entry.metadata.name;
+    bool is_merged = false;
+    for (int number = 2; !is_merged; ++number) {
+      const std::string name = names[path] = format_numbered_name(entry.metadata, number);
+      if (!is_valid_name(name, kMaxNameSize)) {
+        co_return make_error(ErrorCode::kAlreadyExists,
+                             "'{}' exists, and is too long for a number to be added", path);
+      }
+      CO_ASSIGN_OR_RETURN(is_merged,
+                          co_await merge_entry(reader, directory, entry, name, names, path));
+    }
+  }
+  co_return {};
+}
+
+Task<Result<>> write_changed_entry(ArchiveReader& reader, ManifestWriter& manifest,
+                                   const ChangedEntry& changed, size_t depth) {
+  if (changed.children.empty()) co_return co_await manifest.add_stored_entry(changed.entry, depth);
+  CO_RETURN_IF_ERROR(co_await manifest.add_entry(changed.entry.metadata, depth));
+  auto next = changed.children.begin();
+  for (DirectoryCursor cursor(reader, changed.entry);;) {
+    CO_ASSIGN_OR_RETURN(auto stored, co_await cursor.read_next());
+    for (; next != changed.children.end() && (!stored || next->first <= stored->metadata.name);
+         ++next) {
+      CO_RETURN_IF_ERROR(co_await write_changed_entry(reader, manifest, next->second, depth + 1));
+    }
+    if (!stored) co_return {};
+    if (!changed.children.contains(stored->metadata.name))
+      CO_RETURN_IF_ERROR(co_await manifest.add_stored_entry(*std::move(stored), depth + 1));
+  }
+}
+
+}  // namespace larkspur

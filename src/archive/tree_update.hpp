@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "archive/manifest_writer.hpp"
+#include "archive/reader.hpp"
+#include "archive/source.hpp"
+
+// Adding to a stored directory those entries of a source that it lacks. Nothing is replaced: an
+// entry whose name has other content becomes "NAME (2)", and is found there again.
+namespace larkspur {
+
+// Returns the offset in the entry's name at which a label or a number is inserted.
+size_t find_extension(const Metadata& metadata);
+// Returns, for example, "A001", "A001 (2)" or "clip (unverified) (2).mov".
+std::string format_numbered_name(const Metadata& metadata, int number, std::string_view label = "");
+
+// Unlike ArchiveReader::find_child, it accepts no other Unicode form, and so reads only one block.
+Task<Result<std::optional<Entry>>> find_exact_child(ArchiveReader& reader, const Entry& directory,
+                                                    std::string name);
+
+// The stored names that differ from those in the source, by the entry's path in the source.
+using StoredNames = std::map<std::string, std::string>;
+std::string get_stored_path(const StoredNames& names, std::string_view source_path);
+
+// Compares the content of `source` with that of `directory`, and returns the entries that it lacks.
+// Fetches only the manifest. Adds to `names` the entries that it has found under another name.
+Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry directory,
+                                                   const SourceSnapshot& source,
+                                                   CipherKey secret_key,
+                                                   ProgressCallback on_progress,
+                                                   StoredNames& names);
+
+// A stored entry, with the children that are added to it or have changes of their own.
+struct ChangedEntry {
+  Entry entry;
+  std::map<std::string, ChangedEntry> children{};
+
+  // Counts the file bytes that the changes add.
+  uint64_t added_size = 0;
+};
+
+// Adds to `directory` those entries below the stored directory `additions` that it lacks, and sets
+// their `names`.
+Task<Result<>> merge_directory(ArchiveReader& reader, ChangedEntry& directory,
+                               const Entry& additions, StoredNames& names, std::string prefix = "");
+
+Task<Result<>> write_changed_entry(ArchiveReader& reader, ManifestWriter& manifest,
+                                   const ChangedEntry& changed, size_t depth);
+
+}  // namespace larkspur

@@ -1,0 +1,261 @@
+#include "sdk/source_preparation.hpp"
+
+#include "core/units.hpp"
+#include "upload/layout_search.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_reachable(const fs::path& path) {
+  return platform::get_status(path, platform::FollowLink::kYes).has_value();
+}
+
+SourceRecordStore open_store(Job& job, const PutOptions& options, const fs::path& root) {
+  return {job.get_session().get_home(), root, options.name, options.excluded};
+}
+
+// Returns the state of the copy in each directory of `options`.
+std::vector<LocalCopy> list_copies(const PutOptions& options, const CopiedSource& copied) {
+  const SourceRecord& record = copied.get_record();
+  std::vector<LocalCopy> copies;
+  for (const std::string& argument : options.copy_directories) {
+    const fs::path directory = resolve_existing_prefix(argument);
+    const auto path = std::ranges::find(record.copy_paths, directory, &fs::path::parent_path);
+    if (path != record.copy_paths.end()) {
+      copied.update_status(copies.emplace_back(*path, true));
+      continue;
+    }
+    const std::string& name = options.name.empty() ? record.entries[0].metadata.name : options.name;
+    copies.push_back({directory / name, false,
+                      Error{ErrorCode::kSourceUnreadable, "it needs the card, which is absent"}});
+  }
+  return copies;
+}
+
+class SourceOpener {
+ public:
+  SourceOpener(Job& job, const PutOptions& options, SourceOutcome& item)
+      : job_(job), options_(options), item_(item), source_(item.source) {}
+
+  Task<Result<>> open_source() {
+    source_ = {.path = item_.argument, .name = options_.name.empty() ? "stdin" : options_.name};
+    source_.stream_size = options_.stream_size;
+    source_.options = encode_put_options(options_, job_.get_options());
+    source_.stream = options_.stream;
+    source_.command_line = options_.command_line;
+    if (item_.argument == "-") co_return {};
+
+    std::shared_ptr<CopiedSource> copied;
+    const bool knows_card =
+        options_.expected_identity && !options_.expected_identity->fingerprint.empty();
+    if (knows_card) {
+      CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
+      if (copied && std::ranges::all_of(list_copies(options_, *copied), &LocalCopy::is_verified))
+        co_return resume_from_copies(copied);
+    }
+    const Result<> result = co_await scan_tree();
+    if (result || !item_.is_device_absent) co_return result;
+    if (!knows_card) {
+      CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
+    }
+    co_return copied ? resume_from_copies(copied) : result;
+  }
+
+  Task<Result<>> make_copies() {
+    const SourceSnapshot& snapshot = *source_.snapshot;
+    std::optional<SourceIdentity> identity = options_.expected_identity;
+    if (!identity || identity->fingerprint.empty()) {
+      CO_ASSIGN_OR_RETURN(identity, co_await identify_source(job_.get_loop(), snapshot));
+    }
+    CopyOptions copy_options{{},
+                             source_.name,
+                             options_.is_update,
+                             options_.trusts_cache,
+                             options_.expected_identity.has_value()};
+    std::ranges::transform(options_.copy_directories, std::back_inserter(copy_options.directories),
+                           resolve_existing_prefix);
+    Result<SourceRecord> record =
+        co_await copy_source(job_, snapshot, *identity, std::move(copy_options), item_.copies);
+    if (!record) {
+      item_.is_device_absent = record.error().code == ErrorCode::kNotFound;
+      co_return std::unexpected(record.error());
+    }
+    const auto copied = std::make_shared<CopiedSource>(*std::move(record));
+    auto write = [store = open_store(job_, options_, source_.path), copied] {
+      return store.write_record(copied->get_record());
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(write)));
+    use_copies(copied);
+    co_return {};
+  }
+
+ private:
+  void set_snapshot(SourceSnapshot snapshot) {
+    source_.path = snapshot.get_resolved_root().string();
+    if (options_.name.empty()) source_.name = snapshot.get_name();
+    source_.snapshot = std::move(snapshot);
+  }
+
+  void use_copies(const std::shared_ptr<CopiedSource>& copied) {
+    set_snapshot(copied->make_snapshot(PathPatterns(options_.excluded)));
+    source_.card_id = copied->get_record().identity.fingerprint;
+    item_.copied_source = copied;
+    item_.read_unix_time_s = copied->get_record().read_unix_time_s;
+    item_.evidence.mhl_counts = copied->get_record().mhl_counts;
+  }
+
+  Result<> resume_from_copies(const std::shared_ptr<CopiedSource>& copied) {
+    item_.copies = list_copies(options_, *copied);
+    const SourceRecord& record = copied->get_record();
+    item_.is_device_absent = std::ranges::none_of(record.copy_paths, is_reachable);
+    if (item_.is_device_absent) {
+      return make_error(ErrorCode::kSourceUnreadable,
+                        "both the card of '{}' and its copy '{}' are absent; connect either one",
+                        record.root.string(), record.copy_paths.front().string());
+    }
+    item_.is_resumed_from_copies = true;
+    use_copies(copied);
+    return {};
+  }
+
+  // Returns null if the home has no record of a copy in a directory of the options.
+  Task<Result<std::shared_ptr<CopiedSource>>> find_copies() {
+    if (options_.copy_directories.empty()) co_return nullptr;
+    auto find = [store = open_store(job_, options_, resolve_existing_prefix(item_.argument)),
+                 identity = options_.expected_identity,
+                 directories =
+                     options_.copy_directories]() -> Result<std::shared_ptr<CopiedSource>> {
+      std::vector<SourceRecord> records;
+      if (identity && !identity->fingerprint.empty()) {
+        ASSIGN_OR_RETURN(auto record, store.find_record(*identity));
+        if (record) records.push_back(*std::move(record));
+      } else {
+        ASSIGN_OR_RETURN(records, store.list_unfinished_records());
+      }
+      for (SourceRecord& record : records) {
+        if (identity && !record.identity.matches(*identity)) continue;
+        if (std::ranges::find_first_of(record.copy_paths, directories, {}, &fs::path::parent_path,
+                                       resolve_existing_prefix) == record.copy_paths.end()) {
+          continue;
+        }
+        const auto copied = std::make_shared<CopiedSource>(std::move(record));
+        copied->examine_copies();
+        return copied;
+      }
+      return nullptr;
+    };
+    co_return co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(find));
+  }
+
+  Task<Result<>> take_snapshot(MetadataPolicy policy) {
+    // The fingerprints of a SourceRecord include the paths, and outlive the working directory.
+    const std::string path = options_.copy_directories.empty()
+                                 ? item_.argument
+                                 : resolve_existing_prefix(item_.argument).string();
+    CO_ASSIGN_OR_RETURN(
+        SourceSnapshot snapshot,
+        co_await scan_source_tree(job_, path, options_.excluded, policy, options_.selection));
+    set_snapshot(std::move(snapshot));
+    co_return {};
+  }
+
+  Task<Result<>> check_identity() {
+    CO_ASSIGN_OR_RETURN(const SourceIdentity identity,
+                        co_await identify_source(job_.get_loop(), *source_.snapshot));
+    if (identity.matches(*options_.expected_identity)) co_return {};
+    item_.is_device_absent = true;
+    const bool has_data = std::exchange(source_.snapshot, {})->has_user_data();
+    if (!has_data)
+      co_return make_error(ErrorCode::kSourceUnreadable, "no card is mounted on '{}'",
+                           source_.path);
+    co_return make_error(ErrorCode::kSourceChanged,
+                         "'{}' has another card than the expected one, or its files have changed",
+                         source_.path);
+  }
+
+  Task<Result<>> scan_tree() {
+    if (const Result<> result = co_await take_snapshot(MetadataPolicy::kOmit); !result) {
+      item_.is_device_absent = !is_reachable(item_.argument);
+      co_return result;
+    }
+    if (options_.expected_identity) CO_RETURN_IF_ERROR(co_await check_identity());
+    const bool makes_copies = !options_.copy_directories.empty();
+    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
+    // An omitted file would shift the packs that are already paid.
+    if (!makes_copies && std::ranges::any_of(unfinished, [&](const UnfinishedUpload& upload) {
+          return includes_system_metadata(upload, *source_.snapshot);
+        })) {
+      CO_RETURN_IF_ERROR(co_await take_snapshot(MetadataPolicy::kKeep));
+    }
+    if (const Result<> uncached = check_uncached(*source_.snapshot);
+        !uncached && options_.should_verify && !options_.trusts_cache) {
+      job_.log_warning("{}: {}", item_.argument, uncached.error().message);
+    }
+
+    const Result<> self_contained = check_self_contained(*source_.snapshot);
+    if (self_contained) co_return {};
+    // A path with an unfinished upload had data before, so its card has been removed.
+    item_.is_device_absent =
+        !source_.snapshot->has_user_data() &&
+        (options_.should_verify || makes_copies ||
+         std::ranges::count(unfinished, source_.path, &UnfinishedUpload::source) > 0);
+    if (item_.is_device_absent) co_return self_contained;
+    job_.log_warning("{}: {}", item_.argument, self_contained.error().message);
+    co_return {};
+  }
+
+  Job& job_;
+  const PutOptions& options_;
+  SourceOutcome& item_;
+  Source& source_;
+};
+
+}  // namespace
+
+Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item) {
+  co_return co_await SourceOpener(job, options, item).open_source();
+}
+
+Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutcome& item) {
+  if (options.copy_directories.empty() || options.is_dry_run) co_return {};
+  if (!item.copied_source)
+    CO_RETURN_IF_ERROR(co_await SourceOpener(job, options, item).make_copies());
+  if (const Result<> result = check_local_copies(item); !result) {
+    job.log_warning("{}; the upload continues from the other copies", result.error().message);
+  } else if (options.on_copied) {
+    options.on_copied(item);
+  }
+  co_return {};
+}
+
+Result<> check_local_copies(SourceOutcome& item) {
+  if (!item.copied_source) return {};
+  for (LocalCopy& copy : item.copies) item.copied_source->update_status(copy);
+  for (const LocalCopy& copy : item.copies) {
+    if (!copy.error) continue;
+    return make_error(copy.error->code, "the copy '{}' is incomplete or damaged: {}",
+                      copy.path.string(), copy.error->message);
+  }
+  return {};
+}
+
+Task<bool> is_source_absent(Job& job, const SourceOutcome& item) {
+  if (item.copied_source)
+    co_return std::ranges::none_of(item.copied_source->get_record().copy_paths, is_reachable);
+  if (!item.source.snapshot || !item.source.snapshot->has_user_data()) co_return false;
+  const auto present = co_await SourceSnapshot::scan_tree(job.get_loop(), item.source.path);
+  co_return present ? !present->has_user_data() : !is_reachable(item.source.path);
+}
+
+Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item) {
+  if (!item.copied_source || options.is_dry_run) co_return {};
+  co_return co_await run_offloaded(
+      job.get_loop(), WorkKind::kBlockingIo,
+      std::bind_front(&SourceRecordStore::finish_record, open_store(job, options, item.source.path),
+                      item.copied_source->get_record().identity));
+}
+
+}  // namespace larkspur

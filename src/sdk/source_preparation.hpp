@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sdk/put.hpp"
+
+// The steps of Account::put_sources that need no network.
+namespace larkspur {
+
+// Sets `item.source`: the tree at its path, or the record of the copies of a card that is absent.
+Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item);
+
+// Follows open_source. Makes the local copies that are not made yet, which then replace the card.
+Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutcome& item);
+
+// Updates `item.copies`, and fails if one of them is incomplete or damaged.
+Result<> check_local_copies(SourceOutcome& item);
+
+// Returns whether the card or the copies that open_source has found were removed since.
+Task<bool> is_source_absent(Job& job, const SourceOutcome& item);
+
+// Ends the use of the copies in place of an absent card.
+Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item);
+
+}  // namespace larkspur

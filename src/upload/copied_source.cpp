@@ -1,0 +1,131 @@
+#include "upload/copied_source.hpp"
+
+#include "verify/erase_verdict.hpp"
+
+namespace larkspur {
+
+namespace fs = std::filesystem;
+
+SourceSnapshot CopiedSource::make_snapshot(PathPatterns excluded) {
+  const auto entries = std::make_shared<std::vector<SourceEntry>>(record_.entries);
+  for (size_t index = 0; index < entries->size(); ++index)
+    (*entries)[index].read_range =
+        std::bind_front(&CopiedSource::read_range, shared_from_this(), index);
+  SourceFindings findings = record_.findings;
+  findings.has_reliable_times = true;
+  return SourceSnapshot::from_entries(record_.root, entries, std::move(excluded),
+                                      std::move(findings));
+}
+
+Result<Payload> CopiedSource::read_piece(const fs::path& root, size_t entry_index,
+                                         size_t piece_index) const {
+  const SourceEntry& entry = record_.entries[entry_index];
+  const uint64_t offset = piece_index * kPieceSize;
+  ASSIGN_OR_RETURN(const File file,
+                   File::open(get_copy_path(root, entry), FileAccess::kReadRegular));
+  PayloadBuffer buffer(std::min(kPieceSize, entry.size - offset));
+  ASSIGN_OR_RETURN(const size_t size, file.read_at(offset, buffer.get_span()));
+  const Payload piece = std::move(buffer).to_payload();
+  if (size == piece.get_size() &&
+      mhl::compute_xxh3(piece.get_bytes()) == record_.checksums[entry_index][piece_index]) {
+    return piece;
+  }
+  return make_error(ErrorCode::kHashMismatch, "'{}' differs from the card in the MiB at offset {}",
+                    file.get_path().string(), offset);
+}
+
+Result<Payload> CopiedSource::read_range(size_t entry_index, uint64_t offset, size_t size) {
+  const uint64_t piece_offset = offset % kPieceSize;
+  if (piece_offset + size > kPieceSize)
+    return make_manifest_error("the piece at offset {} is misaligned", offset);
+  if (const auto chain = record_.chain_files.find(entry_index); chain != record_.chain_files.end())
+    return Payload::copy_from(std::string_view(chain->second).substr(offset, size));
+  std::string reasons;
+  for (const fs::path& root : record_.copy_paths) {
+    const Result<Payload> piece = read_piece(root, entry_index, offset / kPieceSize);
+    if (piece) return piece->get_slice(piece_offset, size);
+    record_failure(root, piece.error());
+    reasons += piece.error().message + "; ";
+  }
+  if (const auto piece = read_piece(record_.root, entry_index, offset / kPieceSize))
+    return piece->get_slice(piece_offset, size);
+  return make_error(ErrorCode::kSourceUnreadable,
+                    "{}connect an intact copy or the card, and repeat the command", reasons);
+}
+
+void CopiedSource::record_failure(const fs::path& root, const Error& error) {
+  const bool is_present = platform::get_status(root, platform::FollowLink::kYes).has_value();
+  const std::scoped_lock lock(mutex_);
+  std::optional<Error>& failure = failures_[root];
+  // A drive that is being removed returns other errors first.
+  if (!is_present) {
+    failure.reset();
+  } else if (!failure) {
+    failure = error;
+  }
+}
+
+void CopiedSource::examine_copies() {
+  for (const fs::path& root : record_.copy_paths) {
+    for (size_t index = 0; index < record_.entries.size(); ++index) {
+      const SourceEntry& entry = record_.entries[index];
+      if (entry.metadata.type != EntryType::kFile || record_.chain_files.contains(index)) continue;
+      const fs::path path = get_copy_path(root, entry);
+      const auto status = platform::get_status(path, platform::FollowLink::kNo);
+      if (status && status->size == entry.size) continue;
+      record_failure(root, {ErrorCode::kHashMismatch,
+                            fmt::format("'{}' is absent, or has another size than on the card",
+                                        path.string())});
+      break;
+    }
+  }
+}
+
+void CopiedSource::update_status(LocalCopy& copy) const {
+  const std::scoped_lock lock(mutex_);
+  const auto failure = failures_.find(copy.path);
+  if (failure == failures_.end()) return;
+  copy.is_verified = false;
+  copy.error = failure->second;
+}
+
+// Cards of one camera may share a volume id, and many systems tell none. So a file must also begin
+// as it did: a clip, which may have grown, or a smaller file with its earlier time.
+bool CopiedSource::is_card_present() const {
+  if (platform::get_volume_id(record_.root) != record_.identity.volume_id) return false;
+  for (size_t index = 0; index < record_.entries.size(); ++index) {
+    const SourceEntry& entry = record_.entries[index];
+    const auto status = platform::get_status(entry.path, platform::FollowLink::kNo);
+    if (entry.size == 0 || !status) continue;
+    const FileTime time{status->modification_time.seconds, status->modification_time.nanoseconds};
+    if ((entry.size >= kPieceSize || entry.metadata.modification_time == time) &&
+        read_piece(record_.root, index, 0)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+Task<CheckOutcome> CopiedSource::check_original(Job& job, std::vector<std::string> excluded,
+                                                std::shared_ptr<const PathSelection> selection,
+                                                bool& has_other_card) {
+  if (!record_.mhl_result) co_return classify_source_error(record_.mhl_result);
+  const auto present = co_await scan_source_tree(job, record_.root.string(), std::move(excluded),
+                                                 MetadataPolicy::kOmit, std::move(selection));
+  // This follows the scan, which fails if the card is removed meanwhile.
+  const bool is_same_card =
+      co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
+                             std::bind_front(&CopiedSource::is_card_present, shared_from_this()));
+  has_other_card = !is_same_card && (present ? present->has_user_data() : !is_absent(record_.root));
+  if (!is_same_card) co_return CheckOutcome::make_passed();
+  if (!present) co_return std::unexpected(present.error());
+  bool is_unchanged = present->get_entry_count() == record_.entries.size();
+  for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
+    is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
+  if (is_unchanged) co_return CheckOutcome::make_passed();
+  co_return CheckOutcome::from_finding(make_error(
+      ErrorCode::kSourceChanged, "'{}' has changed since it was copied; repeat the command",
+      record_.root.string()));
+}
+
+}  // namespace larkspur

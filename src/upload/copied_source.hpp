@@ -1,0 +1,43 @@
+#pragma once
+
+#include <mutex>
+
+#include "archive/check_result.hpp"
+#include "upload/local_copy.hpp"
+
+namespace larkspur {
+
+// A card as its SourceRecord describes it. Each MiB comes from the first copy in which it has the
+// card's checksum, or else from the card's path, so no read returns anything but the card's bytes.
+class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
+ public:
+  explicit CopiedSource(SourceRecord record) : record_(std::move(record)) {}
+
+  const SourceRecord& get_record() const { return record_; }
+  SourceSnapshot make_snapshot(PathPatterns excluded);
+
+  // Checks the sizes of the files of each copy. Blocks.
+  void examine_copies();
+  // Applies to `copy` what that check and the reads have found.
+  void update_status(LocalCopy& copy) const;
+
+  // Fails if the card contradicts its MHL lists, or is at its path and has changed. Sets
+  // `has_other_card` if something else is there.
+  Task<CheckOutcome> check_original(Job& job, std::vector<std::string> excluded,
+                                    std::shared_ptr<const PathSelection> selection,
+                                    bool& has_other_card);
+
+ private:
+  Result<Payload> read_range(size_t entry_index, uint64_t offset, size_t size);
+  Result<Payload> read_piece(const std::filesystem::path& root, size_t entry_index,
+                             size_t piece_index) const;
+  void record_failure(const std::filesystem::path& root, const Error& error);
+  bool is_card_present() const;
+
+  const SourceRecord record_;
+  mutable std::mutex mutex_;
+  // By the path of the copy. Nullopt if that path was absent.
+  std::map<std::filesystem::path, std::optional<Error>> failures_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "home/home.hpp"
+#include "mhl/tree_records.hpp"
+#include "upload/source_identity.hpp"
+
+namespace larkspur {
+
+// What a card had when it was copied. With it, an upload and its verdict need only a copy.
+struct SourceRecord {
+  std::filesystem::path root;  // Resolved.
+  SourceIdentity identity{};
+  int64_t read_unix_time_s = 0;
+  std::vector<SourceEntry> entries{};
+  // For each entry, the XXH3 of each kPieceSize bytes.
+  std::vector<std::vector<uint64_t>> checksums{};
+  // By the index of their entries. Each copy's own generation changes these files there.
+  std::map<size_t, std::string> chain_files{};
+  SourceFindings findings{};
+  // Of the check of the card against its own MHL lists.
+  std::optional<mhl::MatchCounts> mhl_counts{};
+  Result<> mhl_result{};
+  std::vector<std::filesystem::path> copy_paths{};  // Of the verified copies.
+};
+
+// Returns the path that `entry` has in the copy `root`.
+std::filesystem::path get_copy_path(const std::filesystem::path& root, const SourceEntry& entry);
+
+std::string encode_source_record(const SourceRecord& record);
+// Returns kCorruptData unless `bytes` are a well-formed tree.
+Result<SourceRecord> decode_source_record(std::string_view bytes);
+
+// The home's records of the cards that were copied from one path with the same options. The methods
+// block.
+class SourceRecordStore {
+ public:
+  SourceRecordStore(const Home& home, const std::filesystem::path& root, std::string_view name,
+                    const std::vector<std::string>& excluded);
+
+  // Finishes the records whose copies `record` has extended or replaced.
+  Result<> write_record(const SourceRecord& record) const;
+  // Keeps the record for a limited time, in which only find_record returns it.
+  Result<> finish_record(const SourceIdentity& identity) const;
+  Result<std::optional<SourceRecord>> find_record(const SourceIdentity& identity) const;
+  // The latest is first.
+  Result<std::vector<SourceRecord>> list_unfinished_records() const;
+
+ private:
+  std::filesystem::path get_path(const SourceIdentity& identity, std::string_view suffix) const;
+  std::vector<std::string> list_names() const;
+
+  std::filesystem::path directory_;
+  std::string prefix_;
+};
+
+}  // namespace larkspur
