@@ -2,6 +2,7 @@
 
 #include "core/file.hpp"
 #include "core/scope_exit.hpp"
+#include "core/unicode.hpp"
 #include "core/units.hpp"
 #include "core/utf8.hpp"
 #include "verify/file_hashes.hpp"
@@ -15,6 +16,10 @@ constexpr std::string_view kHeader =
     "\xEF\xBB\xBF"
     "checked_at,upload,path,bytes,result,min_copy_count,chunk_count,checked_chunk_count,"
     "file_hash,chunk_list_hash\r\n";
+// The programs for these would report the file as damaged.
+constexpr auto kOtherExtensions = std::to_array<std::string_view>(
+    {".doc", ".docx", ".htm", ".html", ".json", ".mhl", ".numbers", ".ods", ".odt", ".pages",
+     ".pdf", ".rtf", ".tsv", ".xls", ".xlsx", ".xml", ".zip"});
 
 std::string format_text_field(std::string_view bytes) {
   // A spreadsheet runs a cell that starts with one of these characters as a formula.
@@ -33,6 +38,12 @@ std::string format_count_fields(uint64_t size, const ChunkCounts& counts) {
 
 Result<> VerificationReport::check_path() const {
   if (!path_) return {};
+  if (std::ranges::count(kOtherExtensions, fold_case(path_->extension().string())) > 0) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--report writes only CSV; name the file '{}', which a spreadsheet program "
+                      "can print or convert",
+                      std::filesystem::path(*path_).replace_extension(".csv").string());
+  }
   if (is_absent(*path_)) {
     std::error_code ignored;
     if (std::filesystem::is_directory(get_parent_directory(*path_), ignored)) return {};

@@ -360,3 +360,11 @@ def test_verify_names_clip_whose_chunk_is_lost(five_nodes, tmp_path):
     results = {file["path"]: file["result"] for file in outcome.output["uploads"][0]["files"]}
     assert results == {"clip.mov": "damaged", "notes.txt": "intact"}
     assert "[damaged, " in run_for_text(client, "ls")
+
+
+def test_report_refuses_the_extension_of_another_format(client, tmp_path):
+    for name in ("day02.pdf", "day02.XLSX"):
+        outcome = client.try_command("verify", "--all", "--report", tmp_path / name)
+        assert outcome.get_error_code() == "invalid_argument"
+        assert "day02.csv" in outcome.output["error"]["message"]
+        assert not (tmp_path / name).exists()
