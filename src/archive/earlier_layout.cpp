@@ -94,6 +94,7 @@ Task<Result<std::optional<SourceEntry>>> LayoutCursor::read_before(
     if (!content && is_missing_chunk(content.error().code)) continue;
     if (!content) co_return std::unexpected(content.error());
     entry.size = content->get_size();
+    entry.fingerprint = std::hash<std::string_view>()(content->get_bytes());
     entry.read_range = [bytes = *content](uint64_t offset, size_t size) -> Result<Payload> {
       return bytes.get_slice(offset, size);
     };

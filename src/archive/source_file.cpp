@@ -19,7 +19,8 @@ Result<File> open_source_file(const SourceEntry& entry, FileAccess access) {
 Result<> check_unchanged(const SourceEntry& entry, const File& file, bool has_all_bytes) {
   const auto status = platform::get_status(file.get_handle());
   if (!status) return make_unreadable_error(entry.path, status.error());
-  if (has_all_bytes && compute_fingerprint(entry.path, *status) == entry.fingerprint) return {};
+  if (has_all_bytes && compute_fingerprint(entry.relative_path, *status) == entry.fingerprint)
+    return {};
   return make_changed_error(entry);
 }
 
@@ -37,12 +38,17 @@ Result<> evict_device(const SourceEntry& entry, const std::filesystem::path& dev
 
 }  // namespace
 
+uint64_t combine_hashes(std::initializer_list<uint64_t> values) {
+  return std::hash<std::string_view>()(
+      {reinterpret_cast<const char*>(values.begin()), values.size() * sizeof(uint64_t)});
+}
+
 // Omits the inode number, which FAT and exFAT assign anew when an inode leaves the cache.
-uint64_t compute_fingerprint(const std::string& path, const platform::FileStatus& status) {
+uint64_t compute_fingerprint(const std::string& relative_path, const platform::FileStatus& status) {
   return std::hash<std::string>()(fmt::format(
       "{} {} {} {} {} {} {} {}", std::to_underlying(status.type), status.mode, status.size,
       status.modification_time.seconds, status.modification_time.nanoseconds,
-      status.change_time.seconds, status.change_time.nanoseconds, path));
+      status.change_time.seconds, status.change_time.nanoseconds, relative_path));
 }
 
 std::unexpected<Error> make_changed_error(const SourceEntry& entry) {

@@ -21,11 +21,14 @@ struct SourceEntry {
   uint64_t fingerprint = 0;  // Changes whenever the file does, if `has_reliable_times`.
   // False if the walk has found that a store through a mapping may leave the times unchanged.
   bool has_reliable_times = true;
+  uint64_t file_id = 0;  // See platform::FileStatus.
   // If set, it supplies the file's bytes instead of `path`. It blocks, and is thread-safe.
   std::function<Result<Payload>(uint64_t offset, size_t size)> read_range{};
 };
 
-uint64_t compute_fingerprint(const std::string& path, const platform::FileStatus& status);
+// Returns a hash that is the same in all runs of one program.
+uint64_t combine_hashes(std::initializer_list<uint64_t> values);
+uint64_t compute_fingerprint(const std::string& relative_path, const platform::FileStatus& status);
 std::unexpected<Error> make_changed_error(const SourceEntry& entry);
 std::unexpected<Error> make_unreadable_error(const std::string& path, std::error_code error);
 

@@ -211,7 +211,7 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
     metadata.type = EntryType::kDirectory;
     return enter_directory(entry, status.file_system_id);
   }
-  entry.fingerprint = compute_fingerprint(entry.path, status);
+  entry.fingerprint = compute_fingerprint(entry.relative_path, status);
   if (status.type == FileType::kSymbolicLink) {
     metadata.type = EntryType::kSymbolicLink;
     ASSIGN_OR_RETURN(metadata.link_target, platform::read_symbolic_link(entry.path));
@@ -219,6 +219,9 @@ SystemResult<> SourceTraversal::examine_entry(SourceEntry& entry,
     return {};
   }
   entry.size = status.size;
+  entry.file_id = status.file_id;
+  // Two writes can share a time in whole seconds.
+  findings_.has_change_times &= status.change_time.nanoseconds != 0;
   if (mode_ != WalkMode::kInspect && mode_ != WalkMode::kTrackWrites) return {};
   return inspect_file(entry, status.file_system_id);
 }
@@ -230,6 +233,9 @@ SystemResult<> SourceTraversal::inspect_file(SourceEntry& file, uint64_t file_sy
   findings_.has_reliable_times &= file.has_reliable_times;
   // The files of an overlay, whose times are never reliable, may share an id but not a layer.
   const bool is_first = inspected_file_system_ids_.insert(file_system_id).second;
+  findings_.has_change_times &=
+      file.has_reliable_times &&
+      (!is_first || platform::get_file_system_traits(handle).has_change_times);
   if (findings_.cached_path || (!is_first && file.has_reliable_times)) return {};
   const auto devices = platform::list_cached_devices(handle);
   if (devices) return {};
@@ -283,7 +289,7 @@ SystemResult<> SourceTraversal::enter_directory(SourceEntry& entry, uint64_t fil
 // their place. An entry that is left out here but not omitted has a fingerprint of its own.
 uint64_t SourceTraversal::compute_directory_fingerprint(const SourceEntry& entry,
                                                         const Directory& directory) const {
-  std::string text = fmt::format("{} {}", entry.metadata.mode, entry.path);
+  std::string text = fmt::format("{} {}", entry.metadata.mode, entry.relative_path);
   for (const std::string& name : directory.remaining_names) {
     const std::string path = directory.relative_prefix + name;
     if (may_be_system_metadata(name) || excluded_.matches(path, true) || !is_selected(path))

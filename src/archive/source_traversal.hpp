@@ -37,6 +37,13 @@ struct SourceFindings {
   // The full path of a file whose reads come through a cache that cannot be bypassed.
   std::optional<std::string> cached_path;
   bool has_reliable_times = true;  // Of all files; see SourceEntry.
+  // No file can change, even between two runs, and keep both its fingerprint and its id.
+  bool has_change_times = true;
+
+  // Returns the id of the present content of `file`, as far as its status shows it.
+  uint64_t get_version_id(const SourceEntry& file) const {
+    return has_change_times ? combine_hashes({file.fingerprint, file.file_id}) : file.fingerprint;
+  }
 };
 
 // Lists a tree, each directory before its entries and those in byte order of their names. Only the

@@ -14,24 +14,28 @@ constexpr size_t kEncodingBatchSize = 20;
 }  // namespace
 
 StripeWriter::StripeWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key,
-                           ErrorCallback on_error)
+                           StripeLog* log, ErrorCallback on_error)
     : loop_(loop),
       chunks_(chunks),
       stripe_key_(derive_key(secret_key, "stripe")),
+      log_(log),
+      recorders_(loop),
       steps_(loop, kMaxUnencodedChunkCount, std::move(on_error)) {}
 
 Task<> StripeWriter::start_data_chunk(Task<Result<PayloadBuffer>> read,
-                                      std::vector<uint32_t> piece_sizes, PendingDataChunk result) {
+                                      std::vector<uint32_t> piece_sizes, PendingDataChunk result,
+                                      uint64_t plan_id) {
   const SharedResult<EncryptedChunk> encrypted(loop_);
-  co_await steps_.add_step(add_chunk(encrypted, result));
+  co_await steps_.add_step(add_chunk(encrypted, result, plan_id));
   co_await chunks_.start_data_chunk(std::move(read), std::move(piece_sizes), encrypted,
                                     result.chunk);
 }
 
 Task<Result<>> StripeWriter::add_chunk(SharedResult<EncryptedChunk> encrypted,
-                                       PendingDataChunk result) {
+                                       PendingDataChunk result, uint64_t plan_id) {
   CO_ASSIGN_OR_RETURN(const EncryptedChunk chunk, co_await encrypted.wait_for_result());
-  open_.results.push_back(result.stripe);
+  open_.results.push_back(result);
+  open_.plan_ids.push_back(plan_id);
   // A repeated chunk is one member, so that the loss of its address is one erasure.
   if (std::ranges::count(open_.addresses, chunk.address) > 0) co_return {};
   open_.unencoded.push_back(chunk.ciphertext);
@@ -65,8 +69,28 @@ Task<Result<>> StripeWriter::write_parity() {
         apply_parity_key(stripe->key, row, ended.parity->get_parity(row)),
         stripe->parity.emplace_back(loop_));
   }
-  for (const PendingStripe& result : ended.results) result.set_result(stripe);
+  for (const PendingDataChunk& result : ended.results) result.stripe.set_result(stripe);
+  if (log_ != nullptr) {
+    const bool is_full = stripe->data.size() == kStripeDataCount;
+    recorders_.spawn(record_stripe({std::move(ended.plan_ids), {}, {}, stripe->key, is_full},
+                                   std::move(ended.results), stripe->parity));
+  }
   co_return {};
+}
+
+Task<> StripeWriter::record_stripe(SavedStripe stripe, std::vector<PendingDataChunk> data,
+                                   std::vector<PendingChunk> parity) {
+  for (const PendingDataChunk& pending : data) {
+    const auto chunk = co_await pending.chunk.wait_for_result();
+    if (!chunk) co_return;
+    stripe.data.push_back(**chunk);
+  }
+  for (const PendingChunk& pending : parity) {
+    const auto chunk = co_await pending.wait_for_result();
+    if (!chunk) co_return;
+    stripe.parity.push_back((*chunk)->reference);
+  }
+  log_->record_stripe(stripe);
 }
 
 }  // namespace larkspur

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "archive/chunk_writer.hpp"
 #include "archive/erasure_code.hpp"
+#include "archive/saved_stripe.hpp"
 #include "archive/step_queue.hpp"
 
 namespace larkspur {
@@ -29,34 +29,43 @@ struct PendingDataChunk {
 // the parity of each stripe. Calls must not overlap.
 class StripeWriter {
  public:
-  StripeWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key,
+  // `log` may be null.
+  StripeWriter(EventLoop& loop, ChunkWriter& chunks, const CipherKey& secret_key, StripeLog* log,
                ErrorCallback on_error);
 
   // Returns once there is memory for the chunk, whose pieces `read` returns concatenated.
   Task<> start_data_chunk(Task<Result<PayloadBuffer>> read, std::vector<uint32_t> piece_sizes,
-                          PendingDataChunk result);
+                          PendingDataChunk result, uint64_t plan_id = 0);
   // Ends the stripe of the most recently started chunk, unless it is full.
   Task<> end_stripe() { return steps_.add_step(write_parity()); }
   // Returns once the parity chunks of all ended stripes are started.
   Task<> wait_for_parity() { return steps_.wait_until_empty(); }
+  // Follows wait_for_parity.
+  bool has_open_stripe() const { return !open_.data.empty(); }
 
  private:
   struct OpenStripe {
     std::shared_ptr<ParityAccumulator> parity = std::make_shared<ParityAccumulator>();
     std::vector<WrittenStripe::Member> data;
-    std::vector<ChunkAddress> addresses;  // Of variant 0 of `data`.
-    std::vector<Payload> unencoded;       // The last of `data`, which `parity` lacks.
-    std::vector<PendingStripe> results;   // Also of repeated chunks.
+    std::vector<ChunkAddress> addresses;    // Of variant 0 of `data`.
+    std::vector<Payload> unencoded;         // The last of `data`, which `parity` lacks.
+    std::vector<PendingDataChunk> results;  // Also of repeated chunks.
+    std::vector<uint64_t> plan_ids;         // Of `results`.
   };
 
-  Task<Result<>> add_chunk(SharedResult<EncryptedChunk> encrypted, PendingDataChunk result);
+  Task<Result<>> add_chunk(SharedResult<EncryptedChunk> encrypted, PendingDataChunk result,
+                           uint64_t plan_id);
   Task<> encode_chunks();
   Task<Result<>> write_parity();
+  Task<> record_stripe(SavedStripe stripe, std::vector<PendingDataChunk> data,
+                       std::vector<PendingChunk> parity);
 
   EventLoop& loop_;
   ChunkWriter& chunks_;
   CipherKey stripe_key_;
+  StripeLog* log_;
   OpenStripe open_;
+  TaskScope recorders_;
   StepQueue steps_;
 };
 

@@ -18,17 +18,19 @@ bool may_be_equal(const Entry& stored, const Metadata& metadata, uint64_t size) 
 
 class AbsenceSearch {
  public:
-  AbsenceSearch(ArchiveReader& reader, const CipherKey& secret_key, ProgressCallback on_progress)
+  AbsenceSearch(ArchiveReader& reader, const CipherKey& secret_key, ProgressCallback on_progress,
+                KnownComparisons& known)
       : reader_(reader),
         piece_key_(derive_piece_key(secret_key)),
-        on_progress_(std::move(on_progress)) {}
+        on_progress_(std::move(on_progress)),
+        known_(known) {}
 
   Task<Result<PathSelection>> list_absent_paths(Entry root, const SourceSnapshot& source,
                                                 StoredNames& names) {
     PathSelection absent;
     // The stored counterparts of the current entry and of the directories above it.
     std::vector<std::optional<Entry>> counterparts{std::move(root)};
-    for (SourceWalker walker(reader_.get_loop(), source);;) {
+    for (SourceWalker walker(reader_.get_loop(), source, WalkMode::kTrackWrites);;) {
       CO_ASSIGN_OR_RETURN(const auto local, co_await walker.read_next());
       if (!local) co_return absent;
       if (local->depth == 0) continue;
@@ -36,7 +38,8 @@ class AbsenceSearch {
       unreported_size_ = local->size;
       std::optional<Entry> stored;
       if (counterparts.back()) {
-        CO_ASSIGN_OR_RETURN(stored, co_await find_counterpart(*counterparts.back(), *local));
+        CO_ASSIGN_OR_RETURN(
+            stored, co_await find_counterpart(*counterparts.back(), *local, source.get_findings()));
       }
       report_progress(unreported_size_);
       if (!stored) {
@@ -57,7 +60,8 @@ class AbsenceSearch {
   }
 
   Task<Result<std::optional<Entry>>> find_counterpart(const Entry& directory,
-                                                      const SourceEntry& local) {
+                                                      const SourceEntry& local,
+                                                      const SourceFindings& findings) {
     for (int number = 1;; ++number) {
       CO_ASSIGN_OR_RETURN(auto stored,
                           co_await find_exact_child(reader_, directory,
@@ -65,11 +69,18 @@ class AbsenceSearch {
       if (!stored) co_return std::nullopt;
       if (!may_be_equal(*stored, local.metadata, local.size)) continue;
       if (local.metadata.type != EntryType::kFile) co_return stored;
+      uint64_t comparison_id = findings.get_version_id(local);
+      for (const Span& span : stored->spans)
+        comparison_id = combine_hashes({comparison_id, span.slice.key.get_prefix()});
+      const bool is_remembered = findings.has_change_times && local.size >= kPieceSize;
+      if (is_remembered && known_.ids.contains(comparison_id)) co_return stored;
       // A copy whose manifest can no longer be read is no reason to omit the file.
       const Result<bool> is_equal = co_await compare_file(local, *stored);
       if (!is_equal && !is_missing_chunk(is_equal.error().code))
         co_return std::unexpected(is_equal.error());
-      if (is_equal && *is_equal) co_return stored;
+      if (!is_equal.value_or(false)) continue;
+      if (is_remembered) known_.new_ids.push_back(comparison_id);
+      co_return stored;
     }
   }
 
@@ -106,6 +117,7 @@ class AbsenceSearch {
   ArchiveReader& reader_;
   CipherKey piece_key_;
   ProgressCallback on_progress_;
+  KnownComparisons& known_;
   uint64_t unreported_size_ = 0;  // Of the current file.
 };
 
@@ -177,8 +189,8 @@ Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry 
                                                    const SourceSnapshot& source,
                                                    CipherKey secret_key,
                                                    ProgressCallback on_progress,
-                                                   StoredNames& names) {
-  AbsenceSearch search(reader, secret_key, std::move(on_progress));
+                                                   KnownComparisons& known, StoredNames& names) {
+  AbsenceSearch search(reader, secret_key, std::move(on_progress), known);
   CO_ASSIGN_OR_RETURN(PathSelection absent,
                       co_await search.list_absent_paths(std::move(directory), source, names));
   co_return co_await source.select_entries(reader.get_loop(), std::move(absent));

@@ -23,13 +23,19 @@ Task<Result<std::optional<Entry>>> find_exact_child(ArchiveReader& reader, const
 using StoredNames = std::map<std::string, std::string>;
 std::string get_stored_path(const StoredNames& names, std::string_view source_path);
 
+// Each id stands for a version of a local file, and a stored file that was found to equal it.
+struct KnownComparisons {
+  std::unordered_set<uint64_t> ids;
+  std::vector<uint64_t> new_ids{};
+};
+
 // Compares the content of `source` with that of `directory`, and returns the entries that it lacks.
 // Fetches only the manifest. Adds to `names` the entries that it has found under another name.
 Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry directory,
                                                    const SourceSnapshot& source,
                                                    CipherKey secret_key,
                                                    ProgressCallback on_progress,
-                                                   StoredNames& names);
+                                                   KnownComparisons& known, StoredNames& names);
 
 // A stored entry, with the children that are added to it or have changes of their own.
 struct ChangedEntry {

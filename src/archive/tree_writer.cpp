@@ -27,9 +27,11 @@ Task<Result<PayloadBuffer>> return_piece(PayloadBuffer piece) { co_return piece;
 TreeWriter::TreeWriter(const WriteContext& context, PieceReader read_pieces)
     : loop_(context.loop),
       read_pieces_(std::move(read_pieces)),
+      stripe_log_(context.stripe_log),
+      on_progress_(context.on_progress),
       result_(loop_),
       chunks_(loop_, context.sink, context.secret_key, context.on_progress, on_error_),
-      stripes_(loop_, chunks_, context.secret_key, on_error_),
+      stripes_(loop_, chunks_, context.secret_key, stripe_log_, on_error_),
       manifest_(loop_, chunks_, context.secret_key),
       pack_{.chunk = PendingDataChunk(loop_)},
       steps_(loop_, kMaxQueuedStepCount, on_error_),
@@ -41,7 +43,7 @@ Task<Result<Link>> TreeWriter::run_task(Task<Result<Link>> task) {
 }
 
 Task<> TreeWriter::add_entry(Metadata metadata, size_t depth, uint64_t size,
-                             std::shared_ptr<const void> file) {
+                             std::shared_ptr<const void> file, uint64_t version_id) {
   co_await add_step(manifest_.add_entry(metadata, depth));
   // A stream is a root of unknown size, and gets the stripes of a file with the same bytes.
   if (size >= kStripeRestartSize || depth == 0) co_await restart_stripes();
@@ -49,13 +51,13 @@ Task<> TreeWriter::add_entry(Metadata metadata, size_t depth, uint64_t size,
   const uint64_t tail_offset = size - tail_size;
   for (uint64_t offset = 0; offset < tail_offset; offset += kPieceSize) {
     ChunkPlan plan{.chunk = PendingDataChunk(loop_)};
-    auto step = append_piece(plan, {file, offset, kPieceSize});
+    auto step = append_piece(plan, {file, offset, kPieceSize, version_id});
     co_await start_chunk(std::move(plan));
     co_await add_step(std::move(step));
   }
   if (tail_size == 0) co_return;
   if (is_pack_anchor(metadata.name, size)) co_await close_pack();
-  co_await add_tail({file, tail_offset, tail_size});
+  co_await add_tail({file, tail_offset, tail_size, version_id});
 }
 
 Task<> TreeWriter::add_stream_piece(PayloadBuffer piece) {
@@ -67,7 +69,7 @@ Task<> TreeWriter::add_stream_piece(PayloadBuffer piece) {
 
 Task<> TreeWriter::finish_content() {
   co_await close_pack();
-  co_await stripes_.end_stripe();
+  co_await restart_stripes();
   co_await stripes_.wait_for_parity();
   chunks_.end_input();
   co_await steps_.wait_until_empty();
@@ -77,8 +79,8 @@ Task<> TreeWriter::finish_content() {
 Task<> TreeWriter::add_tail(FilePiece tail) {
   if (const uint32_t room = kMaxChunkSize - pack_.size; tail.size > room) {
     if (room >= kMinSplitSize) {
-      co_await add_step(append_piece(pack_, {tail.file, tail.file_offset, room}));
-      tail = {tail.file, tail.file_offset + room, tail.size - room};
+      co_await add_step(append_piece(pack_, {tail.file, tail.file_offset, room, tail.version_id}));
+      tail = {tail.file, tail.file_offset + room, tail.size - room, tail.version_id};
     }
     co_await close_pack();
   }
@@ -89,16 +91,65 @@ Task<Result<>> TreeWriter::append_piece(ChunkPlan& plan, FilePiece piece) {
   auto step = manifest_.add_piece(plan.chunk, plan.pieces.size(), plan.size, piece.size);
   if (plan.pieces.empty()) plan.first_step_index = step_count_;
   plan.size += piece.size;
+  plan.id = combine_hashes({plan.id, piece.version_id, piece.file_offset, piece.size});
   plan.pieces.push_back(std::move(piece));
   return step;
 }
 
+bool TreeWriter::continues_saved_stripe(const ChunkPlan& plan) const {
+  const size_t index = matched_plans_.size();
+  return saved_stripe_ && index < saved_stripe_->data.size() &&
+         saved_stripe_->plan_ids[index] == plan.id &&
+         saved_stripe_->data[index].piece_keys.size() == plan.pieces.size();
+}
+
+Task<> TreeWriter::close_saved_stripe(bool ends_here) {
+  std::optional<SavedStripe> saved = std::exchange(saved_stripe_, {});
+  std::vector<ChunkPlan> plans = std::exchange(matched_plans_, {});
+  if (!saved || !ends_here || plans.size() < saved->data.size()) {
+    for (ChunkPlan& plan : plans) co_await read_chunk(std::move(plan));
+    co_return;
+  }
+  const auto stripe = std::make_shared<WrittenStripe>();
+  stripe->key = saved->key;
+  std::set<ChunkAddress> addresses;
+  for (size_t index = 0; index < plans.size(); ++index) {
+    const PendingDataChunk& result = plans[index].chunk;
+    if (addresses.insert(saved->data[index].reference.address).second)
+      stripe->data.push_back({result.chunk, plans[index].size});
+    result.chunk.set_result(std::make_shared<WrittenChunk>(std::move(saved->data[index])));
+    on_progress_(plans[index].size);
+  }
+  for (const ChunkReference& reference : saved->parity)
+    stripe->parity.emplace_back(loop_).set_result(std::make_shared<WrittenChunk>(reference));
+  for (const ChunkPlan& plan : plans) plan.chunk.stripe.set_result(stripe);
+  stripe_log_->adopt_stripe();
+}
+
 Task<> TreeWriter::start_chunk(ChunkPlan plan) {
+  if (!continues_saved_stripe(plan)) {
+    co_await close_saved_stripe(false);
+    if (stripe_log_ != nullptr && stripe_log_->contains_stripe(plan.id)) {
+      // Only the content of the earlier chunks tells whether their stripe is full.
+      co_await stripes_.wait_for_parity();
+      if (!stripes_.has_open_stripe()) saved_stripe_ = co_await stripe_log_->read_stripe(plan.id);
+    }
+    if (!continues_saved_stripe(plan)) {
+      saved_stripe_.reset();
+      co_return co_await read_chunk(std::move(plan));
+    }
+  }
+  matched_plans_.push_back(std::move(plan));
+  if (saved_stripe_->is_full && matched_plans_.size() == saved_stripe_->data.size())
+    co_await close_saved_stripe(true);
+}
+
+Task<> TreeWriter::read_chunk(ChunkPlan plan) {
   std::vector<uint32_t> piece_sizes;
   piece_sizes.reserve(plan.pieces.size());
   for (const FilePiece& piece : plan.pieces) piece_sizes.push_back(piece.size);
   return stripes_.start_data_chunk(read_pieces_(std::move(plan.pieces), plan.size),
-                                   std::move(piece_sizes), plan.chunk);
+                                   std::move(piece_sizes), plan.chunk, plan.id);
 }
 
 Task<> TreeWriter::close_pack() {
@@ -108,7 +159,8 @@ Task<> TreeWriter::close_pack() {
 
 Task<> TreeWriter::restart_stripes() {
   restart_step_index_ = step_count_;
-  return stripes_.end_stripe();
+  co_await close_saved_stripe(true);
+  co_await stripes_.end_stripe();
 }
 
 Task<> TreeWriter::add_step(Task<Result<>> step) {

@@ -10,6 +10,7 @@ struct FilePiece {
   std::shared_ptr<const void> file;
   uint64_t file_offset = 0;
   uint32_t size = 0;
+  uint64_t version_id = 0;
 };
 
 // Cuts the files of a tree into pieces, packs and stripes, and stores them with their manifest. The
@@ -25,9 +26,10 @@ class TreeWriter {
   // Runs `task`, which makes the calls below, and ends at the first error of any chunk.
   Task<Result<Link>> run_task(Task<Result<Link>> task);
 
-  // Adds the next entry in walk order, with its `size` bytes of content.
-  Task<> add_entry(Metadata metadata, size_t depth, uint64_t size,
-                   std::shared_ptr<const void> file);
+  // Adds the next entry in walk order, with its `size` bytes of content. A StripeLog needs
+  // `version_id`, which changes with that content.
+  Task<> add_entry(Metadata metadata, size_t depth, uint64_t size, std::shared_ptr<const void> file,
+                   uint64_t version_id = 0);
   // Adds the next entry in walk order, a file that keeps its chunks and their parity.
   Task<> add_stored_file(Entry file, size_t depth) {
     return add_step(manifest_.add_stored_entry(std::move(file), depth));
@@ -46,18 +48,25 @@ class TreeWriter {
     std::vector<FilePiece> pieces;
     uint32_t size = 0;
     uint64_t first_step_index = 0;
+    uint64_t id = 0;  // See SavedStripe::plan_ids.
   };
 
   Task<> add_tail(FilePiece tail);
   // Returns the step that adds `piece` to the manifest.
   Task<Result<>> append_piece(ChunkPlan& plan, FilePiece piece);
   Task<> start_chunk(ChunkPlan plan);
+  Task<> read_chunk(ChunkPlan plan);
+  bool continues_saved_stripe(const ChunkPlan& plan) const;
+  // Adopts the saved stripe if it `ends_here` as it did, and otherwise reads its chunks after all.
+  Task<> close_saved_stripe(bool ends_here);
   Task<> close_pack();
   Task<> restart_stripes();
   Task<> add_step(Task<Result<>> step);
 
   EventLoop& loop_;
   PieceReader read_pieces_;
+  StripeLog* stripe_log_;
+  ProgressCallback on_progress_;
   SharedResult<Link> result_;
   ErrorCallback on_error_ = [this](const Error& error) {
     result_.set_result(std::unexpected(error));
@@ -66,6 +75,9 @@ class TreeWriter {
   StripeWriter stripes_;
   ManifestWriter manifest_;
   ChunkPlan pack_;  // Collects the tails of files.
+  // The earlier run's record of the open stripe, and the unread chunks that have matched it.
+  std::optional<SavedStripe> saved_stripe_;
+  std::vector<ChunkPlan> matched_plans_;
   uint64_t step_count_ = 0;
   uint64_t restart_step_index_ = 0;  // Of the last call of restart_stripes.
   StepQueue steps_;

@@ -73,9 +73,11 @@ Task<Result<PayloadBuffer>> read_pieces_in_turn(EventLoop& loop, Semaphore& read
   co_return std::move(input.buffer);
 }
 
-Task<> add_entry(TreeWriter& writer, SourceEntry entry, size_t index) {
+Task<> add_entry(TreeWriter& writer, const SourceSnapshot& snapshot, SourceEntry entry,
+                 size_t index) {
   const auto file = std::make_shared<const IndexedEntry>(std::move(entry), index);
-  return writer.add_entry(file->entry.metadata, file->entry.depth, file->entry.size, file);
+  return writer.add_entry(file->entry.metadata, file->entry.depth, file->entry.size, file,
+                          snapshot.get_findings().get_version_id(file->entry));
 }
 
 Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSnapshot& snapshot,
@@ -88,11 +90,11 @@ Task<Result<Link>> add_tree(EventLoop& loop, TreeWriter& writer, const SourceSna
     while (layout_cursor) {
       CO_ASSIGN_OR_RETURN(auto metadata, co_await layout_cursor->read_before(entry));
       if (!metadata) break;
-      co_await add_entry(writer, *std::move(metadata), snapshot.get_entry_count());
+      co_await add_entry(writer, snapshot, *std::move(metadata), snapshot.get_entry_count());
     }
     if (!entry) break;
     CO_RETURN_IF_ERROR(snapshot.check_entry(index, *entry));
-    co_await add_entry(writer, *std::move(entry), index);
+    co_await add_entry(writer, snapshot, *std::move(entry), index);
   }
   co_await writer.finish_content();
   // The root is stored while the last data chunks are being sent. The first check avoids paying

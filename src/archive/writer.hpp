@@ -6,6 +6,7 @@
 #include "archive/chunk_io.hpp"
 #include "archive/earlier_layout.hpp"
 #include "archive/link.hpp"
+#include "archive/saved_stripe.hpp"
 #include "archive/source.hpp"
 #include "core/file.hpp"
 #include "platform/child_process.hpp"
@@ -19,6 +20,8 @@ struct WriteContext {
   ChunkSink& sink;
   CipherKey secret_key;
   ProgressCallback on_progress = [](uint64_t /*byte_count*/) {};
+  // Only for write_tree. It adopts the stripes whose files have an unchanged status, unread.
+  StripeLog* stripe_log = nullptr;
 };
 
 // Returns kSourceChanged, without storing the root, if the tree differs from `snapshot` when the

@@ -23,7 +23,7 @@ class WriterTest : public ArchiveTest {
   // Writes the manifest of a file that repeats one stored piece.
   Task<Result<Link>> write_repeated_piece(const std::string& piece, uint64_t piece_count) {
     ChunkWriter chunks(loop, network, secret_key, [](uint64_t) {}, [](const Error&) {});
-    StripeWriter stripes(loop, chunks, secret_key, [](const Error&) {});
+    StripeWriter stripes(loop, chunks, secret_key, nullptr, [](const Error&) {});
     ManifestWriter manifest(loop, chunks, secret_key);
     const PendingDataChunk chunk(loop);
     co_await stripes.start_data_chunk(copy_piece(piece), {kPieceSize}, chunk);

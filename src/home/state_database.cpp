@@ -78,6 +78,19 @@ constexpr std::string_view kVersion4 = R"(
     UPDATE unfinished_uploads SET saved_size = saved_size - old.size WHERE id = old.upload_id;
     UPDATE unfinished_uploads SET saved_size = saved_size + new.size WHERE id = new.upload_id;
   END;
+  ALTER TABLE unfinished_uploads ADD COLUMN pause_count INTEGER NOT NULL DEFAULT 0;
+  CREATE TABLE upload_progress (
+    upload_id INTEGER, sequence INTEGER, address_prefix BLOB NOT NULL, price INTEGER NOT NULL,
+    pause_count INTEGER NOT NULL, PRIMARY KEY (upload_id, sequence)) WITHOUT ROWID;
+  INSERT INTO upload_progress SELECT id, saved_chunks.rowid, substr(address, 1, 14), price, 0
+    FROM unfinished_uploads JOIN saved_chunks ON upload_id = id;
+  CREATE TABLE upload_stripes (
+    upload_id INTEGER NOT NULL, plan_id INTEGER NOT NULL, stripe BLOB NOT NULL,
+    UNIQUE (upload_id, plan_id));
+  CREATE TABLE receipt_blocks (id INTEGER PRIMARY KEY, block BLOB NOT NULL);
+  CREATE TABLE archived_chunks (address_prefix INTEGER PRIMARY KEY, position INTEGER NOT NULL);
+  CREATE TABLE compared_files (
+    source_id INTEGER, comparison_id INTEGER, PRIMARY KEY (source_id, comparison_id)) WITHOUT ROWID;
 )";
 
 Result<sqlite::Database> open_database(const std::filesystem::path& path,

@@ -32,7 +32,8 @@ bool is_standalone_list(const SourceEntry& file) {
          (names.empty() || names.back() != kHistoryDirectoryName);
 }
 
-Task<Result<TreeListing>> list_tree(EventLoop& loop, const SourceSnapshot& source) {
+Task<Result<TreeListing>> list_tree(EventLoop& loop, const SourceSnapshot& source,
+                                    bool includes_files) {
   TreeListing listing;
   for (SourceWalker walker(loop, source);;) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
@@ -40,7 +41,7 @@ Task<Result<TreeListing>> list_tree(EventLoop& loop, const SourceSnapshot& sourc
     if (entry->metadata.type == EntryType::kSymbolicLink) {
       listing.links.push_back(*entry);
     } else if (entry->metadata.type == EntryType::kFile) {
-      listing.files.push_back({entry->relative_path, entry->size});
+      if (includes_files) listing.files.push_back({entry->relative_path, entry->size});
       if (is_standalone_list(*entry)) listing.lists.push_back(*entry);
     } else if (entry->depth > 0 && entry->metadata.name == kHistoryDirectoryName) {
       listing.history_directories.push_back(*entry);
@@ -85,10 +86,12 @@ bool has_hashes(const FileRecord& record) { return !record.hashes.empty(); }
 
 Task<Result<TreeRecords>> TreeRecords::read_tree(EventLoop& loop, const SourceSnapshot& source,
                                                  PathPatterns included) {
-  CO_ASSIGN_OR_RETURN(TreeListing listing, co_await list_tree(loop, source));
+  CO_ASSIGN_OR_RETURN(TreeListing listing, co_await list_tree(loop, source, false));
   TreeRecords records;
   records.has_lists_ = !listing.history_directories.empty() || !listing.lists.empty();
   if (!records.has_lists_) co_return records;
+  // Only a tree with lists needs the memory for all paths.
+  CO_ASSIGN_OR_RETURN(listing, co_await list_tree(loop, source, true));
   records.excluded_ = source.get_excluded();
   records.included_ = std::move(included);
   auto read_lists = [records = std::move(records), listing = std::move(listing),

@@ -63,6 +63,8 @@ struct FileSystemTraits {
   // A driver in user space may report a failed write at the sync of any file, and keep answering
   // reads with the bytes that it has not written.
   bool has_user_space_driver = false;
+  // Every write sets a file's change time, which no program can set back.
+  bool has_change_times = false;
   // Each is absent if the file system has no fixed total.
   std::optional<uint64_t> free_size;
   std::optional<uint64_t> free_inode_count;

@@ -85,7 +85,7 @@ TEST_F(LocalCopyTest, InterruptedCopyHasNoFinalNameAndItsDamageIsReplaced) {
   write_clip(card / "z.mov", 3, 9 * kMiB);
   const auto job = laptop.account->create_job();
   const auto wait_for_reread = [&]() -> Task<PutOutcome> {
-    while (job->sample_progress().phase != "rereading") co_await sleep_for(job->get_loop(), 1us);
+    while (job->sample_progress().phase != "rereading") co_await sleep_for(job->get_loop(), 0s);
     co_return {};
   };
   world.run_task(

@@ -5,6 +5,7 @@
 #include "sdk/account.hpp"
 #include "sdk/source_preparation.hpp"
 #include "upload/project_replay.hpp"
+#include "upload/upload_plan.hpp"
 
 namespace larkspur {
 namespace {

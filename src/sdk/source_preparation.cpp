@@ -151,13 +151,9 @@ class SourceOpener {
   }
 
   Task<Result<>> take_snapshot(MetadataPolicy policy) {
-    // The fingerprints of a SourceRecord include the paths, and outlive the working directory.
-    const std::string path = options_.copy_directories.empty()
-                                 ? item_.argument
-                                 : resolve_existing_prefix(item_.argument).string();
-    CO_ASSIGN_OR_RETURN(
-        SourceSnapshot snapshot,
-        co_await scan_source_tree(job_, path, options_.excluded, policy, options_.selection));
+    CO_ASSIGN_OR_RETURN(SourceSnapshot snapshot,
+                        co_await scan_source_tree(job_, item_.argument, options_.excluded, policy,
+                                                  options_.selection));
     set_snapshot(std::move(snapshot));
     co_return {};
   }

@@ -8,11 +8,16 @@ namespace fs = std::filesystem;
 
 SourceSnapshot CopiedSource::make_snapshot(PathPatterns excluded) {
   const auto entries = std::make_shared<std::vector<SourceEntry>>(record_.entries);
-  for (size_t index = 0; index < entries->size(); ++index)
-    (*entries)[index].read_range =
-        std::bind_front(&CopiedSource::read_range, shared_from_this(), index);
+  for (size_t index = 0; index < entries->size(); ++index) {
+    SourceEntry& entry = (*entries)[index];
+    entry.read_range = std::bind_front(&CopiedSource::read_range, shared_from_this(), index);
+    entry.file_id = index;
+    entry.fingerprint = entry.size;
+    for (const uint64_t checksum : record_.checksums[index])
+      entry.fingerprint = combine_hashes({entry.fingerprint, checksum});
+  }
   SourceFindings findings = record_.findings;
-  findings.has_reliable_times = true;
+  findings.has_reliable_times = findings.has_change_times = true;
   return SourceSnapshot::from_entries(record_.root, entries, std::move(excluded),
                                       std::move(findings));
 }

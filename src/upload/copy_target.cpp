@@ -19,7 +19,7 @@ Result<SourceEntry> relocate_file(SourceEntry entry, const fs::path& path) {
                    describe_failure(platform::get_status(path, FollowLink::kNo), "examine", path));
   entry.path = path.string();
   entry.size = status.size;
-  entry.fingerprint = compute_fingerprint(entry.path, status);
+  entry.fingerprint = compute_fingerprint(entry.relative_path, status);
   return entry;
 }
 
@@ -213,7 +213,9 @@ Result<> CopyTarget::write_range(const EntryRange& range, std::string_view bytes
     ASSIGN_OR_RETURN(File file, open_staged_entry(entry, FileAccess::kUpdate));
     return finish_entry(entry, std::move(file));
   }
-  if (state != EntryState::kAbsent) return {};
+  // An existing directory may get staged entries.
+  if (state != EntryState::kAbsent)
+    return entry.metadata.type == EntryType::kDirectory ? create_entry(entry) : Result<>();
   if (range.offset == 0) RETURN_IF_ERROR(create_entry(entry));
   if (!bytes.empty()) {
     RETURN_IF_ERROR(open_file_->write_at(range.offset, bytes));

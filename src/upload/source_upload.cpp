@@ -4,7 +4,7 @@
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
 #include "home/home_locks.hpp"
-#include "upload/layout_search.hpp"
+#include "upload/stored_stripes.hpp"
 
 namespace larkspur {
 namespace {
@@ -43,9 +43,17 @@ class Upload {
     const Amount budget =
         limits.max_total ? std::min(balance, *limits.max_total - limits.paid_amount) : balance;
     const uint64_t project_count = destination.estimate_chunk_count();
-    const uint64_t max_count =
+    uint64_t max_count =
         project_count + (source_.snapshot ? estimate_max_chunk_count(get_tree())
                                           : source_.get_size() / kStoredBytesPerNewChunk + 3);
+    // A resumed upload would otherwise read all of a source whose rest the balance can pay.
+    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
+    for (const UnfinishedUpload& upload : unfinished) {
+      if (upload.source != source_.path || upload.size != source_.get_size() ||
+          upload.card_id != source_.card_id)
+        continue;
+      max_count -= std::min(upload.saved_size / kMaxChunkSize, max_count - 1);
+    }
     if (std::cmp_less_equal(max_count, budget.value / parameters.price_ceiling.value)) co_return {};
     const Result<CostEstimate> cost = co_await estimate_cost(max_count);
     if (!cost) co_return co_await check_fully_paid(cost.error());
@@ -75,12 +83,11 @@ class Upload {
   Task<Result<LinkPath>> save_source(UploadDestination& destination,
                                      std::shared_ptr<UploadSummary> summary) {
     CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
-    CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload());
-    SavingSink sink(job_, variants_, std::move(log), summary, source_.on_input_ended);
+    CO_RETURN_IF_ERROR(co_await open_sink(summary));
     summary->has_started = true;
     const ScopeExit stop_clock(
         [&] { summary->elapsed_time = job_.get_loop().get_time() - start_time_; });
-    Result<LinkPath> location = co_await save_and_list(destination, sink, *summary);
+    Result<LinkPath> location = co_await save_and_list(destination, summary);
     // The first error leaves other batches unanswered, and their payments belong to this source.
     if (!location && location.error().code != ErrorCode::kLedgerUnavailable)
       co_await job_.get_client().settle_payments(*job_.get_budget(), kSettlementTimeout);
@@ -110,17 +117,14 @@ class Upload {
     return source_.additions ? *source_.additions : *source_.snapshot;
   }
 
-  std::string get_log_key() const {
-    return source_.card_id.empty() ? source_.path : source_.path + '\0' + source_.card_id;
-  }
-
   Task<Result<UploadLog>> begin_upload() {
     return UploadLog::begin_upload(job_.get_state(), job_.get_random(),
-                                   {.source = get_log_key(),
+                                   {.source = source_.path,
                                     .name = source_.name,
                                     .unix_time_s = to_unix_seconds(job_.get_loop().get_unix_time()),
                                     .size = source_.get_size(),
-                                    .options = source_.options},
+                                    .options = source_.options,
+                                    .card_id = source_.card_id},
                                    source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
                                        source_.snapshot->get_file_count() == 1);
   }
@@ -128,7 +132,8 @@ class Upload {
   Result<std::optional<LockFile>> lock_source() const {
     if (source_.path == "-") return std::nullopt;
     const Home& home = job_.get_session().get_home();
-    const Digest id = compute_sha256({encode_big_endian(source_.get_size()), get_log_key()});
+    const Digest id =
+        compute_sha256({encode_big_endian(source_.get_size()), source_.path, source_.card_id});
     auto lock = LockFile::acquire(
         home.get_state_path().replace_filename(fmt::format("upload-{:.16}.lock", id.to_hex())));
     if (lock) return std::optional(*std::move(lock));
@@ -137,15 +142,40 @@ class Upload {
                       source_.path);
   }
 
-  Task<Result<LinkPath>> save_and_list(UploadDestination& destination, SavingSink& sink,
-                                       UploadSummary& summary) {
+  Task<Result<>> open_sink(std::shared_ptr<UploadSummary> summary) {
+    sink_.reset();
+    CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload());
+    sink_.emplace(job_, variants_, std::move(log), std::move(summary), source_.on_input_ended);
+    co_return {};
+  }
+
+  // The first pass skips whatever the earlier runs seem to have saved, so that new data is sent at
+  // once. Its link counts only if that needs no confirmation by a second pass.
+  Task<Result<Link>> save_content(std::shared_ptr<UploadSummary> summary) {
+    StoredStripes stripes(*sink_, {});
+    CO_ASSIGN_OR_RETURN(const Link link,
+                        co_await write_source("saving", *sink_, summary->saved_size, &stripes));
+    if (!source_.snapshot) co_return link;
+    const auto policy = stripes.plan_second_pass(source_.snapshot->get_findings());
+    if (!policy) co_return link;
+    CO_RETURN_IF_ERROR(co_await stripes.wait_for_records());
+    CO_RETURN_IF_ERROR(co_await open_sink(summary));
+    summary->saved_size = summary->chunk_count = 0;
+    StoredStripes confirmed_stripes(*sink_, *policy);
+    co_return co_await write_source("rereading", *sink_, summary->saved_size, &confirmed_stripes);
+  }
+
+  Task<Result<LinkPath>> save_and_list(UploadDestination& destination,
+                                       std::shared_ptr<UploadSummary> shared_summary) {
+    UploadSummary& summary = *shared_summary;
     std::optional<Link> link;
     if (source_.is_empty_update()) {
-      sink.end_input();
+      sink_->end_input();
     } else {
-      CO_ASSIGN_OR_RETURN(link, co_await write_source("saving", sink, summary.saved_size));
+      CO_ASSIGN_OR_RETURN(link, co_await save_content(shared_summary));
       if (!source_.additions) summary.location = {*link, ""};
     }
+    SavingSink& sink = *sink_;
     const SavedSource saved{
         link,
         source_.name,
@@ -168,14 +198,18 @@ class Upload {
   }
 
   // Adds the bytes of the files to `completed_size` as `sink` stores them.
-  Task<Result<Link>> write_source(std::string phase, ChunkSink& sink, uint64_t& completed_size) {
+  Task<Result<Link>> write_source(std::string phase, ChunkSink& sink, uint64_t& completed_size,
+                                  StripeLog* stripe_log = nullptr) {
     job_.get_progress().start_phase(std::move(phase), source_.get_upload_size());
     WriteContext context = make_write_context(sink);
     context.on_progress = [this, &completed_size](uint64_t byte_count) {
       completed_size += byte_count;
       job_.get_progress().add_completed(byte_count);
     };
-    if (source_.snapshot) return write_tree(context, get_tree(), source_.layout);
+    if (source_.snapshot) {
+      context.stripe_log = stripe_log;
+      return write_tree(context, get_tree(), source_.layout);
+    }
     if (source_.stored_root) return rewrite_tree(context, job_.get_reader(), *source_.stored_root);
     if (!source_.command_line.empty())
       return write_command_output(context, source_.command_line, source_.name, source_.stream_size);
@@ -210,40 +244,11 @@ class Upload {
   Job& job_;
   const Source& source_;
   VariantPolicy variants_;
+  std::optional<SavingSink> sink_;  // Of save_source.
   TimePoint start_time_ = job_.get_loop().get_time();
 };
 
-// The result ignores the entries that appear later.
-Task<Result<SourceSnapshot>> select_present_entries(EventLoop& loop, const SourceSnapshot& source) {
-  PathSelection selection;
-  for (SourceWalker walker(loop, source);;) {
-    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry) co_return co_await source.select_entries(loop, std::move(selection));
-    selection.add_path(entry->relative_path);
-  }
-}
-
 }  // namespace
-
-Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination) {
-  if (destination.is_update()) {
-    CO_ASSIGN_OR_RETURN(const auto point, co_await destination.open_directory());
-    if (const std::optional<Entry>& directory = point->get_stored_directory()) {
-      source.is_partial = true;
-      job.get_progress().start_phase("comparing", source.get_size());
-      CO_ASSIGN_OR_RETURN(
-          source.additions,
-          co_await select_absent_entries(
-              job.get_reader(), *directory, *source.snapshot, job.get_secret().derive_archive_key(),
-              job.get_progress().get_callback(), destination.get_stored_names()));
-      co_return {};
-    }
-    CO_ASSIGN_OR_RETURN(source.additions,
-                        co_await select_present_entries(job.get_loop(), *source.snapshot));
-  }
-  CO_ASSIGN_OR_RETURN(source.layout, co_await find_earlier_layout(job, source, destination));
-  co_return {};
-}
 
 Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,
                                              const UploadDestination& destination) {

@@ -38,9 +38,6 @@ struct UploadEstimate {
   CostEstimate cost{};  // Of the unpaid chunks.
 };
 
-// Compares `source` with what the account has, and sets its `additions` or its `layout`.
-Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination);
-
 // Reads `source`, and pays nothing.
 Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,
                                              const UploadDestination& destination);

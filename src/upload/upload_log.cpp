@@ -5,6 +5,7 @@
 #include "core/file.hpp"
 #include "core/random.hpp"
 #include "upload/evidence_dictionary.hpp"
+#include "upload/receipt_archive.hpp"
 
 namespace larkspur {
 namespace {
@@ -52,8 +53,12 @@ std::string decode_source(std::string_view stored) {
 
 Result<> remove_upload(Database& database, int64_t upload_id) {
   RETURN_IF_ERROR(database.execute("DELETE FROM unfinished_uploads WHERE id = ?", {upload_id}));
-  RETURN_IF_ERROR(database.execute("DELETE FROM upload_chunks WHERE upload_id = ?", {upload_id}));
-  return database.execute("DELETE FROM prepaid_chunks WHERE upload_id = ?", {upload_id});
+  for (const char* table :
+       {"upload_chunks", "upload_progress", "upload_stripes", "prepaid_chunks"}) {
+    RETURN_IF_ERROR(
+        database.execute(fmt::format("DELETE FROM {} WHERE upload_id = ?", table), {upload_id}));
+  }
+  return {};
 }
 
 }  // namespace
@@ -159,13 +164,14 @@ struct UploadLog::Run {
   // By id, for the other uploads of the same path or of at most this size: their chunk count when
   // this run began.
   std::map<int64_t, int64_t> similar_chunk_counts{};
-  // Whether the upload has never paused for kMaxPauseDuration.
-  bool is_continuous = false;
+  int64_t first_id = 0;     // Of the row with which this run began.
+  int64_t pause_count = 0;  // Of the pauses of kMaxPauseDuration before this run.
 };
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
                                                 UnfinishedUpload upload, bool is_file) {
-  if (upload.source == "-") upload.source += '\0' + random.generate_bytes(8);
+  if (upload.source == "-") upload.card_id = random.generate_bytes(8);
+  if (!upload.card_id.empty()) upload.source += '\0' + upload.card_id;
   co_await state.wait_for_commits();
   co_return co_await state.run_query([log = UploadLog(state), upload, is_file,
                                       seed = random()](Database& database) mutable {
@@ -184,27 +190,55 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& ra
             run->similar_chunk_counts[row.get_integer(0)] = row.get_integer(1);
           }));
       ASSIGN_OR_RETURN(
-          const auto pause_s,
-          database.query_integer("SELECT abs(coalesce(progress_unix_time_s, unix_time_s) - ?) FROM "
-                                 "unfinished_uploads WHERE id = ?",
-                                 {upload.unix_time_s, id}));
-      run->is_continuous = *pause_s < kMaxPauseDuration / 1s;
-      if (!run->is_continuous) return std::move(log);
+          const auto pause_count,
+          database.query_integer(
+              "WITH pause AS (SELECT abs(coalesce(progress_unix_time_s, unix_time_s) - ?1) >= ?2"
+              " AS is_long FROM unfinished_uploads WHERE id = ?3)"
+              " UPDATE unfinished_uploads SET pause_count = pause_count + is_long,"
+              " progress_unix_time_s = iif(is_long, ?1, progress_unix_time_s)"
+              " FROM pause WHERE id = ?3 RETURNING pause_count",
+              {upload.unix_time_s, kMaxPauseDuration / 1s, id}));
+      run->first_id = id;
+      run->pause_count = *pause_count;
       RETURN_IF_ERROR(database.for_each_row(
-          "SELECT address, price FROM saved_chunks WHERE upload_id = ?", {id}, [&](const Row& row) {
-            if (const auto address = ChunkAddress::from_bytes(row.get_bytes(0))) {
-              log.earlier_chunks_.emplace(*address, Amount{row.get_integer(1)});
-            }
+          "SELECT address_prefix, price, pause_count FROM upload_progress WHERE upload_id = ?",
+          {id}, [&](const Row& row) {
+            log.earlier_chunks_->add_chunk(row.get_bytes(0), {row.get_integer(1)},
+                                           row.get_integer(2) == pause_count);
           }));
+      log.earlier_chunks_->sort_chunks();
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT plan_id FROM upload_stripes WHERE upload_id = ?", {id},
+          [&](const Row& row) { log.earlier_plan_ids_.insert(row.get_integer(0)); }));
       return std::move(log);
     });
   });
 }
 
 std::optional<Amount> UploadLog::find_saved_chunk(const ChunkAddress& address) const {
-  const auto chunk = earlier_chunks_.find(address);
-  if (chunk == earlier_chunks_.end()) return std::nullopt;
-  return chunk->second;
+  const EarlierChunks::Chunk* chunk = earlier_chunks_->find_chunk(address);
+  if (chunk == nullptr || !chunk->is_recent) return std::nullopt;
+  return chunk->price;
+}
+
+SharedResult<void> UploadLog::record_stripe(uint64_t plan_id, std::string bytes) const {
+  return state_->submit_mutation(
+      [run = run_, plan_id, bytes = std::move(bytes)](Database& database) -> Result<> {
+        ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+        return database.execute("INSERT OR REPLACE INTO upload_stripes VALUES (?, ?, ?)",
+                                {id, plan_id, Blob{bytes}});
+      });
+}
+
+Task<Result<std::string>> UploadLog::read_stripe(uint64_t plan_id) const {
+  return state_->run_query(
+      [id = run_->first_id, plan_id](Database& database) -> Result<std::string> {
+        std::string bytes;
+        RETURN_IF_ERROR(database.for_each_row(
+            "SELECT stripe FROM upload_stripes WHERE upload_id = ? AND plan_id = ?", {id, plan_id},
+            [&](const Row& row) { bytes = row.get_bytes(0); }));
+        return bytes;
+      });
 }
 
 void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool is_charged) const {
@@ -269,11 +303,14 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
     ASSIGN_OR_RETURN(const std::string receipts,
                      encode_statements(database, address, chunk.receipts));
     ASSIGN_OR_RETURN(const int64_t id, run->add_chunk(database, address));
-    if (run->is_continuous) {
-      RETURN_IF_ERROR(
-          database.execute("UPDATE unfinished_uploads SET progress_unix_time_s = ? WHERE id = ?",
-                           {unix_time_s, id}));
-    }
+    RETURN_IF_ERROR(database.execute(
+        "UPDATE unfinished_uploads SET progress_unix_time_s = ?, pause_count = ? WHERE id = ?",
+        {unix_time_s, run->pause_count, id}));
+    RETURN_IF_ERROR(database.execute(
+        "INSERT INTO upload_progress VALUES (?1, (SELECT coalesce(max(sequence), 0) + 1"
+        " FROM upload_progress WHERE upload_id = ?1), ?2, ?3, ?4)",
+        {id, Blob{address.get_view().substr(0, sizeof(EarlierChunks::Prefix))}, chunk.price.value,
+         run->pause_count}));
     // Only the run that paid has the quotes, so a later run must not erase them.
     RETURN_IF_ERROR(database.execute(
         "INSERT INTO saved_chunks VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE SET"
@@ -342,6 +379,8 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
                              .saved_size = static_cast<uint64_t>(row.get_integer(4)),
                              .paid_amount = {row.get_integer(5)},
                              .prepaid_amount = {row.get_integer(6)}});
+          if (const size_t end = row.get_bytes(0).find('\0'); end != std::string_view::npos)
+            uploads.back().card_id = row.get_bytes(0).substr(end + 1);
           auto options = parse_message<wire::UploadOptions>(row.get_bytes(8));
           if (options && row.get_integer(7) != 0) uploads.back().options = *std::move(options);
         }));
@@ -378,6 +417,10 @@ Task<Result<std::vector<ChunkEvidence>>> read_evidence(StateDatabase& state,
                         decode_statements(database, address, row.get_bytes(2), chunk.quotes) &&
                         decode_statements(database, address, row.get_bytes(3), chunk.receipts);
           }));
+      if (chunks.empty() || chunks.back().address != address) {
+        ASSIGN_OR_RETURN(auto archived, read_archived_receipts(database, address));
+        if (archived) chunks.push_back(*std::move(archived));
+      }
       if (!is_intact) {
         return make_error(ErrorCode::kCorruptData, "the stored receipts of chunk {} are malformed",
                           address.to_hex());

@@ -3,11 +3,13 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_set>
 #include <vector>
 
 #include "client/types.hpp"
 #include "core/random.hpp"
 #include "home/state_database.hpp"
+#include "upload/earlier_chunks.hpp"
 #include "wire/home.pb.h"
 
 // The home's record of unfinished uploads, payments and receipts.
@@ -25,6 +27,7 @@ struct UnfinishedUpload {
   Amount prepaid_amount;  // For the chunks that are paid but not saved.
   // Absent if a home of version 3 or earlier has recorded the upload.
   std::optional<wire::UploadOptions> options{};
+  std::string card_id{};  // See Source.
 };
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the
@@ -36,8 +39,15 @@ class UploadLog {
                                               UnfinishedUpload upload, bool is_file = false);
 
   // Returns the price of a chunk that an earlier run of this upload saved, unless the upload has
-  // ever paused for a day.
+  // paused for a day since.
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
+  EarlierChunks& get_earlier_chunks() const { return *earlier_chunks_; }
+
+  // See StripeLog.
+  SharedResult<void> record_stripe(uint64_t plan_id, std::string bytes) const;
+  bool has_earlier_stripe(uint64_t plan_id) const { return earlier_plan_ids_.contains(plan_id); }
+  // Returns no bytes for an absent record.
+  Task<Result<std::string>> read_stripe(uint64_t plan_id) const;
 
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
   // Returns once the chunk's payment is durable. If the home has no charge for it, returns the ids
@@ -62,7 +72,8 @@ class UploadLog {
 
   StateDatabase* state_;
   std::shared_ptr<const Run> run_;
-  std::map<ChunkAddress, Amount> earlier_chunks_;
+  std::shared_ptr<EarlierChunks> earlier_chunks_ = std::make_shared<EarlierChunks>();
+  std::unordered_set<uint64_t> earlier_plan_ids_;
 };
 
 // Adds the payment request for `addresses` to the unanswered ones, or removes it from them.

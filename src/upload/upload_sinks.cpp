@@ -1,12 +1,15 @@
 #include "upload/upload_sinks.hpp"
 
 #include "session/account_entries.hpp"
+#include "upload/receipt_archive.hpp"
 
 namespace larkspur {
 namespace {
 
 // The first byte of the value of an abandoned address's entry.
 constexpr uint8_t kFormatVersion = 1;
+// The home keeps the quotes and all receipts of this many chunks, in 1.5 GB.
+constexpr uint64_t kRecentChunkCount = 1'000'000;
 
 }  // namespace
 
@@ -85,6 +88,7 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   UploadSummary& summary = *records_->summary;
   if (saved.is_sent) summary.sent_size += chunk.get_size();
   if (!saved.receipts.empty()) {
+    archive_old_receipts();
     if (!saved.is_sent) CO_RETURN_IF_ERROR(co_await settle_charge(reference.address));
     CO_RETURN_IF_ERROR(
         co_await get_log().record_saved_chunk(reference.address, chunk.get_size(), std::move(saved),
@@ -92,9 +96,23 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   }
   if (const auto prepaid = records_->prepaid_chunks.extract(reference.address))
     summary.prepaid_amount -= prepaid.mapped();
-  ++summary.chunk_count;
-  cost_ += price;
+  count_chunk(get_log().get_earlier_chunks().find_chunk(reference.address), price);
   co_return reference;
+}
+
+void SavingSink::count_chunk(EarlierChunks::Chunk* earlier, Amount price) {
+  if (earlier != nullptr && std::exchange(earlier->is_counted, true)) return;
+  ++records_->summary->chunk_count;
+  cost_ += price;
+}
+
+// It archives twice as many chunks as it adds, so that the home of an earlier release catches up.
+void SavingSink::archive_old_receipts() {
+  if (recorded_count_++ % (kReceiptBlockChunkCount / 2) != 0) return;
+  job_.get_state().submit_mutation(
+      [majority = job_.get_network().parameters.get_majority()](sqlite::Database& database) {
+        return archive_receipts(database, majority, kRecentChunkCount);
+      });
 }
 
 Task<Result<>> SavingSink::settle_charge(ChunkAddress address) {

@@ -41,6 +41,8 @@ class SavingSink final : public ChunkSink {
   }
 
   const UploadLog& get_log() const { return records_->log; }
+  // Adds a saved chunk to the summary and the cost. `earlier` is its record, if it has one.
+  void count_chunk(EarlierChunks::Chunk* earlier, Amount price);
   // Returns the sum of the saved chunks' prices, whichever run paid them.
   Amount get_cost() const { return cost_; }
 
@@ -58,6 +60,7 @@ class SavingSink final : public ChunkSink {
   // Returns once the payment is durable in the home. Asks the ledger whether a request whose answer
   // was lost has made it.
   Task<Result<>> settle_charge(ChunkAddress address);
+  void archive_old_receipts();
 
   Job& job_;
   const VariantPolicy& variants_;
@@ -69,6 +72,7 @@ class SavingSink final : public ChunkSink {
   std::map<ChunkAddress, ChunkReference> saved_references_;
   std::map<ChunkAddress, SharedResult<ChunkReference>> running_saves_;
   Amount cost_;
+  uint64_t recorded_count_ = 0;
 };
 
 // Stores nothing, and counts the distinct chunks and those that nobody has paid for.

@@ -65,6 +65,8 @@ FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   traits.can_sync_at_once =
       has_type(status, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC});
   traits.has_user_space_driver = has_type(status, {FUSE_SUPER_MAGIC});
+  traits.has_change_times =
+      has_type(status, {EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC});
   if (status.f_blocks > 0) traits.free_size = status.f_bavail * status.f_frsize;
   // FUSE drivers invent their counts of inodes: `rclone mount` reports that none is free.
   if (status.f_files > 0 && !traits.has_user_space_driver) traits.free_inode_count = status.f_ffree;

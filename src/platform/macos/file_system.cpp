@@ -116,7 +116,8 @@ std::string get_volume_id(const std::filesystem::path& path) {
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   const struct statfs status = describe_file_system(directory);
   FileSystemTraits traits{.name_rules = NameRules::kUnicode,
-                          .has_user_space_driver = is_fuse(status)};
+                          .has_user_space_driver = is_fuse(status),
+                          .has_change_times = std::string_view(status.f_fstypename) == "apfs"};
   if (status.f_blocks > 0) traits.free_size = status.f_bavail * status.f_bsize;
   return traits;
 }

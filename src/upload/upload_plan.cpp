@@ -1,0 +1,70 @@
+#include "upload/upload_plan.hpp"
+
+#include "upload/layout_search.hpp"
+
+namespace larkspur {
+namespace {
+
+Task<Result<KnownComparisons>> read_comparisons(StateDatabase& state, uint64_t source_id) {
+  return state.run_query([source_id](sqlite::Database& database) -> Result<KnownComparisons> {
+    KnownComparisons known;
+    RETURN_IF_ERROR(database.for_each_row(
+        "SELECT comparison_id FROM compared_files WHERE source_id = ?", {source_id},
+        [&](const sqlite::Row& row) { known.ids.insert(row.get_integer(0)); }));
+    return known;
+  });
+}
+
+void record_comparisons(StateDatabase& state, uint64_t source_id, std::vector<uint64_t> ids) {
+  state.submit_mutation([source_id, ids = std::move(ids)](sqlite::Database& database) -> Result<> {
+    for (const uint64_t id : ids) {
+      RETURN_IF_ERROR(
+          database.execute("INSERT OR IGNORE INTO compared_files VALUES (?, ?)", {source_id, id}));
+    }
+    return {};
+  });
+}
+
+Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
+                                              const Entry& directory, StoredNames& names) {
+  const uint64_t source_id = compute_sha256({source.path}).get_prefix();
+  CO_ASSIGN_OR_RETURN(KnownComparisons known,
+                      co_await read_comparisons(job.get_state(), source_id));
+  job.get_progress().start_phase("comparing", source.get_size());
+  auto additions = co_await select_absent_entries(job.get_reader(), directory, *source.snapshot,
+                                                  job.get_secret().derive_archive_key(),
+                                                  job.get_progress().get_callback(), known, names);
+  record_comparisons(job.get_state(), source_id, std::move(known.new_ids));
+  co_return additions;
+}
+
+// The result ignores the entries that appear later.
+Task<Result<SourceSnapshot>> select_present_entries(EventLoop& loop, const SourceSnapshot& source) {
+  PathSelection selection;
+  for (SourceWalker walker(loop, source);;) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) co_return co_await source.select_entries(loop, std::move(selection));
+    selection.add_path(entry->relative_path);
+  }
+}
+
+}  // namespace
+
+Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination) {
+  if (destination.is_update()) {
+    CO_ASSIGN_OR_RETURN(const auto point, co_await destination.open_directory());
+    if (const std::optional<Entry>& directory = point->get_stored_directory()) {
+      source.is_partial = true;
+      CO_ASSIGN_OR_RETURN(
+          source.additions,
+          co_await select_additions(job, source, *directory, destination.get_stored_names()));
+      co_return {};
+    }
+    CO_ASSIGN_OR_RETURN(source.additions,
+                        co_await select_present_entries(job.get_loop(), *source.snapshot));
+  }
+  CO_ASSIGN_OR_RETURN(source.layout, co_await find_earlier_layout(job, source, destination));
+  co_return {};
+}
+
+}  // namespace larkspur

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "upload/source_upload.hpp"
+
+namespace larkspur {
+
+// Compares `source` with what the account has, and sets its `additions` or its `layout`.
+Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination);
+
+}  // namespace larkspur
