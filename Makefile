@@ -36,13 +36,13 @@ test-system: release packages-test
 test-sanitize: sanitize
 	ctest --preset sanitize --parallel $(JOBS)
 
-# Debian 12 does not package ruff.
-build/ruff/bin/ruff:
-	micromamba create --yes --quiet --prefix $(CURDIR)/build/ruff --channel conda-forge ruff
+# Debian 12 does not package these linters.
+build/ruff/bin/ruff build/biome/bin/biome:
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/$(@F) --channel conda-forge $(@F)
 
-lint format: export PATH := $(CURDIR)/build/ruff/bin:$(PATH)
+lint format: export PATH := $(CURDIR)/build/ruff/bin:$(CURDIR)/build/biome/bin:$(PATH)
 
-lint-tools: release packages-test packages-lint build/ruff/bin/ruff
+lint-tools: release packages-test packages-lint build/ruff/bin/ruff build/biome/bin/biome
 
 lint: lint-tools
 	tools/lint.sh

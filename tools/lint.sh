@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs clang-format, clang-tidy, ruff and mypy, and checks that system code stays in src/platform.
-# Needs the release build's compilation database.
+# Runs clang-format, clang-tidy, ruff, mypy and Biome, and checks that system code stays in
+# src/platform. Needs the release build's compilation database.
 # Usage: lint.sh [PATH...]    (default: the whole repository)
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -30,6 +30,7 @@ list_files '\.py$' | xargs -r ruff format --check || status=1
 list_files '\.py$' | xargs -r ruff check || status=1
 list_files '\.py$' | { grep -vE '(^|/)(test_[^/]*|conftest)\.py$' || true; } |
   xargs -r /usr/bin/python3 -m mypy || status=1
+list_files '\.js$' | xargs -r biome lint --error-on-warnings || status=1
 # The files of other systems need those systems' headers.
 list_files '\.cpp$' | { grep -vE '/(macos|other_systems|windows)/' || true; } |
   xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-22 --quiet -p build/release 2>&1 |

@@ -41,5 +41,20 @@ struct PipedProcess {
 // this process. On Windows a batch file is not_supported, because cmd.exe would evaluate its
 // arguments.
 SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line);
+// The same, but the program has no stdin, and its stdout is the stderr of this process.
+SystemResult<std::unique_ptr<ChildProcess>> start_process(const CommandLine& command_line);
+
+// The same for a command of the system's shell. Each of `variables` is NAME=VALUE, and is added to
+// its environment.
+SystemResult<std::unique_ptr<ChildProcess>> start_shell_command(
+    const std::string& command, const std::vector<std::string>& variables);
+
+using ProcessId = int;
+
+// Starts a program in a session of its own, which appends its stdout and stderr to `log_path`.
+SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
+                                     const std::filesystem::path& log_path);
+
+std::filesystem::path get_executable_path();
 
 }  // namespace larkspur::platform

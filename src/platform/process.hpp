@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string_view>
 
 #include "platform/system_result.hpp"
@@ -29,8 +30,9 @@ std::string get_system_id();
 bool is_world_readable(const std::filesystem::path& path);
 // Returns whether the file belongs to the effective user. Always true on Windows.
 bool is_owned_by_user(const std::filesystem::path& path);
-// Keeps the machine from sleeping while idle, until the process ends. Has no effect on Linux.
-void prevent_idle_sleep();
+// Keeps the machine from sleeping while idle, for as long as the result exists. At most one may
+// exist at a time. Has no effect on Linux.
+[[nodiscard]] std::shared_ptr<void> prevent_idle_sleep();
 
 enum class StandardStream { kInput, kOutput, kError };
 

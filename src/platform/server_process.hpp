@@ -14,14 +14,11 @@ namespace larkspur::platform {
 bool is_superuser();
 uint32_t get_user_id();
 uint32_t get_group_id();
-std::filesystem::path get_executable_path();
 
 // Makes all threads share one heap, which keeps freed blocks of up to `retained_size` for reuse.
 void configure_heap(size_t retained_size);
 // Returns the heap's free pages to the system.
 void trim_heap();
-
-using ProcessId = int;
 
 struct ProgramOutput {
   bool has_succeeded = false;
@@ -30,9 +27,6 @@ struct ProgramOutput {
 
 // Waits for the program, which shares the stderr of this process.
 SystemResult<ProgramOutput> run_program(const CommandLine& command_line);
-// Starts a program in a session of its own, which appends its stdout and stderr to `log_path`.
-SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
-                                     const std::filesystem::path& log_path);
 // Returns a text that differs for a later process with the same id, or nothing once all threads of
 // the process have exited and closed their files.
 std::optional<std::string> get_start_time(ProcessId id);

@@ -25,8 +25,7 @@ Result<std::unique_ptr<Transport>> SocketTransports::create_transport(
     Target target, const KeyPair& key_pair, const NetworkConfig& network) {
   TransportOptions options = make_transport_options(key_pair, network);
   if (target == Target::kLedger) return TlsTransport::create(loop_, std::move(options));
-  options.upload_rate_limit = options_.bandwidth_limit;
-  options.download_rate_limit = options_.bandwidth_limit;
+  options.rate_schedule = options_.rate_schedule;
   return create_threaded_transport(loop_, std::move(options));
 }
 

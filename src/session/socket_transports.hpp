@@ -10,7 +10,7 @@ struct SocketOptions {
   std::optional<IpAddress> bind_address;
   std::optional<std::string> proxy_url;  // See open_proxy.
   size_t nat_entry_count = kDefaultNatEntryCount;
-  std::optional<uint64_t> bandwidth_limit;  // For the traffic with nodes, in each direction.
+  RateSchedule rate_schedule;  // For the traffic with nodes.
 };
 
 // The transports of a real process.

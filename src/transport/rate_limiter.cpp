@@ -17,16 +17,20 @@ constexpr double kBurstSeconds = 0.1;
 
 RateLimiter::RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second)
     : loop_(loop), timer_(loop) {
-  if (bytes_per_second) set_rate(*bytes_per_second);
+  set_rate(bytes_per_second);
 }
 
-void RateLimiter::set_rate(uint64_t bytes_per_second) {
-  turn_size_ = std::clamp(bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
-  const auto rate = static_cast<double>(bytes_per_second);
-  const double capacity = rate * kBurstSeconds + static_cast<double>(turn_size_);
-  const TimePoint time = loop_.get_time();
-  const double token_count = bucket_ ? std::min(bucket_->count_tokens(time), capacity) : capacity;
-  bucket_.emplace(rate, capacity, time).remove_tokens(capacity - token_count, time);
+void RateLimiter::set_rate(std::optional<uint64_t> bytes_per_second) {
+  const std::optional<TokenBucket> previous = std::exchange(bucket_, {});
+  if (bytes_per_second) {
+    turn_size_ = std::clamp(*bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);
+    const auto rate = static_cast<double>(*bytes_per_second);
+    const double capacity = rate * kBurstSeconds + static_cast<double>(turn_size_);
+    const TimePoint time = loop_.get_time();
+    const double token_count =
+        previous ? std::min(previous->count_tokens(time), capacity) : capacity;
+    bucket_.emplace(rate, capacity, time).remove_tokens(capacity - token_count, time);
+  }
   if (has_waiter()) timer_.schedule(get_delay(), [this] { serve_waiters(); });
 }
 
@@ -52,7 +56,7 @@ void RateLimiter::charge_bytes(int64_t byte_count) {
 }
 
 Duration RateLimiter::get_delay() const {
-  return bucket_->get_delay(static_cast<double>(turn_size_), loop_.get_time());
+  return bucket_ ? bucket_->get_delay(static_cast<double>(turn_size_), loop_.get_time()) : 0s;
 }
 
 void RateLimiter::serve_waiters() {

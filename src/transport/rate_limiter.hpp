@@ -21,7 +21,7 @@ class RateLimiter {
   RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_second);
 
   // Keeps the tokens or the debt. `bytes_per_second` must be above zero.
-  void set_rate(uint64_t bytes_per_second);
+  void set_rate(std::optional<uint64_t> bytes_per_second);
   bool is_limited() const { return bucket_.has_value(); }
   // Returns whether the bytes that did not wait have put the limit over a second in debt.
   bool is_exceeded() const { return bucket_ && bucket_->get_delay(0, loop_.get_time()) > 1s; }

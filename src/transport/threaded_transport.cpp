@@ -94,7 +94,8 @@ Result<std::unique_ptr<Transport>> create_threaded_transport(AsioLoop& loop,
                                                              TransportOptions options) {
   check_invariant(!options.listen_endpoint, "a threaded transport does not listen");
   // A divided rate limit would not be reached while one of the threads is idle.
-  const bool is_rate_limited = options.upload_rate_limit || options.download_rate_limit;
+  const bool is_rate_limited =
+      options.upload_rate_limit || options.download_rate_limit || options.rate_schedule;
   std::vector<std::unique_ptr<TransportThread>> threads(is_rate_limited ? 1 : kThreadCount);
   transport::fit_to_descriptor_limit(options.limits);
   divide_limits(options.limits, threads.size());

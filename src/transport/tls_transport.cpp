@@ -16,6 +16,7 @@ class SocketTransport final : public TlsTransport {
         context_(loop, options),
         pool_(context_, options.source_address, options.on_connection_changed) {
     if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
+    if (options.rate_schedule) follow_schedule(options.rate_schedule);
   }
 
   // Running handlers have calls on other connections, so they end before any connection does.
@@ -64,10 +65,18 @@ class SocketTransport final : public TlsTransport {
   }
 
  private:
+  void follow_schedule(const RateSchedule& schedule) {
+    const RateLimits limits = schedule(context_.loop.get_unix_time());
+    context_.upload_limiter.set_rate(limits.upload);
+    context_.download_limiter.set_rate(limits.download);
+    schedule_timer_.schedule(1s, [this, schedule] { follow_schedule(schedule); });
+  }
+
   transport::HostResolver resolver_;
   transport::ConnectionContext context_;
   transport::ConnectionPool pool_;
   std::optional<transport::Listener> listener_;
+  Timer schedule_timer_{context_.loop};
 };
 
 }  // namespace

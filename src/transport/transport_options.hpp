@@ -60,6 +60,16 @@ using ConnectionObserver = std::function<void(const PublicKey& key, bool is_conn
 
 class Proxy;
 
+// In bytes per second.
+struct RateLimits {
+  std::optional<uint64_t> upload;
+  std::optional<uint64_t> download;
+
+  bool operator==(const RateLimits&) const = default;
+};
+// Any thread may call it.
+using RateSchedule = std::function<RateLimits(UnixTime)>;
+
 struct TransportOptions {
   KeyPair key_pair;
   NetworkId network_id;
@@ -72,6 +82,7 @@ struct TransportOptions {
   // In bytes per second, over all connections. Control messages count, but are never delayed.
   std::optional<uint64_t> upload_rate_limit;
   std::optional<uint64_t> download_rate_limit;
+  RateSchedule rate_schedule;  // If set, it replaces those two each second.
   TransportLimits limits;
   ConnectionObserver on_connection_changed;
 };

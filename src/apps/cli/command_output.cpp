@@ -32,14 +32,6 @@ int print_error(const Error& error, bool is_on_stdout) {
 
 }  // namespace
 
-std::string format_json(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
-Json format_error(const Error& error) {
-  return {{"code", get_error_name(error.code)}, {"message", error.message}};
-}
-
 std::string format_error_line(const Error& error) {
   return fmt::format("error ({}): {}", get_error_name(error.code), error.message);
 }

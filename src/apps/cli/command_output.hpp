@@ -1,14 +1,11 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <optional>
 #include <string>
 
-#include "core/result.hpp"
+#include "core/json.hpp"
 
 namespace larkspur {
-
-using Json = nlohmann::ordered_json;
 
 // What a command prints on stdout when it ends.
 struct CommandOutput {
@@ -20,11 +17,6 @@ struct CommandOutput {
   std::optional<Error> error{};
 };
 
-// Returns `value` on one line. Invalid UTF-8, as in some file names, becomes U+FFFD.
-std::string format_json(const Json& value);
-
-// Returns the object with the members "code" and "message".
-Json format_error(const Error& error);
 // Returns the text for standard error, without a newline.
 std::string format_error_line(const Error& error);
 

@@ -2,6 +2,7 @@
 
 #include "apps/cli/options.hpp"
 #include "platform/process.hpp"
+#include "session/rate_timetable.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -9,6 +10,12 @@ namespace {
 Result<IpAddress> parse_ip_address(std::string_view text) {
   if (const auto address = IpAddress::from_text(trim_text(text))) return *address;
   return make_error(ErrorCode::kInvalidArgument, "'{}' is not an IP address", text);
+}
+
+Result<RateSchedule> parse_rate_schedule(std::string_view text) {
+  ASSIGN_OR_RETURN(const RateTimetable timetable, RateTimetable::from_text(text));
+  if (!timetable.has_limit()) return nullptr;
+  return [timetable](UnixTime time) { return timetable.get_limits(time); };
 }
 
 }  // namespace
@@ -100,8 +107,8 @@ void CommandBuilder::add_retry_option(CLI::App& command) {
 }
 
 void CommandBuilder::add_transfer_options(CLI::App& command) {
-  add_parsed_option(command, "--bwlimit", options_.sockets.bandwidth_limit, parse_rate_limit,
-                    "The highest rate in each direction; 30M is 30 MiB/s")
+  add_parsed_option(command, "--bwlimit", options_.sockets.rate_schedule, parse_rate_schedule,
+                    kRateLimitDescription)
       ->type_name("RATE");
   add_retry_option(command);
 }

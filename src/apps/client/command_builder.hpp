@@ -5,6 +5,9 @@
 
 namespace larkspur::client_app {
 
+inline constexpr const char* kRateLimitDescription =
+    "The highest rate in each direction: 30M is 30 MiB/s, and '08:00,2M 19:00,off' a timetable";
+
 Result<std::string> parse_nonempty_text(std::string_view text);
 
 // The options that the client's commands share, and how a command is registered and run with them.

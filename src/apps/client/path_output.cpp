@@ -5,11 +5,6 @@
 
 namespace larkspur::client_app {
 
-void set_name_member(Json& object, const std::string& key, std::string_view bytes) {
-  object[key] = bytes;
-  if (!is_utf8(bytes)) object[key + "_hex"] = encode_hex(bytes);
-}
-
 void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures) {
   Json items = Json::array();
   for (const auto& [relative_path, error] : failures.listed) {

@@ -10,9 +10,6 @@
 // Paths in the output of commands.
 namespace larkspur::client_app {
 
-// Sets `key` of `object`. If `bytes` is not UTF-8, also sets "<key>_hex" to the exact bytes.
-void set_name_member(Json& object, const std::string& key, std::string_view bytes);
-
 // Adds the members "<noun>s" and "<noun>_count", and one line of text per listed failure.
 void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures);
 

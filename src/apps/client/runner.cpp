@@ -86,10 +86,8 @@ Result<CommandOutput> run_command(const CommandOptions& options, Access access,
 
   Task<Result<>> task = run_with_classification(context, command);
   // A server idles until it is stopped, so it neither stalls nor may keep a laptop awake.
-  if (!options.is_server) {
-    platform::prevent_idle_sleep();
-    task = run_with_diagnosis(*transports, *job, std::move(task));
-  }
+  const auto sleep_inhibitor = options.is_server ? nullptr : platform::prevent_idle_sleep();
+  if (!options.is_server) task = run_with_diagnosis(*transports, *job, std::move(task));
   int signal_number = 0;
   const Result<> result =
       loop.run_task(race(loop, wait_for_stop(context, signal_number), std::move(task)));

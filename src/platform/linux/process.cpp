@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "platform/child_process.hpp"
+
 namespace larkspur::platform {
 
 size_t count_usable_cores() {
@@ -28,6 +30,10 @@ std::string get_system_id() {
 }
 
 // Linux has no such call: the desktop decides, and users run the command under systemd-inhibit.
-void prevent_idle_sleep() {}
+std::shared_ptr<void> prevent_idle_sleep() { return nullptr; }
+
+std::filesystem::path get_executable_path() {
+  return std::filesystem::read_symlink("/proc/self/exe");
+}
 
 }  // namespace larkspur::platform

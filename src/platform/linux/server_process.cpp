@@ -33,10 +33,6 @@ uint32_t get_group_id() { return getgid(); }
 
 bool is_superuser() { return geteuid() == 0; }
 
-std::filesystem::path get_executable_path() {
-  return std::filesystem::read_symlink("/proc/self/exe");
-}
-
 void configure_heap(size_t retained_size) {
   mallopt(M_ARENA_MAX, 1);
   mallopt(M_MMAP_THRESHOLD, static_cast<int>(retained_size));
@@ -55,14 +51,6 @@ SystemResult<ProgramOutput> run_program(const CommandLine& command_line) {
   int status = 0;
   waitpid(*id, &status, 0);
   return ProgramOutput{status == 0, read_from_start(output)};
-}
-
-SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
-                                     const std::filesystem::path& log_path) {
-  const auto log = open_at(AT_FDCWD, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
-  if (!log) return std::unexpected(log.error());
-  const int descriptor = get_descriptor(*log);
-  return spawn_program(command_line, {kNullDevice, descriptor, descriptor}, Session::kNew);
 }
 
 std::optional<std::string> get_start_time(ProcessId id) {

@@ -1,13 +1,13 @@
 #include "platform/process.hpp"
 
+#include <mach-o/dyld.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdlib>
-#include <mutex>
 #include <thread>
 
-#include "system_call.hpp"
+#include "platform/child_process.hpp"
 
 namespace larkspur::platform {
 
@@ -27,14 +27,21 @@ std::string get_system_id() {
   return {id.begin(), id.end()};
 }
 
-// caffeinate(8) holds the power assertion until this process exits. Taking it directly would need
-// the IOKit framework, which only Apple's SDK has.
-void prevent_idle_sleep() {
-  static std::once_flag flag;
-  std::call_once(flag, [] {
-    std::ignore = spawn_program({"/usr/bin/caffeinate", "-i", "-w", std::to_string(getpid())},
-                                {kNullDevice, kNullDevice, kNullDevice}, Session::kShared);
-  });
+// caffeinate(8) holds the power assertion at most until this process exits. Taking it directly
+// would need the IOKit framework, which only Apple's SDK has.
+std::shared_ptr<void> prevent_idle_sleep() {
+  auto process = start_process({"/usr/bin/caffeinate", "-i", "-w", std::to_string(getpid())});
+  if (!process) return nullptr;
+  const std::shared_ptr<ChildProcess> child = std::move(*process);
+  return {child.get(), [child](void*) { child->request_exit(); }};
+}
+
+std::filesystem::path get_executable_path() {
+  uint32_t size = 0;
+  _NSGetExecutablePath(nullptr, &size);
+  std::string path(size, '\0');
+  _NSGetExecutablePath(path.data(), &size);
+  return std::filesystem::absolute(path.c_str());
 }
 
 }  // namespace larkspur::platform

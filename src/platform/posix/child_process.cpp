@@ -9,6 +9,17 @@
 #include "system_call.hpp"
 
 namespace larkspur::platform {
+namespace {
+
+SystemResult<std::unique_ptr<ChildProcess>> spawn_child(const CommandLine& command_line,
+                                                        const std::vector<std::string>& variables) {
+  const auto id = spawn_program(command_line, {kNullDevice, STDERR_FILENO, STDERR_FILENO},
+                                Session::kShared, variables);
+  if (!id) return std::unexpected(id.error());
+  return std::make_unique<ChildProcess>(*id);
+}
+
+}  // namespace
 
 ChildProcess::~ChildProcess() {
   const auto id = static_cast<pid_t>(native_value_);
@@ -32,8 +43,6 @@ SystemResult<ExitStatus> ChildProcess::wait_for_exit() const {
 void ChildProcess::request_exit() const { kill(static_cast<pid_t>(native_value_), SIGTERM); }
 
 SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) {
-  // While this signal is ignored, as a parent may have left it, the system discards exit statuses.
-  std::signal(SIGCHLD, SIG_DFL);
   std::array<int, 2> descriptors{};
   if (pipe(descriptors.data()) != 0) return get_last_error();
   FileHandle reader(descriptors[0]);
@@ -42,6 +51,23 @@ SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) 
                                 Session::kShared);
   if (!id) return std::unexpected(id.error());
   return PipedProcess{std::make_unique<ChildProcess>(*id), std::move(reader)};
+}
+
+SystemResult<std::unique_ptr<ChildProcess>> start_process(const CommandLine& command_line) {
+  return spawn_child(command_line, {});
+}
+
+SystemResult<std::unique_ptr<ChildProcess>> start_shell_command(
+    const std::string& command, const std::vector<std::string>& variables) {
+  return spawn_child({"/bin/sh", "-c", command}, variables);
+}
+
+SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
+                                     const std::filesystem::path& log_path) {
+  const auto log = open_at(AT_FDCWD, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
+  if (!log) return std::unexpected(log.error());
+  const int descriptor = get_descriptor(*log);
+  return spawn_program(command_line, {kNullDevice, descriptor, descriptor}, Session::kNew);
 }
 
 }  // namespace larkspur::platform

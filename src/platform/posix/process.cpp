@@ -44,7 +44,16 @@ size_t get_descriptor_limit() {
 }
 
 SystemResult<int> spawn_program(std::vector<std::string> command_line,
-                                const StandardDescriptors& descriptors, Session session) {
+                                const StandardDescriptors& descriptors, Session session,
+                                std::vector<std::string> variables) {
+  // While this signal is ignored, as a parent may have left it, the system discards exit statuses.
+  std::signal(SIGCHLD, SIG_DFL);
+  // Of two definitions of a name, a shell takes the last.
+  std::vector<char*> environment;
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    environment.push_back(*variable);
+  for (std::string& variable : variables) environment.push_back(variable.data());
+  environment.push_back(nullptr);
   std::vector<char*> arguments(command_line.size() + 1);
   std::ranges::transform(command_line, arguments.begin(), [](auto& word) { return word.data(); });
   posix_spawn_file_actions_t actions;
@@ -67,8 +76,8 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
   posix_spawnattr_setsigdefault(&attributes, &default_signals);
   posix_spawnattr_setflags(&attributes, static_cast<short>(flags));
   pid_t id = 0;
-  const int error_number =
-      posix_spawnp(&id, arguments.front(), &actions, &attributes, arguments.data(), environ);
+  const int error_number = posix_spawnp(&id, arguments.front(), &actions, &attributes,
+                                        arguments.data(), environment.data());
   posix_spawn_file_actions_destroy(&actions);
   posix_spawnattr_destroy(&attributes);
   if (error_number != 0) return make_failure(std::errc{error_number});

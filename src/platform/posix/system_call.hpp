@@ -50,9 +50,11 @@ using StandardDescriptors = std::array<int, 3>;
 inline constexpr int kNullDevice = -1;
 enum class Session { kShared, kNew };
 
-// Searches PATH for a program name without '/'. Returns the process id.
+// Searches PATH for a program name without '/'. Returns the process id. For `variables`, see
+// start_shell_command.
 SystemResult<int> spawn_program(std::vector<std::string> command_line,
-                                const StandardDescriptors& descriptors, Session session);
+                                const StandardDescriptors& descriptors, Session session,
+                                std::vector<std::string> variables = {});
 
 // linux/ and macos/ each define the following.
 

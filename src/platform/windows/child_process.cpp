@@ -44,7 +44,8 @@ FileHandle duplicate_for_child(HANDLE handle) {
 }
 
 // The child inherits only `streams`. A socket or another child's pipe would stay open in it.
-SystemResult<HANDLE> create_process(std::wstring command_text, std::array<HANDLE, 3> streams) {
+SystemResult<HANDLE> create_process(std::wstring command_text, std::array<HANDLE, 3> streams,
+                                    DWORD flags = 0, std::wstring environment = {}) {
   SIZE_T size = 0;
   InitializeProcThreadAttributeList(nullptr, 1, 0, &size);
   std::vector<char> buffer(size);
@@ -61,15 +62,54 @@ SystemResult<HANDLE> create_process(std::wstring command_text, std::array<HANDLE
   if (!UpdateProcThreadAttribute(list, 0, PROC_THREAD_ATTRIBUTE_HANDLE_LIST, streams.data(),
                                  sizeof(streams), nullptr, nullptr) ||
       !CreateProcessW(nullptr, command_text.data(), nullptr, nullptr, TRUE,
-                      EXTENDED_STARTUPINFO_PRESENT, nullptr, nullptr, &startup.StartupInfo,
-                      &information)) {
+                      flags | EXTENDED_STARTUPINFO_PRESENT | CREATE_UNICODE_ENVIRONMENT,
+                      environment.empty() ? nullptr : environment.data(), nullptr,
+                      &startup.StartupInfo, &information)) {
     return get_last_error();
   }
   CloseHandle(information.hThread);
   return information.hProcess;
 }
 
+// Of two definitions of a name, the system takes the first.
+std::wstring make_environment_block(const std::vector<std::string>& variables) {
+  std::wstring block;
+  for (const std::string& variable : variables) {
+    std::wstring text(variable.size() + 1, L'\0');
+    text.resize(MultiByteToWideChar(CP_UTF8, 0, variable.c_str(), -1, text.data(), text.size()));
+    block += text;
+  }
+  const std::shared_ptr<wchar_t> inherited(GetEnvironmentStringsW(), FreeEnvironmentStringsW);
+  for (const wchar_t* text = inherited.get(); *text != L'\0'; text += std::wcslen(text) + 1)
+    block.append(text).push_back(L'\0');
+  return block;
+}
+
+// The program has no stdin, and `output` as its stdout and stderr.
+SystemResult<HANDLE> create_with_output(const std::string& text, HANDLE output, DWORD flags,
+                                        const std::vector<std::string>& variables) {
+  const std::array streams = {duplicate_for_child(INVALID_HANDLE_VALUE),
+                              duplicate_for_child(output), duplicate_for_child(output)};
+  return create_process(std::filesystem::path(text).native(),
+                        {get_handle(streams[0]), get_handle(streams[1]), get_handle(streams[2])},
+                        flags, make_environment_block(variables));
+}
+
+SystemResult<std::unique_ptr<ChildProcess>> create_child(
+    const std::string& text, const std::vector<std::string>& variables) {
+  const auto process = create_with_output(text, GetStdHandle(STD_ERROR_HANDLE), 0, variables);
+  if (!process) return std::unexpected(process.error());
+  return std::make_unique<ChildProcess>(reinterpret_cast<intptr_t>(*process));
+}
+
 }  // namespace
+
+std::string join_arguments(const std::vector<std::string>& arguments) {
+  std::string text;
+  for (const std::string& argument : arguments)
+    text += (text.empty() ? "" : " ") + quote_argument(argument);
+  return text;
+}
 
 ChildProcess::~ChildProcess() { CloseHandle(reinterpret_cast<HANDLE>(native_value_)); }
 
@@ -87,9 +127,7 @@ void ChildProcess::request_exit() const {
 
 SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) {
   if (is_batch_file(command_line.front())) return make_failure(std::errc::not_supported);
-  std::string text;
-  for (const std::string& argument : command_line)
-    text += (text.empty() ? "" : " ") + quote_argument(argument);
+  const std::string text = join_arguments(command_line);
   HANDLE read_end = nullptr;
   HANDLE write_end = nullptr;
   if (!CreatePipe(&read_end, &write_end, nullptr, kPipeBufferSize)) return get_last_error();
@@ -104,6 +142,36 @@ SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) 
   if (!process) return std::unexpected(process.error());
   return PipedProcess{std::make_unique<ChildProcess>(reinterpret_cast<intptr_t>(*process)),
                       std::move(reader)};
+}
+
+SystemResult<std::unique_ptr<ChildProcess>> start_process(const CommandLine& command_line) {
+  if (is_batch_file(command_line.front())) return make_failure(std::errc::not_supported);
+  return create_child(join_arguments(command_line), {});
+}
+
+// cmd.exe parses the value of %NAME% as part of the command, but with /v:on not that of !NAME!.
+SystemResult<std::unique_ptr<ChildProcess>> start_shell_command(
+    const std::string& command, const std::vector<std::string>& variables) {
+  return create_child("cmd.exe /d /v:on /s /c \"" + command + '"', variables);
+}
+
+SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
+                                     const std::filesystem::path& log_path) {
+  const HANDLE output = CreateFileW(make_verbatim_path(log_path).c_str(), FILE_APPEND_DATA,
+                                    kShareAll, nullptr, OPEN_ALWAYS, 0, nullptr);
+  if (output == INVALID_HANDLE_VALUE) return get_last_error();
+  const FileHandle log(reinterpret_cast<intptr_t>(output));
+  const auto process = create_with_output(join_arguments(command_line), output,
+                                          CREATE_NO_WINDOW | CREATE_NEW_PROCESS_GROUP, {});
+  if (!process) return std::unexpected(process.error());
+  const ChildProcess child(reinterpret_cast<intptr_t>(*process));
+  return GetProcessId(*process);
+}
+
+std::filesystem::path get_executable_path() {
+  std::wstring path(UNICODE_STRING_MAX_CHARS, L'\0');
+  path.resize(GetModuleFileNameW(nullptr, path.data(), path.size()));
+  return path;
 }
 
 }  // namespace larkspur::platform

@@ -64,7 +64,6 @@ std::filesystem::path get_user_data_directory() {
   return directory == nullptr ? L"" : directory;
 }
 
-// The state lasts as long as the calling thread, which is the main one.
 std::string get_system_id() {
   std::string name(MAX_COMPUTERNAME_LENGTH + 1, '\0');
   DWORD size = name.size();
@@ -76,7 +75,11 @@ bool is_world_readable(const std::filesystem::path& /*path*/) { return false; }
 
 bool is_owned_by_user(const std::filesystem::path& /*path*/) { return true; }
 
-void prevent_idle_sleep() { SetThreadExecutionState(ES_CONTINUOUS | ES_SYSTEM_REQUIRED); }
+// The state belongs to the calling thread, which is the main one.
+std::shared_ptr<void> prevent_idle_sleep() {
+  SetThreadExecutionState(ES_CONTINUOUS | ES_SYSTEM_REQUIRED);
+  return {nullptr, [](void*) { SetThreadExecutionState(ES_CONTINUOUS); }};
+}
 
 bool is_terminal(StandardStream stream) {
   DWORD mode = 0;

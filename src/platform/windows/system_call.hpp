@@ -49,6 +49,9 @@ std::wstring get_final_path(const FileHandle& file);
 SystemResult<FileHandle> open_relative(const FileHandle& directory, const std::string& name,
                                        ACCESS_MASK access, ULONG disposition, ULONG options);
 
+// Returns the text from which CommandLineToArgvW gets `arguments`.
+std::string join_arguments(const std::vector<std::string>& arguments);
+
 // The security attributes for a new entry with the given mode.
 class Permissions {
  public:

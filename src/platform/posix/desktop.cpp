@@ -1,0 +1,12 @@
+#include "platform/desktop.hpp"
+
+#include <cstdlib>
+
+namespace larkspur::platform {
+
+std::filesystem::path get_user_directory() {
+  const char* const directory = std::getenv("HOME");
+  return directory == nullptr ? "/" : directory;
+}
+
+}  // namespace larkspur::platform
