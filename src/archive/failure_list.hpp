@@ -24,4 +24,8 @@ struct FailureList {
   }
 };
 
+// Fails with, for example, "2 <noun>s could not be <participle>" and the first failure.
+Result<> check_no_failures(const FailureList& failures, std::string_view noun,
+                           std::string_view participle);
+
 }  // namespace larkspur

@@ -56,6 +56,7 @@ class Home {
   Result<Secret> read_secret() const;
   Result<NetworkConfig> read_network() const;
 
+  const std::filesystem::path& get_directory() const { return directory_; }
   std::filesystem::path get_recovery_kit_path() const { return directory_ / "recovery-kit.txt"; }
   std::filesystem::path get_state_path() const { return directory_ / "state.sqlite"; }
   std::filesystem::path get_network_path() const { return directory_ / "network.json"; }

@@ -20,6 +20,8 @@ struct JobOptions {
   std::optional<Duration> retry_duration{};  // See RetryPolicy.
   // A server's reads are independent, so `retry_duration` applies to each by itself.
   bool is_server = false;
+  // If not empty, the home durably sums the payments of all jobs with it; see read_job_charge.
+  std::string charge_key{};
   // Gets the job's warnings and notices for its user, without control characters.
   std::function<void(spdlog::level::level_enum, const std::string&)> on_message =
       [](spdlog::level::level_enum level, const std::string& text) { spdlog::log(level, text); };

@@ -124,7 +124,8 @@ class Upload {
                                     .unix_time_s = to_unix_seconds(job_.get_loop().get_unix_time()),
                                     .size = source_.get_size(),
                                     .options = source_.options,
-                                    .card_id = source_.card_id},
+                                    .card_id = source_.card_id,
+                                    .charge_key = job_.get_options().charge_key},
                                    source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
                                        source_.snapshot->get_file_count() == 1);
   }

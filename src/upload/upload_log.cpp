@@ -69,6 +69,13 @@ struct UploadLog::Run {
     return upload.options.value_or(wire::UploadOptions()).SerializeAsString();
   }
 
+  Result<> add_job_charge(Database& database, Amount amount) const {
+    if (upload.charge_key.empty()) return {};
+    return database.execute(
+        "INSERT INTO job_charges VALUES (?1, ?2) ON CONFLICT DO UPDATE SET amount = amount + ?2",
+        {upload.charge_key, amount.value});
+  }
+
   // Returns the id of the upload's row. Another process may have finished or merged the previous
   // one.
   Result<int64_t> ensure_row(Database& database) const {
@@ -256,6 +263,7 @@ void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool i
           old_price = {row.get_integer(1)};
         }));
     if (!is_charged && price == old_price) return {};
+    if (is_charged) RETURN_IF_ERROR(run->add_job_charge(database, price));
     // A concurrent upload of the same chunk may have taken this charge for its own. The price
     // differs if a restored ledger has lost the earlier charge.
     RETURN_IF_ERROR(add_paid_amount(database, payer_id, Amount() - old_price));
@@ -290,6 +298,7 @@ Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
                                             "address FROM unanswered_payments) RETURNING price",
                                             {id, address}));
     if (!price) return {};
+    RETURN_IF_ERROR(run->add_job_charge(database, {*price}));
     return add_paid_amount(database, id, {*price});
   };
   return state_->submit_mutation(std::move(update)).wait_for_result();
@@ -361,6 +370,17 @@ SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_
     }
     return {};
   });
+}
+
+Task<Result<Amount>> read_job_charge(StateDatabase& state, std::string charge_key) {
+  const auto amount = std::make_shared<Amount>();
+  // As a mutation, it follows the records of the payments.
+  auto select = [key = std::move(charge_key), amount](Database& database) {
+    return database.for_each_row("SELECT amount FROM job_charges WHERE key = ?", {key},
+                                 [&](const Row& row) { *amount = {row.get_integer(0)}; });
+  };
+  CO_RETURN_IF_ERROR(co_await state.submit_mutation(std::move(select)).wait_for_result());
+  co_return *amount;
 }
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state) {

@@ -28,6 +28,7 @@ struct UnfinishedUpload {
   // Absent if a home of version 3 or earlier has recorded the upload.
   std::optional<wire::UploadOptions> options{};
   std::string card_id{};  // See Source.
+  std::string charge_key{};  // Of the run; see JobOptions.
 };
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the
@@ -79,6 +80,10 @@ class UploadLog {
 // Adds the payment request for `addresses` to the unanswered ones, or removes it from them.
 SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_id,
                                         std::vector<ChunkAddress> addresses, bool is_answered);
+
+// Returns what the jobs with `charge_key` have paid. A payment whose answer a crash has lost counts
+// once a later run has reached its chunk.
+Task<Result<Amount>> read_job_charge(StateDatabase& state, std::string charge_key);
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
 // Returns whether the home had an unfinished upload of `source`.

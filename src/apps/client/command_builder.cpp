@@ -25,6 +25,20 @@ Result<std::string> parse_nonempty_text(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "the value is empty");
 }
 
+Result<std::string> parse_name(std::string_view text) {
+  if (is_valid_name(text)) return std::string(text);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "expected a file name of 1 to 255 bytes without '/'");
+}
+
+CLI::Option* add_pattern_option(CLI::App& command, const std::string& name,
+                                std::vector<std::string>& patterns,
+                                const std::string& description) {
+  return command.add_option(name, patterns, description + ", as in rsync; may be repeated")
+      ->allow_extra_args(false)
+      ->type_name("PATTERN");
+}
+
 void CommandBuilder::add_global_options() {
   root_
       .add_option("--home", options_.account.home,

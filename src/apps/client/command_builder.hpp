@@ -8,7 +8,15 @@ namespace larkspur::client_app {
 inline constexpr const char* kRateLimitDescription =
     "The highest rate in each direction: 30M is 30 MiB/s, and '08:00,2M 19:00,off' a timetable";
 
+inline constexpr const char* kTrustCacheDescription =
+    "Accept a source whose file server or driver may answer from its cache";
+
 Result<std::string> parse_nonempty_text(std::string_view text);
+Result<std::string> parse_name(std::string_view text);
+
+// Each use takes one value, so that a positional argument can follow it.
+CLI::Option* add_pattern_option(CLI::App& command, const std::string& name,
+                                std::vector<std::string>& patterns, const std::string& description);
 
 // The options that the client's commands share, and how a command is registered and run with them.
 // Each registered action keeps the builder alive.
@@ -17,8 +25,6 @@ class CommandBuilder : public std::enable_shared_from_this<CommandBuilder> {
   explicit CommandBuilder(Program& program) : program_(program), root_(program.get_root()) {}
 
   void add_global_options();
-
- protected:
   CLI::App& get_root() { return root_; }
   AccountOptions& get_options() { return options_.account; }
 

@@ -4,6 +4,7 @@
 #include "apps/client/account_commands.hpp"
 #include "apps/client/catalog_commands.hpp"
 #include "apps/client/command_builder.hpp"
+#include "apps/client/daemon_commands.hpp"
 #include "apps/client/doctor.hpp"
 #include "apps/client/find.hpp"
 #include "apps/client/gateway_command.hpp"
@@ -12,6 +13,8 @@
 #include "apps/client/link_argument.hpp"
 #include "apps/client/mount_command.hpp"
 #include "apps/client/put_command.hpp"
+#include "apps/client/put_options.hpp"
+#include "apps/client/queue_commands.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
 #include "apps/client/verify.hpp"
@@ -21,28 +24,11 @@ namespace {
 
 constexpr const char* kLinkDescription =
     "A link or a name in the catalog, optionally followed by /PATH; - reads it from standard input";
-constexpr const char* kTrustCacheDescription =
-    "Accept a source whose file server or driver may answer from its cache";
-
-Result<std::string> parse_name(std::string_view text) {
-  if (is_valid_name(text)) return std::string(text);
-  return make_error(ErrorCode::kInvalidArgument,
-                    "expected a file name of 1 to 255 bytes without '/'");
-}
 
 Result<uint64_t> parse_sample_size(std::string_view text) {
   ASSIGN_OR_RETURN(const int64_t count, parse_decimal(text));
   if (count > 0) return count;
   return make_error(ErrorCode::kInvalidArgument, "expected at least 1 chunk");
-}
-
-// Each use takes one value, so that a positional argument can follow it.
-CLI::Option* add_pattern_option(CLI::App& command, const std::string& name,
-                                std::vector<std::string>& patterns,
-                                const std::string& description) {
-  return command.add_option(name, patterns, description + ", as in rsync; may be repeated")
-      ->allow_extra_args(false)
-      ->type_name("PATTERN");
 }
 
 // The definition of each command, and the values of its own options.
@@ -95,26 +81,10 @@ class CommandLine : public CommandBuilder {
     put.add_option("PATH", put_.paths, "What to save; - is standard input")->required();
     put.add_flag("--stdin-from-command", runs_command_,
                  "Run the words after -- as a command, and save its output only if it succeeds");
-    add_parsed_option(put, "--name", put_.name, parse_name,
-                      "The name in the catalog, and the file name of standard input")
-        ->type_name("NAME");
-    add_parsed_option(put, "--into", put_.project_path, parse_nonempty_text,
-                      "Add the sources to this directory of the project NAME, creating either one")
-        ->type_name("NAME/PATH");
-    add_pattern_option(put, "--exclude", put_.excluded, "Skip the matching files and directories");
-    put.add_option("--copy-to", put_.copy_directories,
-                   "First make a verified copy DIR/NAME, and upload from it; up to three times")
-        ->allow_extra_args(false)
-        ->type_name("DIR");
-    put.add_flag("--update", put_.is_update,
-                 "Add new and differing files to the upload or project directory of that name");
+    add_put_options(put, put_);
     add_spending_options(put);
-    CLI::Option* dry_run = put.add_flag("--dry-run", put_.is_dry_run,
-                                        "Read the source and show the cost; pay nothing");
-    put.add_flag("--verify", put_.should_verify,
-                 "Then reread the source, and fail unless it is safe to erase")
-        ->excludes(dry_run);
-    put.add_flag("--trust-cache", put_.trusts_cache, kTrustCacheDescription);
+    put.add_flag("--dry-run", put_.is_dry_run, "Read the source and show the cost; pay nothing")
+        ->excludes("--verify");
     add_size_option(put, "--size", put_.stream_size,
                     "Fail unless standard input has exactly this size");
     add_transfer_options(put);
@@ -324,6 +294,8 @@ void add_commands(Program& program) {
   command_line->add_global_options();
   command_line->add_setup_commands();
   command_line->add_put_command();
+  add_daemon_commands(*command_line);
+  add_queue_commands(*command_line);
   command_line->add_read_commands();
   command_line->add_catalog_commands();
   command_line->add_inspection_commands();

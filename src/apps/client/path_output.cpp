@@ -1,8 +1,5 @@
 #include "apps/client/path_output.hpp"
 
-#include "core/bytes.hpp"
-#include "core/units.hpp"
-
 namespace larkspur::client_app {
 
 void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures) {
@@ -17,14 +14,6 @@ void add_failures(CommandOutput& output, const std::string& noun, const FailureL
   }
   output.json[noun + "s"] = std::move(items);
   output.json[noun + "_count"] = failures.count;
-}
-
-Result<> check_no_failures(const FailureList& failures, std::string_view noun,
-                           std::string_view participle) {
-  if (failures.count == 0) return {};
-  const Error& first = failures.listed.front().error;
-  return make_error(first.code, "{} could not be {}, the first because: {}",
-                    format_count(failures.count, noun), participle, first.message);
 }
 
 }  // namespace larkspur::client_app

@@ -13,8 +13,4 @@ namespace larkspur::client_app {
 // Adds the members "<noun>s" and "<noun>_count", and one line of text per listed failure.
 void add_failures(CommandOutput& output, const std::string& noun, const FailureList& failures);
 
-// Fails with, for example, "2 <noun>s could not be <participle>" and the first failure.
-Result<> check_no_failures(const FailureList& failures, std::string_view noun,
-                           std::string_view participle);
-
 }  // namespace larkspur::client_app

@@ -18,12 +18,6 @@ constexpr size_t kBlockingIoThreadCount = 6;
 constexpr Duration kDeferredStopTimeout = 60s;
 constexpr auto kRenameTimeout = 30s;
 
-// Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
-size_t choose_compute_thread_count() {
-  return std::clamp(static_cast<int>(platform::count_usable_cores()) - 1, 1,
-                    kMaxComputeThreadCount);
-}
-
 Result<std::optional<Amount>> parse_limit(std::string_view option,
                                           const std::optional<std::string>& text,
                                           const Currency& currency) {
@@ -31,18 +25,6 @@ Result<std::optional<Amount>> parse_limit(std::string_view option,
   const Result<Amount> amount = parse_amount(*text, currency);
   if (amount) return *amount;
   return make_error(ErrorCode::kInvalidArgument, "{}: {}", option, amount.error().message);
-}
-
-Result<JobOptions> make_job_options(const CommandOptions& options, const Currency& currency,
-                                    ProgressReporter& progress) {
-  JobOptions job{.retry_duration = options.account.retry_duration, .is_server = options.is_server};
-  ASSIGN_OR_RETURN(job.max_price, parse_limit("--max-price", options.max_price, currency));
-  ASSIGN_OR_RETURN(job.max_total, parse_limit("--max-total", options.max_total, currency));
-  job.on_message = [&progress](spdlog::level::level_enum level, const std::string& text) {
-    progress.clear_line();
-    spdlog::log(level, text);
-  };
-  return job;
 }
 
 Task<Result<>> wait_for_stop(CommandContext& context, int& number) {
@@ -68,6 +50,25 @@ Task<Result<>> run_with_classification(CommandContext& context, const Command& c
 
 }  // namespace
 
+// Leaves a core to the loop and the transport, whose latency otherwise starves the pipeline.
+size_t choose_compute_thread_count() {
+  return std::clamp(static_cast<int>(platform::count_usable_cores()) - 1, 1,
+                    kMaxComputeThreadCount);
+}
+
+Result<JobOptions> parse_job_options(const CommandOptions& options, const Currency& currency) {
+  JobOptions job{.retry_duration = options.account.retry_duration, .is_server = options.is_server};
+  ASSIGN_OR_RETURN(job.max_price, parse_limit("--max-price", options.max_price, currency));
+  ASSIGN_OR_RETURN(job.max_total, parse_limit("--max-total", options.max_total, currency));
+  return job;
+}
+
+void exit_process(int exit_status, bool is_interrupted) {
+  platform::finish_renames(kRenameTimeout);
+  if (is_interrupted) platform::exit_by_signal(SIGINT);
+  std::_Exit(exit_status);
+}
+
 Result<CommandOutput> run_command(const CommandOptions& options, Access access,
                                   const Command& command) {
   AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
@@ -79,7 +80,11 @@ Result<CommandOutput> run_command(const CommandOptions& options, Access access,
   ASSIGN_OR_RETURN(const auto account, Account::open({loop, random, get_ed25519_scheme()},
                                                      *transports, options.account, access));
   ASSIGN_OR_RETURN(JobOptions job_options,
-                   make_job_options(options, account->get_network().parameters.currency, progress));
+                   parse_job_options(options, account->get_network().parameters.currency));
+  job_options.on_message = [&progress](spdlog::level::level_enum level, const std::string& text) {
+    progress.clear_line();
+    spdlog::log(level, text);
+  };
   std::unique_ptr<Job> job = account->create_job(std::move(job_options));
   progress.set_job(job.get());
   CommandContext context{options, loop, *transports, *account, *job, progress};
@@ -99,10 +104,7 @@ Result<CommandOutput> run_command(const CommandOptions& options, Access access,
 
   const int exit_status = context.report.finish(result);
   if (exit_status == 0) context.on_success_reported();
-  platform::finish_renames(kRenameTimeout);
-  if (signal_number == SIGINT && !result) platform::exit_by_signal(SIGINT);
-  // The loop's destructor would wait for a worker that is blocked on a pipe or on a failing card.
-  std::_Exit(exit_status);
+  exit_process(exit_status, signal_number == SIGINT && !result);
 }
 
 }  // namespace larkspur::client_app

@@ -39,7 +39,7 @@ SystemResult<UserService> describe_user_service(const std::string& name, Command
   return UserService{.path = path,
                      .definition = std::move(definition),
                      .start_command = {"/bin/launchctl", "bootstrap", domain, path},
- .stop_command = {"/bin/launchctl", "bootout", domain, path}};
+                     .stop_command = {"/bin/launchctl", "bootout", domain, path}};
 }
 
 }  // namespace larkspur::platform

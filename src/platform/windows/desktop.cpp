@@ -33,10 +33,9 @@ SystemResult<UserService> describe_user_service(const std::string& name, Command
   command_line.push_back(detach_option);
   const std::string command = join_arguments(command_line);
   if (command.size() > kMaxRunCommandLength) return make_failure(std::errc::invalid_argument);
-  return UserService{
-      .enable_command = {"reg.exe", "add", kRunKey, "/f", "/v", name, "/d", command},
-      .disable_command = {"reg.exe", "delete", kRunKey, "/f", "/v", name},
-      .start_command = std::move(command_line)};
+  return UserService{.enable_command = {"reg.exe", "add", kRunKey, "/f", "/v", name, "/d", command},
+                     .disable_command = {"reg.exe", "delete", kRunKey, "/f", "/v", name},
+                     .start_command = std::move(command_line)};
 }
 
 }  // namespace larkspur::platform

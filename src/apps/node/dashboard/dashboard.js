@@ -58,7 +58,7 @@ function showBanner(state, verdict, messages) {
   setText(getElement("state"), state);
   const reason = getElement("state-reason");
   setChildCount(reason, messages.length, "p");
-  messages.forEach((message, index) => setText(reason.children[index], message));
+  messages.forEach((message, index) => { setText(reason.children[index], message); });
 }
 
 function showHealth({ state, checks, suspension_reason }) {

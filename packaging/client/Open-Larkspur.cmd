@@ -1,0 +1,2 @@
+@rem Opens Larkspur in the browser.
+@"%~dp0larkspur.exe" ui || pause

@@ -1,0 +1,3 @@
+#!/bin/sh
+# Opens Larkspur in the browser.
+exec "$(dirname "$0")/larkspur" ui

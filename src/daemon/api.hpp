@@ -1,0 +1,46 @@
+#pragma once
+
+#include "daemon/account_services.hpp"
+#include "daemon/api_arguments.hpp"
+#include "daemon/bandwidth_limit.hpp"
+#include "daemon/daemon.hpp"
+
+// The methods that the pages call. They are internal to the pages, and may change.
+namespace larkspur::user_daemon {
+
+// The setting that is present while the only recovery kit of a new account is in its home.
+inline constexpr const char* kNeedsKitCopy = "needs_kit_copy";
+
+struct ApiContext {
+  AsioLoop& loop;
+  Random& random;
+  const Home& home;
+  SocketTransports& transports;
+  QueueStore& store;
+  BandwidthLimit& bandwidth_limit;
+  const DaemonOptions& options;
+  Result<std::shared_ptr<AccountServices>> services = make_busy_error("the daemon is starting");
+};
+
+// A Job for one request. It keeps its Account open.
+struct RequestJob {
+  static Result<RequestJob> create(const ApiContext& context) {
+    ASSIGN_OR_RETURN(const auto services, context.services);
+    Account& account = services->get_account();
+    return RequestJob{services, account, account.create_job({.retry_duration = 10s})};
+  }
+
+  std::shared_ptr<AccountServices> services;
+  Account& account;
+  std::unique_ptr<Job> job;
+};
+
+using ApiMethod = Task<Result<Json>> (*)(ApiContext&, const ApiArguments&);
+using ApiMethods = std::map<std::string, ApiMethod>;  // By name.
+
+ApiMethods list_account_methods();
+ApiMethods list_catalog_methods();
+ApiMethods list_local_file_methods();
+ApiMethods list_queue_methods();
+
+}  // namespace larkspur::user_daemon

@@ -1,0 +1,138 @@
+// Calls to the daemon, formatting and elements. Text reaches the document only as text nodes.
+
+export const getElement = (id) => document.getElementById(id);
+
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.filter(Boolean));
+  return element;
+}
+
+// The last response of get-state.
+export let state = null;
+export const stateChanges = new EventTarget();
+
+// An argument whose name starts with "encoded_" is already percent-encoded, because a file's name
+// can have any bytes. The items of a list get the names NAME0, NAME1 and so on.
+function encodeArgument([name, value]) {
+  if (Array.isArray(value)) return value.flatMap((item, index) => encodeArgument([name + index, item]));
+  if (name.startsWith("encoded_")) return `${name.replace("encoded_", "")}=${value}`;
+  return `${name}=${encodeURIComponent(value)}`;
+}
+
+export async function callApi(method, parameters = {}, signal = undefined) {
+  const response = await fetch(`/api/${method}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    body: Object.entries(parameters).flatMap(encodeArgument).join("&"),
+    signal,
+  }).catch(() => null);
+  if (!response || response.status === 401) {
+    throw new Error("This page has lost its connection to Larkspur, so it may be out of date. " +
+      "Open Larkspur again, or run `larkspur ui`.");
+  }
+  const result = await response.json();
+  if (!response.ok) throw new Error(result.error.message);
+  return result;
+}
+
+export async function refreshState() {
+  state = await callApi("get-state", {}, AbortSignal.timeout(15_000));
+  stateChanges.dispatchEvent(new Event("change"));
+}
+
+// Runs `action`, and shows its error at the end of the section or dialog that contains `element`.
+export async function runAction(element, action) {
+  const container = element.closest("section, dialog");
+  container.querySelector(":scope > .action-error")?.remove();
+  element.ariaBusy = "true";
+  try {
+    await action();
+  } catch (error) {
+    container.append(createElement("p", { className: "notice bad action-error", role: "alert" }, error.message));
+  } finally {
+    element.ariaBusy = null;
+  }
+}
+
+// Sets the action of a button or form. It does not run twice at once.
+export function setAction(element, action) {
+  element[element.tagName === "FORM" ? "onsubmit" : "onclick"] = (event) => {
+    event.preventDefault();
+    if (!element.ariaBusy) runAction(element, action);
+  };
+  return element;
+}
+
+export const createButton = (label, action, className = "") =>
+  setAction(createElement("button", { type: "button", className }, label), action);
+
+// Replaces the children of `element` unless `value` is unchanged, so that the focus stays.
+const renderedValues = new WeakMap();
+export function renderChanges(element, value, createChildren) {
+  const text = JSON.stringify(value);
+  if (renderedValues.get(element) === text) return;
+  renderedValues.set(element, text);
+  const hadFocus = element.contains(document.activeElement);
+  element.replaceChildren(...createChildren(value).filter(Boolean));
+  if (hadFocus) element.querySelector("button")?.focus();
+}
+
+// Gives `container` one section for each of `items`, with a part for its details and one for its buttons.
+export function renderSections(container, items, getKey, renderItem) {
+  const keys = items.map(getKey);
+  for (const section of [...container.children]) if (!keys.includes(section.dataset.key)) section.remove();
+  const sections = new Map([...container.children].map((section) => [section.dataset.key, section]));
+  items.forEach((item, index) => {
+    const section = sections.get(keys[index]) ??
+      createElement("section", {}, createElement("div"), createElement("div", { className: "row actions" }));
+    section.dataset.key = keys[index];
+    if (container.children[index] !== section) container.insertBefore(section, container.children[index] ?? null);
+    renderItem(item, ...section.children);
+  });
+}
+
+export const createNotice = (text, className = "") => createElement("p", { className: `notice ${className}` }, text);
+
+export function createHeading(title, [badge, className]) {
+  return createElement("div", { className: "row spread" },
+    createElement("h2", {}, title), createElement("span", { className: `badge ${className}` }, badge));
+}
+
+export function createProgress(progress) {
+  const formatUnits = progress.unit === "bytes" ? formatSize : (count) => formatCount(count, "chunk");
+  const parts = [progress.phase.replace(/^./, (letter) => letter.toUpperCase())];
+  if (progress.total) parts.push(`${formatUnits(progress.completed)} of ${formatUnits(progress.total)}`);
+  if (progress.rate_per_s) parts.push(`${formatUnits(progress.rate_per_s)}/s`);
+  if (progress.remaining_s !== null) parts.push(`${formatDuration(progress.remaining_s)} left`);
+  const range = progress.total ? { max: progress.total, value: progress.completed } : {};
+  return createElement("div", {}, createElement("progress", { ariaLabel: progress.phase, ...range }),
+    createElement("p", {}, parts.join(" · ")), createNotice(progress.delay?.message));
+}
+
+export const getFileName = (path) => path.split(/[/\\]/).findLast(Boolean) ?? path;
+export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
+export const formatTime = (unixTimeS) =>
+  new Date(unixTimeS * 1000).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
+export function formatSize(byteCount) {
+  const exponent = Math.floor(Math.log2(Math.max(byteCount, 1)) / 10);
+  if (exponent === 0) return `${byteCount} B`;
+  return `${(byteCount / 1024 ** exponent).toFixed(1)} ${"KMGTPE"[exponent - 1]}iB`;
+}
+
+export function formatDuration(seconds) {
+  const minutes = Math.round(seconds / 60);
+  if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  return seconds >= 60 ? `${minutes} min` : `${Math.round(seconds)} s`;
+}
+
+// An amount below one cent keeps two significant digits.
+export function formatAmount(amount) {
+  const { code, unit_count: unitCount } = state.account.currency;
+  if (!code) return formatCount(amount, "unit");
+  const value = amount / unitCount;
+  const digits = value !== 0 && Math.abs(value) < 0.01 ? { maximumSignificantDigits: 2 }
+    : { minimumFractionDigits: 2, maximumFractionDigits: 2 };
+  return `${code} ${value.toLocaleString([], digits)}`;
+}

@@ -1,0 +1,81 @@
+// Adds a card to the queue, after showing its cost.
+import { callApi, createButton, createElement, formatAmount, formatCount, formatSize, getElement, refreshState,
+  renderChanges, runAction, setAction } from "./common.js";
+import { pickPath } from "./picker.js";
+
+const MAX_COPY_COUNT = 3;
+const form = getElement("offload-form");
+let source = null;
+let estimateCount = 0;
+// The next card usually goes to the same drives.
+let copyDirectories = [];
+
+export async function refreshDrives() {
+  renderChanges(getElement("drives"), (await callApi("list-drives")).drives, (drives) => drives.length
+    ? drives.map((drive) => createButton(drive.name || drive.path, () => openDialog(drive), "primary"))
+    : [createElement("span", { className: "dim" }, "No card is mounted.")]);
+}
+
+const getSourceArguments = () => ({
+  encoded_path: source.encoded_path,
+  exclude: form.elements.exclude.value.split("\n").map((line) => line.trim()).filter(Boolean),
+});
+
+function renderCopies() {
+  getElement("add-copy").disabled = copyDirectories.length >= MAX_COPY_COUNT;
+  renderChanges(getElement("copy-directories"), copyDirectories, () => copyDirectories.map((directory) =>
+    createElement("li", {}, createElement("span", {}, `Copy to ${directory.path}`), createButton("Remove", () => {
+      copyDirectories = copyDirectories.filter((other) => other !== directory);
+      renderCopies();
+    }))));
+}
+
+async function showEstimate() {
+  const number = ++estimateCount;
+  getElement("start-job").disabled = true;
+  getElement("estimate").textContent = "Estimating the cost…";
+  getElement("estimate-warnings").textContent = "";
+  const estimate = await callApi("estimate-job", getSourceArguments()).catch((error) => error);
+  if (number !== estimateCount) return;
+  getElement("estimate").textContent = "";
+  if (estimate instanceof Error) throw estimate;
+  const { warnings, cost, balance } = estimate;
+  if (estimate.skipped_count) warnings.push(`${formatCount(estimate.skipped_count, "path")} will NOT be saved.`);
+  if (estimate.cost_error) warnings.push(`The cost is unknown, because ${estimate.cost_error.message}`);
+  if (cost > balance) warnings.push("If your balance is too low, the upload waits for a deposit. See Account.");
+  getElement("estimate").textContent = `${formatCount(estimate.file_count, "file")}, ${formatSize(estimate.bytes)}.` +
+    (cost === null ? "" : ` Saving them costs about ${formatAmount(cost)}, once. Your balance is ${formatAmount(balance)}.`);
+  getElement("estimate-warnings").textContent = warnings.join("\n");
+  getElement("start-job").disabled = false;
+}
+
+function openDialog(directory) {
+  source = directory;
+  // An exclusion must not carry over to another card unseen.
+  form.elements.exclude.value = "";
+  form.elements.trusts_cache.checked = false;
+  getElement("offload-title").textContent = `Save ${directory.name || directory.path}`;
+  getElement("offload-dialog").showModal();
+  runAction(getElement("estimate"), showEstimate);
+}
+
+form.elements.exclude.onchange = () => runAction(getElement("estimate"), showEstimate);
+setAction(getElement("choose-source"), async () => {
+  const directory = await pickPath("Choose the folder to save");
+  if (directory) openDialog(directory);
+});
+setAction(getElement("add-copy"), async () => {
+  const directory = await pickPath("Choose the folder for the copy");
+  if (directory) copyDirectories.push({ path: directory.path, encoded_path: directory.encoded_path });
+  renderCopies();
+});
+setAction(form, async () => {
+  await callApi("add-job", {
+    ...getSourceArguments(),
+    into: form.elements.into.value.trim(),
+    encoded_copy_to: copyDirectories.map((directory) => directory.encoded_path),
+    trusts_cache: form.elements.trusts_cache.checked,
+  });
+  getElement("offload-dialog").close();
+  await refreshState();
+});

@@ -1,0 +1,101 @@
+// Shows the jobs, the upload rate and the watched directories.
+import { callApi, createButton, createElement, createHeading, createNotice, createProgress, formatAmount,
+  formatCount, formatDuration, formatSize, formatTime, getElement, getFileName, refreshState, renderChanges,
+  renderSections, setAction, state, stateChanges } from "./common.js";
+import { pickPath } from "./picker.js";
+
+const CHART_DURATION_S = 600;
+const CHART_HEIGHT = 100;
+// Across a longer gap, as when the computer slept, nothing is drawn.
+const MAX_SAMPLE_GAP_S = 6;
+const COMMANDS = { queued: ["Pause", "Cancel"], running: ["Pause", "Cancel"], waiting: ["Retry", "Pause", "Cancel"],
+  paused: ["Resume", "Cancel"], failed: ["Retry"], saved: [], cancelled: [] };
+const METHODS = { Pause: "pause-job", Resume: "resume-job", Retry: "resume-job", Cancel: "cancel-job" };
+
+const hasEnded = (job) => job.end_unix_time_s !== null;
+const formatRate = (bytesPerS) => `${(bytesPerS * 8 / 1e6).toFixed(1)} Mbit/s`;
+
+// Returns the badge's text and class, and a sentence that says what the user may do with the card.
+export function describeVerdict(job) {
+  const skipped = job.skipped_count ? ` ${formatCount(job.skipped_count, "skipped path")} NOT included.` : "";
+  if (job.safe_to_erase) {
+    return ["SAFE TO ERASE", "good", `The network has the ${formatCount(job.file_count, "file")} that the card had at ` +
+      `${formatTime(job.read_unix_time_s)}. Anything recorded later is not saved.${skipped}`];
+  }
+  const name = job.state.toUpperCase();
+  const className = { failed: "bad", cancelled: "bad", waiting: "", paused: "" }[job.state] ?? "neutral";
+  if (job.state === "saved") return [name, className, `Not checked against the source: do not erase it.${skipped}`];
+  if (!job.is_copied) return [name, className, `Do not erase the card.${skipped}`];
+  return [`COPIED · ${name}`, className, `You can remove the card. Do not erase it yet.${skipped}`];
+}
+
+function createJobDetails(job) {
+  const verdict = describeVerdict(job);
+  const facts = [job.source + (job.into && ` → ${job.into}`), formatCount(job.file_count, "file"), formatSize(job.bytes)];
+  if (job.paid_amount) facts.push(`paid ${formatAmount(job.paid_amount)}`);
+  return [createHeading(getFileName(job.source), verdict),
+    createElement("p", { className: "dim" }, facts.join(" · ")),
+    ...job.copies.map((copy) =>
+      createElement("p", { className: "dim" }, `${copy.is_verified ? "Verified" : "UNVERIFIED"} copy: ${copy.path}`)),
+    job.progress && createProgress(job.progress),
+    createElement("p", {}, verdict[2]),
+    createNotice(job.warnings.join("\n")),
+    createNotice(job.error?.message, job.state === "waiting" ? "" : "bad")];
+}
+
+function renderJob(job, details, actions) {
+  renderChanges(details, job, createJobDetails);
+  renderChanges(actions, COMMANDS[job.state], (labels) => labels.map((label) => createButton(label, async () => {
+    if (label === "Cancel" && !confirm(`Cancel the upload of ${getFileName(job.source)}?`)) return;
+    await callApi(METHODS[label], { job_id: job.job_id });
+    await refreshState();
+  })));
+}
+
+function renderRates() {
+  const samples = state.account.rates.filter(([time]) => state.unix_time_s - time <= CHART_DURATION_S);
+  const active = state.jobs.filter((job) => ["queued", "running"].includes(job.state));
+  const peak = Math.max(1, ...samples.map(([, rate]) => rate));
+  getElement("rate-section").hidden = active.length === 0 && peak < 100_000;
+  getElement("rate-area").setAttribute("d", samples.map(([time, rate], index) => {
+    const x = CHART_DURATION_S - (state.unix_time_s - time);
+    const isNear = (other) => other && Math.abs(other[0] - time) <= MAX_SAMPLE_GAP_S;
+    return `${isNear(samples[index - 1]) ? "" : `M${x},${CHART_HEIGHT}`}L${x},${CHART_HEIGHT * (1 - 0.95 * rate / peak)}` +
+      (isNear(samples[index + 1]) ? "" : `V${CHART_HEIGHT}`);
+  }).join(""));
+  const recent = samples.slice(-5);
+  const rate = recent.reduce((sum, sample) => sum + sample[1] / recent.length, 0);
+  const countUnsentBytes = ({ bytes, progress, link }) =>
+    link ? 0 : bytes - (progress?.phase === "saving" ? progress.completed : 0);
+  const unsent = active.reduce((sum, job) => sum + Math.max(countUnsentBytes(job), 0), 0);
+  const isSending = rate > 0 && active.some((job) => job.progress?.phase === "saving" && job.progress.rate_per_s > 0);
+  getElement("rate-summary").textContent = formatRate(rate) +
+    (isSending ? ` · about ${formatDuration(unsent / rate)} left in all` : "");
+  getElement("rate-peak").textContent = `peak ${formatRate(peak)}`;
+}
+
+function createWatchRow(watch) {
+  return createElement("li", {}, createElement("span", {}, `${watch.directory} → ${watch.into}`),
+    createNotice(watch.error?.message), createButton("Stop watching", async () => {
+      await callApi("remove-watch", { watch_id: watch.watch_id });
+      await refreshState();
+    }));
+}
+
+setAction(getElement("watch-form"), async () => {
+  const directory = await pickPath("Choose the folder to watch");
+  if (!directory) return;
+  const into = getElement("watch-form").elements.into.value.trim();
+  await callApi("add-watch", { encoded_path: directory.encoded_path, into });
+  await refreshState();
+});
+
+stateChanges.addEventListener("change", () => {
+  if (!state.account) return;
+  const jobs = [...state.jobs.filter((job) => !hasEnded(job)), ...state.jobs.filter(hasEnded).reverse()];
+  renderSections(getElement("jobs"), jobs, (job) => job.job_id, renderJob);
+  renderRates();
+  renderChanges(getElement("watches"), state.watches, (watches) => watches.map(createWatchRow));
+  renderChanges(getElement("project-names"), [...new Set(jobs.map((job) => job.into))],
+    (names) => names.filter(Boolean).map((value) => createElement("option", { value })));
+});

@@ -1,0 +1,1 @@
+larkspur_add_module(queue PUBLIC larkspur_sdk TEST larkspur_cluster)

@@ -1,0 +1,52 @@
+#include "queue/completion_hook.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "platform/child_process.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kCommandTimeout = 10min;
+
+Task<Result<>> run_command(EventLoop& loop, const std::string& command, const QueuedJob& job) {
+  const std::vector<std::string> variables = {
+      fmt::format("LARKSPUR_JOB_ID={}", job.id()),
+      fmt::format("LARKSPUR_JOB_STATE={}", get_state_name(job.state())),
+      "LARKSPUR_JOB_SOURCE=" + job.source(),
+      "LARKSPUR_JOB_LINK=" + job.link(),
+      fmt::format("LARKSPUR_JOB_SAFE_TO_ERASE={}", job.is_safe_to_erase()),
+      "LARKSPUR_JOB_ERROR=" + job.error().message(),
+      "LARKSPUR_JOB=" + format_json(format_job(job))};
+  auto started = platform::start_shell_command(command, variables);
+  if (!started) co_return make_system_error(started.error(), "cannot start the shell");
+  const std::shared_ptr<const platform::ChildProcess> process = *std::move(started);
+  Timer timeout(loop);
+  timeout.schedule(kCommandTimeout, [process] { process->request_exit(); });
+  const auto status = co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                             [process] { return process->wait_for_exit(); });
+  if (!status) co_return make_system_error(status.error(), "cannot wait for the shell");
+  if (status->number == 0) co_return {};
+  co_return make_error(ErrorCode::kIoError, "it ended with {} {}",
+                       status->is_signal ? "signal" : "status", status->number);
+}
+
+}  // namespace
+
+Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command) {
+  while (true) {
+    const auto jobs = co_await store.call_offloaded(loop, &QueueStore::list_unannounced_jobs);
+    for (const QueuedJob& job : jobs.value_or(std::vector<QueuedJob>())) {
+      const Result<> result =
+          command.empty() ? Result<>() : co_await run_command(loop, command, job);
+      if (!result) spdlog::warn("--on-complete for job {}: {}", job.id(), result.error().message);
+      // A full disk must not repeat the command.
+      while (!co_await store.call_offloaded(loop, &QueueStore::mark_announced, job))
+        co_await sleep_for(loop, kPollInterval);
+    }
+    co_await sleep_for(loop, kPollInterval);
+  }
+}
+
+}  // namespace larkspur

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "queue/queue_store.hpp"
+
+namespace larkspur {
+
+// Runs the shell `command` at least once for each job that ends, one after another, until it is
+// cancelled. The job's fields reach it only as environment variables. `command` may be empty.
+Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command);
+
+}  // namespace larkspur

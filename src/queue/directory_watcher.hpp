@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "queue/queue_store.hpp"
+
+namespace larkspur {
+
+// Lists the files and symbolic links that an upload of `directory` with `options` would save.
+Task<Result<std::vector<WatchedFile>>> list_watched_files(EventLoop& loop, std::string directory,
+                                                          const wire::UploadOptions& options);
+
+// Adds a job for the new files of each watch, once they have stopped changing. It polls, because
+// shares and removable drives send no notifications.
+class DirectoryWatcher {
+ public:
+  DirectoryWatcher(EventLoop& loop, QueueStore& store) : loop_(loop), store_(store) {}
+
+  // Runs until it is cancelled.
+  Task<> run_watches();
+
+ private:
+  struct WatchState {
+    wire::Watch watch;
+    std::unordered_map<uint64_t, TimePoint> first_seen_times;  // By fingerprint.
+    // The sum of the stable files' fingerprints, when all of them last belonged to ended jobs.
+    uint64_t settled_sum = 0;
+    Task<> task;
+  };
+
+  Task<> run_watch(WatchState& state);
+  Task<Result<>> scan_directory(WatchState& state);
+
+  EventLoop& loop_;
+  QueueStore& store_;
+  std::map<int64_t, WatchState> states_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,187 @@
+#include "queue/job_run.hpp"
+
+#include "queue/directory_watcher.hpp"
+#include "upload/source_identity.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr int kMaxWarningCount = 10;
+
+}  // namespace
+
+JobRun::JobRun(const Context& context, QueuedJob record, std::optional<Amount> insufficient_balance)
+    : context_(context), record_(std::move(record)), insufficient_balance_(insufficient_balance) {
+  if (needs_copies(record_)) stage_ = Stage::kCopying;
+  earlier_warnings_.Swap(record_.mutable_warnings());
+  tasks_.spawn(run_attempt());
+}
+
+JobOptions JobRun::make_job_options() {
+  const wire::UploadOptions& stored = record_.options();
+  JobOptions options;
+  if (stored.has_max_price()) options.max_price = Amount{stored.max_price()};
+  if (stored.has_max_total()) options.max_total = Amount{stored.max_total()};
+  options.charge_key = fmt::format("queue {} {}", record_.id(), record_.add_unix_time_s());
+  options.on_message = [this](spdlog::level::level_enum level, const std::string& text) {
+    if (std::ranges::count(earlier_warnings_, text) == 0)
+      spdlog::log(level, "job {}: {}", record_.id(), text);
+    if (level >= spdlog::level::warn && record_.warnings_size() < kMaxWarningCount)
+      record_.add_warnings(text);
+  };
+  return options;
+}
+
+void JobRun::set_stage(Stage stage) {
+  if (stage <= stage_) return;
+  stage_ = stage;
+  context_.on_stage_changed();
+}
+
+void JobRun::grant_turn() {
+  set_stage(Stage::kSending);
+  turn_granted_.notify_all();
+}
+
+Task<std::shared_ptr<void>> JobRun::acquire_turn() {
+  set_stage(Stage::kReady);
+  while (stage_ == Stage::kReady) co_await turn_granted_.wait();
+  co_return std::shared_ptr<JobRun>(this, [](JobRun* run) { run->set_stage(Stage::kFinishing); });
+}
+
+void JobRun::request_stop() {
+  if (!job_->is_cancelled())
+    tasks_.spawn(job_->cancel({ErrorCode::kInterrupted, "the job was stopped"}));
+}
+
+const QueuedJob& JobRun::update_record() {
+  record_.clear_progress();
+  if (stage_ == Stage::kEnded) return record_;
+  record_.set_paid_amount((earlier_paid_amount_ + job_->get_budget()->paid_amount).value);
+  const ProgressSnapshot snapshot = job_->sample_progress();
+  // A job keeps waiting while it only finds out whether the cause persists.
+  const bool is_probing = snapshot.phase == "scanning" || snapshot.phase == "connecting";
+  if (stage_ != Stage::kReady && is_probing && record_.state() == QueuedJob::WAITING)
+    return record_;
+  record_.clear_error();
+  record_.set_state(stage_ == Stage::kReady ? QueuedJob::QUEUED : QueuedJob::RUNNING);
+  if (stage_ != Stage::kReady) *record_.mutable_progress() = encode_progress(snapshot);
+  return record_;
+}
+
+Task<> JobRun::run_attempt() {
+  const Result<> result = co_await context_.decorate(*job_, save_source());
+  if (const auto amount = co_await read_charge()) record_.set_paid_amount(amount->value);
+  record_.set_state(result ? QueuedJob::SAVED : classify_failure(result.error().code));
+  if (result || record_.error().message() != result.error().message) {
+    spdlog::info("job {} is {}{}", record_.id(), get_state_name(record_.state()),
+                 result ? "" : ": " + escape_text(result.error().message));
+  }
+  record_.clear_error();
+  if (!result && !job_->is_cancelled()) *record_.mutable_error() = encode_error(result.error());
+  if (result || result.error().code != ErrorCode::kInsufficientFunds) insufficient_balance_.reset();
+  if (has_ended(record_.state()))
+    record_.set_end_unix_time_s(to_unix_seconds(job_->get_loop().get_unix_time()));
+  set_stage(Stage::kEnded);
+}
+
+QueuedJob::State JobRun::classify_failure(ErrorCode code) {
+  using enum ErrorCode;
+  if (job_->is_cancelled()) return QueuedJob::QUEUED;
+  if (record_.watch_id() != 0 && record_.file_count() == 0) return QueuedJob::CANCELLED;
+  const bool may_end = is_device_absent_ || is_temporary(code) || code == kInsufficientFunds ||
+                       code == kDiskFull || code == kResourceExhausted ||
+                       (code == kSourceChanged && record_.watch_id() != 0) ||
+                       (code == kPermissionDenied && context_.account.is_secret_outdated());
+  // A device that was absent only for a moment gets one more run.
+  const bool is_device_error = code == kSourceChanged || code == kSourceUnreadable ||
+                               code == kIoError || code == kHashMismatch || code == kNotFound;
+  record_.set_has_device_error(!may_end && is_device_error && !record_.has_device_error());
+  return may_end || record_.has_device_error() ? QueuedJob::WAITING : QueuedJob::FAILED;
+}
+
+Task<Result<Amount>> JobRun::read_charge() {
+  return read_job_charge(job_->get_state(), job_->get_options().charge_key);
+}
+
+Task<Result<>> JobRun::save_source() {
+  CO_ASSIGN_OR_RETURN(earlier_paid_amount_, co_await read_charge());
+  if (auto& limit = job_->get_budget()->max_total) limit = *limit - earlier_paid_amount_;
+  PutOptions options = decode_put_options(record_.options());
+  options.paths = {record_.source()};
+  options.on_copied = std::bind_front(&JobRun::record_copies, this);
+  options.acquire_upload_turn = std::bind_front(&JobRun::acquire_turn, this);
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(check_balance()));
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(restrict_source(options)));
+  const PutOutcome outcome = co_await context_.account.put_sources(*job_, std::move(options));
+  if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
+  co_return outcome.result;
+}
+
+// Only a read of the source shows whether a balance suffices, so each balance is tried once.
+Task<Result<>> JobRun::check_balance() {
+  const Error previous_error = decode_error(record_.error());
+  if (previous_error.code != ErrorCode::kInsufficientFunds) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto state, co_await Account::fetch_balance(*job_));
+  const Amount balance{state.balance()};
+  if (std::exchange(insufficient_balance_, balance) != balance) co_return {};
+  co_return std::unexpected(previous_error);
+}
+
+// Makes `options` accept only what the user has queued.
+Task<Result<>> JobRun::restrict_source(PutOptions& options) {
+  EventLoop& loop = job_->get_loop();
+  if (record_.watch_id() == 0) {
+    options.expected_identity = {record_.volume_id(), record_.fingerprint()};
+    co_return {};
+  }
+  auto present = co_await list_watched_files(loop, record_.source(), record_.options());
+  is_device_absent_ = !present;
+  CO_RETURN_IF_ERROR(present);
+  CO_ASSIGN_OR_RETURN(const std::vector<WatchedFile> files,
+                      co_await context_.store.call_offloaded(loop, &QueueStore::retain_files,
+                                                             record_.id(), *std::move(present)));
+  const auto selection = std::make_shared<PathSelection>();
+  record_.set_file_count(files.size());
+  record_.clear_size();
+  for (const WatchedFile& file : files) {
+    selection->add_path(file.path);
+    record_.set_size(record_.size() + file.size);
+  }
+  options.selection = selection;
+  if (!files.empty()) co_return {};
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "the job's files in '{}' were changed or removed before their upload",
+                       record_.source());
+}
+
+void JobRun::record_copies(const SourceOutcome& outcome) {
+  record_.clear_copies();
+  for (const LocalCopy& copy : outcome.copies) {
+    QueuedJob::Copy& item = *record_.add_copies();
+    item.set_path(copy.path.string());
+    item.set_is_verified(copy.is_verified);
+  }
+  record_.set_is_copied(outcome.is_copied());
+}
+
+void JobRun::record_outcome(const SourceOutcome& outcome) {
+  is_device_absent_ = outcome.is_device_absent;
+  if (!outcome.copies.empty()) record_copies(outcome);
+  if (outcome.location) {
+    record_.set_link(outcome.location->link.to_text());
+    record_.set_path(outcome.location->path);
+  }
+  if (const auto& snapshot = outcome.source.snapshot;
+      snapshot && outcome.is_finished && record_.options().is_update()) {
+    record_.set_size(snapshot->get_size());
+    record_.set_file_count(snapshot->get_file_count());
+  }
+  record_.set_is_safe_to_erase(outcome.is_finished && outcome.erase_check == CheckResult::kPassed);
+  if (record_.is_safe_to_erase()) {
+    record_.set_read_unix_time_s(
+        outcome.read_unix_time_s.value_or(to_unix_seconds(job_->get_loop().get_unix_time())));
+  }
+}
+
+}  // namespace larkspur

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "queue/queue_store.hpp"
+#include "sdk/account.hpp"
+
+namespace larkspur {
+
+// Runs an operation of a Job, and may add to its progress and its error; see run_with_diagnosis.
+using JobDecorator = std::function<Task<Result<>>(Job&, Task<Result<>>)>;
+
+// One attempt at a queued job. It starts at once, and writes nothing about the job to the store.
+class JobRun {
+ public:
+  enum class Stage {
+    kCopying,    // It needs no network yet.
+    kPreparing,  // It scans the source.
+    kReady,      // It awaits grant_turn.
+    kSending,    // It reads the source into the upload.
+    kFinishing,  // The last chunks, the catalog and the verdict leave most of the link unused.
+    kEnded,
+  };
+
+  struct Context {
+    Account& account;
+    QueueStore& store;
+    JobDecorator decorate;
+    std::function<void()> on_stage_changed;
+  };
+
+  // The run ends at once if the balance still equals `insufficient_balance`.
+  JobRun(const Context& context, QueuedJob record, std::optional<Amount> insufficient_balance);
+
+  Stage get_stage() const { return stage_; }
+  void grant_turn();
+  // Ends the run within seconds, with the state QUEUED unless it has saved the source.
+  void request_stop();
+
+  // Returns the job's record with the present progress.
+  const QueuedJob& update_record();
+  // Is set if the run has ended for lack of funds.
+  std::optional<Amount> get_insufficient_balance() const { return insufficient_balance_; }
+
+ private:
+  JobOptions make_job_options();
+  void set_stage(Stage stage);
+  Task<> run_attempt();
+  Task<Result<Amount>> read_charge();
+  Task<Result<>> save_source();
+  Task<Result<>> check_balance();
+  Task<Result<>> restrict_source(PutOptions& options);
+  Task<std::shared_ptr<void>> acquire_turn();
+  void record_copies(const SourceOutcome& outcome);
+  void record_outcome(const SourceOutcome& outcome);
+  QueuedJob::State classify_failure(ErrorCode code);
+
+  const Context& context_;
+  QueuedJob record_;
+  google::protobuf::RepeatedPtrField<std::string> earlier_warnings_;
+  Amount earlier_paid_amount_{record_.paid_amount()};
+  std::optional<Amount> insufficient_balance_;
+  Stage stage_ = Stage::kPreparing;
+  bool is_device_absent_ = false;
+  std::unique_ptr<Job> job_ = context_.account.create_job(make_job_options());
+  Condition turn_granted_{job_->get_loop()};
+  TaskScope tasks_{job_->get_loop()};
+};
+
+}  // namespace larkspur

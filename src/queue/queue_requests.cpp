@@ -1,0 +1,74 @@
+#include "queue/queue_requests.hpp"
+
+#include "upload/source_identity.hpp"
+
+namespace larkspur {
+namespace {
+
+Result<> check_options(const std::string& path, const wire::UploadOptions& message) {
+  PutOptions options = decode_put_options(message);
+  options.paths = {path};
+  return check_put_options(options);
+}
+
+}  // namespace
+
+Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path,
+                                    wire::UploadOptions options) {
+  if (path == "-")
+    co_return make_error(ErrorCode::kInvalidArgument, "the queue cannot save standard input");
+  CO_RETURN_IF_ERROR(check_options(path, options));
+  const PathPatterns excluded({options.excluded().begin(), options.excluded().end()});
+  CO_ASSIGN_OR_RETURN(const auto snapshot, co_await SourceSnapshot::scan_tree(
+                                               loop, path, excluded, home.get_directory()));
+  if (options.should_verify() && !snapshot.has_user_data())
+    CO_RETURN_IF_ERROR(check_self_contained(snapshot));
+  CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
+  QueuedJob job;
+  job.set_source(snapshot.get_resolved_root().string());
+  job.set_volume_id(identity.volume_id);
+  if (!options.is_update()) job.set_fingerprint(identity.fingerprint);
+  // `path` may be a symbolic link with a name of its own.
+  if (options.name().empty() &&
+      snapshot.get_name() != platform::get_entry_name(snapshot.get_resolved_root())) {
+    options.set_name(snapshot.get_name());
+  }
+  *job.mutable_options() = std::move(options);
+  job.set_add_unix_time_s(to_unix_seconds(loop.get_unix_time()));
+  job.set_size(snapshot.get_size());
+  job.set_file_count(snapshot.get_file_count());
+  job.set_skipped_count(snapshot.get_omissions().size());
+  co_return job;
+}
+
+Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory,
+                                  wire::UploadOptions options, Duration settle_duration) {
+  RETURN_IF_ERROR(File::open(directory, FileAccess::kDirectory));
+  const auto resolve_path = [](const std::filesystem::path& path) {
+    return describe_failure(platform::resolve_path(path), "open", path);
+  };
+  ASSIGN_OR_RETURN(const auto resolved, resolve_path(directory));
+  ASSIGN_OR_RETURN(const auto home_path, resolve_path(home.get_directory()));
+  if (std::ranges::mismatch(resolved, home_path).in1 == resolved.end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' contains the home, which each upload changes; watch a subdirectory",
+                      directory);
+  }
+  options.set_is_update(true);
+  RETURN_IF_ERROR(check_options(directory, options));
+  wire::Watch watch;
+  watch.set_directory(resolved.string());
+  *watch.mutable_options() = std::move(options);
+  watch.set_settle_duration_ms(settle_duration / 1ms);
+  return watch;
+}
+
+bool matches_watch(const wire::Watch& watch, const std::string& text) {
+  std::error_code error;
+  const std::filesystem::path path = platform::resolve_path(text).value_or(
+      std::filesystem::absolute(text, error).lexically_normal());
+  return text == std::to_string(watch.id()) ||
+         path / "" == std::filesystem::path(watch.directory()) / "";
+}
+
+}  // namespace larkspur

@@ -1,0 +1,267 @@
+#include "queue/queue_store.hpp"
+
+#include "home/home_locks.hpp"
+#include "platform/process.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::string_view kVersion1 = R"(
+  CREATE TABLE jobs (
+    id INTEGER PRIMARY KEY, state INTEGER NOT NULL, add_unix_time_s INTEGER NOT NULL,
+    is_unannounced INTEGER NOT NULL DEFAULT 0, record BLOB NOT NULL);
+  CREATE INDEX jobs_by_state ON jobs (state);
+  CREATE INDEX unannounced_jobs ON jobs (id) WHERE is_unannounced;
+  CREATE TABLE watches (
+    id INTEGER PRIMARY KEY AUTOINCREMENT, directory BLOB NOT NULL, project_path BLOB NOT NULL,
+    record BLOB NOT NULL, UNIQUE (directory, project_path));
+  CREATE TABLE watched_files (
+    watch_id INTEGER NOT NULL, fingerprint INTEGER NOT NULL, job_id INTEGER NOT NULL,
+    PRIMARY KEY (watch_id, fingerprint)) WITHOUT ROWID;
+  CREATE INDEX watched_files_by_job ON watched_files (job_id, fingerprint);
+  CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
+)";
+
+constexpr std::string_view kSelectJobsBelowState =
+    "SELECT record FROM jobs INDEXED BY jobs_by_state WHERE state < ? ORDER BY id";
+constexpr std::string_view kSelectWatch = "SELECT record FROM watches WHERE id = ?";
+constexpr int kFirstUnrunnableState = QueuedJob::PAUSED;
+constexpr int kFirstEndedState = QueuedJob::SAVED;
+
+bool is_same_request(const QueuedJob& left, const QueuedJob& right) {
+  return left.source() == right.source() && left.volume_id() == right.volume_id() &&
+         left.fingerprint() == right.fingerprint() && left.watch_id() == right.watch_id() &&
+         left.options().SerializeAsString() == right.options().SerializeAsString();
+}
+
+}  // namespace
+
+Result<std::shared_ptr<QueueStore>> QueueStore::open(const Home& home) {
+  RETURN_IF_ERROR(ensure_directory(home.get_directory()));
+  const std::filesystem::path path = home.get_directory() / "queue.sqlite";
+  ASSIGN_OR_RETURN(File registration, register_computer(path, platform::get_system_id()));
+  ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1}));
+  return std::make_shared<QueueStore>(std::move(database), std::move(registration));
+}
+
+template <typename Record>
+Result<std::vector<Record>> QueueStore::read_records(std::string_view sql,
+                                                     const sqlite::Parameters& parameters) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<Record> records;
+  bool is_valid = true;
+  RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
+    is_valid &= records.emplace_back().ParseFromString(std::string(row.get_bytes(0)));
+  }));
+  if (is_valid) return records;
+  return make_error(ErrorCode::kCorruptData, "queue.sqlite has a malformed record");
+}
+
+Result<std::unordered_set<uint64_t>> QueueStore::read_fingerprints(std::string_view sql,
+                                                                   int64_t id) {
+  std::unordered_set<uint64_t> fingerprints;
+  RETURN_IF_ERROR(database_.for_each_row(
+      sql, {id}, [&](const sqlite::Row& row) { fingerprints.insert(row.get_integer(0)); }));
+  return fingerprints;
+}
+
+Result<QueuedJob> QueueStore::read_job(int64_t id) {
+  ASSIGN_OR_RETURN(const auto jobs,
+                   read_records<QueuedJob>("SELECT record FROM jobs WHERE id = ?", {id}));
+  if (jobs.empty()) return make_error(ErrorCode::kNotFound, "the queue has no job {}", id);
+  return jobs.front();
+}
+
+Result<QueuedJob> QueueStore::insert_job(QueuedJob job) {
+  ASSIGN_OR_RETURN(const auto last_id, database_.query_integer("SELECT max(id) FROM jobs"));
+  job.set_id(last_id.value_or(0) + 1);
+  RETURN_IF_ERROR(database_.execute(
+      "INSERT INTO jobs (id, state, add_unix_time_s, record) VALUES (?, ?, ?, ?)",
+      {job.id(), int{job.state()}, job.add_unix_time_s(), sqlite::Blob{job.SerializeAsString()}}));
+  return job;
+}
+
+Result<> QueueStore::write_job(const QueuedJob& job) {
+  return database_.execute(
+      "UPDATE jobs SET is_unannounced = ?1 AND (is_unannounced OR state != ?2), state = ?2, "
+      "record = ?3 WHERE id = ?4",
+      {has_ended(job.state()), int{job.state()}, sqlite::Blob{job.SerializeAsString()}, job.id()});
+}
+
+Result<QueuedJob> QueueStore::add_job(const QueuedJob& job) {
+  return run_transaction([&]() -> Result<QueuedJob> {
+    ASSIGN_OR_RETURN(const auto unfinished,
+                     read_records<QueuedJob>(kSelectJobsBelowState, {kFirstEndedState}));
+    for (const QueuedJob& other : unfinished) {
+      // An earlier update may have scanned its source already.
+      if (!job.options().is_update() && is_same_request(job, other)) return other;
+    }
+    if (std::ssize(unfinished) < kMaxUnfinishedJobCount) return insert_job(job);
+    return make_error(ErrorCode::kResourceExhausted, "the queue already has {} unfinished jobs",
+                      unfinished.size());
+  });
+}
+
+Result<QueuedJob> QueueStore::control_job(int64_t id, JobCommand command, int64_t unix_time_s) {
+  return run_transaction([&]() -> Result<QueuedJob> {
+    ASSIGN_OR_RETURN(QueuedJob job, read_job(id));
+    RETURN_IF_ERROR(apply_command(job, command, unix_time_s));
+    RETURN_IF_ERROR(write_job(job));
+    return job;
+  });
+}
+
+Result<std::vector<QueuedJob>> QueueStore::exchange_reports(const std::vector<QueuedJob>& reports) {
+  const auto write_reports = [&]() -> Result<> {
+    for (const QueuedJob& report : reports) {
+      ASSIGN_OR_RETURN(const QueuedJob stored, read_job(report.id()));
+      RETURN_IF_ERROR(write_job(merge_report(stored, report)));
+    }
+    return {};
+  };
+  if (!reports.empty()) RETURN_IF_ERROR(run_transaction(write_reports));
+  return read_records<QueuedJob>(kSelectJobsBelowState, {kFirstUnrunnableState});
+}
+
+Result<std::vector<QueuedJob>> QueueStore::list_jobs(int64_t max_ended_count) {
+  return read_records<QueuedJob>(
+      "SELECT record FROM jobs WHERE id IN (SELECT id FROM jobs WHERE state < ?1 UNION "
+      "SELECT id FROM (SELECT id FROM jobs WHERE state >= ?1 ORDER BY id DESC LIMIT ?2)) "
+      "ORDER BY id",
+      {kFirstEndedState, max_ended_count});
+}
+
+Result<std::vector<QueuedJob>> QueueStore::list_added_jobs(int64_t since_unix_time_s,
+                                                           int64_t until_unix_time_s) {
+  return read_records<QueuedJob>(
+      "SELECT record FROM jobs WHERE add_unix_time_s >= ? AND add_unix_time_s < ? ORDER BY id",
+      {since_unix_time_s, until_unix_time_s});
+}
+
+Result<std::vector<QueuedJob>> QueueStore::list_unannounced_jobs() {
+  return read_records<QueuedJob>("SELECT record FROM jobs WHERE is_unannounced ORDER BY id");
+}
+
+// A job that has ended once more meanwhile has another record.
+Result<> QueueStore::mark_announced(const QueuedJob& job) {
+  return run_transaction([&] {
+    return database_.execute("UPDATE jobs SET is_unannounced = 0 WHERE id = ? AND record = ?",
+                             {job.id(), sqlite::Blob{job.SerializeAsString()}});
+  });
+}
+
+Result<> QueueStore::write_watch(const wire::Watch& watch) {
+  return database_.execute("UPDATE watches SET record = ? WHERE id = ?",
+                           {sqlite::Blob{watch.SerializeAsString()}, watch.id()});
+}
+
+Result<wire::Watch> QueueStore::add_watch(wire::Watch watch) {
+  return run_transaction([&]() -> Result<wire::Watch> {
+    ASSIGN_OR_RETURN(
+        const auto id,
+        database_.query_integer(
+            "INSERT INTO watches (directory, project_path, record) VALUES (?, ?, x'') "
+            "ON CONFLICT DO UPDATE SET record = x'' RETURNING id",
+            {sqlite::Blob{watch.directory()}, sqlite::Blob{watch.options().project_path()}}));
+    ASSIGN_OR_RETURN(const auto count, database_.query_integer("SELECT count(*) FROM watches"));
+    if (count > kMaxWatchCount) {
+      return make_error(ErrorCode::kResourceExhausted, "the home already has {} watches",
+                        kMaxWatchCount);
+    }
+    watch.set_id(*id);
+    RETURN_IF_ERROR(write_watch(watch));
+    return watch;
+  });
+}
+
+Result<> QueueStore::remove_watch(int64_t id) {
+  return run_transaction([&]() -> Result<> {
+    RETURN_IF_ERROR(database_.execute("DELETE FROM watches WHERE id = ?", {id}));
+    if (database_.get_changed_row_count() == 0)
+      return make_error(ErrorCode::kNotFound, "there is no watch {}", id);
+    return database_.execute(
+        "DELETE FROM watched_files WHERE watch_id = ? AND job_id NOT IN "
+        "(SELECT id FROM jobs WHERE state < ?)",
+        {id, kFirstEndedState});
+  });
+}
+
+Result<std::vector<wire::Watch>> QueueStore::list_watches() {
+  return read_records<wire::Watch>("SELECT record FROM watches ORDER BY id");
+}
+
+Result<> QueueStore::record_scan(int64_t watch_id, const Result<>& result) {
+  return run_transaction([&]() -> Result<> {
+    ASSIGN_OR_RETURN(auto watches, read_records<wire::Watch>(kSelectWatch, {watch_id}));
+    if (watches.empty()) return {};
+    watches.front().clear_error();
+    if (!result) *watches.front().mutable_error() = encode_error(result.error());
+    return write_watch(watches.front());
+  });
+}
+
+Result<bool> QueueStore::offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
+                                     int64_t unix_time_s) {
+  return run_transaction([&]() -> Result<bool> {
+    ASSIGN_OR_RETURN(const auto watches, read_records<wire::Watch>(kSelectWatch, {watch_id}));
+    ASSIGN_OR_RETURN(const auto unfinished,
+                     read_records<QueuedJob>(kSelectJobsBelowState, {kFirstEndedState}));
+    if (watches.empty() || std::ranges::count(unfinished, watch_id, &QueuedJob::watch_id) > 0)
+      return false;
+    ASSIGN_OR_RETURN(
+        auto known,
+        read_fingerprints("SELECT fingerprint FROM watched_files WHERE watch_id = ?", watch_id));
+    QueuedJob job;
+    std::vector<uint64_t> fingerprints;
+    for (const WatchedFile& file : files) {
+      if (!known.insert(file.fingerprint).second) continue;
+      fingerprints.push_back(file.fingerprint);
+      job.set_size(job.size() + file.size);
+    }
+    if (fingerprints.empty()) return true;
+    job.set_source(watches.front().directory());
+    *job.mutable_options() = watches.front().options();
+    job.set_watch_id(watch_id);
+    job.set_add_unix_time_s(unix_time_s);
+    job.set_file_count(fingerprints.size());
+    ASSIGN_OR_RETURN(job, insert_job(job));
+    for (const uint64_t fingerprint : fingerprints) {
+      RETURN_IF_ERROR(database_.execute("INSERT INTO watched_files VALUES (?, ?, ?)",
+                                        {watch_id, fingerprint, job.id()}));
+    }
+    return false;
+  });
+}
+
+Result<std::vector<WatchedFile>> QueueStore::retain_files(int64_t job_id,
+                                                          std::vector<WatchedFile> files) {
+  return run_transaction([&]() -> Result<std::vector<WatchedFile>> {
+    ASSIGN_OR_RETURN(
+        auto absent,
+        read_fingerprints("SELECT fingerprint FROM watched_files WHERE job_id = ?", job_id));
+    std::erase_if(files,
+                  [&](const WatchedFile& file) { return absent.erase(file.fingerprint) == 0; });
+    for (const uint64_t fingerprint : absent) {
+      RETURN_IF_ERROR(database_.execute(
+          "DELETE FROM watched_files WHERE job_id = ? AND fingerprint = ?", {job_id, fingerprint}));
+    }
+    return std::move(files);
+  });
+}
+
+Result<std::string> QueueStore::read_setting(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  std::string value;
+  RETURN_IF_ERROR(
+      database_.for_each_row("SELECT value FROM settings WHERE name = ?", {name},
+                             [&](const sqlite::Row& row) { value = row.get_bytes(0); }));
+  return value;
+}
+
+Result<> QueueStore::write_setting(const std::string& name, const std::string& value) {
+  return run_transaction(
+      [&] { return database_.execute("REPLACE INTO settings VALUES (?, ?)", {name, value}); });
+}
+
+}  // namespace larkspur

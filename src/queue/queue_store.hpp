@@ -1,0 +1,91 @@
+#pragma once
+
+#include <mutex>
+#include <unordered_set>
+
+#include "core/async.hpp"
+#include "core/file.hpp"
+#include "home/home.hpp"
+#include "queue/queued_job.hpp"
+#include "storage/sqlite/database.hpp"
+
+namespace larkspur {
+
+// One version of a file below a watched directory.
+struct WatchedFile {
+  uint64_t fingerprint = 0;  // See SourceEntry.
+  std::string path;          // Relative to the directory.
+  uint64_t size = 0;
+};
+
+// The jobs and watches of a home, in queue.sqlite. Commands and the daemon communicate only through
+// it. Each method is thread-safe, blocks, and is one durable transaction.
+class QueueStore : public std::enable_shared_from_this<QueueStore> {
+ public:
+  static constexpr int64_t kMaxUnfinishedJobCount = 1000;
+  static constexpr int64_t kMaxWatchCount = 100;
+
+  // Creates the home's directory if it is absent.
+  static Result<std::shared_ptr<QueueStore>> open(const Home& home);
+  QueueStore(sqlite::Database database, File registration)
+      : registration_(std::move(registration)), database_(std::move(database)) {}
+
+  // Calls `method` on a worker thread of `loop`.
+  template <typename Method, typename... Arguments>
+  auto call_offloaded(EventLoop& loop, Method method, Arguments... arguments) {
+    return run_offloaded(loop, WorkKind::kBlockingIo,
+                         std::bind_front(method, shared_from_this(), std::move(arguments)...));
+  }
+
+  // Returns `job` with its id, or an unfinished job with the same source and options.
+  Result<QueuedJob> add_job(const QueuedJob& job);
+  Result<QueuedJob> control_job(int64_t id, JobCommand command, int64_t unix_time_s);
+  // Applies merge_report to each of `reports`, and returns the runnable jobs in their order.
+  Result<std::vector<QueuedJob>> exchange_reports(const std::vector<QueuedJob>& reports);
+  // Returns all unfinished jobs and the last `max_ended_count` others, in their order.
+  Result<std::vector<QueuedJob>> list_jobs(int64_t max_ended_count);
+  // Returns the jobs that were added in the half-open interval.
+  Result<std::vector<QueuedJob>> list_added_jobs(int64_t since_unix_time_s,
+                                                 int64_t until_unix_time_s);
+  // A job is unannounced from its end until mark_announced.
+  Result<std::vector<QueuedJob>> list_unannounced_jobs();
+  Result<> mark_announced(const QueuedJob& job);
+
+  // Replaces the options of a watch of the same directory and project path.
+  Result<wire::Watch> add_watch(wire::Watch watch);
+  // Its unfinished job stays in the queue.
+  Result<> remove_watch(int64_t id);
+  Result<std::vector<wire::Watch>> list_watches();
+  Result<> record_scan(int64_t watch_id, const Result<>& result);
+  // Adds a job for those of `files` that no job of the watch has, unless it has an unfinished job.
+  // Returns whether all of `files` belong to jobs that have ended.
+  Result<bool> offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
+                           int64_t unix_time_s);
+  // Returns those of `files` that belong to the job, which loses all others.
+  Result<std::vector<WatchedFile>> retain_files(int64_t job_id, std::vector<WatchedFile> files);
+
+  // An empty value stands for an absent setting.
+  Result<std::string> read_setting(const std::string& name);
+  Result<> write_setting(const std::string& name, const std::string& value);
+
+ private:
+  template <typename Body>
+  auto run_transaction(Body body) {
+    const std::scoped_lock lock(mutex_);
+    return database_.run_transaction(std::move(body));
+  }
+  template <typename Record>
+  Result<std::vector<Record>> read_records(std::string_view sql,
+                                           const sqlite::Parameters& parameters = {});
+  Result<QueuedJob> read_job(int64_t id);
+  Result<QueuedJob> insert_job(QueuedJob job);
+  Result<> write_job(const QueuedJob& job);
+  Result<> write_watch(const wire::Watch& watch);
+  Result<std::unordered_set<uint64_t>> read_fingerprints(std::string_view sql, int64_t id);
+
+  File registration_;
+  std::recursive_mutex mutex_;
+  sqlite::Database database_;
+};
+
+}  // namespace larkspur

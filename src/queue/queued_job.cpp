@@ -1,0 +1,115 @@
+#include "queue/queued_job.hpp"
+
+namespace larkspur {
+namespace {
+
+Json format_optional_error(bool is_present, const wire::StoredError& error) {
+  return is_present ? format_error(decode_error(error)) : Json();
+}
+
+Json format_nonzero(int64_t value) { return value == 0 ? Json() : Json(value); }
+
+}  // namespace
+
+std::string_view get_state_name(QueuedJob::State state) {
+  constexpr std::array kNames = {"queued", "running", "waiting",  "paused",
+                                 "saved",  "failed",  "cancelled"};
+  return kNames.at(state);
+}
+
+Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) {
+  const QueuedJob::State state = job.state();
+  if (state == QueuedJob::SAVED || (command == JobCommand::kPause && has_ended(state)) ||
+      (command == JobCommand::kResume && state == QueuedJob::CANCELLED)) {
+    return make_error(ErrorCode::kAlreadyExists, "job {} has ended in the state '{}'", job.id(),
+                      get_state_name(state));
+  }
+  constexpr std::array kTargets = {QueuedJob::PAUSED, QueuedJob::QUEUED, QueuedJob::CANCELLED};
+  const QueuedJob::State target = kTargets.at(std::to_underlying(command));
+  if (state == target || (command == JobCommand::kResume && state == QueuedJob::RUNNING)) return {};
+  job.set_state(target);
+  job.set_end_unix_time_s(has_ended(target) ? unix_time_s : 0);
+  job.clear_error();
+  return {};
+}
+
+QueuedJob merge_report(const QueuedJob& stored, QueuedJob reported) {
+  if (is_runnable(stored.state()) || reported.state() == QueuedJob::SAVED) return reported;
+  reported.set_state(stored.state());
+  reported.set_end_unix_time_s(stored.end_unix_time_s());
+  reported.clear_error();
+  return reported;
+}
+
+wire::StoredError encode_error(const Error& error) {
+  wire::StoredError message;
+  message.set_code(std::to_underlying(error.code));
+  message.set_message(error.message);
+  return message;
+}
+
+Error decode_error(const wire::StoredError& error) {
+  return {decode_error_code(error.code()), error.message()};
+}
+
+QueuedJob::Progress encode_progress(const ProgressSnapshot& snapshot) {
+  QueuedJob::Progress progress;
+  progress.set_phase(snapshot.phase);
+  progress.set_counts_chunks(snapshot.unit == ProgressUnit::kChunks);
+  progress.set_completed(snapshot.completed);
+  progress.set_total(snapshot.total);
+  progress.set_rate_per_s(static_cast<uint64_t>(snapshot.rate_per_s));
+  if (const auto time = snapshot.estimate_remaining_time()) progress.set_remaining_s(*time / 1s);
+  if (snapshot.delay_reason) *progress.mutable_delay() = encode_error(*snapshot.delay_reason);
+  return progress;
+}
+
+Json format_progress(const QueuedJob::Progress& progress) {
+  return {{"phase", progress.phase()},
+          {"unit", progress.counts_chunks() ? "chunks" : "bytes"},
+          {"completed", progress.completed()},
+          {"total", progress.total() > 0 ? Json(progress.total()) : Json()},
+          {"rate_per_s", progress.rate_per_s()},
+          {"remaining_s", progress.has_remaining_s() ? Json(progress.remaining_s()) : Json()},
+          {"delay", format_optional_error(progress.has_delay(), progress.delay())}};
+}
+
+Json format_job(const QueuedJob& job) {
+  Json item = {{"job_id", std::to_string(job.id())}, {"state", get_state_name(job.state())}};
+  set_name_member(item, "source", job.source());
+  set_name_member(item, "into", job.options().project_path());
+  set_name_member(item, "path", job.path());
+  const bool has_progress = job.state() == QueuedJob::RUNNING && job.has_progress();
+  item.update({{"link", job.link().empty() ? Json() : Json(job.link())},
+               {"safe_to_erase", job.is_safe_to_erase()},
+               {"is_copied", job.is_copied()},
+               {"copies", Json::array()},
+               {"error", format_optional_error(job.has_error(), job.error())},
+               {"warnings", job.warnings()},
+               {"progress", has_progress ? format_progress(job.progress()) : Json()},
+               {"bytes", job.size()},
+               {"file_count", job.file_count()},
+               {"skipped_count", job.skipped_count()},
+               {"paid_amount", job.paid_amount()},
+               {"watch_id", job.watch_id() == 0 ? Json() : Json(std::to_string(job.watch_id()))},
+               {"add_unix_time_s", job.add_unix_time_s()},
+               {"read_unix_time_s", format_nonzero(job.read_unix_time_s())},
+               {"end_unix_time_s", format_nonzero(job.end_unix_time_s())}});
+  for (const QueuedJob::Copy& copy : job.copies()) {
+    Json& copy_item = item["copies"].emplace_back();
+    set_name_member(copy_item, "path", copy.path());
+    copy_item["is_verified"] = copy.is_verified();
+  }
+  return item;
+}
+
+Json format_watch(const wire::Watch& watch) {
+  Json item = {{"watch_id", std::to_string(watch.id())}};
+  set_name_member(item, "directory", watch.directory());
+  set_name_member(item, "into", watch.options().project_path());
+  item["settle_s"] = to_seconds(std::chrono::milliseconds(watch.settle_duration_ms()));
+  item["error"] = format_optional_error(watch.has_error(), watch.error());
+  return item;
+}
+
+}  // namespace larkspur

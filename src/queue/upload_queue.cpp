@@ -1,0 +1,112 @@
+#include "queue/upload_queue.hpp"
+
+namespace larkspur {
+namespace {
+
+using Stage = JobRun::Stage;
+
+constexpr Duration kPollInterval = 1s;
+constexpr size_t kMaxCopyingCount = 2;
+constexpr size_t kMaxFinishingCount = 4;
+
+}  // namespace
+
+UploadQueue::UploadQueue(EventLoop& loop, Account& account, QueueStore& store,
+                         JobDecorator decorate)
+    : loop_(loop), context_{account, store, std::move(decorate), [this] { request_step(); }} {}
+
+void UploadQueue::request_step() {
+  is_step_requested_ = true;
+  step_requested_.notify_all();
+}
+
+void UploadQueue::request_stop() {
+  is_stopping_ = true;
+  request_step();
+}
+
+Task<> UploadQueue::run_jobs() {
+  Result<> previous_result;
+  while (!is_stopping_ || !runs_.empty()) {
+    is_step_requested_ = false;
+    auto jobs = co_await synchronize_store();
+    if (!jobs && previous_result) spdlog::error("the queue is stopped: {}", jobs.error().message);
+    previous_result = jobs ? Result<>() : std::unexpected(jobs.error());
+    if (jobs) {
+      runnable_jobs_ = is_stopping_ ? std::vector<QueuedJob>() : *std::move(jobs);
+      schedule_runs();
+    }
+    if (!is_step_requested_) co_await step_requested_.wait_for(kPollInterval);
+  }
+}
+
+Task<Result<std::vector<QueuedJob>>> UploadQueue::synchronize_store() {
+  std::vector<QueuedJob> reports;
+  std::vector<int64_t> ended_ids;
+  for (auto& [id, run] : runs_) {
+    const QueuedJob& record = run.update_record();
+    const auto stored = std::ranges::find(runnable_jobs_, id, &QueuedJob::id);
+    if (stored == runnable_jobs_.end() || stored->SerializeAsString() != record.SerializeAsString())
+      reports.push_back(record);
+    if (run.get_stage() == Stage::kEnded) ended_ids.push_back(id);
+  }
+  for (const QueuedJob& job : runnable_jobs_) {
+    // An earlier process was killed while it ran this job.
+    if (job.state() == QueuedJob::RUNNING && !runs_.contains(job.id()))
+      reports.emplace_back(job).set_state(QueuedJob::QUEUED);
+  }
+  auto jobs = co_await context_.store.call_offloaded(loop_, &QueueStore::exchange_reports,
+                                                     std::move(reports));
+  if (jobs) std::ranges::for_each(ended_ids, std::bind_front(&UploadQueue::finish_run, this));
+  co_return jobs;
+}
+
+void UploadQueue::finish_run(int64_t id) {
+  JobRun& run = runs_.at(id);
+  if (const QueuedJob& record = run.update_record(); record.state() == QueuedJob::WAITING) {
+    Retry& retry = retries_[id];
+    retry.time = loop_.get_time() + retry.backoff.take_delay();
+    retry.insufficient_balance = run.get_insufficient_balance();
+  } else {
+    retries_.erase(id);
+  }
+  runs_.erase(id);
+  if (is_stopping_) request_step();
+}
+
+size_t UploadQueue::count_runs(Stage stage) const {
+  return std::ranges::count(runs_, stage, [](const auto& item) { return item.second.get_stage(); });
+}
+
+void UploadQueue::start_run_if_due(const QueuedJob& job) {
+  const Retry retry = job.state() == QueuedJob::WAITING ? retries_[job.id()] : Retry();
+  if (loop_.get_time() >= retry.time)
+    runs_.try_emplace(job.id(), context_, job, retry.insufficient_balance);
+}
+
+void UploadQueue::schedule_runs() {
+  for (auto& [id, run] : runs_) {
+    if (std::ranges::count(runnable_jobs_, id, &QueuedJob::id) == 0) run.request_stop();
+  }
+  bool has_next_job = false;  // An earlier job is to get the next turn.
+  for (const QueuedJob& job : runnable_jobs_) {
+    if (needs_copies(job) ? count_runs(Stage::kCopying) < kMaxCopyingCount : !has_next_job)
+      start_run_if_due(job);
+    const auto item = runs_.find(job.id());
+    if (item == runs_.end()) {
+      // An outage stops all jobs alike, so they keep their order.
+      has_next_job |= is_outage(decode_error(job.error()).code);
+      continue;
+    }
+    const Stage stage = item->second.get_stage();
+    if (!has_next_job && stage == Stage::kReady && count_runs(Stage::kSending) == 0 &&
+        count_runs(Stage::kFinishing) < kMaxFinishingCount) {
+      item->second.grant_turn();
+    } else {
+      has_next_job |= stage == Stage::kPreparing || stage == Stage::kReady;
+    }
+  }
+  is_busy_ = std::ranges::count(runnable_jobs_, QueuedJob::RUNNING, &QueuedJob::state) > 0;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/backoff.hpp"
+#include "queue/job_run.hpp"
+
+namespace larkspur {
+
+// Runs the jobs of a QueueStore. One job sends at a time, in their order. Local copies start at
+// once, and one job's end overlaps the next one's start. See docs/design/daemon.md.
+class UploadQueue {
+ public:
+  // At most one may exist for a home. The arguments must outlive it.
+  UploadQueue(
+      EventLoop& loop, Account& account, QueueStore& store,
+      JobDecorator decorate = [](Job&, Task<Result<>> task) { return task; });
+
+  // Cancelling it is as safe as a crash. After request_stop it returns once the store has what each
+  // job has paid.
+  Task<> run_jobs();
+  void request_stop();
+  // Returns whether a job is running.
+  bool is_busy() const { return is_busy_; }
+
+ private:
+  struct Retry {
+    Backoff backoff{1s, 10s};
+    TimePoint time{};
+    std::optional<Amount> insufficient_balance{};
+  };
+
+  // Writes the runs' records, and returns the runnable jobs.
+  Task<Result<std::vector<QueuedJob>>> synchronize_store();
+  void finish_run(int64_t id);
+  void start_run_if_due(const QueuedJob& job);
+  void schedule_runs();
+  size_t count_runs(JobRun::Stage stage) const;
+  void request_step();
+
+  EventLoop& loop_;
+  JobRun::Context context_;
+  std::vector<QueuedJob> runnable_jobs_;  // As last read from the store.
+  std::map<int64_t, Retry> retries_;
+  bool is_busy_ = false;
+  bool is_stopping_ = false;
+  bool is_step_requested_ = false;
+  Condition step_requested_{loop_};
+  std::map<int64_t, JobRun> runs_;
+};
+
+}  // namespace larkspur

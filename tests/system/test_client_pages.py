@@ -1,0 +1,166 @@
+"""The daemon's pages in a browser."""
+
+import json
+import os
+import subprocess
+from dataclasses import dataclass
+
+import pytest
+from selenium.common import StaleElementReferenceException
+from selenium.webdriver import Chrome, Keys
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support import expected_conditions
+from selenium.webdriver.support.ui import WebDriverWait
+
+from harness.devnet import Client
+from harness.footage import MIB, describe_tree, write_clips
+from harness.upload_queue import DaemonApi
+
+MARKUP_NAME = "<img src=x onerror=alert(1)> 100%+.txt"
+
+
+@dataclass
+class Pages:
+    """Operates the pages by keyboard only."""
+
+    browser: Chrome
+    client: Client
+    api: DaemonApi
+
+    def wait_until(self, condition):
+        wait = WebDriverWait(self.browser, 60, 0.1, [StaleElementReferenceException])
+        try:
+            return wait.until(condition)
+        except Exception as error:
+            raise AssertionError(self.browser.find_element(By.TAG_NAME, "body").text) from error
+
+    def find_visible(self, path):
+        def find_element(browser):
+            elements = browser.find_elements(By.XPATH, path)
+            return next(
+                (item for item in elements if item.is_displayed() and item.is_enabled()), None
+            )
+
+        return self.wait_until(find_element)
+
+    def wait_for_text(self, text):
+        return self.find_visible(f"//*[text()[contains(., {json.dumps(text)})]]")
+
+    def press_button(self, label, row=""):
+        scope = f"//li[contains(., {json.dumps(row)})]" if row else ""
+        path = f"{scope}//*[self::button or self::a][. = {json.dumps(label)}]"
+        self.find_visible(path).send_keys(Keys.ENTER)
+
+    def type_text(self, name, text, container="main"):
+        field = self.find_visible(f"//{container}//*[@name = '{name}']")
+        field.clear()
+        field.send_keys(text)
+
+    def choose_path(self, label, path, row=""):
+        self.press_button(label, row)
+        self.type_text("path", f"{path}{Keys.ENTER}", "dialog")
+        self.wait_until(expected_conditions.invisibility_of_element_located((By.ID, "picker")))
+
+    def check_width(self):
+        script = "const root = document.documentElement; return root.scrollWidth - root.clientWidth"
+        assert self.browser.execute_script(script) == 0
+
+
+@pytest.fixture
+def open_pages(browser):
+    """Returns a function that opens the pages of an empty home at a phone's width."""
+    clients = []
+    size = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+
+    def open_home(home):
+        clients.append(Client(home))
+        url = clients[-1].run_command("ui", "--no-browser")["url"]
+        browser.get(url)
+        return Pages(browser, clients[-1], DaemonApi(url))
+
+    yield open_home
+    errors = [item for item in browser.get_log("browser") if item["source"] != "network"]
+    browser.get("about:blank")
+    for client in clients:
+        client.run_command("daemon", "stop")
+    assert errors == []
+
+
+def set_up_account(pages, devnet, kit_directory):
+    pages.choose_path("Choose network.json", devnet.network_file)
+    pages.wait_for_text("Save your recovery kit")
+    assert pages.api.call_method("add-job", path=kit_directory)[0] == 403
+    pages.press_button("Choose where to save it")
+    pages.type_text("path", f"{kit_directory}{Keys.ENTER}", "dialog")
+    alert = pages.wait_until(expected_conditions.alert_is_present())
+    assert "same drive" in alert.text
+    alert.accept()
+    payment_code = pages.find_visible("//*[@id = 'payment-code']").text
+    assert payment_code == pages.client.run_command("wallet", "balance")["payment_code"]
+    account = pages.find_visible("//*[@id = 'account-id']").text
+    devnet.run_ledger_command("deposit", account, 10**9, "--reference", account)
+    pages.check_width()
+
+
+def offload_card(pages, card, copy_directory):
+    pages.press_button("Cards")
+    pages.choose_path("Choose a folder", card)
+    pages.wait_for_text("Saving them costs about")
+    pages.type_text("into", "Film/Day03", "dialog")
+    pages.choose_path("Add a local copy", copy_directory)
+    assert pages.client.get_balance() == 10**9
+    pages.press_button("Start")
+    pages.wait_for_text("SAFE TO ERASE")
+    pages.wait_for_text("The network has the 4 files")
+    pages.check_width()
+    pages.press_button("Report")
+    pages.wait_for_text("1 of 1 card safe to erase")
+    pages.check_width()
+
+
+def play_and_share_clip(pages, card):
+    pages.type_text("text", f"TAKE{Keys.ENTER}")
+    pages.press_button("Share", "take.webm")
+    link = pages.find_visible("//*[@id = 'share-link']").get_attribute("value")
+    pages.client.run_command("get", link, card.with_name("shared.webm"))
+    assert card.with_name("shared.webm").read_bytes() == (card / "take.webm").read_bytes()
+    pages.press_button("Close")
+    pages.press_button("Play", "take.webm")
+    pages.wait_until(expected_conditions.number_of_windows_to_be(2))
+    main_window, player_window = pages.browser.window_handles
+    pages.browser.switch_to.window(player_window)
+    assert pages.browser.current_url.split("/")[2] != pages.api.url.split("/")[2]
+    script = "return document.querySelector('video')?.videoWidth"
+    assert pages.wait_until(lambda browser: browser.execute_script(script)) == 64
+    pages.browser.close()
+    pages.browser.switch_to.window(main_window)
+
+
+def test_card_goes_from_an_empty_home_to_safe_to_erase_and_back(devnet, open_pages, tmp_path):
+    names = ("CLIPS/A001.mov", MARKUP_NAME, os.fsdecode(b"caf\xe9.xml"))
+    card = write_clips(tmp_path / "CARD A", *names, size=2 * MIB)
+    source = ["-f", "lavfi", "-i", "testsrc2=size=64x48:duration=1"]
+    subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *source, card / "take.webm"], check=True)
+    for name in ("stick", "drive", "output"):
+        (tmp_path / name).mkdir()
+    pages = open_pages(tmp_path / "home")
+    set_up_account(pages, devnet, tmp_path / "stick")
+    offload_card(pages, card, tmp_path / "drive")
+    assert describe_tree(tmp_path / "drive/CARD A/CLIPS") == describe_tree(card / "CLIPS")
+
+    pages = open_pages(tmp_path / "recovered")
+    pages.choose_path("Choose a recovery kit", next((tmp_path / "stick").iterdir()))
+    pages.press_button("Projects")
+    for name in ("Film", "Day03"):
+        pages.press_button(name, name)
+    pages.choose_path("Fetch", tmp_path / "output", "CARD A")
+    pages.wait_for_text("FETCHED")
+    assert describe_tree(tmp_path / "output/CARD A") == describe_tree(card)
+    pages.press_button("CARD A", "CARD A")
+    pages.wait_for_text(MARKUP_NAME)
+    pages.check_width()
+    play_and_share_clip(pages, card)
+
+    pages.client.run_command("daemon", "stop")
+    pages.wait_for_text("has lost its connection")
