@@ -8,6 +8,10 @@ namespace {
 
 constexpr int kMaxWarningCount = 10;
 
+bool is_probing(const ProgressSnapshot& snapshot) {
+  return snapshot.phase == "scanning" || snapshot.phase == "connecting";
+}
+
 }  // namespace
 
 JobRun::JobRun(const Context& context, QueuedJob record, std::optional<Amount> insufficient_balance)
@@ -46,7 +50,10 @@ void JobRun::grant_turn() {
 Task<std::shared_ptr<void>> JobRun::acquire_turn() {
   set_stage(Stage::kReady);
   while (stage_ == Stage::kReady) co_await turn_granted_.wait();
-  co_return std::shared_ptr<JobRun>(this, [](JobRun* run) { run->set_stage(Stage::kFinishing); });
+  // A run that could not connect keeps the turn until its end, so that no later job overtakes it.
+  co_return std::shared_ptr<JobRun>(this, [](JobRun* run) {
+    if (!is_probing(run->job_->sample_progress())) run->set_stage(Stage::kFinishing);
+  });
 }
 
 void JobRun::request_stop() {
@@ -60,9 +67,10 @@ const QueuedJob& JobRun::update_record() {
   record_.set_paid_amount((earlier_paid_amount_ + job_->get_budget()->paid_amount).value);
   const ProgressSnapshot snapshot = job_->sample_progress();
   // A job keeps waiting while it only finds out whether the cause persists.
-  const bool is_probing = snapshot.phase == "scanning" || snapshot.phase == "connecting";
-  if (stage_ != Stage::kReady && is_probing && record_.state() == QueuedJob::WAITING)
+  if (record_.state() == QueuedJob::WAITING && is_probing(snapshot) &&
+      (stage_ != Stage::kReady || is_outage(decode_error(record_.error()).code))) {
     return record_;
+  }
   record_.clear_error();
   record_.set_state(stage_ == Stage::kReady ? QueuedJob::QUEUED : QueuedJob::RUNNING);
   if (stage_ != Stage::kReady) *record_.mutable_progress() = encode_progress(snapshot);

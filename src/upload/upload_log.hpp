@@ -27,7 +27,7 @@ struct UnfinishedUpload {
   Amount prepaid_amount;  // For the chunks that are paid but not saved.
   // Absent if a home of version 3 or earlier has recorded the upload.
   std::optional<wire::UploadOptions> options{};
-  std::string card_id{};  // See Source.
+  std::string card_id{};     // See Source.
   std::string charge_key{};  // Of the run; see JobOptions.
 };
 

@@ -92,7 +92,7 @@ def inject_fault(generator, client, daemon, reader, drive):
 
 def check_claims(client, job, expected_clips, output_directory):
     if job["is_copied"]:
-        assert [copy["is_verified"] for copy in job["copies"]] == [True, True]
+        assert [copy["is_verified"] for copy in job["copies"]] == [True, True], job
         assert (
             describe_tree(output_directory / job["copies"][1]["path"] / "CLIPS") == expected_clips
         )
