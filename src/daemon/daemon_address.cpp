@@ -17,7 +17,7 @@ Result<DaemonAddress> DaemonAddress::find_running(const Home& home) {
   Json json = Json::parse(read_file(get_path(home), kKiB).value_or(""), nullptr, false);
   if (!json.is_object() || !json["authority"].is_string() || !json["token"].is_string())
     return failure;
-  const DaemonAddress address{json["authority"], json["token"]};
+  DaemonAddress address{json["authority"], json["token"]};
   const std::string challenge = encode_hex(SystemRandom().generate_bytes(16));
   const auto proof =
       http::fetch_url(fmt::format("http://{}/instance?{}", address.authority, challenge), 10s);
