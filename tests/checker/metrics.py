@@ -33,6 +33,7 @@ def compute_metrics(run: Run) -> Json:
             "overload_share_of_peak": measure_overload_ratio(run),
         },
         "uploads": _measure_uploads(run),
+        "queue_share_of_uplink": _measure_queues(run),
         "transfers": list_transfers(run.record),
         "reads": _measure_reads(run),
         "errors": Counter(f"{c['operation']} {get_error_code(c)}" for c in failures),
@@ -45,6 +46,18 @@ def compute_metrics(run: Run) -> Json:
             "ledger": round(run.observations.nodes["ledger"].get_maximum("peak_rss_kib") / 1024),
         },
     }
+
+
+def _measure_queues(run: Run) -> dict[str, float]:
+    """By client, from the daemon's start until its last job has ended."""
+    shares = {}
+    for event in run.record.get_events("queue"):
+        saved_mbit = sum(job["bytes"] for job in event["jobs"] if job["state"] == "saved") * 8e-6
+        uplink_mbit = get_rate_mbit(run.record.clients[event["client"]], "up")
+        shares[event["client"]] = round(
+            saved_mbit / (event["t"] - event["started"]) / uplink_mbit, 3
+        )
+    return shares
 
 
 def _measure_uploads(run: Run) -> Json:

@@ -25,6 +25,7 @@ from testbed.saved_chunks import SavedChunkWatcher
 from testbed.system import run_program
 
 RERUN_DELAY_S = 2
+QUEUE_POLL_INTERVAL_S = 0.5
 
 
 class Client:
@@ -69,6 +70,8 @@ class Client:
 
     def run_workload(self, uploads: dict[str, Upload], is_expired: Callable[[], bool]) -> None:
         self._deposit_balance()
+        if self.plan.uses_queue:
+            self._run_queue(is_expired)
         for upload in self.plan.uploads:
             if self._recorder.wait_until(self.plan.start_s):
                 save_concurrently = partial(self._save_concurrently, upload, is_expired)
@@ -154,6 +157,29 @@ class Client:
             content.write_upload(upload, self._directory / upload.name)
             sha256 = content.hash_path(self._directory / upload.name)
         self._recorder.record_event("input", upload=upload.name, bytes=upload.size, sha256=sha256)
+
+    def _run_queue(self, is_expired: Callable[[], bool]) -> None:
+        """Saves all uploads through the daemon. Each `put` then only collects receipts."""
+        for upload in self.plan.uploads:
+            options = ["--verify"] if self.plan.verifies_source else []
+            command = self._commands.queue("add", self._directory / upload.name, *options)
+            run_until_success(self._recorder, command)
+        self._recorder.wait_until(self.plan.start_s)
+        started = self._recorder.get_elapsed_s()
+        thread = self._recorder.start_thread(
+            lambda: self._record_command(
+                "daemon", self._run_command(self._commands.daemon(), is_expired)
+            )
+        )
+        while thread.is_alive():
+            time.sleep(QUEUE_POLL_INTERVAL_S)
+            jobs = run_until_success(self._recorder, self._commands.queue("list"))["jobs"]
+            if all(job["end_unix_time_s"] for job in jobs):
+                self._recorder.record_event(
+                    "queue", client=self.plan.name, started=started, jobs=jobs
+                )
+                run_until_success(self._recorder, self._commands.daemon("stop"))
+                thread.join()
 
     def _save_upload(self, upload: Upload, is_expired: Callable[[], bool]) -> None:
         for attempt in range(self.plan.attempt_count):

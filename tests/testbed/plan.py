@@ -113,6 +113,7 @@ class ClientPlan:
     bwlimit_mbit: float | None = None
     probes_round_trips: bool = False
     verifies_source: bool = False
+    uses_queue: bool = False
 
 
 @dataclass(frozen=True)

@@ -122,6 +122,12 @@ class ClientCommands:
         cap = ("--max-price", self.max_price) if self.max_price else ()
         return self._build("put", source or "-", "--name", name, *limit, *cap, "--json")
 
+    def queue(self, *words: object) -> Command:
+        return self._build("queue", *words, "--json")
+
+    def daemon(self, *words: object) -> Command:
+        return self._build("daemon", *words, "--json")
+
     def get(self, link: str, output_path: Path) -> Command:
         return self._build("get", link, output_path, *_format_bwlimit(self.bwlimit_mbit), "--json")
 

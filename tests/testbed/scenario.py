@@ -131,6 +131,7 @@ class ClientClass:
     bwlimit_mbit: float | None = None
     cold: bool = False
     verify_source: bool = False
+    queue: bool = False
     probe_round_trips: bool = False
     start_step_s: float = 0
     dedicated_host: bool = False
@@ -138,6 +139,8 @@ class ClientClass:
     def __post_init__(self) -> None:
         if self.concurrent_source_mbit and not self.stream:
             raise ValueError("concurrent_source_mbit needs stream")
+        if self.queue and self.stream:
+            raise ValueError("the queue cannot save a stream")
         if self.file_count < 1 or (self.stream and self.file_count > 1):
             raise ValueError("file_count must be at least 1, and exactly 1 with stream")
 

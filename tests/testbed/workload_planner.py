@@ -120,6 +120,7 @@ def _plan_uploader(
         cold=client_class.cold,
         probes_round_trips=client_class.probe_round_trips,
         verifies_source=client_class.verify_source,
+        uses_queue=client_class.queue,
         reads=tuple(
             Read(at_s, upload_name, verify=verify)
             for at_s, verify in sorted(schedule)
