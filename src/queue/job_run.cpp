@@ -184,6 +184,7 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
       snapshot && outcome.is_finished && record_.options().is_update()) {
     record_.set_size(snapshot->get_size());
     record_.set_file_count(snapshot->get_file_count());
+    if (record_.watch_id() == 0) record_.set_skipped_count(snapshot->get_omissions().size());
   }
   record_.set_is_safe_to_erase(outcome.is_finished && outcome.erase_check == CheckResult::kPassed);
   if (record_.is_safe_to_erase()) {

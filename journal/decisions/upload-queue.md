@@ -1,0 +1,32 @@
+# The upload queue, the daemon and its pages
+
+## Problem
+
+An 80 GB card takes 10 hours at 20 Mbit/s. `put` needed a terminal and the card for all that time, and nothing restarted it after a reboot.
+Cards that are saved one after another also leave the link idle during each start, tail and verdict.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How do commands reach the daemon? | Only through `queue.sqlite`, which it reads once a second | Through its API: `queue add` must work without a daemon, so each command would need two paths |
+| Where is the queue? | A database of its own | `state.sqlite` is mostly a cache, which `init` replaces when it is corrupt. Jobs cannot be recomputed |
+| What is a job's progress after a crash? | Nothing: the run is repeated, and `put` resumes | Stored phases would be a second record of the same facts |
+| When does the next card start? | When the previous one is read to its end | Two jobs at a time would halve the rate of the first card, whose verdict the user awaits |
+| How is a folder watched? | By scanning, for at most 5% of the time | Notifications differ on three systems, and shares send none |
+| Which files does a watch's job take? | Only versions that no job had | A whole `put --update` for each new file rereads the folder, which is quadratic |
+| How long does a token last? | One start of the daemon | A lasting one: an open page would send it to whoever takes the port next. The cost is that a page must be opened again after a restart |
+| How does the page send it? | As a header | A cookie goes to every port of the host, also to the gateway, which serves stored files |
+| How is a folder chosen? | In a dialog that lists the daemon's file system | A browser's picker gives no path, and its upload would bypass the uncached reread |
+| What is the cost before a start? | The most chunks that the listing allows, times sampled prices | `--dry-run` is exact, but reads the whole card |
+| What are the pages made of? | Eight modules without a framework, embedded in the program | A bundler would add a toolchain to three builds for about 500 lines |
+
+## What went wrong
+
+- **Jobs lost their order in an outage.** At first every job that waited for the network shared one retry time. After 48 simulated hours offline, the third card was saved first:
+  whichever job is probing when the network returns wins. Now only the first job probes, and it keeps its position. That still failed, because a run released its turn as soon as it could not connect,
+  before its failure was recorded. A run that has sent nothing now keeps the turn to its end.
+- **A job's cost was a sample.** It was stored once a second, so a kill would lose payments from the report and from `--max-total`. The home now adds each payment to the job's sum in the transaction that records it.
+- **The seeded test of kills and removals failed three jobs that should have waited:** a card that was exchanged during its read, a copy that needed the absent card, and an unmounted drive, which was called damaged.
+- **The first card's verdict waited for the second card's chunks.** At 8 Mbit/s it stayed at 100% for over 70 s. Its manifest, project and catalog record are sequential steps, and each joined the end of the shared backlog.
+  Only a look at the pages showed this; every test had passed.
