@@ -174,11 +174,7 @@ void Admission::record_dial(const NodeRecord& record, Duration duration, const R
 
 Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
   std::vector<Task<Result<>>> attempts;
-  // A joining node next compares its store with each sibling's, over the same connection.
-  // After a partition, the query of the peer's table must not wait for a second handshake either.
-  const bool expects_call = !view_.known_depth || view_.evicted_peers.is_absent(record->id);
-  PingOptions options{.keeps_connection =
-                          expects_call && !view_.context.transport.is_connected(record->key)};
+  PingOptions options;
   // A dial-back follows the dial to the relay, and its other end may be as distant as this one.
   if (record->is_relayed())
     options.timeout += 2 * std::min(view_.health.get_path_delay(), kProbeHedgeDelay);

@@ -17,7 +17,9 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       revocations(context.get_codec()),
       evicted_keys(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       table_(own.get_record()->id.get_prefix()),
-      admissions_(context.loop, kMaxFailureDetectionTime, dht::kMaxPeerCount) {}
+      admissions_(context.loop, kMaxFailureDetectionTime, dht::kMaxPeerCount) {
+  context.transport.set_keep_policy(std::bind_front(&LocalView::should_keep_connection, this));
+}
 
 AddressRange LocalView::get_known_range() const {
   return table.get_own_subtree(std::max(known_depth.value_or(0), table.get_depth()));
@@ -108,6 +110,21 @@ Result<RecordPtr> LocalView::verify_unrevoked_record(std::string_view encoded) c
 Result<RecordPtr> LocalView::reject_if_revoked(Result<RecordPtr> record) const {
   if (!record || !revocations.is_revoked((*record)->id)) return record;
   return make_error(ErrorCode::kPermissionDenied, "node {} is revoked", (*record)->id.to_hex());
+}
+
+bool LocalView::is_reserved_witness(uint64_t id_prefix) const {
+  // A node contacts about 5 witnesses a minute, and a third of these cannot be dialled.
+  constexpr double kReservedCount = 48;
+  SeededRandom pair_random(id_prefix ^ get_own_record()->id.get_prefix());
+  return table.get_depth() == 0 &&
+         pair_random.generate_fraction() * estimate_node_count() < kReservedCount;
+}
+
+bool LocalView::should_keep_connection(uint64_t key_prefix) const {
+  return std::ranges::any_of(table.get_siblings(), [&](const RecordPtr& sibling) {
+    return sibling->key.get_prefix() == key_prefix &&
+           !is_reserved_witness(sibling->id.get_prefix());
+  });
 }
 
 void LocalView::reset_table(int depth) {

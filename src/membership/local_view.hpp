@@ -25,6 +25,7 @@ inline bool has_relay(const NodeRecord& record, const PublicKey& relay_key) {
 class LocalView {
  public:
   LocalView(NetworkContext network_context, NodeIdentity identity, Endpoint endpoint);
+  ~LocalView() { context.transport.set_keep_policy(nullptr); }
 
   // Is called with a sibling's record that the rest of the section may lack.
   std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
@@ -58,6 +59,12 @@ class LocalView {
   Result<RecordPtr> identify_node(std::string_view encoded, const PublicKey& key) const;
   // The same for the record of a third node.
   Result<RecordPtr> verify_unrevoked_record(std::string_view encoded) const;
+
+  // Returns whether the two nodes keep no idle connection, so that they can be each other's
+  // witnesses. That takes a few dozen siblings, unless other sections have witnesses.
+  bool is_reserved_witness(uint64_t id_prefix) const;
+  // Is the transport's KeepPolicy.
+  bool should_keep_connection(uint64_t key_prefix) const;
 
   // Empties the table. Until the first call, the node admits no peer.
   void reset_table(int depth);

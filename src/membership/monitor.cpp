@@ -8,7 +8,7 @@
 namespace larkspur::membership {
 namespace {
 
-// Two reports confirm a closed port, so the monitors of the other rings spare the handshake.
+// Two reports confirm a closed port, so the monitors of the other rings spare the dial.
 constexpr size_t kDiallingRingCount = 2;
 constexpr double kBucketRedialFraction = 0.125;
 constexpr size_t kMaxLookaheadCount = 16;
@@ -71,6 +71,8 @@ void Monitor::handle_report(uint64_t id_prefix) {
   if (!peer) return;
   if (is_observer_of(*peer)) {
     raise_suspicion(id_prefix);
+    // The peer may have failed right after a check, which must not delay the next one.
+    if (gossip_.is_confirmed(id_prefix)) detectors_[id_prefix].schedule_check(view_.get_time());
   } else if (gossip_.is_confirmed(id_prefix)) {
     const auto is_relay = [&](const RecordPtr& other) { return has_relay(*peer, other->key); };
     const bool awaits_relays = std::ranges::count_if(view_.table.get_siblings(), is_relay) > 1;
@@ -241,12 +243,10 @@ PingOptions Monitor::choose_ping_options(const NodeRecord& record, bool is_routi
   const size_t ring_index = find_ring_index(record.id.get_prefix());
   if (ring_index == subjects_.size()) {
     return {.use_fresh_connection =
-                !is_routine || view_.context.random.generate_fraction() < kBucketRedialFraction,
-            .keeps_connection = is_routine};
+                !is_routine || view_.context.random.generate_fraction() < kBucketRedialFraction};
   }
   return {.use_fresh_connection =
               !is_routine || ring_index < (record.is_relayed() ? 1 : kDiallingRingCount),
-          .keeps_connection = true,
           .compares_tables = true};
 }
 

@@ -59,10 +59,8 @@ Task<> PartitionRecovery::retry_evicted_peers() {
 }
 
 Task<> PartitionRecovery::retry_peer(RecordPtr record) {
-  // The query of the peer's table follows on the same connection.
-  const PingOptions options{.keeps_connection = !view_.context.transport.is_connected(record->key)};
   // No error is final, because a captive portal answers for every address.
-  if (!co_await pinger_.ping_node(record, options)) co_return;
+  if (!co_await pinger_.ping_node(record)) co_return;
   // It has no positions yet, as after a restart.
   if (view_.table.is_sibling(*record) && !view_.find_peer(record->id)) co_return;
   if (std::erase(evicted_peers_, record) == 0) co_return;

@@ -35,7 +35,7 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
   if (options.compares_tables) request.set_digest_min_depth(view_.table.get_depth());
   const CallOptions call_options{.timeout = options.timeout,
                                  .use_fresh_connection = options.use_fresh_connection,
-                                 .keeps_connection = options.keeps_connection};
+                                 .keeps_connection = true};
   CO_ASSIGN_OR_RETURN(
       const auto reply,
       co_await call_rpc(view_.context.transport, get_destination(*record), request, call_options));

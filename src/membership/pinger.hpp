@@ -9,7 +9,6 @@ namespace larkspur::membership {
 
 struct PingOptions {
   bool use_fresh_connection = true;  // Only then does the answer admit the node.
-  bool keeps_connection = false;
   bool compares_tables = false;
   bool requests_probe = false;
   Duration timeout = kProbeTimeout;

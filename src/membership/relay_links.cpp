@@ -12,7 +12,6 @@ namespace larkspur::membership {
 namespace {
 
 constexpr size_t kOptionCount = 16;
-constexpr double kRedialFraction = 0.125;  // Of the renewals.
 constexpr size_t kRelayHealthCapacity = 64;
 
 }  // namespace
@@ -32,6 +31,7 @@ void RelayLinks::set_enabled(bool is_enabled) {
   links_.clear();
   former_relays_ = std::exchange(route_, {}).relays;
   scope_.spawn(is_enabled ? run_renewals() : keep_former_relays());
+  if (is_enabled) scope_.spawn(check_handshakes());
 }
 
 bool RelayLinks::is_relay(const PublicKey& key) const {
@@ -138,8 +138,7 @@ Task<Result<>> RelayLinks::try_options(std::vector<RecordPtr> options) {
 
 Task<Result<>> RelayLinks::add_link(RecordPtr relay) {
   std::vector<Task<Result<Link>>> attempts;
-  attempts.push_back(reserve_relay(
-      relay, needs_dial() || view_.context.random.generate_fraction() < kRedialFraction));
+  attempts.push_back(reserve_relay(relay, needs_dial()));
   if (!view_.health.is_near_overload()) attempts.push_back(reserve_relay(relay, true));
   const Duration hedge_delay = view_.health.get_hedge_delay();
   const Duration timeout = kProbeTimeout + view_.health.get_path_delay();
@@ -176,9 +175,21 @@ Task<Result<>> RelayLinks::replace_lost_relays() {
 }
 
 // Dial-backs need new connections, so the open ones keep a node relayed only while it can dial.
+Task<> RelayLinks::check_handshakes() {
+  EventLoop& loop = view_.context.loop;
+  for (size_t index = 0;; ++index) {
+    co_await sleep_for(loop, view_.context.random.add_jitter(kSelfCheckInterval));
+    if (route_.relays.empty() || view_.health.is_overload_corroborated()) continue;
+    const RelayAddress relay = route_.relays[index % route_.relays.size()];
+    has_failed_dial_ =
+        !co_await run_with_timeout(loop, view_.health.get_hedge_delay(),
+                                   request_reservation({relay.endpoint, relay.key}, true, true));
+    if (has_failed_dial_) expedite_renewal();
+  }
+}
+
 bool RelayLinks::needs_dial() const {
-  return !view_.health.is_overload_corroborated() &&
-         view_.undialable_peers.get_success_time() < view_.get_time() - kRelayRenewalInterval;
+  return has_failed_dial_ && !view_.health.is_overload_corroborated();
 }
 
 bool RelayLinks::share_failure_domain(const NodeRecord& left, const NodeRecord& right) const {
@@ -213,12 +224,15 @@ std::vector<RecordPtr> RelayLinks::select_relays(std::vector<RecordPtr> options)
 }
 
 Task<Result<IpAddress>> RelayLinks::request_reservation(Destination destination,
-                                                        bool use_fresh_connection) {
+                                                        bool use_fresh_connection,
+                                                        bool needs_handshake) {
   wire::ReserveRelayRequest request;
   request.set_sender_record(view_.get_own_record()->encoded);
-  const CallOptions options{.timeout = kProbeTimeout,
-                            .use_fresh_connection = use_fresh_connection,
-                            .keeps_connection = true};
+  const CallOptions options{
+      .timeout = kProbeTimeout,
+      .use_fresh_connection = use_fresh_connection,
+      .keeps_connection =
+          !needs_handshake || !view_.context.transport.is_connected(*destination.key)};
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await call_rpc(view_.context.transport, destination, request, options));
   CO_ASSIGN_OR_RETURN(const Endpoint observed, decode_endpoint(reply.body.observed_address(), 1));
@@ -230,8 +244,11 @@ Task<Result<IpAddress>> RelayLinks::request_reservation(Destination destination,
 Task<Result<RelayLinks::Link>> RelayLinks::reserve_relay(RecordPtr relay,
                                                          bool use_fresh_connection) {
   const Destination destination = get_destination(*relay);
-  CO_ASSIGN_OR_RETURN(const IpAddress observed_address,
-                      co_await request_reservation(destination, use_fresh_connection));
+  const bool needs_handshake = use_fresh_connection && needs_dial();
+  CO_ASSIGN_OR_RETURN(
+      const IpAddress observed_address,
+      co_await request_reservation(destination, use_fresh_connection, needs_handshake));
+  if (needs_handshake) has_failed_dial_ = false;
   // Any signed answer will do, so the call has no valid method.
   RelayedCall call{.options = {.timeout = kProbeTimeout}};
   call.destination.key = view_.get_own_record()->key;

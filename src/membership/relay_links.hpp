@@ -46,13 +46,15 @@ class RelayLinks {
   Task<Result<>> replace_lost_relays();
   Task<Result<>> try_options(std::vector<RecordPtr> options);
   Task<Result<>> add_link(RecordPtr relay);
-  // Returns whether no new connection has worked since the last renewal, and not for lack of CPU.
+  Task<> check_handshakes();
+  // Returns whether the last handshake with a relay has failed, and not for lack of CPU.
   bool needs_dial() const;
   bool share_failure_domain(const NodeRecord& left, const NodeRecord& right) const;
   bool has_link_in_domain_of(const NodeRecord& relay) const;
   std::vector<RecordPtr> select_relays(std::vector<RecordPtr> options) const;
   // Returns the address at which the relay sees this node.
-  Task<Result<IpAddress>> request_reservation(Destination destination, bool use_fresh_connection);
+  Task<Result<IpAddress>> request_reservation(Destination destination, bool use_fresh_connection,
+                                              bool needs_handshake = false);
   Task<Result<Link>> reserve_relay(RecordPtr relay, bool use_fresh_connection);
   void update_route();
 
@@ -68,6 +70,7 @@ class RelayLinks {
   TimePoint address_pool_end_time_;
   bool is_enabled_ = false;
   bool is_searching_ = false;
+  bool has_failed_dial_ = false;
   Condition expedited_;
   TaskScope scope_;
 };

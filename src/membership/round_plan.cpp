@@ -20,7 +20,7 @@ const IpAddress& get_address(const RoundCandidate& candidate) {
 }  // namespace
 
 RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& own_address,
-                     bool prefers_v4) {
+                     bool prefers_v4, std::optional<TimePoint> max_contact_time) {
   prefer_candidates(candidates, 1,
                     [&](const auto& node) { return get_address(node).is_v4() == prefers_v4; });
   prefer_candidates(candidates, 1,
@@ -43,7 +43,7 @@ RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& ow
       return std::tuple(node.contact_time, is_neighbor(node) == (witnesses.size() % 2 == 0),
                         node.witness_rank);
     });
-    if (best->contact_time) break;
+    if (best->contact_time > max_contact_time) break;
     witnesses.push_back(best->record);
     candidates.erase(best);
   }

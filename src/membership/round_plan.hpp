@@ -31,8 +31,9 @@ struct RoundCandidate {
   uint64_t server_rank = 0;
 };
 
-// Fills all of the plan but `failed_witnesses`. Without candidates, it has no servers.
+// Fills all of the plan but `failed_witnesses`. Without candidates, it has no servers. A contact
+// up to `max_contact_time` does not disqualify a witness, but the oldest are preferred.
 RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& own_address,
-                     bool prefers_v4);
+                     bool prefers_v4, std::optional<TimePoint> max_contact_time);
 
 }  // namespace larkspur::membership

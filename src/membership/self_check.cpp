@@ -199,9 +199,13 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
 RoundPlan SelfCheck::make_plan() const {
   // Every peer can dial IPv4.
   const IpAddress address = options_.advertised_endpoint.value_or(options_.listen_endpoint).address;
+  // A node that has been dialable needs no proof, so it uses any witness that a new NAT may stop.
+  std::optional<TimePoint> max_contact_time;
+  if (state_.get_nat_state() == wire::NAT_VERDICT_ABSENT)
+    max_contact_time = view_.get_time() - kMaxNatTimeout / 5;
   RoundPlan plan =
       plan_round(seeds_.list_round_candidates(), view_.get_own_record()->endpoint.address,
-                 address.is_v4() || address.is_unspecified());
+                 address.is_v4() || address.is_unspecified(), max_contact_time);
   for (const RecordPtr& witness : state_.get_failed_witnesses()) {
     if (!view_.revocations.is_revoked(witness->id)) plan.failed_witnesses.push_back(witness);
   }

@@ -22,8 +22,6 @@ class UndialablePeers {
   // The same for a ping. A node with a stale self-check may itself be at fault.
   void record_ping(const NodeRecord& sender, std::optional<bool> has_stale_self_check);
 
-  // Returns when a new connection to a dialable peer last worked.
-  std::optional<TimePoint> get_success_time() const { return success_time_; }
   // Returns whether a dial of this very record has recently failed, while other dials succeeded.
   bool has_failed(const NodeRecord& record) const;
   // Returns the members that have kept sending messages since their dials began to fail.

@@ -182,6 +182,19 @@ SystemResult<size_t> send_bytes(Socket socket, std::string_view bytes) {
   return check_count(send(socket, bytes.data(), bytes.size(), kSendFlags));
 }
 
+SystemResult<size_t> peek_bytes(Socket socket, std::span<char> buffer) {
+  return check_count(recv(socket, buffer.data(), buffer.size(), MSG_PEEK));
+}
+
+SystemResult<size_t> send_final_bytes(Socket socket, std::string_view bytes) {
+  return check_count(send(socket, bytes.data(), bytes.size(), kSendFlags | kCorkFlag));
+}
+
+void enable_keepalive(Socket socket, int idle_seconds) {
+  set_option(socket, IPPROTO_TCP, kKeepaliveIdleOption, idle_seconds);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+}
+
 SocketAddress get_local_address(Socket socket) {
   NativeAddress native{};
   socklen_t size = sizeof(native);

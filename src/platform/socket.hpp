@@ -46,6 +46,13 @@ void close_socket(Socket socket);
 // means that the peer has closed its side.
 SystemResult<size_t> receive_bytes(Socket socket, std::span<char> buffer);
 SystemResult<size_t> send_bytes(Socket socket, std::string_view bytes);
+// As receive_bytes, but the bytes stay in the socket.
+SystemResult<size_t> peek_bytes(Socket socket, std::span<char> buffer);
+// As send_bytes, for a socket that is closed next. The bytes may share a packet with its end.
+SystemResult<size_t> send_final_bytes(Socket socket, std::string_view bytes);
+
+// Makes the kernel probe the peer whenever the connection has been idle for `idle_seconds`.
+void enable_keepalive(Socket socket, int idle_seconds);
 
 // Makes the socket readable only once `byte_count` bytes have arrived, or it has failed or ended. A
 // system may report it earlier.

@@ -17,6 +17,7 @@ class ForwardingTransport : public Transport {
     return inner_.resolve_host(std::move(host_port));
   }
   void set_handler(RequestHandler* handler) override { inner_.set_handler(handler); }
+  void set_keep_policy(const KeepPolicy& policy) override { inner_.set_keep_policy(policy); }
   bool is_connected(const PublicKey& key) const override { return inner_.is_connected(key); }
   bool is_acknowledged(const PublicKey& key) const override { return inner_.is_acknowledged(key); }
   double get_dial_budget() const override { return inner_.get_dial_budget(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -57,7 +58,8 @@ struct CallOptions {
   size_t max_response_payload_size = 0;
   // Dials a new connection for this call alone, to test reachability.
   bool use_fresh_connection = false;
-  // Keeps that connection for later calls, in place of the current one.
+  // Keeps that connection for later calls, in place of the current one. If both ends serve requests
+  // on the current one, the dial is only a port check without TLS, and the call then uses that one.
   bool keeps_connection = false;
   // Calls with different indexes use different connections, because packet loss limits the rate of
   // each one.
@@ -103,10 +105,14 @@ struct TransportStatistics {
   uint64_t sent_payload_bytes = 0;
   uint64_t received_payload_bytes = 0;
   uint64_t dial_count = 0;
+  uint64_t port_check_count = 0;  // The dials among them that had no TLS handshake.
   size_t connection_count = 0;
   // Accepted connections whose handshake waited for the dialler for seconds, and never finished.
   uint64_t blocked_handshake_count = 0;
 };
+
+// Returns whether the idle connection to the peer whose key has `key_prefix` stays open.
+using KeepPolicy = std::function<bool(uint64_t key_prefix)>;
 
 // Authenticated, encrypted and multiplexed requests under one key. Requests flow in both directions
 // of a connection, so only an answer on a fresh one proves that the destination is dialable. The
@@ -129,6 +135,10 @@ class Transport {
   // requests are answered with kBusy.
   virtual void set_handler(RequestHandler* handler) = 0;
 
+  // Replaces the policy, which may be empty. It applies to connections on which both ends serve
+  // requests, at their idle timeout and every few minutes after it.
+  virtual void set_keep_policy(const KeepPolicy& /*policy*/) {}
+
   // Returns whether a call to `key` would reuse an open connection.
   virtual bool is_connected(const PublicKey& key) const = 0;
   // Returns whether the kernel of `key` is known to have received all that was sent over that
@@ -142,6 +152,7 @@ class Transport {
   // Closes the connections that `key` has dialled and offered, once their streams have ended.
   virtual void release_connection(const PublicKey& /*key*/) {}
   // Returns when an established connection last sent to `address`, if within the last 10 minutes.
+  // The kernel sends keepalives on a kept connection, which therefore counts as sending now.
   virtual std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const = 0;
 
   virtual TransportStatistics get_statistics() const = 0;

@@ -14,6 +14,10 @@ namespace {
 // counts as a timeout.
 constexpr Duration kMaxSilenceBeforeCancel = 5s;
 constexpr Duration kProgressReportInterval = 1s;
+// Below the delay after which a probe is hedged.
+constexpr Duration kOverdueTime = 2s;
+// Below the 4 minutes after which the strictest common NATs forget an idle connection.
+constexpr Duration kKeepaliveInterval = 220s;
 
 Error describe_reset(ResetReason reason) {
   constexpr std::array<std::string_view, 4> kCauses = {
@@ -49,7 +53,7 @@ Task<CallingConnection::Outcome> CallingConnection::run_call(MethodId method,
                                                              CallOptions options) {
   ConnectionContext& context = get_context();
   const size_t max_response_size = std::min(options.max_response_payload_size, kMaxPayloadSize);
-  const RequestFrame head{.stream_id = own_stream_bit_ | (call_count_++ & ~kListenerStreamBit),
+  const RequestFrame head{.stream_id = allocate_stream_id(),
                           .method = method,
                           .priority = options.priority,
                           .body_size = static_cast<uint32_t>(request.body.size()),
@@ -110,6 +114,49 @@ Task<> CallingConnection::report_progress(const Call& call, std::atomic<uint64_t
       ++progress_count;
     }
   }
+}
+
+void CallingConnection::share_connection() {
+  shared_entry_ = get_context().shared_connections.emplace(get_peer_endpoint().address, this);
+  port_check_key_ = PortCheckKey::from_session(get_session());
+}
+
+std::optional<Duration> CallingConnection::try_keep() {
+  const ConnectionContext& context = get_context();
+  if (!shared_entry_ || !is_reusable() || !context.keep_policy ||
+      context.statistics.connection_count > context.limits.max_kept_connection_count ||
+      !context.keep_policy(get_peer_key()->get_prefix())) {
+    return std::nullopt;
+  }
+  // If two peers have dialled each other, both choose the same connection by its key.
+  const auto [first, end] = context.shared_connections.equal_range(get_peer_endpoint().address);
+  for (const auto& [address, other] : std::ranges::subrange(first, end)) {
+    if (other->get_peer_key() == get_peer_key() && other->is_reusable() &&
+        other->own_stream_bit_ != own_stream_bit_ && other->port_check_key_ < port_check_key_) {
+      return std::nullopt;
+    }
+  }
+  // The dialler's keepalives serve both ends, so the listener's only find a vanished peer.
+  if (!std::exchange(has_keepalives_, true))
+    platform::enable_keepalive(get_descriptor(),
+                               (own_stream_bit_ == 0 ? 1 : 4) * int{kKeepaliveInterval / 1s});
+  // Rounding lets all kept connections share one wake-up of the process.
+  return 2 * kKeepaliveInterval - context.loop.get_time().time_since_epoch() % kKeepaliveInterval;
+}
+
+std::optional<PortCheckKey::Exchange> CallingConnection::begin_port_check() {
+  const TimePoint now = get_context().loop.get_time();
+  const auto is_overdue = [&](const auto& entry) {
+    const Call& call = *entry.second;
+    return now - call.start_time >= kOverdueTime &&
+           count_acknowledged_bytes() <= call.counters_at_start.sent_bytes;
+  };
+  if (!port_check_key_ || now - port_check_time_.value_or(now) >= kOverdueTime ||
+      std::ranges::any_of(calls_, is_overdue)) {
+    return std::nullopt;
+  }
+  port_check_time_ = port_check_time_.value_or(now);
+  return port_check_key_->make_exchange(allocate_stream_id());
 }
 
 void CallingConnection::abort_calls(const Error& error) {
@@ -222,6 +269,10 @@ void CallingConnection::finish_call(Call& call, Result<CallResult> result) {
 }
 
 void CallingConnection::on_closed(const Error& error) {
+  ConnectionContext& context = get_context();
+  if (shared_entry_) context.shared_connections.erase(*std::exchange(shared_entry_, std::nullopt));
+  if (has_keepalives_)
+    context.contacts.record_contact(get_peer_endpoint().address, context.loop.get_time());
   stop_serving();
   while (!calls_.empty()) finish_call(*calls_.begin()->second, name_peer(error));
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/condition.hpp"
+#include "transport/port_check.hpp"
 #include "transport/serving_connection.hpp"
 
 namespace larkspur::transport {
@@ -22,6 +23,8 @@ class CallingConnection : public ServingConnection {
     bool was_stale = false;
   };
 
+  static Error make_timeout_error(CallPhase phase, Duration timeout);
+
   // The caller keeps this connection and `request` alive until the Task ends.
   Task<Outcome> run_call(MethodId method, const Message& request, CallOptions options);
   // Takes no further calls, and closes after the running streams.
@@ -37,11 +40,25 @@ class CallingConnection : public ServingConnection {
   bool has_calls() const { return !calls_.empty(); }
   bool is_idle() const { return !has_calls() && !has_requests(); }
 
+  // Returns the next port check, or nullopt if only a handshake can tell whether the peer is
+  // dialable: it supports no port check, or an earlier check or call on this connection is overdue.
+  std::optional<PortCheckKey::Exchange> begin_port_check();
+  void confirm_port_check() { port_check_time_.reset(); }
+  std::optional<std::string> answer_port_check(std::string_view challenge) const {
+    return port_check_key_ && is_reusable() ? port_check_key_->answer_challenge(challenge)
+                                            : std::nullopt;
+  }
+  bool has_keepalives() const { return has_keepalives_; }
+
  protected:
   CallingConnection(ConnectionContext& context, const Endpoint& peer_endpoint, TlsRole role);
 
+  // Records that both ends serve requests on this established connection.
+  void share_connection();
+  // Is called at the idle timeout. Returns how much longer the connection stays open, if it does.
+  std::optional<Duration> try_keep();
+
   virtual Error describe_timeout(Duration timeout) const;
-  static Error make_timeout_error(CallPhase phase, Duration timeout);
 
   Result<> on_frame(const Frame& frame) override;
   void on_message_sent(StreamId stream_id) override;
@@ -50,6 +67,7 @@ class CallingConnection : public ServingConnection {
  private:
   struct Call;
 
+  StreamId allocate_stream_id() { return own_stream_bit_ | (call_count_++ & ~kListenerStreamBit); }
   bool is_own_stream(StreamId stream_id) const {
     return (stream_id & kListenerStreamBit) == own_stream_bit_;
   }
@@ -74,6 +92,10 @@ class CallingConnection : public ServingConnection {
   // The start of the first call that went unanswered since the last received frame.
   std::optional<TimePoint> silence_start_time_;
   bool is_retired_ = false;
+  bool has_keepalives_ = false;
+  std::optional<SharedConnections::iterator> shared_entry_;
+  std::optional<PortCheckKey> port_check_key_;
+  std::optional<TimePoint> port_check_time_;  // Of the first check since the last confirmed one.
 };
 
 }  // namespace larkspur::transport

@@ -91,7 +91,14 @@ Result<> Connection::receive_batch() {
   if (!peer_key_ && role_ == TlsRole::kListener && !has_tcp_connection()) {
     return make_error(ErrorCode::kConnectionFailed, "the peer abandoned the handshake");
   }
-  if (!stream_) RETURN_IF_ERROR(start_tls());
+  if (!stream_) {
+    ASSIGN_OR_RETURN(const bool may_start, inspect_first_bytes());
+    if (!may_start) {
+      socket_->watch_readable();
+      return {};
+    }
+    RETURN_IF_ERROR(start_tls());
+  }
   ASSIGN_OR_RETURN(const size_t size, stream_->receive());
   counters_.received_bytes += size;
   context_.statistics.received_bytes += size;

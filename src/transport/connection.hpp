@@ -22,6 +22,9 @@ class CallingConnection;
 // The inbound connections over which each peer serves requests, oldest first.
 using OfferedConnections = std::multimap<PublicKey, std::weak_ptr<CallingConnection>>;
 
+// The open connections on which both ends serve requests, by the peer's address.
+using SharedConnections = std::multimap<IpAddress, CallingConnection*>;
+
 // What all connections of one transport share.
 struct ConnectionContext {
   ConnectionContext(AsioLoop& event_loop, const TransportOptions& options)
@@ -45,6 +48,8 @@ struct ConnectionContext {
   RequestHandler* handler = nullptr;
   bool is_offline = false;  // See TlsTransport::set_rate_limits.
   OfferedConnections offered_connections;
+  SharedConnections shared_connections;
+  KeepPolicy keep_policy;
   ContactLog contacts;
   TransportStatistics statistics;
 };
@@ -82,6 +87,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Connection(ConnectionContext& context, const Endpoint& peer_endpoint);
 
+  // Is called while TLS has not started, and returns whether it may. An error closes the
+  // connection.
+  virtual Result<bool> inspect_first_bytes() { return true; }
   // An error of on_established or on_frame closes the connection.
   virtual Result<> on_established() = 0;
   virtual Result<> on_frame(const Frame& frame) = 0;
@@ -104,6 +112,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   ConnectionContext& get_context() const { return context_; }
   bool has_socket() const { return socket_.has_value(); }
+  int get_descriptor() const { return socket_->get_descriptor(); }
+  SSL* get_session() const { return stream_->get_session(); }
   bool has_tcp_connection() const {
     return socket_ && !(stream_ && stream_->is_awaiting_tunnel()) &&
            is_established(socket_->get_descriptor());

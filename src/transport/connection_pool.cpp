@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rpc/dial_bucket.hpp"
+#include "transport/port_probe.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -34,11 +35,22 @@ ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddre
 Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId method,
                                               Message request, CallOptions options) {
   CO_RETURN_IF_ERROR(validate_sizes(request));
-  const TimePoint deadline = context_.loop.get_time() + options.timeout;
+  const Duration total_timeout = options.timeout;
+  const TimePoint deadline = context_.loop.get_time() + total_timeout;
+  if (options.use_fresh_connection && options.keeps_connection && options.flow_index == 0) {
+    CO_ASSIGN_OR_RETURN(const bool is_dialable, co_await check_port(destination, options.timeout));
+    options.use_fresh_connection = !is_dialable;
+    options.timeout = deadline - context_.loop.get_time();
+  }
   for (bool is_first_attempt = true;; is_first_attempt = false) {
     CO_ASSIGN_OR_RETURN(const CallerPointer connection,
                         find_or_queue_connection(destination, options));
     auto outcome = co_await connection->run_call(method, request, options);
+    // As after a slow handshake, a request that had under half of the time was not the slow phase.
+    if (!outcome.result && options.timeout < total_timeout / 2) {
+      CallPhase& phase = outcome.result.error().timeout_phase;
+      phase = std::min(phase, CallPhase::kHandshake);
+    }
     options.timeout = deadline - context_.loop.get_time();
     if (!outcome.was_stale || !is_first_attempt || options.timeout <= 0s) {
       co_return std::move(outcome.result);
@@ -104,21 +116,57 @@ void ConnectionPool::close_connections(const Error& error) {
     connection->abort_calls(error);
 }
 
+ConnectionPool::CallerPointer ConnectionPool::find_reusable_connection(
+    const Destination& destination, uint8_t flow_index) const {
+  const auto entry = current_connections_.find({destination.key, destination.endpoint, flow_index});
+  if (entry != current_connections_.end() && entry->second->is_reusable()) return entry->second;
+  if (!destination.key || flow_index != 0) return nullptr;
+  for (const CallerPointer& offered : list_offered_connections(*destination.key)) {
+    const bool has_address = offered->get_peer_endpoint().address == destination.endpoint.address;
+    if (offered->is_reusable() && (has_address || !destination.may_dial)) return offered;
+  }
+  return nullptr;
+}
+
+Task<Result<bool>> ConnectionPool::check_port(const Destination& destination, Duration timeout) {
+  const TimePoint start_time = context_.loop.get_time();
+  const CallerPointer connection = find_reusable_connection(destination, 0);
+  if (!connection || !destination.may_dial || context_.proxy ||
+      (dial_bucket_ && dial_bucket_->count_tokens(start_time) < 1)) {
+    co_return false;
+  }
+  const auto exchange = connection->begin_port_check();
+  if (!exchange) co_return false;
+  if (dial_bucket_) dial_bucket_->remove_tokens(1, start_time);
+  TransportStatistics& statistics = context_.statistics;
+  ++statistics.dial_count;
+  ++statistics.port_check_count;
+  statistics.sent_bytes += exchange->challenge.size();
+
+  timeout = std::min(timeout, context_.limits.handshake_timeout);
+  const PortProbe probe = co_await probe_port(context_.loop, destination.endpoint, source_address_,
+                                              timeout, exchange->challenge);
+  statistics.received_bytes += probe.response.size();
+  if (probe.response == exchange->response) {
+    connection->confirm_port_check();
+    co_return true;
+  }
+  // A prompt failure is cheap to repeat, and the handshake's error names the cause.
+  if (context_.loop.get_time() - start_time < timeout) co_return false;
+  Error error = CallingConnection::make_timeout_error(
+      probe.state == PortState::kOpen ? CallPhase::kHandshake : CallPhase::kConnect, timeout);
+  error.message = fmt::format("{}: {}", destination.endpoint.to_text(), error.message);
+  co_return std::unexpected(std::move(error));
+}
+
 Result<ConnectionPool::CallerPointer> ConnectionPool::find_or_queue_connection(
     const Destination& destination, const CallOptions& options) {
   const bool is_fresh = options.use_fresh_connection;
   const bool is_primary =
       destination.key && options.flow_index == 0 && (!is_fresh || options.keeps_connection);
   const std::tuple index_key(destination.key, destination.endpoint, options.flow_index);
-  const auto entry = current_connections_.find(index_key);
-  if (!is_fresh && entry != current_connections_.end() && entry->second->is_reusable()) {
-    return entry->second;
-  }
-  if (!is_fresh && is_primary) {
-    for (const CallerPointer& offered : list_offered_connections(*destination.key)) {
-      const bool has_address = offered->get_peer_endpoint().address == destination.endpoint.address;
-      if (offered->is_reusable() && (has_address || !destination.may_dial)) return offered;
-    }
+  if (!is_fresh) {
+    if (CallerPointer open = find_reusable_connection(destination, options.flow_index)) return open;
   }
   if (!destination.may_dial) {
     return make_error(ErrorCode::kConnectionFailed, "{} has no open connection",

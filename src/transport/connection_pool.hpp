@@ -34,6 +34,10 @@ class ConnectionPool {
   // Returns the newest first.
   std::vector<CallerPointer> list_offered_connections(const PublicKey& key) const;
   const CallingConnection* find_open_connection(const PublicKey& key) const;
+  CallerPointer find_reusable_connection(const Destination& destination, uint8_t flow_index) const;
+  // Returns whether a port check has shown that the peer of an open connection accepts dials at
+  // `destination`. After false, only a handshake can tell.
+  Task<Result<bool>> check_port(const Destination& destination, Duration timeout);
   Result<CallerPointer> find_or_queue_connection(const Destination& destination,
                                                  const CallOptions& options);
   void handle_change(OutboundConnection& connection);

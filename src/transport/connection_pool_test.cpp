@@ -209,6 +209,20 @@ TEST_F(ConnectionPoolTest, AgreesOnACommonProtocolVersionWithANewerPeer) {
   EXPECT_TRUE(wait_until([&] { return client->is_connected(*raw_destination.key); }));
 }
 
+TEST_F(ConnectionPoolTest, ProbesAPeerOfProtocolVersion2WithAHandshake) {
+  constexpr std::array<std::string_view, 1> kOldNames = {"larkspur/2"};
+  const Peer client = start_peer();
+  auto first_call = start_call(client, raw_destination, kEcho);
+  const auto first_peer = accept_raw_peer(kOldNames);
+  auto probe =
+      start_call(client, raw_destination, kEcho, {},
+                 {.timeout = kTestTimeout, .use_fresh_connection = true, .keeps_connection = true});
+  const auto second_peer = accept_raw_peer(kOldNames);
+  second_peer->send_frame(ResponseFrame{});
+  EXPECT_THAT(finish_call(probe), succeeds());
+  EXPECT_EQ(client->get_statistics().port_check_count, 0);
+}
+
 TEST_F(ConnectionPoolTest, FailsCallOnInvalidFrames) {
   const Peer client = start_peer();
   const ResponseFrame head{.body_size = 1};

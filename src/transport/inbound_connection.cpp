@@ -31,8 +31,7 @@ bool InboundConnection::try_admit() {
   if (!is_admitted_ && owner_.admit_connection(*this)) {
     is_admitted_ = true;
     record_use();
-    timer_.cancel();
-    schedule_check();
+    on_stream_ended();
   }
   return is_admitted_;
 }
@@ -42,22 +41,44 @@ Result<> InboundConnection::on_frame(const Frame& frame) {
   if (is_admitted_ && !offer_) {
     offer_ = get_context().offered_connections.emplace(
         *get_peer_key(), std::static_pointer_cast<CallingConnection>(shared_from_this()));
+    share_connection();
   }
   return {};
 }
 
+// The dialling side closes first, so that it never sends on a connection that is being closed.
 void InboundConnection::on_stream_ended() {
-  if (!is_idle() || is_reusable() || is_closed()) return;
-  timer_.schedule(kLingerDuration, [this] {
-    if (is_idle()) close({ErrorCode::kConnectionFailed, "idle"});
+  if (!is_idle() || is_closed()) return;
+  schedule_idle_check(is_reusable() ? 2 * get_context().limits.idle_timeout : kLingerDuration);
+}
+
+void InboundConnection::schedule_idle_check(Duration delay) {
+  timer_.schedule(delay, [this] {
+    if (!is_idle()) return;
+    if (const auto extension = try_keep()) return schedule_idle_check(*extension);
+    close({ErrorCode::kConnectionFailed, "idle"});
   });
 }
 
-// The dialling side closes first, so that it never sends on a connection that is being closed.
-Result<> InboundConnection::check_idle_time() const {
-  const Duration idle_duration = get_context().loop.get_time() - get_last_use_time();
-  if (!is_idle() || idle_duration < 2 * get_context().limits.idle_timeout) return {};
-  return make_error(ErrorCode::kTimeout, "idle");
+Result<bool> InboundConnection::inspect_first_bytes() {
+  std::array<char, PortCheckKey::kChallengeSize> bytes{};
+  const auto peeked = platform::peek_bytes(get_descriptor(), bytes);
+  if (!peeked) return peeked.error() != std::errc::operation_would_block;
+  if (bytes[0] != PortCheckKey::kMarker) return true;
+
+  ConnectionContext& context = get_context();
+  const std::string_view challenge(bytes.data(),
+                                   platform::receive_bytes(get_descriptor(), bytes).value_or(0));
+  context.statistics.received_bytes += challenge.size();
+  const auto [first, end] = context.shared_connections.equal_range(get_peer_endpoint().address);
+  for (const auto& [address, connection] : std::ranges::subrange(first, end)) {
+    if (const auto response = connection->answer_port_check(challenge)) {
+      context.statistics.sent_bytes +=
+          platform::send_final_bytes(get_descriptor(), *response).value_or(0);
+      break;
+    }
+  }
+  return make_error(ErrorCode::kConnectionFailed, "the port check has ended");
 }
 
 void InboundConnection::on_closed(const Error& error) {

@@ -32,13 +32,14 @@ class InboundConnection final : public CallingConnection {
   void on_closed(const Error& error) override;
   bool try_admit() override;
   void on_stream_ended() override;
-  Result<> check_idle_time() const override;
+  Result<bool> inspect_first_bytes() override;
+  void schedule_idle_check(Duration delay);
 
   Owner& owner_;
   TimePoint connect_time_;  // The end of the TCP handshake.
   bool is_admitted_ = false;
   std::optional<OfferedConnections::iterator> offer_;
-  // The handshake timeout, and later the delay before a retired connection closes.
+  // The handshake timeout, and later the idle timeout.
   Timer timer_;
 };
 

@@ -55,6 +55,7 @@ void OutboundConnection::schedule_idle_check(Duration remaining_time) {
     if (!is_idle()) return;
     if (remaining_time > 0s && !get_context().proxy->take_tunnel_request())
       return schedule_idle_check(remaining_time);
+    if (const auto extension = try_keep()) return schedule_idle_check(*extension);
     close({ErrorCode::kConnectionFailed, "idle"});
   });
 }
@@ -70,7 +71,7 @@ Result<> OutboundConnection::on_established() {
   is_offered_ = is_primary_ && get_context().handler != nullptr;
   if (is_offered_) {
     send_control_frame(OfferFrame());
-    schedule_check();
+    share_connection();
   }
   observer_(*this);
   on_stream_ended();

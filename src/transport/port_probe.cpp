@@ -27,7 +27,7 @@ Task<PortProbe> probe_port(AsioLoop& loop, Endpoint endpoint,
   do {
     socket.watch_writable();
     if (!co_await is_ready.wait_for(deadline - loop.get_time()))
-      co_return PortProbe{PortState::kSilent};
+      co_return PortProbe{is_established(*descriptor) ? PortState::kOpen : PortState::kSilent};
     if (const auto result = platform::take_socket_error(*descriptor); !result) {
       co_return classify_failure(result.error());
     }

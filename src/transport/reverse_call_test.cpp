@@ -13,6 +13,14 @@ class ReverseCallTest : public TransportTest {
 
   static uint64_t count_dials(const Peer& peer) { return peer->get_statistics().dial_count; }
 
+  // A probe makes a handshake once an earlier port check is overdue.
+  Result<CallResult> replace_connection() {
+    const CallOptions options{.use_fresh_connection = true, .keeps_connection = true};
+    std::ignore = start_call(dialler, listener.destination, kEcho, {}, options);
+    run_for(2s);
+    return call(dialler, listener.destination, kEcho, {}, options);
+  }
+
   Peer dialler = start_peer();
   Peer listener = start_peer();
   Destination undialable = dialler.destination;
@@ -56,9 +64,7 @@ TEST_F(ReverseCallTest, CallThatMayNotDialFailsOnceTheConnectionHasClosed) {
 TEST_F(ReverseCallTest, KeptFreshConnectionReplacesTheOldOneAfterItsStreamsEnd) {
   auto running_call = start_call(listener, undialable, kHang);
   ASSERT_TRUE(wait_until([&] { return handler.running_count == 1; }));
-  ASSERT_THAT(call(dialler, listener.destination, kEcho, {},
-                   {.use_fresh_connection = true, .keeps_connection = true}),
-              succeeds());
+  ASSERT_THAT(replace_connection(), succeeds());
   EXPECT_EQ(dialler->get_statistics().connection_count, 2);
   EXPECT_EQ(handler.running_count, 1);
   running_call = {};
@@ -67,9 +73,7 @@ TEST_F(ReverseCallTest, KeptFreshConnectionReplacesTheOldOneAfterItsStreamsEnd) 
 }
 
 TEST_F(ReverseCallTest, ReplacedConnectionStaysOpenForRequestsInFlight) {
-  ASSERT_THAT(call(dialler, listener.destination, kEcho, {},
-                   {.use_fresh_connection = true, .keeps_connection = true}),
-              succeeds());
+  ASSERT_THAT(replace_connection(), succeeds());
   EXPECT_EQ(dialler->get_statistics().connection_count, 2);
 }
 

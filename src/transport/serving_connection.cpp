@@ -196,6 +196,7 @@ Result<> ServingConnection::begin_request(const RequestFrame& head) {
   };
   if (!try_admit()) return refuse_request(ResetReason::kConnectionLimit);
   if (get_context().handler == nullptr) return refuse_request(ResetReason::kNoHandler);
+  if (!counters_at_check_) schedule_check();
   const size_t request_size = kRequestOverheadSize + head.body_size + head.get_inline_size();
   if (!try_charge_throttle(head.priority, request_size)) {
     throttled_bytes_ += request_size;
@@ -220,6 +221,10 @@ void ServingConnection::remove_request(StreamId stream_id) {
   record_use();
   // The handler's destructors run after the request has left the map.
   std::ignore = requests_.extract(stream_id);
+  if (requests_.empty() && throttled_bytes_ == 0) {
+    check_timer_.cancel();
+    counters_at_check_.reset();
+  }
   on_stream_ended();
 }
 
@@ -234,18 +239,18 @@ void ServingConnection::schedule_check() {
   const Duration interval = get_context().limits.progress_interval;
   const Duration step = interval / kStepCount;
   const Duration offset = (get_context().loop.get_time().time_since_epoch() + step / 2) % step;
+  counters_at_check_ = get_counters();
   check_timer_.schedule(interval + step / 2 - offset, [this] {
-    schedule_check();
     if (const Result<> result = check_progress(); !result) close(result.error());
   });
 }
 
 Result<> ServingConnection::check_progress() {
   const TransportLimits& limits = get_context().limits;
-  RETURN_IF_ERROR(check_idle_time());
   throttled_bytes_ = 0;
   const Counters& current = get_counters();
-  const Counters previous = std::exchange(counters_at_check_, current);
+  const Counters previous = *std::exchange(counters_at_check_, std::nullopt);
+  if (has_requests()) schedule_check();
   const bool is_sending_slowly =
       current.sent_bytes - previous.sent_bytes < limits.min_progress_bytes &&
       !was_upload_throttled_since(previous);

@@ -21,21 +21,19 @@ class ServingConnection : public Connection {
   virtual bool try_admit() = 0;
   // Is called when a stream of either direction has ended.
   virtual void on_stream_ended() = 0;
-  // Is called at each progress check. An error closes the connection.
-  virtual Result<> check_idle_time() const { return {}; }
 
   Result<> receive_request_frame(const Frame& frame);
   void remove_request(StreamId stream_id);
   bool has_requests() const { return !requests_.empty(); }
   bool has_served() const { return has_served_; }
-  // Starts to enforce the minimum transfer rate.
-  void schedule_check();
   void stop_serving();
 
  private:
   class Request;
 
   Result<> begin_request(const RequestFrame& head);
+  // Enforces the minimum transfer rate for as long as there are requests.
+  void schedule_check();
   Result<> check_progress();
   bool try_charge_throttle(Priority priority, size_t byte_count) {
     using enum RequestThrottle::TrafficClass;
@@ -47,7 +45,7 @@ class ServingConnection : public Connection {
   bool has_served_ = false;
   // The requests that the throttle has refused since the last progress check.
   size_t throttled_bytes_ = 0;
-  Counters counters_at_check_;
+  std::optional<Counters> counters_at_check_;  // Is set while a check is scheduled.
   Timer check_timer_;
   std::map<StreamId, std::unique_ptr<Request>> requests_;
 };

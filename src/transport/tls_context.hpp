@@ -15,7 +15,7 @@ namespace larkspur::transport {
 
 // The ALPN names of the supported protocol versions, most preferred first. An incompatible change
 // adds one, and keeps the previous one for a release, so that a network can be upgraded gradually.
-inline constexpr std::array<std::string_view, 1> kProtocolNames = {"larkspur/2"};
+inline constexpr std::array<std::string_view, 2> kProtocolNames = {"larkspur/3", "larkspur/2"};
 
 enum class TlsRole { kDialler, kListener };
 

@@ -40,6 +40,7 @@ class TlsStream {
   void set_tunnel(ProxyHandshake handshake) {
     tunnel_ = std::make_unique<ProxyHandshake>(std::move(handshake));
   }
+  SSL* get_session() const { return session_.get(); }
   bool is_awaiting_tunnel() const { return tunnel_ != nullptr; }
 
   // Reads from the socket once, and returns the byte count. The end of the stream is an error.

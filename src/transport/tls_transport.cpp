@@ -37,6 +37,8 @@ class SocketTransport final : public TlsTransport {
     if (listener_) listener_->cancel_requests();
   }
 
+  void set_keep_policy(const KeepPolicy& policy) override { context_.keep_policy = policy; }
+
   bool is_connected(const PublicKey& key) const override { return pool_.is_connected(key); }
   bool is_acknowledged(const PublicKey& key) const override { return pool_.is_acknowledged(key); }
   double get_dial_budget() const override { return pool_.get_dial_budget(); }
@@ -44,6 +46,9 @@ class SocketTransport final : public TlsTransport {
   void release_connection(const PublicKey& key) override { pool_.release_connection(key); }
 
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
+    const auto [first, end] = context_.shared_connections.equal_range(address);
+    if (std::any_of(first, end, [](const auto& entry) { return entry.second->has_keepalives(); }))
+      return context_.loop.get_time();
     return context_.contacts.find_contact(address, context_.loop.get_time());
   }
 

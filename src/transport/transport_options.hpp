@@ -26,7 +26,9 @@ struct TransportLimits {
 
   // At either bound the least recently used idle connection is closed.
   size_t max_outbound_connection_count = 640;
-  size_t max_inbound_connection_count = 512;
+  size_t max_inbound_connection_count = 1000;
+  // With more connections than this, in both directions, none outlasts the idle timeout.
+  size_t max_kept_connection_count = 1000;
   // At this bound new connections wait in the kernel, until a handshake ends or is 2 s old. After
   // 2 s of that, they replace the handshakes of the subnet that has the most.
   size_t max_inbound_handshake_count = 128;
@@ -43,7 +45,7 @@ struct TransportLimits {
   // For connecting and the TLS handshake together.
   Duration handshake_timeout = 10s;
   // The dialling side closes a connection without requests after this time; the listening side
-  // after twice this time.
+  // after twice this time. See Transport::set_keep_policy for the exception.
   Duration idle_timeout = 60s;
   // A connection whose peer acknowledges requests but answers none is reused for this long.
   Duration max_silence_duration = 30s;
@@ -103,7 +105,7 @@ inline TransportLimits TransportLimits::make_for_node(size_t nat_entry_count) {
   // Open connections get a quarter of the entries in each direction, and closed ones the rest.
   TransportLimits limits{.max_dial_count_per_window = nat_entry_count};
   for (size_t* count : {&limits.max_outbound_connection_count, &limits.max_inbound_connection_count,
-                        &limits.max_concurrent_dial_count}) {
+                        &limits.max_kept_connection_count, &limits.max_concurrent_dial_count}) {
     *count = std::min(*count, nat_entry_count / 4);
   }
   return limits;

@@ -1,7 +1,6 @@
 #include "testing/simulator/lookup_check.hpp"
 
 #include <algorithm>
-#include <map>
 
 #include "dht/group_finder.hpp"
 #include "testing/simulator/links.hpp"
@@ -15,17 +14,18 @@ struct Lookup {
 };
 
 struct LookupClient {
-  LookupClient(sim::World& world, const RecordPtr& known_record, std::vector<Position> targets)
+  LookupClient(sim::World& world, const RecordPtr& known_record, std::vector<Position> all_targets)
       : process(world,
                 world.add_host(draw_client_link(world.get_random()), sim::Firewall::kStatefulNat),
                 world.generate_key_pair().public_key, std::nullopt),
         finder(process.context),
-        task(run_lookups(std::move(targets))) {
+        targets(std::move(all_targets)),
+        task(run_lookups()) {
     if (known_record) finder.add_record(known_record);
     task.start();
   }
 
-  Task<> run_lookups(std::vector<Position> targets) {
+  Task<> run_lookups() {
     for (const Position target : targets) {
       auto group =
           co_await finder.find_nearest(target, process.context.get_parameters().group_size);
@@ -35,7 +35,11 @@ struct LookupClient {
 
   sim::Process process;
   GroupFinder finder;
+  std::vector<Position> targets;
   std::vector<Lookup> lookups;
+  size_t checked_count = 0;
+  // The true group of the first unchecked lookup, if that was running at the last poll.
+  std::optional<NodeList> earlier_group;
   Task<> task;
 };
 
@@ -70,30 +74,33 @@ LookupResults measure_lookups(Simulation& simulation, size_t finder_count, size_
   const auto rank_true_group = [&](Position target) {
     return simulation.get_truth().rank_responsive(target, simulation.get_parameters().group_size);
   };
-  std::map<Position, NodeList> initial_groups;
   while (clients.size() < finder_count) {
     std::vector<Position> targets(lookup_count);
-    for (Position& target : targets) {
-      target = simulation.get_random()();
-      initial_groups[target] = rank_true_group(target);
-    }
+    for (Position& target : targets) target = simulation.get_random()();
     clients.emplace_back(simulation.world, known_record, std::move(targets));
   }
-  const auto is_done = [](const LookupClient& client) { return client.task.is_done(); };
-  simulation.run_until([&] { return std::ranges::all_of(clients, is_done); }, kCallTimeout);
 
+  // A result must equal the true group at one of the two polls around the end of its lookup.
   LookupResults results{.lookup_count = finder_count * lookup_count};
-  for (const LookupClient& client : clients) {
-    results.query_count += client.finder.get_statistics().query_count;
-    for (const Lookup& lookup : client.lookups) {
-      // A node can activate a position between a lookup's end and that of the last one.
-      const NodeList& initial_group = initial_groups.at(lookup.target);
-      count_result(
-          lookup,
-          find_mismatch(lookup, initial_group) ? rank_true_group(lookup.target) : initial_group,
-          "a client", results);
+  const auto check_new_results = [&](LookupClient& client) {
+    for (; client.checked_count < client.lookups.size(); ++client.checked_count) {
+      const Lookup& lookup = client.lookups[client.checked_count];
+      const auto earlier = std::exchange(client.earlier_group, std::nullopt);
+      const bool was_exact = earlier && !find_mismatch(lookup, *earlier);
+      count_result(lookup, was_exact ? *earlier : rank_true_group(lookup.target), "a client",
+                   results);
     }
-  }
+    if (client.checked_count == lookup_count) return true;
+    client.earlier_group = rank_true_group(client.targets[client.checked_count]);
+    return false;
+  };
+  simulation.run_until(
+      [&] {
+        return std::cmp_equal(std::ranges::count_if(clients, check_new_results), finder_count);
+      },
+      kCallTimeout, 100ms);
+  for (const LookupClient& client : clients)
+    results.query_count += client.finder.get_statistics().query_count;
   return results;
 }
 

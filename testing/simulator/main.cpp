@@ -7,7 +7,7 @@
 #include "apps/cli/options.hpp"
 #include "apps/cli/program.hpp"
 #include "testing/simulator/campaign.hpp"
-#include "testing/simulator/logging.hpp"
+#include "testing/world/logging.hpp"
 
 namespace larkspur::simulator {
 namespace {
@@ -43,7 +43,7 @@ Result<CommandOutput> execute_list() {
 }
 
 Result<CommandOutput> execute_run(const RunArguments& arguments) {
-  configure_host_logging(arguments.logged_host_indexes);
+  sim::configure_host_logging(arguments.logged_host_indexes);
   const auto start_time = std::chrono::steady_clock::now();
   auto [violations, figures] = run_scenario(*arguments.scenario, arguments.options);
   const uint64_t peak_memory_bytes = get_peak_memory_bytes();

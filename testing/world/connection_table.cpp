@@ -6,6 +6,7 @@ namespace larkspur::sim {
 namespace {
 
 constexpr Duration kIdleTimeout = 60s;
+constexpr Duration kKeepDuration = 5min;
 constexpr Duration kMaxSilenceDuration = 30s;
 constexpr Duration kContactLifetime = 10min;
 
@@ -19,18 +20,19 @@ bool ConnectionTable::has_nat_mapping(const IpAddress& address) const {
 }
 
 void ConnectionTable::record_use(const PublicKey& key, const Endpoint& endpoint,
-                                 uint32_t peer_instance, uint8_t flow_index) {
+                                 uint32_t peer_instance, bool is_shared, uint8_t flow_index) {
   connections_by_key_prefix_[key.get_prefix() + flow_index] = {
-      endpoint, host_.address, peer_instance, host_.loop.get_time()};
+      endpoint,  host_.address, peer_instance,
+      is_shared, false,         host_.loop.get_time() + kIdleTimeout};
 }
 
 void ConnectionTable::record_silence(const PublicKey& key, TimePoint call_start_time) {
   const auto entry = connections_by_key_prefix_.find(key.get_prefix());
   if (entry == connections_by_key_prefix_.end()) return;
   Connection& connection = entry->second;
-  connection.last_used_time = host_.loop.get_time();
+  connection.expiry_time = host_.loop.get_time() + kIdleTimeout;
   connection.silence_start_time = connection.silence_start_time.value_or(call_start_time);
-  if (connection.last_used_time - *connection.silence_start_time >= kMaxSilenceDuration) {
+  if (host_.loop.get_time() - *connection.silence_start_time >= kMaxSilenceDuration) {
     close_connection(key);
   }
 }
@@ -41,19 +43,22 @@ void ConnectionTable::close_connection(const PublicKey& key, uint8_t flow_index)
 
 size_t ConnectionTable::count_connections() const {
   return std::ranges::count_if(connections_by_key_prefix_,
-                               [&](const auto& entry) { return is_open(entry.second); });
+                               [&](const auto& entry) { return is_open(entry); });
 }
 
-bool ConnectionTable::is_open(const Connection& connection) const {
-  return connection.local_address == host_.address &&
-         host_.loop.get_time() - connection.last_used_time <= kIdleTimeout;
+bool ConnectionTable::is_open(const std::pair<const uint64_t, Connection>& entry) const {
+  const auto& [key_prefix, connection] = entry;
+  if (connection.local_address != host_.address) return false;
+  if (host_.loop.get_time() <= connection.expiry_time) return true;
+  connection.is_kept = connection.is_shared && keep_policy && keep_policy(key_prefix);
+  if (connection.is_kept) connection.expiry_time = host_.loop.get_time() + kKeepDuration;
+  return connection.is_kept;
 }
 
 const ConnectionTable::Connection* ConnectionTable::find_connection(const PublicKey& key,
                                                                     uint8_t flow_index) const {
   const auto entry = connections_by_key_prefix_.find(key.get_prefix() + flow_index);
-  return entry != connections_by_key_prefix_.end() && is_open(entry->second) ? &entry->second
-                                                                             : nullptr;
+  return entry != connections_by_key_prefix_.end() && is_open(*entry) ? &entry->second : nullptr;
 }
 
 void ConnectionTable::record_packet(const IpAddress& address) {
@@ -69,7 +74,13 @@ void ConnectionTable::record_contact(const IpAddress& address) {
   next_prune_time_ = now + kIdleTimeout;
   erase_if(contact_times_,
            [&](const auto& entry) { return now - entry.second > kContactLifetime; });
-  erase_if(connections_by_key_prefix_, [&](const auto& entry) { return !is_open(entry.second); });
+  erase_if(connections_by_key_prefix_, [&](const auto& entry) { return !is_open(entry); });
+  // Keepalives are contacts.
+  for (const auto& [key_prefix, connection] : connections_by_key_prefix_) {
+    if (!connection.is_kept) continue;
+    record_packet(connection.endpoint.address);
+    contact_times_[get_v4_bits(connection.endpoint.address)] = now;
+  }
   contact_times_.rehash(0);
   connections_by_key_prefix_.rehash(0);
 }

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/signature.hpp"
+#include "rpc/transport.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::sim {
@@ -14,7 +15,10 @@ class ConnectionTable {
     Endpoint endpoint;
     IpAddress local_address;
     uint32_t peer_instance = 0;
-    TimePoint last_used_time;
+    bool is_shared = false;  // Both ends serve requests on it.
+    // The keep policy is applied on demand, in place of a timer.
+    mutable bool is_kept = false;
+    mutable TimePoint expiry_time{};
     std::optional<TimePoint> silence_start_time{};
   };
 
@@ -23,7 +27,7 @@ class ConnectionTable {
 
   // Opens the connection to `key`, or restarts its idle timeout.
   void record_use(const PublicKey& key, const Endpoint& endpoint, uint32_t peer_instance,
-                  uint8_t flow_index = 0);
+                  bool is_shared, uint8_t flow_index = 0);
   // For a call that the peer's kernel acknowledged, but that got no answer. Closes the connection
   // once all calls have been unanswered for long.
   void record_silence(const PublicKey& key, TimePoint call_start_time);
@@ -40,8 +44,10 @@ class ConnectionTable {
   // Returns whether a kStatefulNat host admits a dial from `address`.
   bool has_nat_mapping(const IpAddress& address) const;
 
+  KeepPolicy keep_policy;
+
  private:
-  bool is_open(const Connection& connection) const;
+  bool is_open(const std::pair<const uint64_t, Connection>& entry) const;
 
   Host& host_;
   TimePoint next_prune_time_;

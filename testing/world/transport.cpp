@@ -7,6 +7,7 @@ namespace larkspur::sim {
 namespace {
 
 constexpr size_t kHandshakeSize = 1500;  // Each way.
+constexpr double kPortCheckCost = 0.25;  // In handshakes.
 constexpr size_t kMaxDialCount = 128;
 constexpr size_t kMaxClientDialCount = 2048;  // As with a large --nat-entries.
 constexpr uint16_t kFirstEphemeralPort = 32768;
@@ -110,6 +111,10 @@ struct SimulatedTransport::RequestPacket {
   bool shares_dial = false;             // An earlier call pays for the handshake.
   // Set if the caller serves requests over the same connection.
   std::optional<uint32_t> serving_caller_instance{};
+  // Set if the dial is a port check of the connection to this process.
+  std::optional<uint32_t> checked_instance{};
+
+  bool has_handshake() const { return !connected_instance && !shares_dial && !checked_instance; }
 };
 
 struct SimulatedTransport::ServedRequest final : Stream, IncomingRequest {
@@ -205,6 +210,9 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
     call.peer.endpoint = packet.destination.endpoint = destination.endpoint = connection->endpoint;
   } else if (!destination.may_dial) {
     co_return make_error(ErrorCode::kConnectionFailed, "the peer has no open connection");
+  } else if (connection != nullptr && connection->endpoint == destination.endpoint &&
+             packet.serving_caller_instance) {
+    packet.checked_instance = connection->peer_instance;
   } else if (call.flow && call.flow->stream_count > 1) {
     packet.shares_dial = true;
   } else if (call.dial_slot = dial_slots_.try_acquire(); !call.dial_slot) {
@@ -218,11 +226,12 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
   const bool is_acknowledged =
       packet.connected_instance && network_.acknowledges_bytes(host_, destination.endpoint);
   const IpAddress address = packet.destination.endpoint.address;
+  const bool is_shared = packet.serving_caller_instance.has_value();
   auto result =
       co_await exchange_messages(call, std::move(packet), deadline, find_idle_timeout(options));
   if (call.peer_instance) connections_.record_contact(address);
   if (is_pooled && call.peer_instance) {
-    connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance,
+    connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance, is_shared,
                             options.flow_index);
   } else if (is_pooled && !options.use_fresh_connection) {
     if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
@@ -242,7 +251,7 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
     OutgoingCall& call, RequestPacket packet, TimePoint deadline,
     std::optional<Duration> idle_timeout) {
   const TimePoint final_deadline = host_.loop.get_time() + kMaxCallDuration;
-  const bool has_handshake = !packet.connected_instance && !packet.shares_dial;
+  const bool has_handshake = packet.has_handshake();
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
   call.progress_count = std::move(packet.message.progress_count);
@@ -252,6 +261,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
                             : nullptr;
   packet.deadline = deadline;
   if (is_accepted && has_handshake) host_.loop.charge_cpu(&CpuCosts::handshake);
+  if (is_accepted && packet.checked_instance)
+    host_.loop.charge_cpu(&CpuCosts::handshake, kPortCheckCost);
   send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
   std::optional<Task<>> upload;
@@ -282,10 +293,11 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
 
 void SimulatedTransport::send_request(const IpAddress& address, RequestPacket packet) {
   const bool is_dial = !packet.connected_instance;
-  const bool has_handshake = is_dial && !packet.shares_dial;
+  const bool has_handshake = packet.has_handshake();
   const size_t size =
       kHeaderSize + packet.message.body.size() + (has_handshake ? kHandshakeSize : 0);
-  statistics_.dial_count += has_handshake ? 1 : 0;
+  statistics_.dial_count += is_dial && !packet.shares_dial ? 1 : 0;
+  statistics_.port_check_count += packet.checked_instance ? 1 : 0;
   host_.loop.charge_cpu(&CpuCosts::message);
   statistics_.sent_bytes += size;
   connections_.record_packet(address);
@@ -309,6 +321,7 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
   };
   // A caller whose connection was to an earlier process has seen it close, and dials again.
   const bool is_dial = server == nullptr || packet.connected_instance != server->instance_;
+  const bool is_port_check = server != nullptr && packet.checked_instance == server->instance_;
   if (is_dial && !packet.destination.may_dial)
     return refuse(ErrorCode::kConnectionFailed, "connection reset by peer");
   if (is_dial) {
@@ -322,12 +335,14 @@ void SimulatedTransport::receive_request(Network& network, Host& host, RequestPa
     }
     // The real listener skips the handshake of a connection that its dialler has closed.
     if (host.loop.get_time() >= packet.deadline) return;
-    if (network.blocks_handshake(packet.caller.endpoint.address, host)) {
+    if (!is_port_check && network.blocks_handshake(packet.caller.endpoint.address, host)) {
       ++server->statistics_.blocked_handshake_count;
       return;
     }
   }
-  if (is_dial && !packet.shares_dial) {
+  if (is_port_check) {
+    host.loop.charge_cpu(&CpuCosts::handshake, kPortCheckCost);
+  } else if (is_dial && !packet.shares_dial) {
     host.loop.charge_cpu(&CpuCosts::handshake);
     server->statistics_.sent_bytes += kHandshakeSize;
     server->statistics_.received_bytes += kHandshakeSize;
@@ -344,7 +359,7 @@ void SimulatedTransport::accept_request(RequestPacket packet) {
   connections_.record_contact(packet.caller.endpoint.address);
   if (packet.serving_caller_instance) {
     connections_.record_use(packet.caller_key, packet.caller.endpoint,
-                            *packet.serving_caller_instance);
+                            *packet.serving_caller_instance, true);
   }
   auto owner = std::make_unique<ServedRequest>(*this);
   ServedRequest& request = *owner;

@@ -24,6 +24,7 @@ class SimulatedTransport final : public Transport {
                                 CallOptions options) override;
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override;
   void set_handler(RequestHandler* handler) override;
+  void set_keep_policy(const KeepPolicy& policy) override { connections_.keep_policy = policy; }
   bool is_connected(const PublicKey& key) const override;
   bool is_acknowledged(const PublicKey& key) const override;
   double get_dial_budget() const override { return 1; }

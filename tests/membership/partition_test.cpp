@@ -55,7 +55,7 @@ TEST_F(PartitionTest, RankingsAreExactBeforeBusyNodesHaveDialledTheOtherSide) {
   ASSERT_TRUE(network.wait_until_converged(1min));
   start_partition();
   world.run_for(70s);
-  sim::Processor& core = world.add_processor({.handshake = 3ms, .message = 100us});
+  sim::Processor& core = world.add_processor({.handshake = 5ms, .message = 100us});
   for (Member& member : network.members) member.host.loop.set_processor(core);
   world.get_network().set_partition({});
   world.run_for(20s);

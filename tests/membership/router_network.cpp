@@ -1,14 +1,22 @@
 #include "tests/membership/router_network.hpp"
 
+#include <spdlog/cfg/env.h>
+
 #include <map>
 #include <unordered_map>
 
 #include "core/async.hpp"
+#include "testing/world/logging.hpp"
 
 namespace larkspur::membership_sim {
 namespace {
 
 constexpr size_t kConcurrentLookupCount = 16;
+
+sim::WorldOptions add_seed_offset(sim::WorldOptions options) {
+  if (const char* offset = std::getenv("LARKSPUR_SEED_OFFSET")) options.seed += std::stoull(offset);
+  return options;
+}
 
 }  // namespace
 
@@ -58,7 +66,13 @@ std::vector<NodeId> list_ids(const std::vector<RecordPtr>& records) {
   return ids;
 }
 
+RouterNetwork::RouterNetwork(const sim::WorldOptions& options) : world(add_seed_offset(options)) {
+  world.get_config().parameters.allows_relayed_nodes = false;
+  sim::configure_host_logging({});
+}
+
 Member& RouterNetwork::add_member(sim::Firewall firewall, sim::Link link) {
+  if (members.empty()) spdlog::cfg::load_env_levels();
   Member& member = members.emplace_back(world.add_host(link, firewall), world.issue_identity());
   if (members.size() <= bootstrap_count) {
     world.get_config().bootstrap_endpoints.push_back(sim::get_host_port(member.host));

@@ -69,9 +69,8 @@ std::vector<NodeId> list_ids(const std::vector<RecordPtr>& records);
 class RouterNetwork {
  public:
   // The parameter relayed_nodes is off until a test turns it on.
-  explicit RouterNetwork(const sim::WorldOptions& options = {}) : world(options) {
-    world.get_config().parameters.allows_relayed_nodes = false;
-  }
+  // The environment variable LARKSPUR_SEED_OFFSET is added to the seed.
+  explicit RouterNetwork(const sim::WorldOptions& options = {});
 
   // The first `bootstrap_count` members are the bootstrap nodes.
   Member& add_member(sim::Firewall firewall = sim::Firewall::kOpen, sim::Link link = {});

@@ -7,5 +7,7 @@
 namespace larkspur::platform {
 
 inline constexpr short kPeerClosedEvent = POLLRDHUP;
+inline constexpr int kCorkFlag = MSG_MORE;
+inline constexpr int kKeepaliveIdleOption = TCP_KEEPIDLE;
 
 }  // namespace larkspur::platform

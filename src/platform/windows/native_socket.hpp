@@ -12,6 +12,8 @@ inline constexpr std::errc kDialInProgress = std::errc::operation_would_block;
 inline constexpr int kSendFlags = 0;
 // WSAPoll always reports POLLHUP, and rejects a request for it.
 inline constexpr short kPeerClosedEvent = 0;
+inline constexpr int kCorkFlag = 0;
+inline constexpr int kKeepaliveIdleOption = 3;  // TCP_KEEPIDLE, which older headers lack.
 
 std::error_code convert_socket_error(int error_number);
 inline std::error_code get_last_socket_error() { return convert_socket_error(WSAGetLastError()); }

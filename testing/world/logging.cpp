@@ -1,4 +1,4 @@
-#include "testing/simulator/logging.hpp"
+#include "testing/world/logging.hpp"
 
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
@@ -7,7 +7,7 @@
 
 #include "testing/world/scheduler.hpp"
 
-namespace larkspur::simulator {
+namespace larkspur::sim {
 namespace {
 
 class HostSink final : public spdlog::sinks::base_sink<std::mutex> {
@@ -33,4 +33,4 @@ void configure_host_logging(std::set<size_t> host_indexes) {
   spdlog::default_logger()->sinks() = {std::make_shared<HostSink>(std::move(host_indexes))};
 }
 
-}  // namespace larkspur::simulator
+}  // namespace larkspur::sim
