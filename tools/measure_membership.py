@@ -1,4 +1,4 @@
-"""Prints the cost of an idle node and of a join, from a run of tests/scenarios/section-cost.toml."""
+"""Prints the cost of an idle node and of a join, from a run of the scenario section-cost."""
 
 import argparse
 import json

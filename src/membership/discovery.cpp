@@ -314,7 +314,7 @@ void Discovery::record_dense_depth(const NodeRecord& peer, const wire::NodeCondi
 void Discovery::record_subject_depth(int depth) {
   narrower_subjects_ <<= 1;
   narrower_subjects_.set(0, depth > view_.table.get_depth());
-  if (narrower_subjects_.test(0) && !needs_listing()) update_depth();
+  if ((narrower_subjects_.test(0) || is_widening_deferred_) && !needs_listing()) update_depth();
 }
 
 // One dishonest peer must not make this node dial the whole network.
@@ -350,7 +350,8 @@ void Discovery::update_depth(const std::vector<RecordPtr>& candidates) {
       table.get_siblings().size();
   const bool may_wait =
       has_lost_quarter && table.get_siblings().size() >= parameters.get_copy_count();
-  if (is_wider && (!candidates.empty() || may_wait)) return;
+  is_widening_deferred_ = is_wider && (!candidates.empty() || may_wait);
+  if (is_widening_deferred_) return;
   view_.dense_depth = choice.dense_depth;
   if (choice.table_depth == table.get_depth()) return;
   spdlog::info("the sibling list now has depth {}", choice.table_depth);

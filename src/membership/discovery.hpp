@@ -69,6 +69,7 @@ class Discovery {
   dht::ExpiringSet checked_omissions_;
   TimePoint next_merge_time_;
   bool is_comparing_ = false;
+  bool is_widening_deferred_ = false;
   Condition woken_;
   TaskScope scope_;
 };

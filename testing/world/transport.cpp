@@ -114,6 +114,10 @@ struct SimulatedTransport::RequestPacket {
   // Set if the dial is a port check of the connection to this process.
   std::optional<uint32_t> checked_instance{};
 
+  bool may_check_port(const ConnectionTable::Connection* connection) const {
+    return connection != nullptr && connection->endpoint == destination.endpoint &&
+           serving_caller_instance;
+  }
   bool has_handshake() const { return !connected_instance && !shares_dial && !checked_instance; }
 };
 
@@ -210,8 +214,7 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
     call.peer.endpoint = packet.destination.endpoint = destination.endpoint = connection->endpoint;
   } else if (!destination.may_dial) {
     co_return make_error(ErrorCode::kConnectionFailed, "the peer has no open connection");
-  } else if (connection != nullptr && connection->endpoint == destination.endpoint &&
-             packet.serving_caller_instance) {
+  } else if (packet.may_check_port(connection)) {
     packet.checked_instance = connection->peer_instance;
   } else if (call.flow && call.flow->stream_count > 1) {
     packet.shares_dial = true;
