@@ -1,7 +1,7 @@
 # Runs of `saturated-cores` and `absent-holders`
 
 The goal was five seeds of each without a violation of P1, and with all uploads finished. **It was not met, and not run in full.**
-These are all runs. Each had 12 cores of one machine, which compilers also used: one look during the second run showed them with more CPU time
+These are all runs of that attempt. Each had 12 cores of one machine, which compilers also used: one look during the second run showed them with more CPU time
 than the nodes. So no two runs are comparable. 442 nodes on 12 cores is the density of 590 on 16.
 
 | Scenario | Programs | Valid | `P1.group` | Uploads |
@@ -13,12 +13,27 @@ than the nodes. So no two runs are comparable. 442 nodes on 12 cores is the dens
 | `saturated-cores` with 300 nodes, and `absent-holders` twice | with the ledger's log | no: the test bed's set-up did not work with the log yet | | |
 | `absent-holders`, seed 102, load average about 220 | final | yes | passed, with 147 cases | 8 of 18; 29 nodes were still joining after 190 s |
 
-Only a quiet machine can show whether the unfinished uploads of `absent-holders` come from the load or from a regression.
+The unfinished uploads of `absent-holders` [came from the load](#later-runs-of-absent-holders).
 
 **Most violations are slow joins.** In all 4 of the first run and 126 of the 128, the signers had their ranks among the nodes whose status said that they were active. The checker also counts
 a node that has been healthy for 135 s but is still syncing, and over a hundred joins took minutes. The first run ended too early to show many.
 Most of those joiners were not in the signer's table. The other 2 signers had missed an active node.
 I had expected incomplete tables to be the main cause, and that was wrong. The check passes only once joins are fast.
+
+## Later runs of `absent-holders`
+
+At `35ee6067`, with compilers at idle priority. Both releases ran at the same time. The absent nodes return at 205 s, and the timeline ends at 300 s.
+
+| Cores | Seed | Programs | Valid | Failed checks | Uploads |
+|---|---|---|---|---|---|
+| 8 | 1021 to 1024 | present | yes | none | all 40 each; the last by 251 to 263 s |
+| 8 | 102 | present | no: 1.8% of the packets were late | none | all 40, by 262 s; 703 s of CPU |
+| 8 | 102 | 0.3.0 | no: 1.7% | none | all 40, by 258 s; 706 s of CPU |
+| 4 for both runs | 102 | present | no: 4.1% | repair, liveness and P5 | 6 of 16 |
+| the same | 102 | 0.3.0 | no: 4.1% | those, and `P1.group` in 7 of 109 cases | 1 of 11 |
+
+**It is no regression.** With 2 cores for a network, the return of 126 nodes saturates them. At about 310 s, 93 of 180 nodes were active (0.3.0: 89), so
+the groups lacked signers until the timeline ended. With 8 cores all were active by 260 s.
 
 ## Simulator
 
