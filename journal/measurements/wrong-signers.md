@@ -33,7 +33,7 @@ At `35ee6067`, with compilers at idle priority. Both releases ran at the same ti
 | the same | 102 | 0.3.0 | no: 4.1% | those, and `P1.group` in 7 of 109 cases | 1 of 11 |
 
 **It is no regression.** With 2 cores for a network, the return of 126 nodes saturates them. At about 310 s, 93 of 180 nodes were active (0.3.0: 89), so
-the groups lacked signers until the timeline ended. With 8 cores all were active by 260 s.
+the groups lacked signers until the timeline ended. With 8 cores all were active by 262 s.
 
 ## Simulator
 
