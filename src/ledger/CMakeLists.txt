@@ -1,4 +1,4 @@
 larkspur_add_module(ledger
   PUBLIC larkspur_rpc
-  PRIVATE larkspur_accounting larkspur_dht
+  PRIVATE larkspur_accounting larkspur_dht nlohmann_json::nlohmann_json
   TEST larkspur_accounting larkspur_dishonest larkspur_dht larkspur_cluster)

@@ -29,6 +29,18 @@ Task<Result<>> deliver_certificate(NodeRegistry& registry, Census& census, NodeI
   co_return make_error(ErrorCode::kUnavailable, "node {} is offline", id.to_hex());
 }
 
+// Returns an empty text unless the node is a log replica.
+Task<Result<std::string>> find_replica_address(const Context& context, NodeId id) {
+  CO_ASSIGN_OR_RETURN(const auto nodes,
+                      co_await context.read_books(accounting::find_registrations, std::vector{id}));
+  const ledger_log::WriterStatus log = context.log.get_writer().get_status();
+  for (const ledger_log::ReplicaStatus& member : log.replicas) {
+    if (!nodes.empty() && member.replica.key == nodes.front().key)
+      co_return member.replica.address.to_text();
+  }
+  co_return "";
+}
+
 // Another process may have revoked a node whose copies the check has counted.
 Result<wire::RevokeNodeResponse> revoke_checked_node(sql::Connection& connection,
                                                      const wire::RevokeNodeRequest& request,
@@ -56,11 +68,8 @@ Task<Result<ResponseOf<Request>>> AdminService::serve_write(const Request& reque
                                                             IncomingRequest& /*incoming*/) {
   if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
     return context_.write_books(function, request);
-  } else if constexpr (std::invocable<decltype(function), sql::Connection&, Request, int64_t>) {
-    return context_.write_books(function, request, context_.get_unix_seconds());
   } else {
-    return context_.write_books(function, request, context_.get_parameters().currency,
-                                context_.get_unix_seconds());
+    return context_.write_books(function, request, context_.get_unix_seconds());
   }
 }
 
@@ -78,7 +87,6 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
               &Self::serve_write<wire::DepositRequest, accounting::record_deposit>,
               &Self::serve_write<wire::ReverseDepositRequest, accounting::reverse_deposit>,
               &Self::serve_write<wire::FreezeAccountRequest, accounting::freeze_account>,
-              &Self::serve_write<wire::RecordPayoutRequest, accounting::record_payout>,
               &Self::serve_write<wire::ImportPayoutRequest, accounting::import_payout>,
               &Self::serve_read<wire::PreviewPayoutRequest, accounting::preview_payout>,
               &Self::serve_write<wire::ImportDepositsRequest, accounting::import_deposits>,
@@ -93,12 +101,20 @@ Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
   CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
   const Semaphore::Permit lock = co_await revocation_mutex_.acquire();
   int64_t revocation_count = 0;
+  CO_ASSIGN_OR_RETURN(const std::string replica_address,
+                      co_await find_replica_address(context_, id));
+  if (!request.is_forced() && !replica_address.empty()) {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "node {} is a log replica; first run `larkspur-ledger replica remove {}`",
+                         id.to_hex(), replica_address);
+  }
   if (!request.is_forced()) {
     CO_ASSIGN_OR_RETURN(revocation_count, co_await last_copies_.check_node(id));
   }
-  CO_ASSIGN_OR_RETURN(const auto response, co_await context_.write_books(
-                                               revoke_checked_node, request, revocation_count));
+  CO_ASSIGN_OR_RETURN(
+      auto response, co_await context_.write_books(revoke_checked_node, request, revocation_count));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
+  response.set_replica_address(replica_address);
   co_return response;
 }
 
@@ -124,7 +140,8 @@ Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
   // A transaction of its own, which a refusal does not roll back.
   CO_RETURN_IF_ERROR(
       co_await context_.write_books(accounting::expect_payout, request.last_payout_reference()));
-  co_return co_await context_.write_books(accounting::finish_restore, request);
+  co_return co_await context_.write_books(accounting::finish_restore, request,
+                                          context_.get_unix_seconds());
 }
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_books(

@@ -10,9 +10,11 @@
 #include "ledger/beacon_service.hpp"
 #include "ledger/catalog_service.hpp"
 #include "ledger/epoch_timer.hpp"
+#include "ledger/forced_set.hpp"
 #include "ledger/liveness_service.hpp"
 #include "ledger/network_publisher.hpp"
 #include "ledger/payment_service.hpp"
+#include "ledger/payout_service.hpp"
 #include "ledger/replica_admin_service.hpp"
 #include "ledger/request_admission.hpp"
 #include "ledger/request_gate.hpp"
@@ -21,6 +23,14 @@
 
 namespace larkspur {
 namespace {
+
+std::function<ledger_log::Term()> make_forced_term_reader(const NetworkConfig& network) {
+  return [&network, sequence = uint64_t{0}, term = ledger_log::Term{0}]() mutable {
+    if (std::exchange(sequence, network.sequence) != network.sequence)
+      term = ledger::ForcedSet::from_network(network).term;
+    return term;
+  };
+}
 
 Task<Result<Message>> refuse_caller() {
   co_return make_error(ErrorCode::kPermissionDenied,
@@ -66,7 +76,10 @@ Result<> upgrade_books(Database& database) {
 
 std::vector<HostPort> list_seed_hosts(const NetworkConfig& network,
                                       const std::vector<HostPort>& initial_replicas) {
-  return initial_replicas.empty() ? network.bootstrap_endpoints : initial_replicas;
+  std::vector hosts = initial_replicas.empty() ? network.bootstrap_endpoints : initial_replicas;
+  const auto forced = ledger::ForcedSet::from_network(network);
+  hosts.insert(hosts.begin(), forced.replicas.begin(), forced.replicas.end());
+  return hosts;
 }
 
 struct Ledger::Components final : RequestHandler {
@@ -78,7 +91,8 @@ struct Ledger::Components final : RequestHandler {
         log(transport.make_context(), key_pair.seed, std::move(database),
             {.list_seed_hosts = std::bind_front(list_seed_hosts, std::cref(network.network),
                                                 options.initial_replicas),
-             .locate_node = std::bind_front(&Components::locate_node, this)}),
+             .locate_node = std::bind_front(&Components::locate_node, this),
+             .get_forced_term = make_forced_term_reader(network.network)}),
         context{transport.make_context(), key_pair, log, finder},
         network_files(context, options.on_network_update),
         census(context, registry, network_files, options.write_peer_cache),
@@ -128,8 +142,8 @@ struct Ledger::Components final : RequestHandler {
   NetworkFileExchange network_files;
   ledger::Census census;
   ledger::WitnessImport witnesses{context, census};
-  ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files};
   ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
+  ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files, publisher};
   ledger::RequestGate gate{context, publisher, witnesses, recovery, server};
   ledger::RequestAdmission admission{context, gate};
   ledger::LivenessService liveness{context, server, registry, census};
@@ -137,6 +151,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::CatalogService catalogs{context, server};
   ledger::PaymentService payments{context, server, registry, beacons, census};
   ledger::AdminService administration{context, server, registry, census, recovery};
+  ledger::PayoutService payouts{context, server, census, network_files};
   ledger::ReplicaAdminService replicas{context, server};
   ledger::Auditor auditor;
   TaskScope background;

@@ -5,6 +5,7 @@
 #include "ledger/accounting/network_files.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/bootstrap_files.hpp"
+#include "ledger/forced_set.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -47,6 +48,7 @@ NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
 Task<> NetworkPublisher::follow_books() {
   while (true) {
     std::ignore = co_await synchronize_with_books();
+    std::ignore = co_await publish_forced_set();
     co_await sleep_for(context_.loop, kPollInterval);
   }
 }
@@ -73,14 +75,37 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
   response.set_file(changed->signed_json);
   if (response.is_new()) {
     CO_RETURN_IF_ERROR(co_await check_split(changed->parameters.section_depth));
-    response.set_file(changed->sign_successor(context_.signatures, context_.key_pair));
-    CO_RETURN_IF_ERROR(context_.network.verify_update(response.file(), context_.signatures));
-    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::store_network_file,
-                                                     changed->sequence + 1, response.file()));
-    CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+    CO_ASSIGN_OR_RETURN(*response.mutable_file(), co_await publish_successor(*changed));
   }
   census_.request_run();
   co_return response;
+}
+
+Task<Result<>> NetworkPublisher::publish_forced_set() {
+  const ledger_log::WriterStatus log = context_.log.get_writer().get_status();
+  const auto is_published = [&] {
+    return log.forced_term == 0 ||
+           log.forced_term <= ForcedSet::from_network(context_.network).term;
+  };
+  if (is_published()) co_return {};
+  CO_RETURN_IF_ERROR(co_await fetch_newest_file(wire::PublishNetworkRequest()));
+  CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+  if (is_published()) co_return {};
+  ForcedSet set{log.forced_term};
+  for (const ledger_log::ReplicaStatus& member : log.replicas)
+    set.replicas.push_back(member.replica.address);
+  CO_RETURN_IF_ERROR(co_await publish_successor(set.add_to_network(context_.network)));
+  census_.request_run();
+  co_return {};
+}
+
+Task<Result<std::string>> NetworkPublisher::publish_successor(NetworkConfig changed) {
+  std::string file = changed.sign_successor(context_.signatures, context_.key_pair);
+  CO_RETURN_IF_ERROR(context_.network.verify_update(file, context_.signatures));
+  CO_RETURN_IF_ERROR(
+      co_await context_.write_books(accounting::store_network_file, changed.sequence + 1, file));
+  CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+  co_return file;
 }
 
 Task<Result<>> NetworkPublisher::synchronize_with_books() {

@@ -17,10 +17,14 @@ class NetworkPublisher {
   // Like ReplicatedDatabase::wait_until_recovered, but also adopts the network file of the replayed
   // log.
   Task<Result<ledger_log::Term>> wait_until_current();
+  // Publishes a file that names the log's last forced set, unless the current one does.
+  Task<Result<>> publish_forced_set();
 
  private:
   Task<Result<wire::PublishNetworkResponse>> publish_network(
       const wire::PublishNetworkRequest& request, IncomingRequest& incoming);
+  // Signs, logs and adopts `changed`, and returns its text.
+  Task<Result<std::string>> publish_successor(NetworkConfig changed);
   // Leaves the newer file in both this process and the books.
   Task<Result<>> synchronize_with_books();
   // Old books may lack a file, whose sequence number must not be used again. Fails if they may be

@@ -100,12 +100,13 @@ using accounting::ScanState;
 
 PaymentRecovery::PaymentRecovery(const Context& context, NodeRegistry& registry,
                                  const Census& census, WitnessImport& witnesses,
-                                 NetworkFileExchange& network_files)
+                                 NetworkFileExchange& network_files, NetworkPublisher& publisher)
     : context_(context),
       registry_(registry),
       census_(census),
       witnesses_(witnesses),
       network_files_(network_files),
+      publisher_(publisher),
       attempt_requested_(context.loop),
       attempt_ended_(context.loop),
       scan_ended_(context.loop),
@@ -197,6 +198,8 @@ Task<Result<>> PaymentRecovery::catch_up(std::set<NodeId>& listed_ids) {
   CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kPollInterval));
   // The log may have all that the database lacks.
   CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
+  // Each scan then delivers that file, so the nodes know of the force before an account is served.
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_forced_set());
   NodeMap nodes;
   const Result<> search = co_await find_nodes(nodes);
   for (const auto& [id, record] : nodes) listed_ids.insert(id);

@@ -2,6 +2,7 @@
 
 #include "ledger/accounting/node_scan.hpp"
 #include "ledger/census.hpp"
+#include "ledger/network_publisher.hpp"
 #include "ledger/witness_import.hpp"
 
 namespace larkspur::ledger {
@@ -11,7 +12,8 @@ namespace larkspur::ledger {
 class PaymentRecovery {
  public:
   PaymentRecovery(const Context& context, NodeRegistry& registry, const Census& census,
-                  WitnessImport& witnesses, NetworkFileExchange& network_files);
+                  WitnessImport& witnesses, NetworkFileExchange& network_files,
+                  NetworkPublisher& publisher);
 
   // Runs forever. After the first scan it scans each absent node when it returns, and for some days
   // all nodes again, since an upload may still send chunks that it has prepaid.
@@ -41,6 +43,7 @@ class PaymentRecovery {
   const Census& census_;
   WitnessImport& witnesses_;
   NetworkFileExchange& network_files_;
+  NetworkPublisher& publisher_;
   wire::RecoverPaymentsResponse totals_;
   std::string failure_;
   // With the restore_count of each scan, since it does not count for a later restore.

@@ -86,7 +86,23 @@ TEST_F(WitnessImportTest, ReadsChangeOfSingleSlowWitnessBeforeFirstAnswer) {
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }
 
-TEST_F(WitnessImportTest, AbsentWitnessBlocksNoPayoutAndIsReadOnItsReturn) {
+TEST_F(WitnessImportTest, PayoutNamesAbsentWitnessUntilItIsWaived) {
+  hosts[6].kill_node();
+  world.run_for(5min);
+  upgrade_and_serve(database);
+  world.run_for(1min);
+  wire::RecordPayoutRequest request;
+  request.set_reference("january");
+  const auto refusal = call(administrator, request);
+  ASSERT_THAT(refusal, fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr(hosts[6].identity.id.to_hex()));
+  for (const bool ignores_absent_nodes : {true, false}) {
+    request.set_ignores_absent_nodes(ignores_absent_nodes);
+    EXPECT_THAT(call(administrator, request), succeeds());
+  }
+}
+
+TEST_F(WitnessImportTest, AbsentWitnessBlocksNoPreviewAndIsReadOnItsReturn) {
   store_lost_deposit(hosts[6]);
   hosts[6].kill_node();
   world.run_for(5min);

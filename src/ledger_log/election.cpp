@@ -91,6 +91,13 @@ std::unexpected<Error> make_quorum_error() {
 
 Task<Result<LogSummary>> Elector::win_term() {
   CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas({}));
+  if (context_.is_superseded(poll.newest.log.control)) {
+    set_state(WriterState::kNoQuorum);
+    co_return make_error(ErrorCode::kUnavailable,
+                         "`replica force` has replaced this database's replicas in term {}, and "
+                         "none of ledger.forced_log in network.json answers with that log",
+                         context_.options.get_forced_term());
+  }
   const ReplicaSet members = replicas_;
   if (members.empty()) co_return co_await create_first_set(std::move(poll));
   const auto has_other_writer = [this](const Vote& vote) {
@@ -128,6 +135,12 @@ Task<Result<LogSummary>> Elector::win_term() {
 
   Control control = make_control(source.log.control, members, votes);
   control.is_forced = has_lost_majority(source.log.control, votes);
+  if (outbox.control.drop_term < control.drop_term && outbox.last.term > 0) {
+    // The dropped replicas may have confirmed what the replay undoes.
+    CO_ASSIGN_OR_RETURN(const Index common_index,
+                        co_await compare_copies(context_, {outbox, std::nullopt}, source));
+    control.is_forced |= common_index < outbox.last.index;
+  }
   co_return co_await start_term(context_, std::move(source), term, control);
 }
 
@@ -166,7 +179,10 @@ void Elector::record_term(const LogSummary& outbox) {
 
 Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
-  Poll poll{{outbox, std::nullopt}, {}, std::max(outbox.term, own_term_), {}};
+  Poll poll{{outbox, std::nullopt},
+            {},
+            std::max({outbox.term, own_term_, context_.options.get_forced_term()}),
+            {}};
   const Filter is_plausible = [&](const Vote& vote, bool) {
     return is_plausible_term(vote.log.term, std::max(poll.max_term, vote.log.last.term));
   };
@@ -187,7 +203,8 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
       poll.max_term = std::max(poll.max_term, poll.newest.log.term);
       if (poll.newest.log.control.replicas != replicas_) continue;
     }
-    if (has_seeds || is_conclusive(replicas_, poll.votes)) co_return poll;
+    const bool is_superseded = context_.is_superseded(poll.newest.log.control);
+    if (has_seeds || (is_conclusive(replicas_, poll.votes) && !is_superseded)) co_return poll;
     has_seeds = true;
     poll.seeds = co_await identify_seeds();
     const size_t target_count = merge_sets(replicas_, additional).size();
@@ -241,7 +258,7 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
   source = (co_await choose_copy(context_, outbox, votes)).value_or(source);
   control.voters = list_incarnations(votes);
   control.dropped = merge_sets(source.log.control.replicas, source.log.control.dropped);
-  control.drop_term = term;
+  if (control.is_forced) control.drop_term = term;
   control.log_id = source.log.last.term > 0 ? source.log.control.log_id : context_.random() | 1;
   co_return co_await start_term(context_, std::move(source), term, control);
 }

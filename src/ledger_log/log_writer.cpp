@@ -150,6 +150,7 @@ class LogWriter::Driver {
 
   WriterStatus get_status() const {
     WriterStatus status{get_state(), last_term_.value_or(0), get_commit_index()};
+    if (status.state == WriterState::kWriting) status.forced_term = replicator_->get_forced_term();
     for (const Replica& replica : get_replicas())
       status.replicas.push_back(context_.client.get_status(replica));
     return status;

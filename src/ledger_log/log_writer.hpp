@@ -23,6 +23,9 @@ struct WriterOptions {
   std::function<std::vector<HostPort>()> list_seed_hosts;
   // Optional. Returns the destination in the node's record, for a replica that has moved.
   std::function<std::optional<Destination>(const PublicKey&)> locate_node{};
+  // Returns the highest term in which a set is known to have been forced. A log without that term
+  // is superseded, so the seed hosts must then include the replicas of that set.
+  std::function<Term()> get_forced_term = [] { return Term{0}; };
 };
 
 enum class WriterState {
@@ -45,6 +48,7 @@ struct WriterStatus {
   WriterState state = WriterState::kRecovering;
   Term term = 0;
   Index commit_index = 0;
+  Term forced_term = 0;  // Of the log's last forced set. It is 0 unless the state is kWriting.
   std::vector<ReplicaStatus> replicas{};
 };
 

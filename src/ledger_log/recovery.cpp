@@ -21,13 +21,6 @@ Task<Result<wire::LogPrefix>> fetch_prefix(WriterContext& context, const LogCopy
   co_return co_await reader(index);
 }
 
-Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
-                                   const LogCopy& second) {
-  return find_common_index([&](Index index) { return fetch_prefix(context, first, index); },
-                           [&](Index index) { return fetch_prefix(context, second, index); },
-                           std::min(first.log.last.index, second.log.last.index));
-}
-
 // Returns an identifier of the first entry of `vote` that `copy` lacks, or an empty one.
 Task<Result<std::string>> find_branch(WriterContext& context, const LogCopy& copy,
                                       const Vote& vote) {
@@ -155,6 +148,13 @@ Result<Vote> Vote::from_response(const EntryCodec& codec, Replica replica,
                       vote.log.last.term, entry.term);
   }
   return vote;
+}
+
+Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
+                                   const LogCopy& second) {
+  return find_common_index([&](Index index) { return fetch_prefix(context, first, index); },
+                           [&](Index index) { return fetch_prefix(context, second, index); },
+                           std::min(first.log.last.index, second.log.last.index));
 }
 
 std::vector<LogCopy> list_newest_copies(const LogSummary& outbox, const std::vector<Vote>& votes) {

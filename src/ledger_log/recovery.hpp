@@ -20,6 +20,10 @@ struct LogCopy {
   std::optional<Replica> holder;  // Absent for the outbox.
 };
 
+// Returns the length of the longest common prefix. The arguments must outlive the Task.
+Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
+                                   const LogCopy& second);
+
 // Returns the copies whose last entry has the highest term, longest first, and the outbox first
 // among equals.
 std::vector<LogCopy> list_newest_copies(const LogSummary& outbox, const std::vector<Vote>& votes);

@@ -151,4 +151,10 @@ Task<Result<>> SqliteLogStore::run_transaction(LogAccess /*access*/, Body body) 
       [file = file_, body = std::move(body)] { return file->run_transaction(body); });
 }
 
+uint64_t get_log_file_size(const std::filesystem::path& directory) {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(directory / kLogFileName, error);
+  return error ? 0 : size;
+}
+
 }  // namespace larkspur::ledger_log

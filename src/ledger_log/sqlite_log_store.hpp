@@ -8,6 +8,9 @@ namespace larkspur::ledger_log {
 
 inline constexpr std::string_view kLogFileName = "ledger_log.sqlite";
 
+// Returns 0 if `directory` has no log.
+uint64_t get_log_file_size(const std::filesystem::path& directory);
+
 // A replica's log, in one SQLite file of `directory`, which the first transaction creates. A
 // damaged file is renamed and replaced with an empty one, since the other replicas have the log.
 class SqliteLogStore final : public LogStore {

@@ -277,6 +277,7 @@ Task<Result<wire::AppendLogResponse>> TermReplicator::call_append(Replica replic
                                                                   wire::AppendLogRequest request) {
   request.set_term(term_);
   auto response = co_await context_.client.call(replica, std::move(request));
+  if (context_.is_superseded(control_)) co_return stop("another replica set has been forced");
   if (!response) {
     tracker_.record_failure(replica.key);
     co_return response;

@@ -24,6 +24,7 @@ class TermReplicator {
 
   bool is_stopped() const { return is_stopped_; }
   Term get_term() const { return term_; }
+  Term get_forced_term() const { return control_.drop_term; }
   const ReplicaSet& get_replicas() const { return control_.replicas; }
   const CommitTracker& get_tracker() const { return tracker_; }
   // Returns null unless the entry is among the latest ones. The last committed one always is.

@@ -36,6 +36,10 @@ struct WriterContext : Environment {
 
   int64_t get_unix_seconds() const { return to_unix_seconds(loop.get_unix_time()); }
 
+  bool is_superseded(const Control& control) const {
+    return control.drop_term < options.get_forced_term();
+  }
+
   Task<Result<LogSummary>> summarize_outbox() const {
     return query_store(outbox, LogAccess::kRead,
                        [codec = codec](LogTable& table) -> Result<LogSummary> {

@@ -282,8 +282,10 @@ Result<> BlockingStore::update_capacity() {
                                                         options_.directory.string()));
   }
   const uint64_t usable_bytes = get_usage().stored_bytes + free_bytes;
-  capacity_bytes_ = std::min(options_.capacity_bytes,
-                             usable_bytes - std::min(usable_bytes, options_.min_free_bytes));
+  const uint64_t external_bytes = std::filesystem::file_size(options_.external_file, error);
+  capacity_bytes_ = std::min(
+      options_.capacity_bytes - std::min(options_.capacity_bytes, error ? 0 : external_bytes),
+      usable_bytes - std::min(usable_bytes, options_.min_free_bytes));
   return {};
 }
 

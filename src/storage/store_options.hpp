@@ -13,6 +13,8 @@ struct SegmentStoreOptions {
   uint64_t capacity_bytes = 0;
   // So does a put that would leave the file system with less free space than this.
   uint64_t min_free_bytes = 0;
+  // The size of this file, which the store does not own, counts toward `capacity_bytes`.
+  std::filesystem::path external_file{};
   // A segment that has reached this size gets no further records.
   uint64_t segment_size = kGiB;
   storage::SyncFunction sync_segment = storage::sync_file_data;

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
@@ -119,6 +120,10 @@ Result<CommandOutput> run_revoke_node(const AdminOptions& admin, const NodeOptio
   request.set_is_forced(options.is_forced);
   request.set_node_id(options.id.to_bytes());
   ASSIGN_OR_RETURN(const auto response, call_ledger(admin, request));
+  if (!response.replica_address().empty()) {
+    spdlog::warn("the node still counts as a log replica; run `larkspur-ledger replica remove {}`",
+                 response.replica_address());
+  }
   return make_record_output(
       {{"node_id", options.id.to_hex()}, {"is_revoked", true}, {"sequence", response.sequence()}});
 }

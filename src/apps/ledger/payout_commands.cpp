@@ -22,6 +22,7 @@ struct PayoutOptions {
   std::string reference;
   std::string min_amount = "1";
   bool is_dry_run = false;
+  bool ignores_absent_nodes = false;
 };
 
 struct ReconcileOptions {
@@ -117,6 +118,7 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   request.set_min_amount(min_amount.value);
   ASSIGN_OR_RETURN(const int64_t last_exported_number, find_last_exported_number(admin));
   request.set_last_exported_number(last_exported_number);
+  request.set_ignores_absent_nodes(options.ignores_absent_nodes);
   ASSIGN_OR_RETURN(const auto response, client->call(request));
   const wire::Payout& payout = response.payout();
   PayoutFile file{payout, {}};
@@ -220,6 +222,18 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
         "files, or with --discard-missing-payouts if the bank has never seen them",
         missing_count);
   }
+  if (finished.has_finished()) {
+    spdlog::warn(
+        "the ledger cannot know of lost payments whose chunks have reached no scanned node yet, so "
+        "their payers' balances are too high. It debits them when they appear; if that money has "
+        "been spent, transferred or paid out by then, the escrow bears the difference");
+  }
+  if (finished.overdrawn_account_count() > 0) {
+    spdlog::warn(
+        "`larkspur-ledger accounts` shows {} negative balance(s); unless a reversal has caused "
+        "them, repeat the missing deposits and transfers",
+        finished.overdrawn_account_count());
+  }
   return make_record_output({{"scanned_node_count", scan.scanned_node_count()},
                              {"failed_node_count", scan.failed_node_count()},
                              {"recovered_payment_count", scan.recovered_payment_count()},
@@ -268,6 +282,8 @@ void add_payout_commands(CommandLine& command_line) {
                   "Leave smaller amounts than this, such as 'EUR 1', for a later payout")
       ->type_name("AMOUNT");
   command.add_flag("--dry-run", options.is_dry_run, "Only show what a new payout would pay");
+  command.add_flag("--ignore-absent-nodes", options.ignores_absent_nodes,
+                   "Pay although absent nodes may know of changes that this ledger lacks");
   add_reconcile_command(command_line);
 }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr auto kColumns = std::to_array<std::string_view>(
     {"account", "amount", "reference", "payout_number", "payout_total"});
 
+constexpr std::string_view kSpentEarningsColumn = "spent_earnings";
+
 // Accepts a spreadsheet's formats of an integer, such as "1,234" and "1.234,00".
 Result<int64_t> parse_integer(const std::string& cell) {
   static const std::regex kFormatting(R"([.,]00?$|[.,' ](?=\d{3}(\D|$)))");
@@ -22,7 +24,7 @@ Result<int64_t> parse_integer(const std::string& cell) {
   return amount.value;
 }
 
-// `cells` are in the order of kColumns.
+// `cells` are in the order of kColumns, followed by that of kSpentEarningsColumn if there is one.
 Result<> add_row(PayoutFile& file, const std::vector<std::string>& cells) {
   ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(cells[0]));
   ASSIGN_OR_RETURN(const int64_t amount, parse_integer(cells[1]));
@@ -40,6 +42,10 @@ Result<> add_row(PayoutFile& file, const std::vector<std::string>& cells) {
   wire::PayoutItem& item = file.items.emplace_back();
   item.set_account(account.to_text());
   item.set_amount(amount);
+  if (cells.size() > kColumns.size()) {
+    ASSIGN_OR_RETURN(const int64_t spent_earnings, parse_integer(cells.back()));
+    item.set_spent_earnings(spent_earnings);
+  }
   return {};
 }
 
@@ -54,9 +60,10 @@ Result<PayoutFile> PayoutFile::from_csv(std::string_view text) {
   ASSIGN_OR_RETURN(const bank::CsvTable table,
                    bank::CsvTable::parse(text, is_header,
                                          fmt::format("the columns {}", fmt::join(kColumns, ", "))));
-  std::array<size_t, kColumns.size()> indexes{};
+  std::vector<size_t> indexes(kColumns.size());
   std::ranges::transform(kColumns, indexes.begin(),
                          [&](auto name) { return *table.header.find_column(name); });
+  if (const auto index = table.header.find_column(kSpentEarningsColumn)) indexes.push_back(*index);
   PayoutFile file;
   __int128 sum = 0;
   for (const bank::CsvRow& row : table.rows) {
@@ -79,9 +86,12 @@ std::string PayoutFile::to_csv(const Currency& currency) const {
   const bool has_currency = !currency.code.empty();
   const bool has_labels =
       std::ranges::any_of(items, [](const auto& item) { return !item.label().empty(); });
+  const bool has_spent_earnings =
+      std::ranges::any_of(items, [](const auto& item) { return item.spent_earnings() > 0; });
   std::string text =
-      fmt::format("{}{}{}\n", fmt::join(kColumns, ","),
+      fmt::format("{}{}{}", fmt::join(kColumns, ","),
                   has_currency ? ",currency,currency_amount" : "", has_labels ? ",label" : "");
+  text += has_spent_earnings ? fmt::format(",{}\n", kSpentEarningsColumn) : "\n";
   for (const wire::PayoutItem& item : items) {
     text += fmt::format("{},{},{},{},{}", item.account(), item.amount(), payout.reference(),
                         payout.number(), payout.total_amount());
@@ -89,7 +99,7 @@ std::string PayoutFile::to_csv(const Currency& currency) const {
       text += "," + format_amount({item.amount()}, currency).replace(currency.code.size(), 1, ",");
     }
     if (has_labels) text += "," + bank::format_text_cell(item.label());
-    text += "\n";
+    text += has_spent_earnings ? fmt::format(",{}\n", item.spent_earnings()) : "\n";
   }
   return text;
 }

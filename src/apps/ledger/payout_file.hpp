@@ -17,8 +17,8 @@ struct PayoutFile {
 
   // Finds its columns by name, so a spreadsheet may add and reorder some. Fails with kCorruptData.
   static Result<PayoutFile> from_csv(std::string_view text);
-  // Has the columns currency and currency_amount if `currency` has a code, and label if any item
-  // has one.
+  // Has the columns currency and currency_amount if `currency` has a code, and label and
+  // spent_earnings if any item has them.
   std::string to_csv(const Currency& currency) const;
 
   // A spreadsheet rewrites a reference that it takes for a date or a number: 2027-02 as Feb-27.

@@ -71,13 +71,21 @@ Finding check_disk(const ReportedStatus& status) {
             fmt::format("{}; corrupt chunks since the start: {}, so check the disk's health", usage,
                         status.corrupt_chunk_count)};
   }
-  if (capacity < status.configured_capacity_bytes) {
+  if (capacity + status.log_bytes < status.configured_capacity_bytes) {
     return {"disk", Verdict::kWarning,
             fmt::format("{}; the disk has no room for the configured {}, so free some space or "
                         "lower capacity",
                         usage, format_size(status.configured_capacity_bytes))};
   }
   return {"disk", Verdict::kOk, usage};
+}
+
+Finding check_log_replica(const ReportedStatus& status) {
+  return {
+      "log replica", status.is_leaving ? Verdict::kWarning : Verdict::kOk,
+      fmt::format("the ledger's log takes {} of the capacity; all uploads need its replicas, so "
+                  "keep this node running until the administrator has replaced it",
+                  format_size(status.log_bytes))};
 }
 
 Finding check_traffic(const ReportedStatus& status) {
@@ -147,6 +155,7 @@ std::vector<Finding> assess_health(const ReportedStatus& status) {
   findings.push_back(check_disk(status));
   findings.push_back(check_traffic(status));
   if (is_online || status.earnings) findings.push_back(check_ledger(status));
+  if (status.is_log_replica) findings.push_back(check_log_replica(status));
   return findings;
 }
 

@@ -96,7 +96,8 @@ SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_s
   return {.directory = config.data_directory / kChunkDirectoryName,
           .capacity_bytes = *config.capacity_bytes,
           .min_free_bytes = config.min_free_bytes.value_or(
-              std::min(kDefaultMinFreeBytes, disk_size / 100 * kMaxDefaultMinFreePercent))};
+              std::min(kDefaultMinFreeBytes, disk_size / 100 * kMaxDefaultMinFreePercent)),
+          .external_file = config.data_directory / ledger_log::kLogFileName};
 }
 
 // The loop's destructor would wait for the worker, and a recovery is safe against a crash.
@@ -161,7 +162,9 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   CO_ASSIGN_OR_RETURN(const auto chunks,
                       co_await open_store(loop, make_store_options(config, disk_size), stop));
 
-  if (const uint64_t room = chunks->get_usage().capacity_bytes; room < *config.capacity_bytes) {
+  const uint64_t room =
+      chunks->get_usage().capacity_bytes + ledger_log::get_log_file_size(config.data_directory);
+  if (room < *config.capacity_bytes) {
     spdlog::warn("the disk has room for {}, which is less than the capacity of {}",
                  format_size(room), format_size(*config.capacity_bytes));
   }

@@ -45,17 +45,22 @@ std::string describe_backlog(const ReportedStatus& status) {
          (duration ? ", about " + format_duration(*duration) : "");
 }
 
-std::string describe_leave_result(const ReportedStatus& status) {
+CommandOutput describe_leave_result(const ReportedStatus& status) {
   if (status.is_log_replica) {
-    return "The hand-off has ended, but keep this node running: it is a replica of the ledger's "
-           "log, which uploads need. Ask the administrator to replace it with `larkspur-ledger "
-           "replica`, and repeat this command a few minutes later.";
+    return {
+        status.json, "",
+        Error{ErrorCode::kUnavailable,
+              "the hand-off has ended, but keep this node running: it is a replica of the ledger's "
+              "log, which uploads need. Ask the administrator to replace it with `larkspur-ledger "
+              "replica`, and repeat this command a few minutes later"}};
   }
-  return status.is_safe_to_switch_off
-             ? "Other nodes hold all of this node's chunks. It is safe to switch it off and delete "
-               "its data directory."
-             : "Other nodes hold all of this node's intact chunks, so you can switch it off. Its "
-               "damaged chunks may have no other copy.";
+  return {
+      status.json,
+      status.is_safe_to_switch_off
+          ? "Other nodes hold all of this node's chunks. It is safe to switch it off and delete "
+            "its data directory."
+          : "Other nodes hold all of this node's intact chunks, so you can switch it off. Its "
+            "damaged chunks may have no other copy."};
 }
 
 Result<CommandOutput> wait_for_return(const StatusClient& client, Duration timeout) {
@@ -138,7 +143,7 @@ Result<CommandOutput> leave_network(const NodeConfig& config, const LeaveOptions
   for (Duration remaining = options.timeout;; remaining -= kProgressInterval) {
     ASSIGN_OR_RETURN(const ReportedStatus status,
                      client.wait_for_status(std::min(remaining, kProgressInterval), is_done));
-    if (is_done(status)) return CommandOutput{status.json, describe_leave_result(status)};
+    if (is_done(status)) return describe_leave_result(status);
     // An offline node obtains no proofs.
     const bool is_offline = is_traffic_exhausted(status);
     const std::string state = status.is_safe_to_switch_off && !is_offline

@@ -26,6 +26,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .is_paced = json.at("is_paced"),
                         .uptime = from_seconds(json.at("uptime_seconds")),
                         .configured_capacity_bytes = json.at("configured_capacity_bytes"),
+                        .log_bytes = json.value("log_bytes", uint64_t{0}),
                         .position_count = json.at("position_count"),
                         .syncing_position_count = json.at("syncing_position_count"),
                         .peer_count = json.at("peer_count"),

@@ -32,6 +32,7 @@ struct ReportedStatus {
   Duration uptime{};
   StoreUsage usage;
   uint64_t configured_capacity_bytes = 0;
+  uint64_t log_bytes = 0;
   uint64_t position_count = 0;
   uint64_t syncing_position_count = 0;
   uint64_t peer_count = 0;

@@ -3,6 +3,7 @@
 #include "apps/cli/options.hpp"
 #include "apps/node/dashboard_assets.hpp"
 #include "http/syntax.hpp"
+#include "ledger_log/sqlite_log_store.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -45,15 +46,17 @@ Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request&
     max_age = std::max<int64_t>(1, std::min<int64_t>(seconds, max_age / 1s)) * 1s;
   }
   const std::optional<Earnings> earnings = co_await sources_.earnings.get_earnings(max_age);
-  co_return ProcessStatus{.uptime = context_.loop.get_time() - start_time_,
-                          .port_mapping = sources_.port_mapper.get_description(),
-                          .configured_capacity_bytes = *sources_.config.capacity_bytes,
-                          .uplink = sources_.config.uplink,
-                          .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
-                          .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
-                          .is_paced = sources_.traffic.is_pacing(),
-                          .currency = context_.get_parameters().currency,
-                          .earnings = earnings};
+  co_return ProcessStatus{
+      .uptime = context_.loop.get_time() - start_time_,
+      .port_mapping = sources_.port_mapper.get_description(),
+      .configured_capacity_bytes = *sources_.config.capacity_bytes,
+      .log_bytes = ledger_log::get_log_file_size(sources_.config.data_directory),
+      .uplink = sources_.config.uplink,
+      .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
+      .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
+      .is_paced = sources_.traffic.is_pacing(),
+      .currency = context_.get_parameters().currency,
+      .earnings = earnings};
 }
 
 Json StatusPages::describe_peers() const {

@@ -20,6 +20,7 @@ struct ProcessStatus {
   Duration uptime{};
   std::string port_mapping;
   uint64_t configured_capacity_bytes = 0;
+  uint64_t log_bytes = 0;
   std::optional<uint64_t> uplink;
   uint64_t monthly_traffic_bytes = 0;
   std::optional<uint64_t> monthly_traffic_limit;

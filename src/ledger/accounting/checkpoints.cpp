@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "core/hash.hpp"
@@ -128,11 +129,28 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
 }
 
 Result<std::vector<NodeId>> list_witnesses(Connection& connection) {
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows("SELECT node_id FROM witnesses"));
-  std::vector<NodeId> ids;
-  ids.reserve(rows.size());
-  for (const sql::Row& row : rows) ids.push_back(row[0].get_id<NodeId>());
-  return ids;
+  return connection.query_ids<NodeId>("SELECT node_id FROM witnesses");
+}
+
+Result<> check_witnesses_read(Connection& connection) {
+  // A node with state 0 has stored no checkpoint, or is waived.
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id FROM witnesses JOIN nodes USING (node_id)
+    WHERE witnesses.state <> 0 AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
+    ORDER BY node_id)";
+  ASSIGN_OR_RETURN(const auto ids, connection.query_ids<NodeId>(kQuery));
+  if (ids.empty()) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "release 0.3.0 stored its changes on nodes that have not answered since the upgrade: {}. "
+      "Without them the ledger cannot know whether the upgraded database lacks a payout, reversal "
+      "or freeze. Repeat the command once they run or, if that was no backup, snapshot or old "
+      "copy, pass --ignore-absent-nodes",
+      fmt::join(ids | std::views::transform(&NodeId::to_hex), ", "));
+}
+
+Result<> waive_witnesses(Connection& connection) {
+  return connection.execute("UPDATE witnesses SET state = 0");
 }
 
 Result<> remove_witness(Connection& connection, const NodeId& id) {

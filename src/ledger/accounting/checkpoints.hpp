@@ -15,6 +15,10 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
 
 // Returns the recorded witnesses that have not been read since the conversion.
 Result<std::vector<NodeId>> list_witnesses(Connection& connection);
+// Fails with kUnavailable, and names them, if one of those may have a change that no other has.
+Result<> check_witnesses_read(Connection& connection);
+// Makes that check succeed. They are still read when they return.
+Result<> waive_witnesses(Connection& connection);
 Result<> remove_witness(Connection& connection, const NodeId& id);
 
 // Whether nodes store checkpoints, and none of them has been read since the conversion.

@@ -268,4 +268,14 @@ Result<wire::ListNodesResponse> list_nodes(Connection& connection,
   return response;
 }
 
+Result<std::vector<NodeId>> list_recent_nodes(Connection& connection, Duration max_absence) {
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id FROM nodes
+    WHERE last_seen_unix_time_s > 0 AND has_departed = 0
+      AND last_seen_unix_time_s >= (SELECT MAX(last_seen_unix_time_s) FROM nodes) - $1
+      AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
+    ORDER BY node_id)";
+  return connection.query_ids<NodeId>(kQuery, {max_absence / 1s});
+}
+
 }  // namespace larkspur::accounting

@@ -4,6 +4,7 @@
 
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
+#include "ledger/accounting/write_off.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -231,6 +232,7 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
   if (!refunds.empty()) RETURN_IF_ERROR(post_transfers(connection, refunds));
   for (const auto& [key, entry] : entries) {
     RETURN_IF_ERROR(deduct_spent_earnings(connection, key.first.to_text()));
+    RETURN_IF_ERROR(write_off_overdraft(connection, key.first.to_text(), key.second));
   }
   RETURN_IF_ERROR(insert_tags(connection, tags));
   return recovered;

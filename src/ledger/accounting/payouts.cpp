@@ -3,27 +3,11 @@
 #include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/restore.hpp"
+#include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/text.hpp"
 
 namespace larkspur::accounting {
 namespace {
-
-Result<std::optional<wire::Payout>> find_payout(Connection& connection,
-                                                const std::string& reference) {
-  RETURN_IF_ERROR(validate_payout_reference(reference));
-  ASSIGN_OR_RETURN(
-      const auto row,
-      connection.find_row(
-          "SELECT number, total_amount, reference FROM payouts WHERE lower(reference) = lower($1) "
-          "ORDER BY reference = $1 DESC",
-          {reference}));
-  if (!row) return std::nullopt;
-  wire::Payout payout;
-  payout.set_reference((*row)[2].get_text());
-  payout.set_number((*row)[0].get_integer());
-  payout.set_total_amount((*row)[1].get_integer());
-  return payout;
-}
 
 Result<> insert_payout(Connection& connection, const wire::Payout& payout) {
   return connection.execute("INSERT INTO payouts VALUES ($1, $2, $3)",
@@ -34,16 +18,6 @@ Transfer make_payout_transfer(const std::string& account, Amount amount,
                               const std::string& reference, int64_t unix_time_s) {
   return {unix_time_s, TransferKind::kPayout, account, std::string(kPayoutsAccount), amount,
           reference};
-}
-
-Result<> check_payouts_allowed(Connection& connection) {
-  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  if (state != RestoreState::kNone) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "payouts are frozen since the books were restored; run `larkspur-ledger "
-                      "reconcile`");
-  }
-  return {};
 }
 
 // Returns the number of the last payout, unless the books may lack a later one.
@@ -58,11 +32,13 @@ Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_nu
                     last_exported_number, number);
 }
 
-wire::PayoutItem make_item(const std::string& account, int64_t amount, const std::string& label) {
+wire::PayoutItem make_item(const std::string& account, int64_t amount, const std::string& label,
+                           int64_t spent_earnings) {
   wire::PayoutItem item;
   item.set_account(account);
   item.set_amount(amount);
   item.set_label(label);
+  item.set_spent_earnings(spent_earnings);
   return item;
 }
 
@@ -71,6 +47,25 @@ wire::Change make_change(const std::string& reference, const std::string& accoun
   change.mutable_payout()->set_reference(reference);
   change.mutable_payout()->set_account(account);
   return change;
+}
+
+// Returns what `account` had spent of its earnings at payout `reference`.
+Result<int64_t> get_spent_earnings(Connection& connection, const std::string& reference,
+                                   const std::string& account) {
+  ASSIGN_OR_RETURN(const wire::Change change,
+                   get_latest_change(connection, make_change(reference, account)));
+  return change.payout().spent_earnings();
+}
+
+Result<> record_spent_earnings(Connection& connection, const std::string& reference,
+                               const std::string& account, int64_t amount) {
+  if (amount <= 0) return {};
+  ASSIGN_OR_RETURN(const int64_t stored_amount, get_spent_earnings(connection, reference, account));
+  if (stored_amount > 0) return {};
+  wire::Change change = make_change(reference, account);
+  change.mutable_payout()->set_spent_earnings(amount);
+  RETURN_IF_ERROR(append_change(connection, change));
+  return {};
 }
 
 // Returns what `account` must have earned, beyond the earnings that the books have from before
@@ -82,15 +77,14 @@ Result<Amount> consume_backup_earnings(Connection& connection, const wire::Payou
       "UPDATE accounts SET backup_earnings = backup_earnings + interim_earnings, "
       "interim_earnings = 0 WHERE account = $1 AND interim_payout_number < $2",
       {account, payout.number()}));
-  ASSIGN_OR_RETURN(const wire::Change change,
-                   get_latest_change(connection, make_change(payout.reference(), account)));
+  ASSIGN_OR_RETURN(const int64_t spent_earnings,
+                   get_spent_earnings(connection, payout.reference(), account));
   ASSIGN_OR_RETURN(
       const auto rows,
       connection.query_rows(
           "SELECT backup_earnings, backup_spent_earnings FROM accounts WHERE account = $1",
           {account}));
-  const int64_t spent_amount =
-      std::max<int64_t>(change.payout().spent_earnings() - rows.at(0)[1].get_integer(), 0);
+  const int64_t spent_amount = std::max<int64_t>(spent_earnings - rows.at(0)[1].get_integer(), 0);
   const int64_t earned_amount = amount.value + spent_amount;
   const int64_t known_amount = std::clamp<int64_t>(rows[0][0].get_integer(), 0, earned_amount);
   RETURN_IF_ERROR(
@@ -116,6 +110,8 @@ Result<wire::Payout> create_payout(Connection& connection, const wire::RecordPay
       transfers.push_back(
           make_payout_transfer(item.account(), {item.amount()}, request.reference(), unix_time_s));
       payout.set_total_amount(payout.total_amount() + item.amount());
+      RETURN_IF_ERROR(record_spent_earnings(connection, request.reference(), item.account(),
+                                            item.spent_earnings()));
     }
     preview.set_after_account(transfers.back().debit_account);
   }
@@ -160,6 +156,8 @@ Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
   if (stored_amount == amount.value) return Amount{};
   if (stored_amount != 0 || amount <= Amount{}) return make_conflict_error(payout);
 
+  RETURN_IF_ERROR(
+      record_spent_earnings(connection, payout.reference(), name, item.spent_earnings()));
   ASSIGN_OR_RETURN(const Amount forgotten_earnings,
                    consume_backup_earnings(connection, payout, name, amount));
   std::vector<Transfer> transfers;
@@ -168,11 +166,39 @@ Result<Amount> import_item(Connection& connection, const wire::Payout& payout,
                          forgotten_earnings, "recovered"});
   }
   transfers.push_back(make_payout_transfer(name, amount, payout.reference(), unix_time_s));
-  RETURN_IF_ERROR(post_transfers(connection, transfers));
+  ASSIGN_OR_RETURN(const int64_t first_id, post_transfers(connection, transfers));
+  RETURN_IF_ERROR(mark_entry_recovered(connection, first_id + std::ssize(transfers) - 1, 0));
   return amount;
 }
 
 }  // namespace
+
+Result<std::optional<wire::Payout>> find_payout(Connection& connection,
+                                                const std::string& reference) {
+  RETURN_IF_ERROR(validate_payout_reference(reference));
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row(
+          "SELECT number, total_amount, reference FROM payouts WHERE lower(reference) = lower($1) "
+          "ORDER BY reference = $1 DESC",
+          {reference}));
+  if (!row) return std::nullopt;
+  wire::Payout payout;
+  payout.set_reference((*row)[2].get_text());
+  payout.set_number((*row)[0].get_integer());
+  payout.set_total_amount((*row)[1].get_integer());
+  return payout;
+}
+
+Result<> check_payouts_allowed(Connection& connection) {
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state != RestoreState::kNone) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "payouts are frozen since the books were restored; run `larkspur-ledger "
+                      "reconcile`");
+  }
+  return {};
+}
 
 Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
                                                    const wire::PreviewPayoutRequest& request,
@@ -180,7 +206,7 @@ Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
   RETURN_IF_ERROR(check_payouts_allowed(connection));
   const int64_t cent = currency.code.empty() ? 1 : std::max<int64_t>(currency.unit_count / 100, 1);
   constexpr std::string_view kQuery = R"(
-    SELECT account, balance / $1 * $1, unpaid_earnings / $1 * $1, label FROM accounts
+    SELECT account, balance / $1 * $1, unpaid_earnings / $1 * $1, label, spent_earnings FROM accounts
     WHERE is_frozen = 0 AND balance / $1 * $1 >= $2 AND unpaid_earnings / $1 * $1 >= $2
       AND account > $3 ORDER BY account LIMIT $4)";
   ASSIGN_OR_RETURN(const auto rows,
@@ -189,7 +215,8 @@ Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
   wire::PreviewPayoutResponse response;
   for (const sql::Row& row : rows) {
     const int64_t amount = std::min(row[1].get_integer(), row[2].get_integer());
-    *response.add_items() = make_item(row[0].get_text(), amount, row[3].get_text());
+    *response.add_items() =
+        make_item(row[0].get_text(), amount, row[3].get_text(), row[4].get_integer());
   }
   return response;
 }
@@ -218,7 +245,11 @@ Result<wire::ListPayoutItemsResponse> list_payout_items(
       connection.query_rows(kQuery, {request.reference(), request.after_account(), kPageSize}));
   wire::ListPayoutItemsResponse response;
   for (const sql::Row& row : rows) {
-    *response.add_items() = make_item(row[0].get_text(), row[1].get_integer(), row[2].get_text());
+    const std::string& account = row[0].get_text();
+    ASSIGN_OR_RETURN(const int64_t spent_earnings,
+                     get_spent_earnings(connection, request.reference(), account));
+    *response.add_items() =
+        make_item(account, row[1].get_integer(), row[2].get_text(), spent_earnings);
   }
   return response;
 }

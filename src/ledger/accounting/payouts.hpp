@@ -5,6 +5,12 @@
 
 namespace larkspur::accounting {
 
+// Ignores the case of `reference`.
+Result<std::optional<wire::Payout>> find_payout(Connection& connection,
+                                                const std::string& reference);
+// Fails with kPermissionDenied until a restore is finished.
+Result<> check_payouts_allowed(Connection& connection);
+
 // Lists the unpaid earnings of every account that is not frozen and is owed at least min_amount, as
 // far as its balance covers them. With a currency they are rounded down to whole cents, which is
 // what a bank can send.

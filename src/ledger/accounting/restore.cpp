@@ -5,6 +5,7 @@
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
+#include "ledger/accounting/write_off.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -159,7 +160,8 @@ Result<int64_t> get_backup_time(Connection& connection) {
 }
 
 Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
-                                                   const wire::FinishRestoreRequest& request) {
+                                                   const wire::FinishRestoreRequest& request,
+                                                   int64_t unix_time_s) {
   const auto refuse = [](std::string_view reason) {
     return make_error(ErrorCode::kPermissionDenied, "payouts stay frozen: {}", reason);
   };
@@ -189,6 +191,9 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   RETURN_IF_ERROR(
       connection.execute("UPDATE books SET restore_state = 'none', min_payout_number = 0"));
   RETURN_IF_ERROR(recompute_spent_earnings(connection));
+  ASSIGN_OR_RETURN(const int64_t overdrawn_count, write_off_overdrafts(connection, unix_time_s));
+  response.set_overdrawn_account_count(overdrawn_count);
+  response.set_has_finished(true);
   return response;
 }
 

@@ -30,6 +30,7 @@ Result<> freeze_payouts(Connection& connection);
 // Allows payouts again, if the payments are recovered and the books hold every payout up to the one
 // that the administrator names as the last, and up to the last one of a checkpoint.
 Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
-                                                   const wire::FinishRestoreRequest& request);
+                                                   const wire::FinishRestoreRequest& request,
+                                                   int64_t unix_time_s);
 
 }  // namespace larkspur::accounting

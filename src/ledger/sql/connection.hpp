@@ -109,6 +109,16 @@ class Connection {
   Result<std::optional<Row>> find_row(std::string_view sql, const Row& parameters = {});
   // Returns the first column of the first row, or 0 without a row.
   Result<int64_t> query_integer(std::string_view sql, const Row& parameters = {});
+  // Returns the first column of each row.
+  template <typename Id>
+  Result<std::vector<Id>> query_ids(std::string_view sql, const Row& parameters = {}) {
+    std::vector<Id> ids;
+    RETURN_IF_ERROR(for_each_row(sql, parameters, [&](const Row& row) {
+      ids.push_back(row[0].get_id<Id>());
+      return Result<>();
+    }));
+    return ids;
+  }
 
   // Runs `sql` with "{}" replaced by "($1, $2), ($3, $4), ...", in few round trips.
   Result<> insert_rows(std::string_view sql, std::span<const Row> rows);

@@ -53,11 +53,6 @@ def test_reconcile_misses_prepaid_chunks(stack, directory, restore_ledger):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "restore_ledger",
-    ["intact_log", pytest.param("lost_log", marks=pytest.mark.known_bug)],
-    indirect=True,
-)
 def test_prepaid_balance_is_spent_again_after_restore(stack, directory, restore_ledger):
     """The whole restored balance is transferred before the prepaid chunks reach a node."""
     network = start_network(stack, directory)

@@ -6,8 +6,6 @@ control, the backup follows the upload.
 
 import time
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -24,11 +22,6 @@ def run_epochs(network, volunteer):
     time.sleep(3)
 
 
-@pytest.mark.parametrize(
-    "restore_ledger",
-    ["intact_log", pytest.param("lost_log", marks=pytest.mark.known_bug)],
-    indirect=True,
-)
 def test_reconcile_omits_paid_out_earnings(stack, directory, restore_ledger):
     network = start_network(stack, directory, price_floor=10**8, price_ceiling=10**9)
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")

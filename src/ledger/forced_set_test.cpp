@@ -1,0 +1,116 @@
+#include "ledger/accounting/audits.hpp"
+#include "ledger/accounting/epochs.hpp"
+#include "ledger/network_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+constexpr CallOptions kLongCall{.timeout = 1h};
+
+// A forced set has paid out the earnings of a backup. Then the ledger serves that backup, and the
+// dropped replicas return without having heard of the force.
+class ForcedSetTest : public NetworkTest {
+ protected:
+  ForcedSetTest() : NetworkTest(1000h) {
+    ledger_options.audit_interval = 1000h;
+    start_nodes(7);
+    for (sim::NodeHost& node : hosts) {
+      node.options.on_network_update = [this](const NetworkConfig& update) {
+        world.get_config() = update;
+      };
+      node.start_node();
+      world.run_for(1min);
+    }
+    first_network = world.get_config();
+    upload_file("first", 10);
+    change_books(accounting::record_audit,
+                 accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
+    change_books(accounting::close_epoch_if_due, 0s,
+                 to_unix_seconds(ledger_host.loop.get_unix_time()));
+    get_status();
+    backup = copy_database(*database);
+
+    set_online(replicas, false);
+    serve_with_first_network_file(database);
+    wire::ChangeReplicasRequest force;
+    for (const HostPort& address : successors.get_addresses())
+      force.add_forced_addresses(address.to_text());
+    EXPECT_THAT(call(administrator, force, kLongCall), succeeds());
+    EXPECT_THAT(call(administrator, wire::RecoverPaymentsRequest(), kLongCall), succeeds());
+    EXPECT_THAT(call(administrator, wire::FinishRestoreRequest()), succeeds());
+    EXPECT_GT(record_payout("january").value(), 0);
+    ledger.reset();
+    world.run_for(1min);
+    set_online(replicas, true);
+  }
+
+  ~ForcedSetTest() override { ledger.reset(); }
+
+  static void set_online(auto& machines, bool is_online) {
+    for (auto& machine : machines) machine.host.is_online = is_online;
+  }
+
+  void serve_with_first_network_file(std::shared_ptr<Database> copy) {
+    ledger.reset();
+    database = std::move(copy);
+    network = first_network;
+    ledger_options.on_network_update = [this](const NetworkConfig& update) { network = update; };
+    const NetworkContext& context = ledger_process.context;
+    ledger.emplace(NetworkContext{context, network, context.transport, context.records},
+                   world.get_ledger_key_pair(), database, ledger_options);
+  }
+
+  Result<int64_t> record_payout(const std::string& reference) {
+    wire::RecordPayoutRequest request;
+    request.set_reference(reference);
+    ASSIGN_OR_RETURN(const auto response, call(administrator, request, kLongCall));
+    return response.payout().total_amount();
+  }
+
+  void expect_no_second_payout() {
+    for (int attempt = 0; attempt < 20; ++attempt) {
+      ASSERT_EQ(record_payout("february").value_or(0), 0);
+      world.run_for(attempt * 200ms);
+    }
+  }
+
+  sim::LogReplicas successors{world};
+  NetworkConfig first_network;
+  NetworkConfig network;  // That of the ledger process.
+  std::shared_ptr<Database> backup;
+};
+
+TEST_F(ForcedSetTest, NodesLeadOlderBackupToForcedSet) {
+  serve_with_first_network_file(backup);
+  expect_no_second_payout();
+  EXPECT_GT(record_payout("january").value(), 0);
+}
+
+TEST_F(ForcedSetTest, DroppedReplicasConfirmNothingWhileForcedSetIsDown) {
+  set_online(successors, false);
+  serve_with_first_network_file(backup);
+  expect_no_second_payout();
+  const auto response = deposit(payer, 1, "bank");
+  ASSERT_THAT(response, fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(response.error().message, testing::HasSubstr("replica force"));
+
+  wire::ChangeReplicasRequest force;
+  force.add_forced_addresses(replicas.get_addresses()[0].to_text());
+  ASSERT_THAT(call(administrator, force, kLongCall), succeeds());
+  EXPECT_THAT(deposit(payer, 1, "bank"), succeeds());
+  EXPECT_THAT(record_payout("february"), fails_with(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(ForcedSetTest, ChangeThatOnlyDroppedReplicasConfirmedLeavesRestorePending) {
+  set_online(hosts, false);
+  serve_with_first_network_file(backup);
+  ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
+  expect_no_second_payout();
+  set_online(hosts, true);
+  world.run_for(10min);
+  EXPECT_GT(get_totals().payouts(), 0);
+  EXPECT_TRUE(get_status().books().is_restore_pending());
+}
+
+}  // namespace
+}  // namespace larkspur::ledger
