@@ -9,6 +9,9 @@ constexpr Duration kRetryDelay = 5s;
 // The wall clock can be set while the monotonic clock sleeps.
 constexpr Duration kMaxSleepDuration = 10min;
 
+// Leaves the write lock, and a ledger's only core, to payments for most of the time.
+constexpr Duration kSettlementPageInterval = 50ms;
+
 // Returns the time until the next call.
 Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& publisher,
                                      WitnessImport& witnesses) {
@@ -22,11 +25,15 @@ Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& p
     co_return 1s;
   }
   const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
-  if (remaining > 0s) co_return std::min(remaining, kMaxSleepDuration);
+  CO_ASSIGN_OR_RETURN(bool is_settling, co_await context.read_books(accounting::is_settling_epoch));
+  if (remaining > 0s && !is_settling) co_return std::min(remaining, kMaxSleepDuration);
   // Old books must be recognized before they get new earnings, which no earlier payout covers.
   CO_RETURN_IF_ERROR(co_await witnesses.wait_until_imported(kRetryDelay));
   CO_RETURN_IF_ERROR(co_await context.write_books(accounting::close_epoch_if_due, duration,
                                                   context.get_unix_seconds()));
+  const bool has_closed = !is_settling;
+  CO_ASSIGN_OR_RETURN(is_settling, co_await context.read_books(accounting::is_settling_epoch));
+  if (is_settling || !has_closed) co_return kSettlementPageInterval;
   // A process whose clock is ahead of another one's would otherwise find every epoch due at once.
   co_return duration - 1s;
 }

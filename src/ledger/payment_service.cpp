@@ -13,6 +13,8 @@ namespace {
 
 // The signatures of a full batch take one core 30 ms or more, so several threads share them.
 constexpr size_t kSliceSize = 16;
+// It only distinguishes two batches of one payer with one address. Earlier releases stored all 32.
+constexpr size_t kStoredBatchIdSize = 8;
 constexpr Duration kAdoptionTimeout = 5s;
 constexpr Duration kLookupTimeout = 3s;
 constexpr CallOptions kPriceOptions{.timeout = 1s};
@@ -52,14 +54,15 @@ wire::PayResponse make_response(const ProofCodec& proofs, const accounting::Paym
       continue;
     }
     // An address that the batch repeats is reported as charged once.
-    result.set_is_charged(payment->payer == batch.payer && payment->reference == batch.reference &&
+    result.set_is_charged(payment->payer == batch.payer &&
+                          payment->reference.starts_with(batch.reference) &&
                           charged_addresses.insert(payment->address).second);
   }
   return response;
 }
 
-Task<Result<>> confirm_saved_chunks(const Context& context, AccountId payer,
-                                    const wire::PayRequest& request) {
+Task<Result<std::vector<accounting::UnconfirmedPayment>>> find_saved_payments(
+    const Context& context, AccountId payer, const wire::PayRequest& request) {
   if (request.saved_addresses().empty()) co_return {};
   if (std::cmp_greater(request.saved_addresses_size(), kMaxPaymentBatchSize)) {
     co_return make_error(ErrorCode::kInvalidArgument, "saved_addresses has {} elements, over {}",
@@ -69,11 +72,15 @@ Task<Result<>> confirm_saved_chunks(const Context& context, AccountId payer,
   for (const std::string& bytes : request.saved_addresses()) {
     CO_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(bytes, "saved_addresses"));
   }
-  CO_ASSIGN_OR_RETURN(
-      const auto payments,
-      co_await context.read_books(accounting::find_unconfirmed_payments, payer, addresses));
-  if (payments.empty()) co_return {};
-  co_return co_await context.write_expiring(accounting::confirm_payments, payments);
+  co_return co_await context.read_books(accounting::find_unconfirmed_payments, payer, addresses);
+}
+
+// One transaction, so that the request waits for one round trip to the replicas.
+Result<accounting::BatchOutcome> confirm_and_charge(
+    sql::Connection& connection, std::span<const accounting::UnconfirmedPayment> saved_payments,
+    const accounting::PaymentBatch& batch) {
+  RETURN_IF_ERROR(accounting::confirm_payments(connection, saved_payments));
+  return accounting::charge_batch(connection, batch);
 }
 
 Task<> fetch_price(const Context& context, RecordPtr member, std::map<NodeId, Amount>& prices) {
@@ -113,8 +120,9 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
   CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
   CO_ASSIGN_OR_RETURN(const auto caller,
                       co_await context_.read_books(accounting::resolve_caller, incoming.peer_key));
-  accounting::PaymentBatch batch{.payer = caller.account,
-                                 .reference = encode_hex(request.batch_id())};
+  accounting::PaymentBatch batch{
+      .payer = caller.account,
+      .reference = encode_hex(request.batch_id().substr(0, kStoredBatchIdSize))};
   CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_books(accounting::find_account,
                                                                        batch.payer.to_text()));
   const Result<> can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
@@ -123,8 +131,20 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
   CO_RETURN_IF_ERROR(admission_->acquire_permits(claim));
   const Permits permits(
       nullptr, [admission = admission_, claim](const void*) { admission->release_permits(claim); });
-  CO_RETURN_IF_ERROR(co_await confirm_saved_chunks(context_, batch.payer, request));
+  CO_ASSIGN_OR_RETURN(const auto saved_payments,
+                      co_await find_saved_payments(context_, batch.payer, request));
+  auto response =
+      co_await charge_chunks(std::move(batch), std::move(chunks), saved_payments, can_pay, permits);
+  // A client repeats its report only together with the batch.
+  if (!response && !is_temporary(response.error().code) && !saved_payments.empty())
+    CO_RETURN_IF_ERROR(
+        co_await context_.write_expiring(accounting::confirm_payments, saved_payments));
+  co_return response;
+}
 
+Task<Result<wire::PayResponse>> PaymentService::charge_chunks(
+    accounting::PaymentBatch batch, std::vector<QuotedChunk> chunks,
+    std::vector<accounting::UnconfirmedPayment> saved_payments, Result<> can_pay, Permits permits) {
   // This also reads the index pages of the addresses, so that the write lock is not held during
   // disk reads. No signature is verified for paid content, or for a payer without funds.
   batch.orders.assign(chunks.begin(), chunks.end());
@@ -140,8 +160,8 @@ Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest
     if (prices[index]) batch.orders[index].price = *prices[index];
   }
   batch.unix_time_s = context_.get_unix_seconds();
-  CO_ASSIGN_OR_RETURN(auto outcome,
-                      co_await context_.write_expiring(accounting::charge_batch, batch));
+  CO_ASSIGN_OR_RETURN(auto outcome, co_await context_.write_expiring(
+                                        confirm_and_charge, std::move(saved_payments), batch));
 
   co_return co_await run_offloaded(
       context_.loop, WorkKind::kCompute,

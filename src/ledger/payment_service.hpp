@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/census.hpp"
@@ -21,6 +22,10 @@ class PaymentService {
 
   Task<Result<wire::PayResponse>> pay_batch(const wire::PayRequest& request,
                                             IncomingRequest& incoming);
+  Task<Result<wire::PayResponse>> charge_chunks(
+      accounting::PaymentBatch batch, std::vector<QuotedChunk> chunks,
+      std::vector<accounting::UnconfirmedPayment> saved_payments, Result<> can_pay,
+      Permits permits);
   Task<Result<Prices>> compute_prices(std::vector<QuotedChunk> chunks, Permits permits);
   Task<Result<>> reprice_after_lookup(std::shared_ptr<const PricingInput> input, size_t index,
                                       Result<Amount>& price, Permits permits);

@@ -148,6 +148,18 @@ TEST_F(QuorumTest, PaymentTakesAboutFiftyBytesOfLog) {
   EXPECT_LE((query_integer(kQuery) - size) / 128, 52);
 }
 
+TEST_F(QuorumTest, PaymentWithReportOfSavedChunksTakesOneEntry) {
+  const wire::PayRequest first = make_batch(1);
+  ASSERT_THAT(call(payer, first), succeeds());
+  wire::PayRequest second = make_batch(2);
+  second.add_saved_addresses(first.chunks(0).address());
+  constexpr std::string_view kQuery = "SELECT COUNT(*) FROM log_entries";
+  const int64_t entry_count = query_integer(kQuery);
+  ASSERT_THAT(call(payer, second), succeeds());
+  EXPECT_EQ(query_integer(kQuery), entry_count + 1);
+  EXPECT_EQ(query_integer("SELECT COUNT(*) FROM unconfirmed_payments"), 2);
+}
+
 TEST_F(QuorumTest, TransactionWhoseLastEntryIsLostHasNoEffect) {
   const auto snapshot = snapshot_database(*database);
   change_books([&](sql::Connection& connection) {

@@ -25,7 +25,9 @@ class WitnessImportTest : public NetworkTest {
     ASSIGN_OR_RETURN(const auto tables, accounting::list_tables(destination));
     for (const std::string_view table : tables) {
       ASSIGN_OR_RETURN(auto columns, destination.list_columns(table));
-      std::erase_if(columns, [](const auto& column) { return column.name == "lacks_change_log"; });
+      std::erase_if(columns, [](const auto& column) {
+        return column.name == "lacks_change_log" || column.name == "epoch_weight";
+      });
       const std::string names = sql::join_column_names(columns);
       ASSIGN_OR_RETURN(const auto rows,
                        source.query_rows(fmt::format("SELECT {} FROM {}", names, table)));

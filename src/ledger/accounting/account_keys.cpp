@@ -29,9 +29,11 @@ Result<> check_rotation_allowed(Connection& connection, const AccountId& account
                       "`reconcile` has ended; ask the collective to freeze the account meanwhile");
   }
   // Anyone can open an account, and each rotation gets a free chunk on the nodes.
-  ASSIGN_OR_RETURN(const auto credit,
-                   connection.find_row("SELECT 1 FROM journal WHERE credit_account = $1 LIMIT 1",
-                                       {account.to_text()}));
+  ASSIGN_OR_RETURN(
+      const auto credit,
+      connection.find_row(
+          "SELECT 1 FROM journal WHERE credit_account = $1 AND kind <> 'payment' LIMIT 1",
+          {account.to_text()}));
   if (credit) return {};
   return make_error(ErrorCode::kInsufficientFunds,
                     "account {} has never had a balance, so it has nothing to protect; run "

@@ -165,7 +165,8 @@ Result<> charge_entry(Connection& connection, std::string_view name, size_t valu
   // Money that left by a reversal, transfer or payout has bought no chunk and earns no quota.
   constexpr std::string_view kNetCreditQuery = R"(
     SELECT CAST(SUM(amount) AS BIGINT) FROM (
-      SELECT amount FROM journal WHERE credit_account = $1 AND kind <> 'refund' UNION ALL
+      SELECT amount FROM journal WHERE credit_account = $1 AND kind <> 'payment' AND kind <> 'refund'
+      UNION ALL
       SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment') AS postings)";
   ASSIGN_OR_RETURN(const int64_t credited_amount,
                    connection.query_integer(kNetCreditQuery, {name}));

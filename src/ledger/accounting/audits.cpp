@@ -13,14 +13,13 @@ constexpr int kOverdueCountToSuspend = 3;
 constexpr size_t kPassCountToReinstate = 20;
 static_assert(kOverdueCountToSuspend <= kMaxOpenChallengeCount);
 
-sql::Row make_failure_row(const NodeId& id) { return {id, 0, 0, 1, "F"}; }
+sql::Row make_failure_row(const NodeId& id) { return {id, 0, 1, "F"}; }
 
 Result<> add_results(Connection& connection, std::span<const sql::Row> rows) {
   constexpr std::string_view kStatement = R"(
     INSERT INTO earnings
-      (node_id, epoch_weight, passed_audit_count, failed_audit_count, recent_audits) VALUES {{}}
+      (node_id, passed_audit_count, failed_audit_count, recent_audits) VALUES {{}}
     ON CONFLICT (node_id) DO UPDATE SET
-      epoch_weight = earnings.epoch_weight + excluded.epoch_weight,
       passed_audit_count = earnings.passed_audit_count + excluded.passed_audit_count,
       failed_audit_count = earnings.failed_audit_count + excluded.failed_audit_count,
       recent_audits = substr(excluded.recent_audits || earnings.recent_audits, 1, {}))";
@@ -49,7 +48,7 @@ Result<int64_t> count_overdue(Connection& connection, const NodeId& id) {
 Result<> record_audit(Connection& connection, const AuditReport& report) {
   std::vector<sql::Row> rows;
   rows.reserve(report.passed_nodes.size() + report.failed_nodes.size());
-  for (const NodeId& id : report.passed_nodes) rows.push_back({id, report.price.value, 1, 0, "P"});
+  for (const NodeId& id : report.passed_nodes) rows.push_back({id, 1, 0, "P"});
   for (const NodeId& id : report.failed_nodes) {
     rows.push_back(make_failure_row(id));
     RETURN_IF_ERROR(open_challenge(connection, id, report, true));
@@ -58,6 +57,7 @@ Result<> record_audit(Connection& connection, const AuditReport& report) {
     RETURN_IF_ERROR(open_challenge(connection, id, report, false));
   }
   RETURN_IF_ERROR(add_results(connection, rows));
+  RETURN_IF_ERROR(add_epoch_weights(connection, report.passed_nodes, report.price));
   return connection.execute(
       fmt::format("UPDATE epochs SET sampled_chunk_count = sampled_chunk_count + 1, "
                   "under_replicated_count = under_replicated_count + $1, "

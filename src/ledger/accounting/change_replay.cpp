@@ -69,7 +69,7 @@ Result<> warn_if_imported(Connection& connection, const wire::Change& change) {
   }
   constexpr std::string_view kQuery = R"(
     SELECT reference FROM journal
-    WHERE credit_account = $1 AND amount = $2 AND unix_time_s >= $3
+    WHERE kind <> 'payment' AND credit_account = $1 AND amount = $2 AND unix_time_s >= $3
       AND EXISTS (SELECT 1 FROM journal_references WHERE journal_id = id AND reference_key LIKE 'row:%')
       AND NOT EXISTS (SELECT 1 FROM recovered_entries WHERE journal_id = id))";
   ASSIGN_OR_RETURN(const auto row,

@@ -23,11 +23,7 @@ Result<std::vector<UnconfirmedPayment>> list_unconfirmed(Connection& connection,
 Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPayment> payments) {
   std::vector<sql::Row> rows;
   for (const auto& [journal_id, address] : payments) rows.push_back({journal_id, address});
-  // SQLite uses the primary key for a subquery, but not for a bare VALUES list.
-  return connection.insert_rows(
-      "DELETE FROM unconfirmed_payments "
-      "WHERE (journal_id, address) IN (SELECT column1, column2 FROM (VALUES {}) AS confirmed)",
-      rows);
+  return connection.delete_rows("unconfirmed_payments", "journal_id, address", rows);
 }
 
 Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(

@@ -4,59 +4,12 @@
 
 #include <map>
 
-#include "ledger/accounting/row_matching.hpp"
+#include "ledger/accounting/known_transfers.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
-constexpr std::string_view kRowHashPrefix = "row:";
-constexpr std::string_view kOriginPrefix = "origin:";
 constexpr int kMaxDateCount = 8;
-
-void add_key(KnownTransfer& transfer, const std::string& key) {
-  if (key.starts_with(kRowHashPrefix)) transfer.row_hashes.push_back(key);
-  if (!key.starts_with(kOriginPrefix)) return;
-  const auto bytes = decode_hex(std::string_view(key).substr(kOriginPrefix.size()));
-  if (wire::RowOrigin origin; bytes && origin.ParseFromString(*bytes)) {
-    transfer.origins.push_back(std::move(origin));
-  }
-}
-
-// Returns the transfers oldest first.
-Result<std::vector<KnownTransfer>> list_transfers(Connection& connection, std::string_view account,
-                                                  Amount amount) {
-  constexpr std::string_view kQuery = R"(
-    SELECT id, reference, unix_time_s, reference_key, is_reversed
-    FROM journal CROSS JOIN journal_references
-    WHERE journal.kind = 'deposit' AND credit_account = $1 AND amount = $2 AND journal_id = id
-    ORDER BY id)";
-  std::vector<KnownTransfer> transfers;
-  std::map<std::string, size_t> indexes;  // By reference key.
-  int64_t journal_id = 0;
-  size_t index = 0;
-  const auto add_row = [&](const sql::Row& row) -> Result<> {
-    if (std::exchange(journal_id, row[0].get_integer()) != row[0].get_integer()) {
-      index =
-          indexes.emplace(compute_reference_key(row[1].get_text()), indexes.size()).first->second;
-      if (index == transfers.size()) transfers.push_back({row[1].get_text()});
-      transfers[index].entry_unix_day = row[2].get_integer() / (24h / 1s);
-      transfers[index].is_reversed = row[4].get_integer() != 0;
-    }
-    add_key(transfers[index], row[3].get_text());
-    return {};
-  };
-  RETURN_IF_ERROR(connection.for_each_row(kQuery, {account, amount.value}, add_row));
-  return transfers;
-}
-
-Result<> record_origin(Connection& connection, const wire::DepositRequest& row) {
-  constexpr std::string_view kStatement = R"(
-    INSERT INTO journal_references SELECT kind, $1, journal_id, is_reversed FROM journal_references
-    WHERE kind = 'deposit' AND reference_key = $2 ON CONFLICT DO NOTHING)";
-  const std::string key =
-      std::string(kOriginPrefix) + encode_hex(make_row_origin(row).SerializeAsString());
-  return connection.execute(kStatement, {key, compute_reference_key(row.alternative_reference())});
-}
 
 wire::DepositOutcome make_doubt(const std::string& similar_reference, std::string message) {
   wire::DepositOutcome outcome;
@@ -87,8 +40,8 @@ std::string describe_similarity(std::span<const size_t> indexes,
 // its account or amount.
 Result<bool> may_be_mistaken_row(Connection& connection, const wire::DepositRequest& row,
                                  const ReferencedTransfer& deposit) {
-  ASSIGN_OR_RETURN(const auto transfers,
-                   list_transfers(connection, deposit.credit_account, deposit.amount));
+  ASSIGN_OR_RETURN(const auto transfers, list_known_transfers(connection, deposit.credit_account,
+                                                              deposit.amount, {&row, 1}));
   const std::string key = compute_reference_key(deposit.reference);
   return std::ranges::any_of(transfers, [&](const KnownTransfer& transfer) {
     return compute_reference_key(transfer.reference) == key &&
@@ -147,7 +100,10 @@ Result<wire::DepositOutcome> apply_match(Connection& connection, const wire::Dep
     ASSIGN_OR_RETURN(outcome, apply_deposit(repetition));
   }
   if (outcome.status() != wire::DEPOSIT_STATUS_REFUSED) {
-    RETURN_IF_ERROR(record_origin(connection, row));
+    const bool is_only_origin = match.status == wire::DEPOSIT_STATUS_NEW &&
+                                outcome.status() == wire::DEPOSIT_STATUS_NEW &&
+                                transfer.reference == row.reference();
+    RETURN_IF_ERROR(record_origin(connection, row, is_only_origin));
   }
   return outcome;
 }
@@ -197,7 +153,8 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
     }
   }
   for (const auto& [key, group] : groups) {
-    ASSIGN_OR_RETURN(auto transfers, list_transfers(connection, key.first, key.second));
+    ASSIGN_OR_RETURN(auto transfers,
+                     list_known_transfers(connection, key.first, key.second, group.rows));
     const std::vector<RowMatch> matches =
         match_rows(group.rows, transfers, unix_time_s / (24h / 1s));
     for (size_t index = 0; index < matches.size(); ++index) {

@@ -62,10 +62,12 @@ Result<wire::ListHistoryResponse> list_history(Connection& connection, std::stri
                                                const wire::ListHistoryRequest& request) {
   constexpr std::string_view kQuery = R"(
     SELECT * FROM (SELECT id, unix_time_s, kind, -amount, reference, chunk_count FROM journal
-                   WHERE debit_account = $1 AND id > $2 ORDER BY id LIMIT $3) AS debits
+                   WHERE substr(debit_account, 1, 8) = substr($1, 1, 8)
+                     AND debit_account = $1 AND id > $2 ORDER BY id LIMIT $3) AS debits
     UNION ALL
     SELECT * FROM (SELECT id, unix_time_s, kind, amount, reference, chunk_count FROM journal
-                   WHERE credit_account = $1 AND id > $2 ORDER BY id LIMIT $3) AS credits
+                   WHERE credit_account = $1 AND kind <> 'payment'
+                     AND id > $2 ORDER BY id LIMIT $3) AS credits
     ORDER BY 1 LIMIT $3)";
   ASSIGN_OR_RETURN(const auto rows,
                    connection.query_rows(kQuery, {name, request.after_id(), kPageSize}));

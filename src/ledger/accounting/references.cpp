@@ -63,6 +63,11 @@ Result<> post_with_reference(Connection& connection, const Transfer& transfer,
                                          compute_reference_key(alternative_reference)}) {
     if (!key.empty()) rows.push_back({get_kind_name(transfer.kind), key, id, 0});
   }
+  if (transfer.kind == TransferKind::kDeposit) {
+    RETURN_IF_ERROR(connection.execute(
+        "INSERT INTO deposit_origins (journal_id, account, amount) VALUES ($1, $2, $3)",
+        {id, transfer.credit_account, transfer.amount.value}));
+  }
   if (transfer.kind == TransferKind::kDeposit && !alternative_reference.starts_with("row:")) {
     RETURN_IF_ERROR(connection.execute("INSERT INTO manual_deposits VALUES ($1, $2, $3)",
                                        {transfer.credit_account, transfer.amount.value, id}));

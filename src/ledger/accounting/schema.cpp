@@ -301,12 +301,34 @@ constexpr std::array kVersion4Tables = {
           false},
     Table{"diverged_changes", "sequence BIGINT PRIMARY KEY, content BYTEA NOT NULL"},
     Table{"captured_rows", sql::kCapturedRowsDefinition, false},
+    Table{"deposit_origins", R"(
+      journal_id BIGINT PRIMARY KEY,
+      account TEXT NOT NULL,
+      amount BIGINT NOT NULL,
+      source BIGINT NOT NULL DEFAULT 0,
+      may_repeat_reference BIGINT NOT NULL DEFAULT 0,
+      unix_day BIGINT NOT NULL DEFAULT 0)"},
+    Table{"epoch_weights", R"(
+      epoch_number BIGINT NOT NULL,
+      node_id BYTEA NOT NULL,
+      weight BIGINT NOT NULL,
+      PRIMARY KEY (epoch_number, node_id))"},
+    Table{"epoch_settlements", R"(
+      epoch_number BIGINT PRIMARY KEY,
+      amount BIGINT NOT NULL,
+      total_weight BIGINT NOT NULL,
+      settled_weight BIGINT NOT NULL,
+      last_account TEXT NOT NULL,
+      last_node_id BYTEA NOT NULL)"},
 };
 
 constexpr std::array kVersion4Statements = {
     "CREATE INDEX log_entries_control ON log_entries (log_index) WHERE kind = 0",
     "CREATE INDEX log_entries_expiring ON log_entries (unix_time_s) WHERE kind = 2",
-    "CREATE INDEX journal_deposits ON journal (credit_account, amount, id) WHERE kind = 'deposit'",
+    R"(INSERT INTO deposit_origins (journal_id, account, amount)
+       SELECT id, credit_account, amount FROM journal WHERE debit_account = 'system:deposits')",
+    R"(CREATE INDEX deposit_origins_sources
+       ON deposit_origins (account, amount, source, may_repeat_reference, unix_day))",
     "CREATE INDEX captured_rows_transactions ON captured_rows (transaction_id)",
     R"(INSERT INTO log_state (needs_snapshot, needs_witness_import) VALUES (
          (SELECT COUNT(*) FROM books), (SELECT COUNT(*) FROM books WHERE has_witnesses <> 0)))",
@@ -316,6 +338,16 @@ constexpr std::array kVersion4Statements = {
     "ALTER TABLE books ADD COLUMN commit_count BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE books DROP COLUMN lacks_change_log",
     "ALTER TABLE books ADD COLUMN unused_journal_id_count BIGINT NOT NULL DEFAULT 0",
+    R"(INSERT INTO epoch_weights
+       SELECT (SELECT COALESCE(MAX(number), 1) FROM epochs), node_id, epoch_weight FROM earnings
+       WHERE epoch_weight > 0)",
+    "ALTER TABLE earnings DROP COLUMN epoch_weight",
+    // Nearly all entries are payments. A query uses these two only if it repeats the expression or
+    // the condition.
+    "DROP INDEX journal_debits",
+    "DROP INDEX journal_credits",
+    "CREATE INDEX journal_debits ON journal (substr(debit_account, 1, 8), id)",
+    "CREATE INDEX journal_credits ON journal (credit_account, id) WHERE kind <> 'payment'",
 };
 
 // The log itself, and observations that each copy of the database makes on its own.

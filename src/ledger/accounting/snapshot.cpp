@@ -126,7 +126,7 @@ Result<> apply_snapshot(Connection& connection, const sql::Schema& schema,
 Result<> mark_payment_gap(Connection& connection) {
   return connection.execute(R"(
     UPDATE log_state SET gap_unix_time_s = COALESCE(
-      (SELECT unix_time_s FROM journal WHERE credit_account = 'system:escrow'
+      (SELECT unix_time_s FROM journal WHERE kind = 'payment'
        ORDER BY id DESC LIMIT 1), 1)
     WHERE gap_unix_time_s = 0)");
 }

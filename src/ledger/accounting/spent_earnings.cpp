@@ -57,6 +57,7 @@ Result<bool> is_correction(Connection& connection, const std::string& account,
     WHERE debit_account = $1 AND kind <> 'payment' AND kind = 'reversal' AND id < $2 AND NOT EXISTS (
       SELECT 1 FROM journal AS debit
       WHERE debit.debit_account = $1 AND debit.id > reversal.id
+        AND substr(debit.debit_account, 1, 8) = substr($1, 1, 8)
         AND debit.kind IN ('payment', 'transfer') AND CASE debit.reference
           WHEN 'recovered' THEN debit.unix_time_s > reversal.unix_time_s OR reversal.id <= backup_journal_id
           ELSE debit.id < $2 END))";
@@ -85,9 +86,10 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
             WHERE keys.journal_id = id AND reference_key LIKE 'row:%'), id
     FROM (
       SELECT id, unix_time_s, kind, amount, reference FROM journal
-      WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
+      WHERE credit_account = $1 AND kind <> 'payment' AND id > (SELECT backup_journal_id FROM books)
       UNION ALL SELECT id, unix_time_s, kind, -amount, reference FROM journal
-      WHERE debit_account = $1 AND id > (SELECT backup_journal_id FROM books)) AS postings
+      WHERE debit_account = $1 AND substr(debit_account, 1, 8) = substr($1, 1, 8)
+        AND id > (SELECT backup_journal_id FROM books)) AS postings
     LEFT JOIN recovered_entries ON journal_id = id
     ORDER BY kind = 'payout' OR (kind = 'earnings' AND reference = 'recovered') DESC,
              CASE WHEN journal_id IS NULL THEN unix_time_s ELSE
@@ -137,6 +139,7 @@ Result<Amount> sum_recovered_payments(Connection& connection, std::string_view a
   constexpr std::string_view kQuery = R"(
     SELECT CAST(SUM(amount) AS BIGINT) FROM books CROSS JOIN journal
     WHERE restore_state <> 'none' AND debit_account = $1
+      AND substr(debit_account, 1, 8) = substr($1, 1, 8)
       AND id > backup_journal_id AND kind = 'payment' AND reference = 'recovered')";
   ASSIGN_OR_RETURN(const int64_t amount, connection.query_integer(kQuery, {account}));
   return Amount{amount};
@@ -177,8 +180,9 @@ Result<> recompute_spent_earnings(Connection& connection) {
     WHERE (unpaid_earnings <> 0 OR spent_earnings <> 0)
       AND (unpaid_earnings NOT BETWEEN 0 AND balance OR spent_earnings <> backup_spent_earnings
            OR EXISTS (SELECT 1 FROM journal WHERE debit_account = account
+                      AND substr(debit_account, 1, 8) = substr(account, 1, 8)
                       AND id > backup_journal_id AND kind <> 'payout')
-           OR EXISTS (SELECT 1 FROM journal WHERE credit_account = account
+           OR EXISTS (SELECT 1 FROM journal WHERE credit_account = account AND kind <> 'payment'
                       AND id > backup_journal_id AND kind <> 'earnings')))";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
   for (const sql::Row& row : rows) {

@@ -15,9 +15,10 @@ constexpr std::string_view kTotalsQuery = R"(
          CAST(SUM(amount) FILTER (WHERE kind = 'reversal') AS BIGINT),
          (SELECT CAST(SUM(amount) AS BIGINT) FROM journal
           WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
-            AND kind = 'refund' AND reference = 'write-off')
+            AND kind <> 'payment' AND kind = 'refund' AND reference = 'write-off')
   FROM (SELECT amount, kind, kind = 'payment' AND reference = 'recovered' AS is_recovered
         FROM journal WHERE debit_account = $1 AND id > (SELECT backup_journal_id FROM books)
+          AND substr(debit_account, 1, 8) = substr($1, 1, 8)
           AND NOT EXISTS (SELECT 1 FROM recovered_entries WHERE journal_id = id)) AS debits)";
 
 }  // namespace

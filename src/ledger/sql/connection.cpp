@@ -68,6 +68,15 @@ Result<> Connection::insert_rows(std::string_view sql, std::span<const Row> rows
   return {};
 }
 
+Result<> Connection::delete_rows(std::string_view table, std::string_view key_names,
+                                 std::span<const Row> keys) {
+  // SQLite uses the primary key for a subquery, but not for a bare VALUES list.
+  return insert_rows(
+      fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT * FROM (VALUES {{}}) AS deleted)", table,
+                  key_names),
+      keys);
+}
+
 Result<std::vector<Row>> Connection::query_by_keys(std::string_view sql,
                                                    std::span<const Value> keys) {
   std::vector<Row> rows;

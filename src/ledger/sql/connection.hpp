@@ -122,6 +122,9 @@ class Connection {
 
   // Runs `sql` with "{}" replaced by "($1, $2), ($3, $4), ...", in few round trips.
   Result<> insert_rows(std::string_view sql, std::span<const Row> rows);
+  // `key_names` lists the columns of the primary key, with commas between them.
+  Result<> delete_rows(std::string_view table, std::string_view key_names,
+                       std::span<const Row> keys);
   // Runs `sql` with "{}" replaced by "($1, $2, ...)", in few round trips.
   Result<std::vector<Row>> query_by_keys(std::string_view sql, std::span<const Value> keys);
 

@@ -58,11 +58,8 @@ Result<> apply_table_changes(Connection& connection, std::string_view table,
   std::set<Row> deleted_keys;
   for (const Row& row : changes.removed_rows) deleted_keys.insert(get_key(row));
   for (const Row& row : changes.added_rows) deleted_keys.erase(get_key(row));
-  // SQLite uses the primary key for a subquery, but not for a bare VALUES list.
-  RETURN_IF_ERROR(connection.insert_rows(
-      fmt::format("DELETE FROM {} WHERE ({}) IN (SELECT * FROM (VALUES {{}}) AS deleted)", table,
-                  key_names),
-      std::vector(deleted_keys.begin(), deleted_keys.end())));
+  RETURN_IF_ERROR(connection.delete_rows(table, key_names,
+                                         std::vector(deleted_keys.begin(), deleted_keys.end())));
   if (changes.added_rows.empty()) return {};
 
   columns = columns.first(changes.added_rows.front().size());
