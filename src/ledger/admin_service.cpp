@@ -1,10 +1,10 @@
 #include "ledger/admin_service.hpp"
 
 #include "core/async.hpp"
-#include "ledger/accounting/check.hpp"
 #include "ledger/accounting/deposits.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
+#include "ledger/accounting/paged_check.hpp"
 #include "ledger/accounting/payouts.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/sanctions.hpp"
@@ -145,8 +145,11 @@ Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
 }
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_books(
-    const wire::CheckBooksRequest& /*request*/, IncomingRequest& /*incoming*/) {
-  return context_.log.get_queue().scan(accounting::check_books);
+    const wire::CheckBooksRequest& request, IncomingRequest& /*incoming*/) {
+  return context_.log.get_queue().scan([request](sql::Connection& connection) {
+    return request.is_paged() ? accounting::check_page(connection, request)
+                              : accounting::check_books(connection);
+  });
 }
 
 Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(

@@ -7,11 +7,10 @@
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/formatting.hpp"
+#include "apps/ledger/resumable_scan.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr size_t kRangeCount = 256;
 constexpr size_t kConcurrency = 16;
@@ -19,7 +18,7 @@ constexpr size_t kMaxListedChunkCount = 100'000;
 
 struct AtRiskOptions {
   std::optional<uint32_t> min_copy_count;
-  Duration max_duration = 5min;
+  ScanOptions scan{5min};
 };
 
 struct PayerRisk {
@@ -45,14 +44,19 @@ struct PayerRisk {
   }
 };
 
+// The address ranges that a pass has not finished: the first byte, and the last checked address in
+// hexadecimal.
+using RangeQueue = std::deque<std::pair<uint32_t, std::string>>;
+
 struct RiskReport {
   PayerRisk total;
   std::map<std::string, PayerRisk> payers;
-  Json chunks = Json::array();
+  nlohmann::json chunks = nlohmann::json::array();
   int64_t checked_chunk_count = 0;
   bool is_complete = false;
   bool is_outage_complete = false;
   std::unordered_set<Position> outage_prefixes;  // Of the chunks that the first pass has added.
+  RangeQueue ranges;
 
   void add_page(const wire::ListAtRiskResponse& page, bool is_outage_only) {
     if (!is_outage_only) checked_chunk_count += page.checked_chunk_count();
@@ -72,30 +76,43 @@ struct RiskReport {
   }
 };
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PayerRisk, chunk_count, missing_count, unsent_count,
+                                   undetermined_count, fewest_copy_count, first_unix_time_s,
+                                   last_unix_time_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiskReport, total, payers, chunks, checked_chunk_count,
+                                   is_outage_complete, outage_prefixes, ranges)
+
 // Takes one page from each range in turn, so that a scan that ends early has covered all sections.
-// Returns whether it has finished before `deadline`.
-Result<bool> scan_payments(AdminClient& client, uint32_t min_copy_count, bool is_outage_only,
-                           Clock::time_point deadline, RiskReport& report) {
-  std::deque<wire::ListAtRiskRequest> queue(kRangeCount);
-  for (uint32_t index = 0; index < kRangeCount; ++index) {
-    queue[index].set_first_byte(index);
-    queue[index].set_min_copy_count(min_copy_count);
-    queue[index].set_is_outage_only(is_outage_only);
-  }
-  queue.front().set_awaits_census(is_outage_only);
-  while (!queue.empty() && Clock::now() < deadline) {
-    const size_t count = queue.front().awaits_census() ? 1 : std::min(queue.size(), kConcurrency);
-    const std::vector requests(queue.begin(), queue.begin() + static_cast<ptrdiff_t>(count));
+// The first pass covers only outages.
+Result<> scan_payments(AdminClient& client, uint32_t min_copy_count, ResumableScan& scan,
+                       RiskReport& report) {
+  while (!report.is_complete && scan.has_time_left()) {
+    const bool awaits_census = report.ranges.empty() && !report.is_outage_complete;
+    if (report.ranges.empty()) {
+      for (uint32_t index = 0; index < kRangeCount; ++index) report.ranges.emplace_back(index, "");
+    }
+    const bool is_outage_only = !report.is_outage_complete;
+    std::vector<wire::ListAtRiskRequest> requests(
+        awaits_census ? 1 : std::min(report.ranges.size(), kConcurrency));
+    for (size_t index = 0; index < requests.size(); ++index) {
+      requests[index].set_first_byte(report.ranges[index].first);
+      requests[index].set_after_address(decode_hex(report.ranges[index].second).value_or(""));
+      requests[index].set_min_copy_count(min_copy_count);
+      requests[index].set_is_outage_only(is_outage_only);
+      requests[index].set_awaits_census(awaits_census);
+    }
     for (const auto& response : client.call_concurrently(requests)) {
       ASSIGN_OR_RETURN(const wire::ListAtRiskResponse page, response);
       report.add_page(page, is_outage_only);
-      queue.front().clear_awaits_census();
-      queue.front().set_after_address(page.last_address());
-      if (!page.last_address().empty()) queue.push_back(queue.front());
-      queue.pop_front();
+      if (!page.last_address().empty())
+        report.ranges.emplace_back(report.ranges.front().first, encode_hex(page.last_address()));
+      report.ranges.pop_front();
     }
+    (is_outage_only ? report.is_outage_complete : report.is_complete) = report.ranges.empty();
+    if (!report.is_complete)
+      RETURN_IF_ERROR(scan.save_state_if_due([&] { return nlohmann::json(report); }));
   }
-  return queue.empty();
+  return report.is_complete ? scan.remove_state() : scan.save_state(nlohmann::json(report));
 }
 
 Result<Json> describe_payers(AdminClient& client, const RiskReport& report) {
@@ -123,12 +140,11 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   const uint32_t min_copy_count =
       options.min_copy_count.value_or(client->get_network().parameters.group_size);
-  RiskReport report;
-  const auto deadline = Clock::now() + options.max_duration;
-  ASSIGN_OR_RETURN(report.is_outage_complete,
-                   scan_payments(*client, min_copy_count, true, deadline, report));
-  ASSIGN_OR_RETURN(report.is_complete,
-                   scan_payments(*client, min_copy_count, false, deadline, report));
+  ResumableScan scan(options.scan, fmt::format("at-risk {} {}", client->get_network().id.to_hex(),
+                                               min_copy_count));
+  ASSIGN_OR_RETURN(const nlohmann::json state, scan.load_state());
+  RiskReport report = state.is_null() ? RiskReport() : state.get<RiskReport>();
+  RETURN_IF_ERROR(scan_payments(*client, min_copy_count, scan, report));
   if (report.total.undetermined_count > 0) {
     spdlog::warn(
         "{} chunks that were paid under release 0.1.0 have no copy, and are either lost or were "
@@ -148,11 +164,11 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
   if (!report.is_complete) {
     output.error = {ErrorCode::kTimeout,
                     fmt::format("only {} chunks were checked within --max-duration, so further "
-                                "payers may be at risk",
-                                report.checked_chunk_count)};
+                                "payers may be at risk; {}",
+                                report.checked_chunk_count, scan.get_advice())};
   }
   output.json["payers"] = payers;
-  output.json["chunks"] = std::move(report.chunks);
+  output.json["chunks"] = report.chunks;
   if (!payers.empty()) output.text += "\n" + make_table_output("payers", payers).text;
   return output;
 }
@@ -167,8 +183,7 @@ void add_at_risk_command(CommandLine& command_line) {
       .add_option("--min-copies", options.min_copy_count,
                   "A chunk with fewer copies is at risk (default: group_size)")
       ->check(CLI::Range(1, 16));
-  add_duration_option(command, "--max-duration", options.max_duration,
-                      "Report the chunks that are checked by then, and fail (default: 5m)");
+  add_scan_options(command, options.scan, "5m");
 }
 
 }  // namespace larkspur::ledger_app

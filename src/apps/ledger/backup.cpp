@@ -1,5 +1,7 @@
 #include "apps/ledger/backup.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <csignal>
 #include <cstdio>
 #include <regex>
@@ -8,7 +10,8 @@
 #include "core/file.hpp"
 #include "core/random.hpp"
 #include "core/scope_exit.hpp"
-#include "ledger/accounting/check.hpp"
+#include "ledger/accounting/backup_update.hpp"
+#include "ledger/accounting/paged_check.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/ledger.hpp"
 #include "ledger/sql/database.hpp"
@@ -19,6 +22,9 @@ namespace larkspur::ledger_app {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Uploads wait for a restore. Verifying this much takes some seconds.
+constexpr uint64_t kMaxVerifiedRestoreSize = 512 * kMiB;
 
 Result<std::shared_ptr<Database>> open_existing_books(const LedgerDirectory& directory,
                                                       const std::string& database_url,
@@ -56,9 +62,24 @@ Result<accounting::RestoreState> mark_sqlite_copy(const std::string& path) {
   return state;
 }
 
+// VACUUM INTO verifies the structure of every page, but the disk copies a file many times faster.
+Result<> copy_sqlite_file(const fs::path& source_path, const std::string& path) {
+  std::error_code error;
+  fs::copy_file(source_path, path, fs::copy_options::overwrite_existing, error);
+  if (!error) fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write, error);
+  if (error)
+    return make_system_error(error.value(),
+                             fmt::format("cannot copy '{}' to '{}'", source_path.string(), path));
+  spdlog::warn(
+      "the backup is too large to verify first; run `larkspur-ledger check` once the ledger "
+      "serves");
+  return {};
+}
+
 // From one SQLite file to a new one, whole tables are copied, which is many times faster than rows.
 Result<accounting::RestoreState> copy_database(Database& source, const std::string& source_url,
-                                               const std::string& url) {
+                                               const std::string& url,
+                                               uint64_t max_verified_size = UINT64_MAX) {
   if (!source_url.starts_with(sql::kSqliteScheme) || !url.starts_with(sql::kSqliteScheme))
     return copy_rows(source, url);
   const std::string path = fs::absolute(url.substr(sql::kSqliteScheme.size()));
@@ -73,7 +94,12 @@ Result<accounting::RestoreState> copy_database(Database& source, const std::stri
   remove_partial_files();
   const ScopeExit remove_partial(remove_partial_files);
   RETURN_IF_ERROR(write_file(partial_path, "", Overwrite::kNo));
-  RETURN_IF_ERROR(source.copy_to_file(partial_path));
+  std::error_code error;
+  const fs::path source_path = fs::canonical(source_url.substr(sql::kSqliteScheme.size()), error);
+  const bool copies_file = fs::file_size(source_path, error) > max_verified_size &&
+                           is_absent(source_path.string() + "-wal");
+  RETURN_IF_ERROR(copies_file ? copy_sqlite_file(source_path, partial_path)
+                              : source.copy_to_file(partial_path));
   ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(partial_path));
   if (!is_absent(partial_path + "-wal"))
     return make_error(ErrorCode::kIoError, "cannot finish writing '{}'", partial_path);
@@ -148,6 +174,29 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   return rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo);
 }
 
+Result<int64_t> update_backup(const LedgerDirectory& directory, const std::string& database_url,
+                              const LedgerDirectory& backup) {
+  ASSIGN_OR_RETURN(const auto source,
+                   open_existing_books(directory, database_url, CreateBooks::kNo));
+  ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
+  ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
+  RETURN_IF_ERROR(backup.read_ledger_key(network));
+  ASSIGN_OR_RETURN(const auto destination, open_existing_books(backup, "", CreateBooks::kNo));
+  int64_t entry_count = 0;
+  const auto update_from = [&](sql::Connection& reader) {
+    const auto update = [&](sql::Connection& writer) -> Result<> {
+      ASSIGN_OR_RETURN(entry_count, accounting::update_backup(
+                                        reader, writer, ledger_log::EntryCodec(key_pair.seed),
+                                        std::chrono::system_clock::now().time_since_epoch() / 1s));
+      return {};
+    };
+    return destination->run_transaction(sql::Access::kWrite, update, sql::kScanTimeout);
+  };
+  RETURN_IF_ERROR(source->run_transaction(sql::Access::kRead, update_from, sql::kScanTimeout));
+  RETURN_IF_ERROR(directory.copy_network(backup, Overwrite::kYes));
+  return entry_count;
+}
+
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
                             const std::string& database_url) {
   ASSIGN_OR_RETURN(const auto source, open_existing_books(backup, ""));
@@ -157,17 +206,19 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   // Without a record, serving after an interrupted restore would create empty books.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
   ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
-  ASSIGN_OR_RETURN(const auto state, copy_database(*source, source_url, url));
+  ASSIGN_OR_RETURN(const auto state,
+                   copy_database(*source, source_url, url, kMaxVerifiedRestoreSize));
   RETURN_IF_ERROR(directory.record_database_url(url));
   return state != accounting::RestoreState::kNone;
 }
 
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,
-                                                const std::string& database_url) {
+                                                const std::string& database_url,
+                                                const wire::CheckBooksRequest& request) {
   ASSIGN_OR_RETURN(const auto database, open_existing_books(directory, database_url));
   wire::CheckBooksResponse response;
   const auto check = [&](sql::Connection& connection) -> Result<> {
-    ASSIGN_OR_RETURN(response, accounting::check_books(connection));
+    ASSIGN_OR_RETURN(response, accounting::check_page(connection, request));
     return {};
   };
   RETURN_IF_ERROR(database->run_transaction(sql::Access::kRead, check, sql::kScanTimeout));

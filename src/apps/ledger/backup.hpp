@@ -11,13 +11,18 @@ namespace larkspur::ledger_app {
 Result<> create_backup(const LedgerDirectory& directory, const std::string& database_url,
                        std::filesystem::path destination);
 
+// Brings an existing backup up to date from the database's log, and returns the number of entries.
+Result<int64_t> update_backup(const LedgerDirectory& directory, const std::string& database_url,
+                              const LedgerDirectory& backup);
+
 // The database must be empty.
 // Returns whether it is marked as restored, because it names no log replicas.
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
                             const std::string& database_url);
 
-// Checks the books without a running ledger.
+// Checks one page without a running ledger.
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,
-                                                const std::string& database_url);
+                                                const std::string& database_url,
+                                                const wire::CheckBooksRequest& request);
 
 }  // namespace larkspur::ledger_app

@@ -65,6 +65,7 @@ void add_deposit_commands(CommandLine& command_line);
 void add_account_commands(CommandLine& command_line);
 void add_payout_commands(CommandLine& command_line);
 void add_report_commands(CommandLine& command_line);
+void add_check_command(CommandLine& command_line);
 void add_at_risk_command(CommandLine& command_line);
 
 }  // namespace larkspur::ledger_app

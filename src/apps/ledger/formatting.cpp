@@ -75,4 +75,12 @@ CommandOutput make_table_output(const std::string& name, const Json& rows,
   return {json, align_columns(lines)};
 }
 
+Json describe_totals(const wire::BookTotals& totals) {
+  return {{"deposits", totals.deposits()},
+          {"balances", totals.balances()},
+          {"escrow", totals.escrow()},
+          {"payouts", totals.payouts()},
+          {"payment_count", totals.payment_count()}};
+}
+
 }  // namespace larkspur::ledger_app

@@ -4,6 +4,7 @@
 
 #include "apps/cli/command_output.hpp"
 #include "protocol/currency.hpp"
+#include "wire/admin.pb.h"
 
 namespace larkspur::ledger_app {
 
@@ -17,5 +18,7 @@ CommandOutput make_record_output(const Json& object, const Currency& currency = 
 // Prints `rows`, an array of objects with the same members, as a table or as the member `name`.
 CommandOutput make_table_output(const std::string& name, const Json& rows,
                                 const Currency& currency = {});
+
+Json describe_totals(const wire::BookTotals& totals);
 
 }  // namespace larkspur::ledger_app

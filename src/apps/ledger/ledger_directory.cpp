@@ -33,10 +33,11 @@ bool is_damaged(const auto& key) {
   return !key && key.error().code != ErrorCode::kUnsupportedVersion;
 }
 
-Result<> copy_file_if_missing(const fs::path& source, const fs::path& destination, FileMode mode) {
-  if (!is_absent(destination)) return {};
+Result<> copy_small_file(const fs::path& source, const fs::path& destination, FileMode mode,
+                         Overwrite overwrite) {
+  if (overwrite == Overwrite::kNo && !is_absent(destination)) return {};
   ASSIGN_OR_RETURN(const std::string bytes, read_file(source, kMaxFileSize));
-  return write_file(destination, bytes, Overwrite::kNo, mode);
+  return write_file(destination, bytes, overwrite, mode);
 }
 
 }  // namespace
@@ -67,11 +68,13 @@ Result<NetworkConfig> LedgerDirectory::create_network(NetworkConfig network) con
   return network;
 }
 
-Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const {
+Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
+                                       Overwrite overwrite) const {
   ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
   RETURN_IF_ERROR(read_ledger_key(network));
   RETURN_IF_ERROR(ensure_directory(destination.path_));
-  RETURN_IF_ERROR(copy_file_if_missing(get_network_file(), destination.get_network_file(), 0644));
+  RETURN_IF_ERROR(
+      copy_small_file(get_network_file(), destination.get_network_file(), 0644, overwrite));
   ASSIGN_OR_RETURN(const NetworkConfig destination_network, destination.read_network());
   if (destination_network.id != network.id) {
     return make_error(ErrorCode::kInvalidDataDirectory, "'{}' belongs to another network",
@@ -93,7 +96,7 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination) const
   for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName,
                            peer_cache_name.c_str(), profile_name.c_str()}) {
     if (is_absent(path_ / name)) continue;
-    RETURN_IF_ERROR(copy_file_if_missing(path_ / name, destination.path_ / name, 0600));
+    RETURN_IF_ERROR(copy_small_file(path_ / name, destination.path_ / name, 0600, overwrite));
   }
   return {};
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "core/file.hpp"
 #include "protocol/network_config.hpp"
 
 namespace larkspur::ledger_app {
@@ -21,7 +22,8 @@ class LedgerDirectory {
   // Generates the keys and the id of `network`. Never overwrites a network.
   Result<NetworkConfig> create_network(NetworkConfig network) const;
   // Copies the network file and the keys. `destination` may already hold the same ones.
-  Result<> copy_network(const LedgerDirectory& destination) const;
+  Result<> copy_network(const LedgerDirectory& destination,
+                        Overwrite overwrite = Overwrite::kNo) const;
 
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
   std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }

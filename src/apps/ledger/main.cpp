@@ -10,6 +10,7 @@ int main(int argument_count, char** arguments) {
   add_account_commands(command_line);
   add_payout_commands(command_line);
   add_report_commands(command_line);
+  add_check_command(command_line);
   add_at_risk_command(command_line);
   return command_line.run(argument_count, arguments);
 }

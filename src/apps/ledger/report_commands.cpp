@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "apps/ledger/admin_client.hpp"
-#include "apps/ledger/backup.hpp"
 #include "apps/ledger/capacity_forecast.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/formatting.hpp"
@@ -15,19 +14,6 @@ namespace {
 struct StatusOptions {
   bool prints_metrics = false;
 };
-
-struct CheckOptions {
-  std::string database_url;
-  bool is_offline = false;
-};
-
-Json describe_totals(const wire::BookTotals& totals) {
-  return {{"deposits", totals.deposits()},
-          {"balances", totals.balances()},
-          {"escrow", totals.escrow()},
-          {"payouts", totals.payouts()},
-          {"payment_count", totals.payment_count()}};
-}
 
 // Returns null for a zero `denominator`.
 Json compute_ratio(int64_t numerator, int64_t denominator) {
@@ -119,29 +105,6 @@ Result<CommandOutput> run_status(const AdminOptions& admin, const StatusOptions&
   return make_record_output(status, client->get_currency());
 }
 
-Result<wire::CheckBooksResponse> check_books(const AdminOptions& admin,
-                                             const CheckOptions& options) {
-  if (options.is_offline || !options.database_url.empty()) {
-    return check_database(LedgerDirectory(admin.directory), options.database_url);
-  }
-  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
-  return client->call_long_running(wire::CheckBooksRequest());
-}
-
-Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& options) {
-  ASSIGN_OR_RETURN(const auto response, check_books(admin, options));
-  Json result = describe_totals(response.totals());
-  result["is_balanced"] = response.problems().empty();
-  ASSIGN_OR_RETURN(const NetworkConfig network, LedgerDirectory(admin.directory).read_network());
-  CommandOutput output = make_record_output(result, network.parameters.currency);
-  if (!response.problems().empty()) {
-    output.error =
-        Error{ErrorCode::kCorruptData,
-              fmt::format("the books do not balance: {}", fmt::join(response.problems(), "; "))};
-  }
-  return output;
-}
-
 }  // namespace
 
 void add_report_commands(CommandLine& command_line) {
@@ -149,13 +112,6 @@ void add_report_commands(CommandLine& command_line) {
       "status", "Show the nodes, their capacity, the health of the chunks and the totals",
       "--metrics > larkspur.prom", run_status);
   status.add_flag("--metrics", status_options.prints_metrics, "Print the Prometheus text format");
-
-  auto [check, check_options] =
-      command_line.add_command("check", "Prove that the books balance, or exit with status 1",
-                               "--offline --dir /mnt/backups/2027-01-31", run_check);
-  check.add_flag("--offline", check_options.is_offline,
-                 "Read the database instead of asking the ledger; implied by --database");
-  add_database_option(check, check_options.database_url);
 }
 
 }  // namespace larkspur::ledger_app

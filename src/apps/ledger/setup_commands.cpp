@@ -25,6 +25,7 @@ struct InitOptions : NetworkOptions {
 struct BackupOptions {
   std::filesystem::path backup_directory;
   std::string database_url;
+  bool is_update = false;
 };
 
 Result<std::vector<HostPort>> parse_endpoints(const std::vector<std::string>& texts) {
@@ -124,9 +125,16 @@ Result<CommandOutput> run_backup(const AdminOptions& admin, const BackupOptions&
   if (relative_path.empty() || *relative_path.begin() != "..") {
     RETURN_IF_ERROR(LedgerDirectory(admin.directory).check_owner());
   }
+  const std::string path = options.backup_directory;
+  if (options.is_update && !is_absent(path)) {
+    ASSIGN_OR_RETURN(const int64_t entry_count,
+                     update_backup(LedgerDirectory(admin.directory), options.database_url,
+                                   LedgerDirectory(path)));
+    return CommandOutput{{{"backup", path}, {"added_entry_count", entry_count}},
+                         fmt::format("Added {} log entries to {}.", entry_count, path)};
+  }
   RETURN_IF_ERROR(create_backup(LedgerDirectory(admin.directory), options.database_url,
                                 options.backup_directory));
-  const std::string path = options.backup_directory;
   return CommandOutput{{{"backup", path}},
                        fmt::format("Wrote {}. It holds the signing key: keep it secret.", path)};
 }
@@ -209,9 +217,12 @@ void add_setup_commands(CommandLine& command_line) {
   add_network_options(publish.command, publish.options);
   publish.command.add_flag("--force", publish.options.is_forced,
                            "Publish an --endpoint that this host cannot reach");
-  add_backup_options(command_line.add_command("backup",
-                                              "Copy the books and the keys, while the ledger runs",
-                                              "/mnt/backups/2027-01-31 --dir ledger", run_backup));
+  const auto backup =
+      command_line.add_command("backup", "Copy the books and the keys, while the ledger runs",
+                               "/mnt/backups/2027-01-31 --dir ledger", run_backup);
+  add_backup_options(backup);
+  backup.command.add_flag("--update", backup.options.is_update,
+                          "If the backup exists, add the changes since it was written");
   add_backup_options(command_line.add_command("restore",
                                               "Copy a backup into --dir and an empty database",
                                               "/mnt/backups/2027-01-31 --dir ledger", run_restore));

@@ -89,10 +89,10 @@ Result<wire::CheckBooksResponse> check_books(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version,
                    connection.query_integer("SELECT format_version FROM books"));
   const std::string earnings_query =
-      fmt::format(kEarningsQuery, version < 3 ? "0" : "spent_earnings");
+      fmt::format(kEarningsQuery, get_spent_earnings_expression(version));
   const std::string count_query = fmt::format(
       "SELECT 'journal entries', last_journal_id - {}, (SELECT COUNT(*) FROM journal) FROM books",
-      version < kLogFormatVersion ? "0" : "unused_journal_id_count");
+      get_unused_id_expression(version));
   const std::array versioned_rules = {Rule{"count of", count_query},
                                       Rule{"unpaid and spent earnings of account", earnings_query}};
   for (const auto rules :

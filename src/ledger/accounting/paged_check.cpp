@@ -1,0 +1,169 @@
+#include "ledger/accounting/paged_check.hpp"
+
+#include <unordered_map>
+
+#include "core/hash.hpp"
+#include "core/random.hpp"
+#include "ledger/accounting/status.hpp"
+
+namespace larkspur::accounting {
+namespace {
+
+// The sums wrap around. An odd weight has an inverse, so one wrong equation never cancels out.
+uint64_t compute_weight(std::string_view rule, std::string_view subject = "") {
+  return compute_sha256({rule, subject}).get_prefix() | 1;
+}
+
+uint64_t compute_entry_weight(int64_t journal_id) { return SeededRandom(journal_id)() | 1; }
+
+struct AccountSums {
+  uint64_t balance = 0;
+  uint64_t earnings = 0;  // Unpaid and spent.
+
+  uint64_t apply_weights(std::string_view account) const {
+    return balance * compute_weight("balance", account) +
+           earnings * compute_weight("earnings", account);
+  }
+};
+
+struct GlobalSums {
+  uint64_t entry_count = 0;
+  uint64_t chunk_count = 0;
+  uint64_t payment_count = 0;
+  uint64_t earned_amount = 0;
+
+  uint64_t apply_weights() const {
+    return entry_count * compute_weight("entries") + chunk_count * compute_weight("chunks") +
+           payment_count * compute_weight("payments") + earned_amount * compute_weight("earned");
+  }
+};
+
+// Its residual has the stored totals, and the violations of the rules that need no scan.
+Result<wire::CheckCursor> start_check(Connection& connection) {
+  wire::CheckCursor cursor;
+  ASSIGN_OR_RETURN(*cursor.mutable_totals(), get_totals(connection));
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  constexpr std::string_view kQuery = R"(
+    SELECT last_journal_id - {},
+           (SELECT CAST(SUM(earned_amount) AS BIGINT) FROM earnings),
+           (SELECT MIN(id) FROM journal), (SELECT MAX(id) FROM journal)
+    FROM books)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(fmt::format(kQuery, get_unused_id_expression(version))));
+  const auto get_column = [&](size_t index) -> uint64_t { return rows.at(0)[index].get_integer(); };
+  cursor.set_last_journal_id(rows.at(0)[3].get_integer());
+  cursor.set_checked_journal_id(rows.at(0)[2].get_integer() - 1);
+  const uint64_t payment_count = cursor.totals().payment_count();
+  uint64_t residual =
+      GlobalSums{get_column(0), payment_count, payment_count, get_column(1)}.apply_weights();
+  RETURN_IF_ERROR(connection.for_each_row(
+      fmt::format("SELECT account, balance, unpaid_earnings + {} FROM accounts",
+                  get_spent_earnings_expression(version)),
+      {}, [&](const sql::Row& row) {
+        residual += AccountSums(row[1].get_integer(), row[2].get_integer())
+                        .apply_weights(row[0].get_text());
+        return Result<>();
+      }));
+  ASSIGN_OR_RETURN(const auto problems, check_payouts(connection));
+  cursor.set_residual(residual + problems.size() * compute_weight("payouts"));
+  return cursor;
+}
+
+Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t last_id) {
+  GlobalSums totals;
+  std::unordered_map<std::string, AccountSums> accounts;
+  uint64_t sum = 0;
+  const auto add_entry = [&](const sql::Row& row) {
+    const std::string& kind = row[1].get_text();
+    const uint64_t amount = row[4].get_integer();
+    AccountSums& debited = accounts[row[2].get_text()];
+    AccountSums& credited = accounts[row[3].get_text()];
+    debited.balance -= amount;
+    credited.balance += amount;
+    ++totals.entry_count;
+    totals.chunk_count += row[5].get_integer();
+    if (kind == "payment") sum -= amount * compute_entry_weight(row[0].get_integer());
+    if (kind == "payout") debited.earnings -= amount;
+    if (kind == "earnings") credited.earnings += amount;
+    if (kind == "earnings" && row[6].get_integer() == 0) totals.earned_amount += amount;
+    return Result<>();
+  };
+  constexpr std::string_view kQuery = R"(
+    SELECT id, kind, debit_account, credit_account, amount, chunk_count,
+           CASE reference WHEN 'recovered' THEN 1 ELSE 0 END
+    FROM journal WHERE id > $1 AND id <= $2)";
+  RETURN_IF_ERROR(connection.for_each_row(kQuery, {after_id, last_id}, add_entry));
+  for (const auto& [account, sums] : accounts) sum += sums.apply_weights(account);
+  return sum + totals.apply_weights();
+}
+
+// Covers the addresses whose first `prefix_length` bits are `range_index`. It skips the payments of
+// the entries that have been added after `last_id`.
+Result<uint64_t> sum_payments(Connection& connection, uint64_t range_index, int prefix_length,
+                              int64_t last_id) {
+  ASSIGN_OR_RETURN(const int64_t newest_id,
+                   connection.query_integer("SELECT MAX(id) FROM journal"));
+  GlobalSums totals;
+  uint64_t sum = 0;
+  const auto add_payment = [&](const sql::Row& row) {
+    if (const int64_t id = row[0].get_integer(); id <= last_id || id > newest_id) {
+      ++totals.payment_count;
+      sum += row[1].get_integer() * compute_entry_weight(id);
+    }
+    return Result<>();
+  };
+  const uint64_t first = std::rotr(range_index, prefix_length);
+  const uint64_t last = first | ~uint64_t{0} >> prefix_length;
+  RETURN_IF_ERROR(connection.for_each_row(
+      "SELECT journal_id, price FROM payments WHERE address >= $1 AND address <= $2",
+      {sql::Blob{encode_big_endian(first)},
+       sql::Blob{encode_big_endian(last) + std::string(ChunkAddress::kSize, '\xff')}},
+      add_payment));
+  return sum + totals.apply_weights();
+}
+
+}  // namespace
+
+Result<wire::CheckBooksResponse> check_page(Connection& connection,
+                                            const wire::CheckBooksRequest& request,
+                                            int64_t page_size) {
+  wire::CheckBooksResponse response;
+  wire::CheckCursor& cursor = *response.mutable_cursor() = request.cursor();
+  if (!request.has_cursor()) {
+    ASSIGN_OR_RETURN(cursor, start_check(connection));
+  }
+  *response.mutable_totals() = cursor.totals();
+
+  if (const int64_t after_id = cursor.checked_journal_id(); after_id < cursor.last_journal_id()) {
+    // One page crosses any gap in the ids.
+    ASSIGN_OR_RETURN(
+        const int64_t next_id,
+        connection.query_integer("SELECT COALESCE(MIN(id), $2) FROM journal WHERE id > $1",
+                                 {after_id, cursor.last_journal_id()}));
+    cursor.set_checked_journal_id(std::min(next_id, cursor.last_journal_id() - page_size) +
+                                  page_size);
+    ASSIGN_OR_RETURN(const uint64_t sum,
+                     sum_entries(connection, after_id, cursor.checked_journal_id()));
+    cursor.set_residual(cursor.residual() - sum);
+  }
+
+  // The bound keeps a damaged payment_count from causing countless empty pages.
+  constexpr int kMaxPrefixLength = 16;
+  const int prefix_length = std::min<int>(
+      std::bit_width<uint64_t>(cursor.totals().payment_count() / page_size), kMaxPrefixLength);
+  const auto has_payments_left = [&] { return cursor.checked_range_count() >> prefix_length == 0; };
+  if (has_payments_left()) {
+    ASSIGN_OR_RETURN(const uint64_t sum, sum_payments(connection, cursor.checked_range_count(),
+                                                      prefix_length, cursor.last_journal_id()));
+    cursor.set_residual(cursor.residual() - sum);
+    cursor.set_checked_range_count(cursor.checked_range_count() + 1);
+  }
+
+  if (has_payments_left() || cursor.checked_journal_id() < cursor.last_journal_id())
+    return response;
+  if (cursor.residual() != 0) return check_books(connection);
+  response.clear_cursor();
+  return response;
+}
+
+}  // namespace larkspur::accounting

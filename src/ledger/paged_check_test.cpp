@@ -1,0 +1,73 @@
+#include "ledger/accounting/paged_check.hpp"
+
+#include "ledger/accounting/epochs.hpp"
+#include "ledger/ledger_fixture.hpp"
+
+namespace larkspur::ledger {
+namespace {
+
+class PagedCheckTest : public LedgerTest {
+ protected:
+  PagedCheckTest() {
+    for (int index = 0; index < 12; ++index) EXPECT_THAT(call(payer, make_batch(4)), succeeds());
+    change_books(accounting::add_epoch_weights, std::vector{nodes[0].id, nodes[1].id}, Amount{1});
+    change_books(accounting::close_epoch_if_due, 0s,
+                 to_unix_seconds(ledger_host.loop.get_unix_time()));
+    wire::RecordPayoutRequest request;
+    request.set_reference("january");
+    EXPECT_GT(call(administrator, request).value().payout().total_amount(), 0);
+  }
+
+  static wire::CheckBooksResponse check_in_pages(Database& target,
+                                                 const std::function<void()>& after_page) {
+    wire::CheckBooksRequest request;
+    while (true) {
+      wire::CheckBooksResponse response;
+      const auto check = [&](sql::Connection& connection) -> Result<> {
+        ASSIGN_OR_RETURN(response, accounting::check_page(connection, request, 4));
+        return {};
+      };
+      EXPECT_THAT(target.run_transaction(sql::Access::kRead, check), succeeds());
+      if (!response.has_cursor()) return response;
+      *request.mutable_cursor() = response.cursor();
+      after_page();
+    }
+  }
+};
+
+TEST_F(PagedCheckTest, ChecksStateOfFirstPageWhilePaymentsContinue) {
+  const auto response =
+      check_in_pages(*database, [&] { EXPECT_THAT(call(payer, make_batch(4)), succeeds()); });
+  EXPECT_THAT(response.problems(), testing::IsEmpty());
+  EXPECT_EQ(response.totals().payment_count(), 48);
+  EXPECT_GT(get_totals().payment_count(), 80);
+}
+
+TEST_F(PagedCheckTest, FindsViolationOfEachRule) {
+  for (const char* statement : {
+           "UPDATE accounts SET balance = balance + 1 WHERE account = 'system:escrow'",
+           "UPDATE accounts SET spent_earnings = 1 WHERE account = 'system:escrow'",
+           "UPDATE payments SET price = price + CASE journal_id WHEN 2 THEN 1 WHEN 3 THEN -1 ELSE "
+           "0 END",
+           "UPDATE payments SET journal_id = 3 WHERE journal_id = 2",
+           "DELETE FROM payments WHERE address = (SELECT address FROM payments ORDER BY 1 DESC "
+           "LIMIT 1)",
+           "INSERT INTO payments SELECT node_id, 0, 1000000 FROM nodes",
+           "UPDATE journal SET chunk_count = 5 WHERE id = 2",
+           "UPDATE journal SET id = 4000000000000000000 WHERE id = 2",
+           "DELETE FROM journal WHERE id = 1",
+           "UPDATE books SET last_journal_id = last_journal_id + 1",
+           "UPDATE earnings SET earned_amount = earned_amount + 1",
+           "UPDATE payouts SET total_amount = total_amount + 1",
+       }) {
+    const auto copy = snapshot_database(*database);
+    ASSERT_THAT(copy->run_transaction(
+                    sql::Access::kWrite,
+                    [&](sql::Connection& connection) { return connection.execute(statement); }),
+                succeeds());
+    EXPECT_FALSE(check_in_pages(*copy, [] {}).problems().empty()) << statement;
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::ledger
