@@ -8,11 +8,15 @@ The log has three replicas on this machine, which share its disk.
 """
 
 import argparse
+import os
+import signal
+import sqlite3
 import subprocess
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 from harness.ledger import LedgerNetwork, create_ledger_network
@@ -20,6 +24,11 @@ from harness.postgresql import query_database, run_database_cluster
 from harness.programs import build_command
 
 SIZE_QUERY = "SELECT pg_database_size(current_database())"
+# The size of the file includes free pages, and omits those in the write-ahead log.
+SQLITE_SIZE_QUERY = (
+    "SELECT (page_count - freelist_count) * page_size "
+    "FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+)
 
 
 @contextmanager
@@ -35,13 +44,30 @@ def run_database(kind: str, directory: Path) -> Iterator[str]:
 
 def measure_size(url: str) -> int:
     if url.startswith("sqlite:"):
-        return Path(url.removeprefix("sqlite:")).stat().st_size
+        with closing(sqlite3.connect(url.removeprefix("sqlite:"))) as database:
+            return int(database.execute(SQLITE_SIZE_QUERY).fetchone()[0])
     return int(query_database(url, SIZE_QUERY)[0][0])
 
 
 def run_benchmark(network: LedgerNetwork, *arguments: object) -> None:
     command = build_command("ledger_benchmark", "--dir", network.ledger_directory, *arguments)
     subprocess.run(command, check=True)
+
+
+def measure_disturbed_payments(network: LedgerNetwork, rate: int, duration_s: int) -> None:
+    print("while an epoch closes:")
+    epoch = threading.Thread(target=run_benchmark, args=(network, "epoch"))
+    epoch.start()
+    run_benchmark(network, "pay", rate, duration_s)
+    epoch.join()
+    for replica in network.log_replicas.daemons[:1]:
+        for number in (signal.SIGSTOP, signal.SIGKILL):
+            print(f"while one replica gets {number.name}:")
+            threading.Timer(duration_s / 3, os.kill, (replica.pid, number)).start()
+            run_benchmark(network, "pay", rate, duration_s)
+            replica.kill()
+            replica.start()
+            network.wait_for_replicas()
 
 
 def main() -> None:
@@ -62,15 +88,14 @@ def main() -> None:
             network.log_replicas.add_delay(options.replica_rtt_ms / 1000)
         network.start_ledgers("--database", url)
         run_benchmark(network, "register")
-        run_benchmark(network, "epoch")
         empty_size = measure_size(url)
         run_benchmark(network, "load", options.payments)
         print(f"bytes_per_payment  {(measure_size(url) - empty_size) / options.payments:.1f}")
-        run_benchmark(network, "epoch")
         for rate in options.rates:
             run_benchmark(network, "pay", rate, options.duration)
         if options.only_payments:
             return
+        measure_disturbed_payments(network, options.rates[0], options.duration)
         for benchmark in ("audit", "confirm", "census"):
             run_benchmark(network, benchmark)
         for command in (("status",), ("check",), ("backup", Path(name) / "backup")):

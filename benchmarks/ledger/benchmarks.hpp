@@ -25,8 +25,10 @@ Result<Json> register_participants(const AdminOptions& options);
 Result<Json> measure_payments(const AdminOptions& options, int64_t rate, Duration duration);
 
 // Stores payments directly.
-Result<Json> load_payments(const AdminOptions& options, int64_t payment_count);
-// Closes an epoch in which every node has passed an audit.
+Result<Json> load_payments(const AdminOptions& options, int64_t payment_count, int64_t batch_size);
+// Stores and logs payments as requests do that also report the previous batch as saved.
+Result<Json> log_payments(const AdminOptions& options, int64_t payment_count, int64_t batch_size);
+// Closes an epoch in which every node has passed an audit, at the pace of the ledger.
 Result<Json> measure_epoch(const AdminOptions& options);
 // Times the database's part of an audit sample: drawing it, and recording seven passes per chunk.
 Result<Json> measure_audits(const AdminOptions& options);

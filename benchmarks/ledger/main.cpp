@@ -25,10 +25,17 @@ int main(int argument_count, char** arguments) {
   add_command("census", "Rank signers and find copies among modelled nodes",
               benchmark::measure_census);
   int64_t payment_count = 0;
-  add_command("load", "Store payments",
-              [&] { return benchmark::load_payments(options, payment_count); })
-      .add_option("COUNT", payment_count)
-      ->required();
+  int64_t batch_size = 128;
+  for (CLI::App* command :
+       {&add_command("load", "Store payments",
+                     [&] { return benchmark::load_payments(options, payment_count, batch_size); }),
+        &add_command("log", "Store and log payments", [&] {
+          return benchmark::log_payments(options, payment_count, batch_size);
+        })}) {
+    command->add_option("COUNT", payment_count)->required();
+    command->add_option("BATCH_SIZE", batch_size)->check(CLI::Range(1, 128));
+  }
+
   int64_t rate = 0;
   int64_t duration_s = 0;
   CLI::App& pay = add_command("pay", "Pay at a fixed rate", [&] {

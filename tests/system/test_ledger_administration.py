@@ -209,6 +209,62 @@ def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
     network.run_command("restore", backup)
 
 
+def test_updated_backup_has_later_changes_and_network_file(network, tmp_path):
+    network.start_ledgers()
+    network.create_client("first", 100)
+    backup = tmp_path / "backup"
+    network.run_command("backup", "--update", backup)
+    network.create_client("second", 20)
+    network.run_command("publish", "--param", "price_floor=200")
+    assert network.run_command("backup", "--update", backup)["added_entry_count"] > 0
+    assert (backup / "network.json").read_text() == network.network_file.read_text()
+    report = network.run_command("check", "--database", f"sqlite:{backup}/ledger.sqlite")
+    assert (report["deposits"], report["is_balanced"]) == (120, True)
+
+    (tmp_path / "other").mkdir()
+    assert network.try_command("backup", "--update", tmp_path / "other").exit_status != 0
+    assert not list((tmp_path / "other").iterdir())
+
+
+def test_check_resumes_from_its_progress_file(network, tmp_path):
+    network.start_ledgers()
+    for name in ("first", "second"):
+        network.create_client(name, 100)
+    network.stop_ledgers()
+    # The gap in the ids puts the two entries on different pages.
+    books = network.ledger_directory / "ledger.sqlite"
+    execute_sql(books, "UPDATE journal SET id = 5000000 WHERE id = 2")
+    execute_sql(books, "UPDATE books SET last_journal_id = 5e6, unused_journal_id_count = 5e6 - 2")
+    progress = tmp_path / "progress"
+    command = ("check", "--offline", "--max-duration", "0s", "--progress-file", progress)
+    outcome = network.try_command(*command)
+    assert (outcome.exit_status, outcome.output["is_balanced"]) == (75, None)
+    assert network.run_command(*command)["is_balanced"]
+    assert not progress.exists()
+
+    progress.write_text("notes")
+    assert network.try_command(*command).exit_status == 2
+    assert progress.read_text() == "notes"
+
+
+def test_resumed_at_risk_reports_each_chunk_once(network, tmp_path):
+    network.start_ledgers()
+    network.add_nodes(NODE_COUNT)
+    chunk_count = put_new_file(network.create_client("client", BALANCE))[1]["paid_chunk_count"]
+    command = ("at-risk", "--min-copies", 16, "--max-duration", "0.005s")
+    outcomes = []
+
+    def is_complete():
+        outcomes.append(network.try_command(*command, "--progress-file", tmp_path / "progress"))
+        return outcomes[-1].exit_status != 75
+
+    wait_until(is_complete, 120, "the scan ends")
+    report = outcomes[-1].require_success()
+    assert len(outcomes) > 1
+    assert report["checked_chunk_count"] == len(report["chunks"]) == chunk_count
+    assert [payer["at_risk_count"] for payer in report["payers"]] == [chunk_count]
+
+
 def test_invitations_in_bulk(network):
     network.start_ledgers()
     tokens = network.run_command("invite", "--count", 2500, "--note", "drive")["tokens"]

@@ -1,6 +1,6 @@
 # A restore without the log can leave a negative balance
 
-Open. It needs the loss of both the database and a majority of the log replicas. Found by running the restore tests with erased replicas.
+Fixed as far as a program can know. It needs the loss of both the database and a majority of the log replicas. Found by running the restore tests with erased replicas.
 
 | Case | Result | Test, with `lost_log` |
 |---|---|---|
@@ -13,3 +13,20 @@ for it would fix this case.
 
 In the second case only the client has the proofs, so the ledger cannot know the true balance. A backup that is older than the log's payments can have
 the same effect, if an upload pauses for that long.
+
+## Fix
+
+The file now has the column `spent_earnings`, if any account has spent some.
+
+For the second case, the restored ledger and all nodes are in the same state whether or not the payment was made.
+
+| Option | Outcome |
+|---|---|
+| The client presents its proofs again | It may be asleep, or of 0.3.0 |
+| Refuse transfers and payouts for the week of rescans | A second upload spends the balance just as well, and refusing those stops all uploads for a week |
+| Keep the debt | The escrow then holds money that the bank account lacks, and pays it to volunteers |
+| **The escrow bears the overdraft** | Chosen. The ledger had confirmed that balance. The payer gets those chunks free, at most what one upload prepays |
+
+The write-off is limited to the smaller of the recovered payments and the new spending, and excludes reversals. Without that limit a deposit that the
+treasurer repeats late would have been a gift. `reconcile`, which every payout waits for, says what the ledger cannot know, and counts the remaining debts.
+Tests: the two above, and `WriteOffTest`.
