@@ -19,7 +19,9 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+from harness.daemon import Daemon
 from harness.ledger import LedgerNetwork, create_ledger_network
+from harness.measurement import get_cpu_seconds
 from harness.postgresql import query_database, run_database_cluster
 from harness.programs import build_command
 
@@ -54,6 +56,21 @@ def run_benchmark(network: LedgerNetwork, *arguments: object) -> None:
     subprocess.run(command, check=True)
 
 
+def pin_processes(daemons: list[Daemon], core: int) -> None:
+    for daemon in daemons:
+        for thread in Path(f"/proc/{daemon.pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), {core})
+
+
+@contextmanager
+def print_cpu_seconds(network: LedgerNetwork) -> Iterator[None]:
+    pids = {"ledger": network.ledgers[0].pid, "replica": network.log_replicas.daemons[0].pid}
+    start_seconds = {name: get_cpu_seconds([pid]) for name, pid in pids.items()}
+    yield
+    for name, pid in pids.items():
+        print(f"{name}_cpu_s  {get_cpu_seconds([pid]) - start_seconds[name]:.1f}")
+
+
 def measure_disturbed_payments(network: LedgerNetwork, rate: int, duration_s: int) -> None:
     print("while an epoch closes:")
     epoch = threading.Thread(target=run_benchmark, args=(network, "epoch"))
@@ -77,6 +94,7 @@ def main() -> None:
     parser.add_argument("--rates", type=int, nargs="+", default=[6300] * 3, help="payments/s")
     parser.add_argument("--duration", type=int, default=60, help="seconds per rate")
     parser.add_argument("--replica-rtt-ms", type=int, default=0, help="added to each round trip")
+    parser.add_argument("--one-core", action="store_true", help="one for the ledger, one for the log")
     parser.add_argument("--only-payments", action="store_true", help="skip the other figures")
     options = parser.parse_args()
     with (
@@ -87,12 +105,18 @@ def main() -> None:
         if options.replica_rtt_ms:
             network.log_replicas.add_delay(options.replica_rtt_ms / 1000)
         network.start_ledgers("--database", url)
-        run_benchmark(network, "register")
+        if options.one_core:
+            *_, ledger_core, replica_core = sorted(os.sched_getaffinity(0))
+            pin_processes(network.ledgers, ledger_core)
+            pin_processes(network.log_replicas.daemons, replica_core)
+        with print_cpu_seconds(network):
+            run_benchmark(network, "register")
         empty_size = measure_size(url)
         run_benchmark(network, "load", options.payments)
         print(f"bytes_per_payment  {(measure_size(url) - empty_size) / options.payments:.1f}")
         for rate in options.rates:
-            run_benchmark(network, "pay", rate, options.duration)
+            with print_cpu_seconds(network):
+                run_benchmark(network, "pay", rate, options.duration)
         if options.only_payments:
             return
         measure_disturbed_payments(network, options.rates[0], options.duration)

@@ -163,6 +163,7 @@ Result<Json> register_participants(const AdminOptions& options) {
     generator.loop.run_task(generator.tasks.wait_until_fewer_than(kRegistrationConcurrency));
     const KeyPair key_pair = derive_key("node", index);
     request.set_payout_account(key_pair.public_key.to_bytes());
+    request.set_installation_id(generator.random.generate_bytes(Digest::kSize));
     generator.spawn(generator.call_as(key_pair, request));
   }
   RETURN_IF_ERROR(generator.wait_for_all());

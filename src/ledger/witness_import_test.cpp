@@ -190,8 +190,9 @@ TEST_F(WitnessImportTest, SecondUpgradeKeepsChangesOfBothReleases) {
   upgrade_and_serve(database);
   ASSERT_THAT(deposit(payer, 20, "after the first upgrade"), succeeds());
   ledger.reset();
+  ASSERT_THAT(upgrade_books(*snapshot), succeeds());
   ASSERT_THAT(sim::fund_account(*snapshot, 1, AccountId{payer}, {300}), succeeds());
-  upgrade_and_serve(snapshot);
+  upgrade_and_serve(copy_database(*snapshot, copy_as_version_3));
   EXPECT_EQ(get_balance(payer), kBalance + 321);
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }

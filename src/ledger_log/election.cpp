@@ -186,10 +186,11 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   const Filter is_plausible = [&](const Vote& vote, bool) {
     return is_plausible_term(vote.log.term, std::max(poll.max_term, vote.log.last.term));
   };
-  const Goal is_decided = [&, waits_for_all =
-                                  !additional.empty() || needs_all_votes_](const Votes& votes) {
-    return !waits_for_all && is_conclusive(replicas_, votes);
+  const Goal is_final = [&](const Votes& votes) {
+    return is_conclusive(replicas_, votes) && !context_.is_superseded(poll.newest.log.control);
   };
+  const Goal is_decided = [&, waits_for_all = !additional.empty() || needs_all_votes_](
+                              const Votes& votes) { return !waits_for_all && is_final(votes); };
   // Each further iteration has found a higher term, or is the one that adds the seeds.
   for (bool has_seeds = false;;) {
     replicas_ = poll.newest.log.control.replicas;
@@ -203,8 +204,7 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
       poll.max_term = std::max(poll.max_term, poll.newest.log.term);
       if (poll.newest.log.control.replicas != replicas_) continue;
     }
-    const bool is_superseded = context_.is_superseded(poll.newest.log.control);
-    if (has_seeds || (is_conclusive(replicas_, poll.votes) && !is_superseded)) co_return poll;
+    if (has_seeds || is_final(poll.votes)) co_return poll;
     has_seeds = true;
     poll.seeds = co_await identify_seeds();
     const size_t target_count = merge_sets(replicas_, additional).size();

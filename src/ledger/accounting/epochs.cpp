@@ -24,6 +24,7 @@ struct Settlement {
   // Returns the sum of the shares so far. Rounding this running total makes them add up to exactly
   // `amount`. The offset is a Weyl sequence over the epochs, so that the rounding favors no node.
   Amount compute_settled_amount() const {
+    if (total_weight == 0) return {};
     using Wide = unsigned __int128;
     constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
     const Wide offset = Wide{epoch_number * kGoldenRatio} * total_weight >> 64;

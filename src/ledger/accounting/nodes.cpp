@@ -46,14 +46,15 @@ Result<> check_new_installation(Connection& connection, const Registration& regi
   const std::string machine_part = registration.is_implicit ? id.substr(0, 8) : "none";
   const std::string endpoint_part = registration.is_implicit ? id.substr(8, 8) : "none";
   const std::string host_part = id.substr(16);
-  ASSIGN_OR_RETURN(
-      const auto row,
-      connection.find_row("SELECT node_id FROM nodes "
-                          "WHERE invitation_id = $1 AND (substr(installation_id, 1, 8) = $2 OR "
-                          "substr(installation_id, 9, 8) = $3 OR "
-                          "substr(installation_id, 17) = $4)",
-                          {invitation_id, sql::Blob{machine_part}, sql::Blob{endpoint_part},
-                           sql::Blob{host_part}}));
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id FROM nodes WHERE invitation_id = $1 AND substr(installation_id, 1, 8) = $2
+    UNION ALL
+    SELECT node_id FROM nodes WHERE invitation_id = $1 AND substr(installation_id, 9, 8) = $3
+    UNION ALL
+    SELECT node_id FROM nodes WHERE invitation_id = $1 AND substr(installation_id, 17) = $4)";
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row(kQuery, {invitation_id, sql::Blob{machine_part},
+                                                sql::Blob{endpoint_part}, sql::Blob{host_part}}));
   if (!row) return {};
   return make_error(
       ErrorCode::kInvalidDataDirectory,

@@ -342,6 +342,10 @@ constexpr std::array kVersion4Statements = {
        SELECT (SELECT COALESCE(MAX(number), 1) FROM epochs), node_id, epoch_weight FROM earnings
        WHERE epoch_weight > 0)",
     "ALTER TABLE earnings DROP COLUMN epoch_weight",
+    "DROP INDEX nodes_installations",
+    "CREATE INDEX nodes_machines ON nodes (substr(installation_id, 1, 8), invitation_id)",
+    "CREATE INDEX nodes_endpoints ON nodes (substr(installation_id, 9, 8), invitation_id)",
+    "CREATE INDEX nodes_hosts ON nodes (substr(installation_id, 17), invitation_id)",
     // Nearly all entries are payments. A query uses these two only if it repeats the expression or
     // the condition.
     "DROP INDEX journal_debits",
