@@ -80,7 +80,7 @@ ReplicatedDatabase::ReplicatedDatabase(NetworkContext context, const KeySeed& se
     : loop_(context.loop),
       state_(std::make_shared<SharedState>(std::move(database), secret)),
       queue_(loop_, state_->database, std::bind_front(&SharedState::run_group, state_)),
-      writer_(context, context.transport, secret, *this, std::move(options)) {}
+      writer_(context, context.transport, secret, *this, add_prefetch(std::move(options))) {}
 
 Task<Result<ledger_log::Term>> ReplicatedDatabase::wait_until_recovered() {
   CO_RETURN_IF_ERROR(co_await wait_for_writer());
@@ -98,6 +98,28 @@ Task<> ReplicatedDatabase::finish_recovery() {
   recovery_result_ =
       co_await run_on_outbox(sql::Access::kWrite, sql::kScanTimeout, &Outbox::finish_recovery);
   recovery_ended_.notify_all();
+}
+
+ledger_log::WriterOptions ReplicatedDatabase::add_prefetch(ledger_log::WriterOptions options) {
+  options.prefetch_entries = std::bind_front(&ReplicatedDatabase::prefetch_entries, this);
+  return options;
+}
+
+Task<> ReplicatedDatabase::prefetch_entries(std::vector<ledger_log::LogEntry> entries) {
+  std::vector<std::vector<ledger_log::LogEntry>> slices(sql::TransactionQueue::kReaderCount);
+  for (size_t index = 0; index < entries.size(); ++index)
+    slices[index % slices.size()].push_back(std::move(entries[index]));
+  std::vector<Task<Result<>>> reads;
+  reads.reserve(slices.size());
+  for (auto& slice : slices) {
+    reads.push_back(queue_.read(
+        [state = state_, slice = std::move(slice)](sql::Connection& connection) -> Result<> {
+          ASSIGN_OR_RETURN(Outbox outbox, state->open_outbox(connection));
+          return outbox.prefetch_payments(slice);
+        }));
+  }
+  // The replay reports any error.
+  co_await gather(loop_, std::move(reads));
 }
 
 Task<Result<>> ReplicatedDatabase::confirm_reads(ledger_log::Term term) {

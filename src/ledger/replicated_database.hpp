@@ -55,6 +55,8 @@ class ReplicatedDatabase final : private ledger_log::LogStore {
   Task<Result<>> run_write(ledger_log::EntryKind kind, sql::TransactionBody body);
   Task<Result<>> wait_for_writer();
   Task<> finish_recovery();
+  Task<> prefetch_entries(std::vector<ledger_log::LogEntry> entries);
+  ledger_log::WriterOptions add_prefetch(ledger_log::WriterOptions options);
 
   EventLoop& loop_;
   std::shared_ptr<SharedState> state_;

@@ -26,6 +26,8 @@ struct WriterOptions {
   // Returns the highest term in which a set is known to have been forced. A log without that term
   // is superseded, so the seed hosts must then include the replicas of that set.
   std::function<Term()> get_forced_term = [] { return Term{0}; };
+  // Optional. Reads ahead what the outbox needs to replay these entries.
+  std::function<Task<>(std::vector<LogEntry>)> prefetch_entries{};
 };
 
 enum class WriterState {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "ledger_log/quorum.hpp"
 
@@ -53,18 +54,18 @@ Task<Result<bool>> has_committed_entries(WriterContext& context, const LogCopy& 
   co_return true;
 }
 
-Task<Result<std::vector<LogEntry>>> fetch_entries(WriterContext& context, Replica holder, Term term,
-                                                  Index after_index) {
+Task<Result<>> fetch_entries(WriterContext& context, Replica holder, Term term, Index after_index,
+                             std::vector<LogEntry>& entries) {
   wire::ReadLogRequest request;
   request.set_term(term);
   request.set_after_index(after_index);
   CO_ASSIGN_OR_RETURN(const auto response, co_await context.client.call(holder, request));
-  std::vector<LogEntry> entries;
   for (const std::string& bytes : response.entries()) {
     CO_ASSIGN_OR_RETURN(entries.emplace_back(), LogEntry::from_bytes(bytes));
     CO_RETURN_IF_ERROR(context.codec.open_entry(entries.back()));
   }
-  if (!entries.empty()) co_return entries;
+  if (context.options.prefetch_entries) co_await context.options.prefetch_entries(entries);
+  if (!entries.empty()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "{} has left term {}", holder.address.to_text(),
                        term);
 }
@@ -113,15 +114,20 @@ Task<Result<>> replay_log(WriterContext& context, const LogCopy& source, Replica
       holder.address.to_text());
   if (common_index < outbox.log.last.index) record_coverage<"ledger_log.undo">();
   CO_ASSIGN_OR_RETURN(wire::LogPrefix prefix, co_await fetch_prefix(context, source, common_index));
-  while (prefix.index() < source.log.last.index) {
-    CO_ASSIGN_OR_RETURN(auto entries,
-                        co_await fetch_entries(context, holder, term, prefix.index()));
-    wire::LogPrefix previous = std::exchange(prefix, make_prefix(entries.back()));
-    CO_RETURN_IF_ERROR(co_await context.outbox.run_transaction(
-        LogAccess::kWrite,
-        [term, previous = std::move(previous), entries = std::move(entries)](LogTable& table) {
-          return replace_suffix(table, term, previous, entries);
-        }));
+  // Each iteration replays one batch while it fetches the next.
+  for (std::vector<LogEntry> fetched; !fetched.empty() || prefix.index() < source.log.last.index;) {
+    std::vector<Task<Result<>>> stages;
+    if (!fetched.empty()) {
+      wire::LogPrefix previous = std::exchange(prefix, make_prefix(fetched.back()));
+      stages.push_back(context.outbox.run_transaction(
+          LogAccess::kWrite,
+          [term, previous = std::move(previous), entries = std::exchange(fetched, {})](
+              LogTable& table) { return replace_suffix(table, term, previous, entries); }));
+    }
+    if (prefix.index() < source.log.last.index)
+      stages.push_back(fetch_entries(context, holder, term, prefix.index(), fetched));
+    for (const Result<>& result : co_await gather(context.loop, std::move(stages)))
+      CO_RETURN_IF_ERROR(result);
   }
   co_return {};
 }

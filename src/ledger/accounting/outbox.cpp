@@ -112,6 +112,21 @@ Result<> Outbox::finish_recovery() {
                                                     std::move(changes)});
 }
 
+Result<> Outbox::prefetch_payments(std::span<const LogEntry> entries) {
+  sql::Row addresses;
+  for (const LogEntry& entry : entries) {
+    if (entry.kind != EntryKind::kExpiring) continue;
+    ASSIGN_OR_RETURN(const std::string part, codec_.open_entry(entry));
+    if (part[0] != (kFirstPartFlag | kLastPartFlag)) continue;
+    ASSIGN_OR_RETURN(Transaction transaction, decode_transaction(schema_, part.substr(1)));
+    for (sql::Row& row : transaction.changes["payments"].added_rows)
+      addresses.push_back(std::move(row[0]));
+  }
+  RETURN_IF_ERROR(
+      connection_.query_by_keys("SELECT 1 FROM payments WHERE address IN {}", addresses));
+  return {};
+}
+
 Result<ledger_log::Term> Outbox::get_term() {
   return connection_.query_integer("SELECT term FROM log_state");
 }

@@ -28,6 +28,10 @@ class Outbox final : public ledger_log::LogTable {
   // scan the payments.
   Result<> finish_recovery();
 
+  // Reads the index pages into which `entries` insert payments. Their addresses are random, so a
+  // replay would wait for one disk read after another.
+  Result<> prefetch_payments(std::span<const LogEntry> entries);
+
   Result<ledger_log::Term> get_term() override;
   Result<> set_term(ledger_log::Term term) override;
   Result<LogEntry> find_last_entry(Index max_index) override;
