@@ -34,8 +34,9 @@ class WitnessImportTest : public NetworkTest {
       RETURN_IF_ERROR(destination.insert_rows(
           fmt::format("INSERT INTO {} ({}) VALUES {{}}", table, names), rows));
     }
-    RETURN_IF_ERROR(destination.execute(
-        "INSERT INTO witnesses SELECT node_id, 1 FROM nodes WHERE state <> 'offline'"));
+    RETURN_IF_ERROR(
+        destination.execute("INSERT INTO witnesses SELECT node_id, 1 FROM nodes WHERE state <> "
+                            "'offline' ON CONFLICT DO NOTHING"));
     return destination.execute("UPDATE books SET format_version = 3, has_witnesses = 1");
   }
 

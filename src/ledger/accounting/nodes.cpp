@@ -183,7 +183,8 @@ Result<std::vector<NodeId>> list_departed_nodes(Connection& connection) {
 Result<bool> has_seen_node(Connection& connection) {
   ASSIGN_OR_RETURN(
       const auto row,
-      connection.find_row("SELECT 1 FROM nodes WHERE last_seen_unix_time_s > 0 LIMIT 1"));
+      connection.find_row(
+          "SELECT 1 FROM nodes WHERE last_seen_unix_time_s > 0 ORDER BY node_id LIMIT 1"));
   return row.has_value();
 }
 

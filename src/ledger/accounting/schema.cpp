@@ -346,6 +346,7 @@ constexpr std::array kVersion4Statements = {
     "CREATE INDEX nodes_machines ON nodes (substr(installation_id, 1, 8), invitation_id)",
     "CREATE INDEX nodes_endpoints ON nodes (substr(installation_id, 9, 8), invitation_id)",
     "CREATE INDEX nodes_hosts ON nodes (substr(installation_id, 17), invitation_id)",
+    "CREATE INDEX nodes_seen ON nodes (node_id) WHERE last_seen_unix_time_s > 0",
     // Nearly all entries are payments. A query uses these two only if it repeats the expression or
     // the condition.
     "DROP INDEX journal_debits",
