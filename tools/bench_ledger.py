@@ -94,7 +94,9 @@ def main() -> None:
     parser.add_argument("--rates", type=int, nargs="+", default=[6300] * 3, help="payments/s")
     parser.add_argument("--duration", type=int, default=60, help="seconds per rate")
     parser.add_argument("--replica-rtt-ms", type=int, default=0, help="added to each round trip")
-    parser.add_argument("--one-core", action="store_true", help="one for the ledger, one for the log")
+    parser.add_argument(
+        "--one-core", action="store_true", help="one for the ledger, one for the log"
+    )
     parser.add_argument("--only-payments", action="store_true", help="skip the other figures")
     options = parser.parse_args()
     with (

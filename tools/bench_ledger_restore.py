@@ -77,7 +77,7 @@ def main() -> None:
         with print_duration("replay"):
             ledger.start()
             wait_until(
-                lambda: network.run_command("replica", "list")["state"] == "writing",
+                lambda: str(network.run_command("replica", "list")["state"]) == "writing",
                 TIMEOUT_S,
                 "the log is replayed",
             )

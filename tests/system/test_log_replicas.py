@@ -1,6 +1,7 @@
 import subprocess
 
-from harness.devnet import fetch_node_page, run_devnet
+from harness.devnet import run_devnet
+from harness.ledger import create_ledger_network
 from harness.programs import build_command, run_json_command, wait_until
 
 
@@ -10,9 +11,18 @@ def run_node_command(name, node):
     return result.returncode, result.stdout + result.stderr
 
 
-def is_log_deducted(node):
-    status = fetch_node_page(node["status_url"], "/status")
-    return 0 < status["log_bytes"] == status["configured_capacity_bytes"] - status["capacity_bytes"]
+def test_log_counts_toward_capacity(tmp_path):
+    with create_ledger_network(tmp_path) as network:
+        network.replica_node_count = 3
+        network.start_ledgers()
+        network.add_nodes(3, capacity="1G")
+
+        def is_log_deducted():
+            status = network.fetch_node_status(0)
+            deduction = status["configured_capacity_bytes"] - status["capacity_bytes"]
+            return 0 < status["log_bytes"] == deduction
+
+        wait_until(is_log_deducted, 60, "the log counts toward the capacity")
 
 
 def test_commands_tell_a_replica_from_other_nodes(tmp_path):
@@ -31,7 +41,6 @@ def test_commands_tell_a_replica_from_other_nodes(tmp_path):
         exit_status, text = run_node_command("leave", other)
         assert exit_status == 0
         assert "safe to switch it off" in text
-        wait_until(lambda: is_log_deducted(replica), 60, "the log counts toward the capacity")
 
         revocation = build_command(
             *("larkspur-ledger", "--dir", devnet.directory / "ledger"),

@@ -83,7 +83,9 @@ class LedgerNetwork:
             self.run_command("deposit", account, balance, "--reference", name)
         return client
 
-    def add_nodes(self, count: int, *arguments: object, program: str = "larkspur-node") -> None:
+    def add_nodes(
+        self, count: int, *arguments: object, program: str = "larkspur-node", capacity: str = "1T"
+    ) -> None:
         """Starts more nodes, with one new payout account, and waits until they are active."""
         operator = Client(self.directory / f"operator{len(self.nodes)}")
         payout_account = operator.run_command("init", "--network", self.network_file)["account"]
@@ -94,7 +96,7 @@ class LedgerNetwork:
             node = self._start_daemon(
                 *(f"node{index}", program, "--data-dir", self.get_data_directory(index)),
                 *("--network", self.network_file, "--listen", f"{address}:{NODE_PORT}"),
-                *("--status-listen", f"{address}:{STATUS_PORT}", "--capacity", "1T"),
+                *("--status-listen", f"{address}:{STATUS_PORT}", "--capacity", capacity),
                 *("--invite", token, "--payout-account", payout_account, *arguments),
             )
             self.nodes.append(node)
