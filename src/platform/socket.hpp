@@ -71,6 +71,8 @@ bool is_established(Socket socket);
 bool has_peer_closed(Socket socket);
 // Returns how many bytes that the socket took await the peer's acknowledgement.
 size_t count_unacknowledged_bytes(Socket socket);
+// Returns whether the peer's kernel has no room for a further segment.
+bool is_peer_window_closed(Socket socket);
 // Returns how long a socket that was just accepted has waited in the kernel's queue, or 0 where the
 // system does not tell.
 uint32_t get_accept_delay_ms(Socket socket);

@@ -37,7 +37,7 @@ class CallingConnection : public ServingConnection {
   // Requires an established connection.
   bool is_acknowledged() const { return count_acknowledged_bytes() == get_counters().sent_bytes; }
   bool is_reusable() const { return !is_retired_ && !is_closed(); }
-  bool has_calls() const { return !calls_.empty(); }
+  bool has_calls() const final { return !calls_.empty(); }
   bool is_idle() const { return !has_calls() && !has_requests(); }
 
   // Returns the next port check, or nullopt if only a handshake can tell whether the peer is

@@ -27,6 +27,7 @@ void Connection::open(int descriptor, TlsRole role) {
   ++context_.statistics.connection_count;
   if (role == TlsRole::kDialler) {
     socket_->watch_writable();
+    if (context_.path_monitor) context_.path_monitor->add_connection(weak_from_this());
   } else {
     socket_->watch_readable();
   }
@@ -35,6 +36,26 @@ void Connection::open(int descriptor, TlsRole role) {
 const Proxy* Connection::find_proxy() const {
   const auto& proxy = context_.proxy;
   return proxy && proxy->is_used_for(peer_endpoint_.address) ? proxy.get() : nullptr;
+}
+
+Result<Endpoint> Connection::get_dialled_endpoint() const {
+  const Proxy* proxy = find_proxy();
+  return proxy ? proxy->get_endpoint() : peer_endpoint_;
+}
+
+void Connection::send_ping(uint32_t lost_connection_id) {
+  send_control_frame(CreditFrame{lost_connection_id, 0});
+}
+
+void Connection::receive_ping(uint32_t lost_connection_id) {
+  const auto lost = context_.accepted_connections.find({*peer_key_, lost_connection_id});
+  if (lost != context_.accepted_connections.end())
+    lost->second->close({ErrorCode::kConnectionFailed, "the peer has lost the connection"});
+}
+
+void Connection::close_after_path_loss() {
+  has_lost_path_ = true;
+  close({ErrorCode::kConnectionFailed, "the connection's packets no longer arrive"});
 }
 
 Result<> Connection::start_tls() {
@@ -51,6 +72,11 @@ void Connection::close(const Error& error) {
   if (std::exchange(is_closed_, true)) return;
   const auto self = shared_from_this();
   if (socket_) --context_.statistics.connection_count;
+  if (peer_key_ && role_ == TlsRole::kListener) {
+    context_.accepted_connections.erase({*peer_key_, stream_->get_connection_id()});
+  } else if (peer_key_ && context_.path_monitor && (has_lost_path_ || has_calls())) {
+    context_.path_monitor->record_loss(*peer_key_, stream_->get_connection_id());
+  }
   stream_.reset();
   socket_.reset();
   client_credit_queue_.waiter.unlink();
@@ -74,6 +100,7 @@ void Connection::send_control_frame(const Frame& frame) {
 
 void Connection::send_message(OutgoingMessage& message) {
   send_queue_.add_message(message);
+  if (context_.path_monitor) context_.path_monitor->resume_checks();
   schedule_send();
 }
 
@@ -136,6 +163,11 @@ Result<> Connection::continue_handshake() {
   peer_key_ = *peer_key;
   // The dialler's last flight shares a packet with its first requests.
   stream_->retain_ciphertext();
+  if (role_ == TlsRole::kListener) {
+    context_.accepted_connections[{*peer_key_, stream_->get_connection_id()}] = this;
+  } else if (context_.path_monitor) {
+    context_.path_monitor->report_losses(*this);
+  }
   RETURN_IF_ERROR(on_established());
   schedule_send();
   return {};
@@ -145,7 +177,11 @@ Result<> Connection::dispatch_frames(std::string_view plaintext) {
   while (!is_closed_) {
     ASSIGN_OR_RETURN(const std::optional<Frame> frame, parser_.parse_frame(plaintext));
     if (!frame) break;
-    RETURN_IF_ERROR(on_frame(*frame));
+    if (const auto* credit = std::get_if<CreditFrame>(&*frame); credit && credit->byte_count == 0) {
+      receive_ping(credit->stream_id);
+    } else {
+      RETURN_IF_ERROR(on_frame(*frame));
+    }
   }
   return {};
 }

@@ -7,6 +7,7 @@
 #include "transport/asio_loop.hpp"
 #include "transport/contact_log.hpp"
 #include "transport/incoming_message.hpp"
+#include "transport/path_monitor.hpp"
 #include "transport/rate_limiter.hpp"
 #include "transport/request_budget.hpp"
 #include "transport/request_throttle.hpp"
@@ -34,7 +35,9 @@ struct ConnectionContext {
         tls(options.key_pair, options.network_id, options.network_parameters),
         upload_limiter(event_loop, options.upload_rate_limit),
         download_limiter(event_loop, options.download_rate_limit),
-        budget(options.limits) {}
+        budget(options.limits) {
+    if (limits.monitors_paths) path_monitor.emplace(loop, options.source_address);
+  }
 
   AsioLoop& loop;
   TransportLimits limits;
@@ -52,6 +55,9 @@ struct ConnectionContext {
   KeepPolicy keep_policy;
   ContactLog contacts;
   TransportStatistics statistics;
+  std::optional<PathMonitor> path_monitor;
+  // The established inbound connections, by their peer and TlsStream::get_connection_id.
+  std::map<std::pair<PublicKey, uint32_t>, Connection*> accepted_connections;
 };
 
 inline Error make_offline_error() {
@@ -68,6 +74,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(const Error& error);
 
   bool is_closed() const { return is_closed_; }
+  // Returns whether the PathMonitor has closed the connection, so that a new one may succeed.
+  bool has_lost_path() const { return has_lost_path_; }
+  virtual bool has_calls() const = 0;
   const Endpoint& get_peer_endpoint() const { return peer_endpoint_; }
   // Is set once the handshake has finished.
   const std::optional<PublicKey>& get_peer_key() const { return peer_key_; }
@@ -134,6 +143,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void record_use() { last_use_time_ = context_.loop.get_time(); }
 
  private:
+  friend class PathMonitor;
+
   // Messages that have not been given all their credit, in the order in which they get it.
   struct CreditQueue {
     explicit CreditQueue(Connection& connection)
@@ -145,6 +156,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Returns a callback that runs `step` and closes the connection if that fails.
   Callback bind_step(Result<> (Connection::*step)());
   void schedule_send();
+
+  // Returns the endpoint of the peer or of its proxy.
+  Result<Endpoint> get_dialled_endpoint() const;
+  // A ping is a credit of 0 bytes, which gets no answer but the kernel's acknowledgement. It may
+  // name a connection that the sender has closed.
+  void send_ping(uint32_t lost_connection_id = 0);
+  void receive_ping(uint32_t lost_connection_id);
+  void close_after_path_loss();
 
   Result<> start_tls();
   Result<> receive_batch();
@@ -161,6 +180,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Endpoint peer_endpoint_;
   std::optional<PublicKey> peer_key_;
   bool is_closed_ = false;
+  bool has_lost_path_ = false;
   TimePoint last_use_time_;
   Counters counters_;
 

@@ -51,8 +51,10 @@ Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId 
       CallPhase& phase = outcome.result.error().timeout_phase;
       phase = std::min(phase, CallPhase::kHandshake);
     }
-    options.timeout = deadline - context_.loop.get_time();
-    if (!outcome.was_stale || !is_first_attempt || options.timeout <= 0s) {
+    const bool has_lost_path = !outcome.result && connection->has_lost_path();
+    if (!has_lost_path || !options.is_idle_timeout || !is_first_attempt)
+      options.timeout = deadline - context_.loop.get_time();
+    if (!(has_lost_path || (outcome.was_stale && is_first_attempt)) || options.timeout <= 0s) {
       co_return std::move(outcome.result);
     }
   }

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <utility>
 
 #include "core/check.hpp"
@@ -31,6 +32,12 @@ TlsStream::TlsStream(const TlsContext& context, TlsBuffers& buffers, int descrip
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
+}
+
+uint32_t TlsStream::get_connection_id() const {
+  std::array<unsigned char, sizeof(uint32_t)> bytes{};
+  SSL_get_client_random(session_.get(), bytes.data(), bytes.size());
+  return boost::endian::load_big_u32(bytes.data());
 }
 
 Result<size_t> TlsStream::receive() {

@@ -43,6 +43,9 @@ class TlsStream {
   SSL* get_session() const { return session_.get(); }
   bool is_awaiting_tunnel() const { return tunnel_ != nullptr; }
 
+  // Both ends get the same random value, once the handshake has finished.
+  uint32_t get_connection_id() const;
+
   // Reads from the socket once, and returns the byte count. The end of the stream is an error.
   Result<size_t> receive();
   // Returns the peer's key once the handshake has finished. Call send() next, also after an error.

@@ -49,6 +49,8 @@ struct TransportLimits {
   Duration idle_timeout = 60s;
   // A connection whose peer acknowledges requests but answers none is reused for this long.
   Duration max_silence_duration = 30s;
+  // Enables the PathMonitor. Nodes do without it, because their failure detector judges silence.
+  bool monitors_paths = false;
   // A request fails if its connection moves fewer bytes than this in an interval in which the
   // request or its response is in transit. The rate is low because many transfers share a link.
   size_t min_progress_bytes = 32 * kKiB;
@@ -98,7 +100,8 @@ inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) 
           .max_inbound_connection_count = 0,
           .max_inbound_handshake_count = 0,
           .max_concurrent_dial_count = connection_count / 2,
-          .max_dial_count_per_window = nat_entry_count};
+          .max_dial_count_per_window = nat_entry_count,
+          .monitors_paths = true};
 }
 
 inline TransportLimits TransportLimits::make_for_node(size_t nat_entry_count) {

@@ -139,19 +139,35 @@ void run_fast_put(Simulation& simulation) {
                                                   {"card", kCardChunkCount}, variants));
 }
 
-template <size_t NatEntryCount>
-void run_fast_get(Simulation& simulation) {
-  start_network(simulation, CongestionControl::kBbr);
-  simulation.preload_chunks(kCardChunkCount);
-  const Job job = make_fast_job(NatEntryCount);
+// Downloads `chunk_count` of the preloaded chunks.
+void measure_download(Simulation& simulation, const Job& job, size_t chunk_count) {
   const auto process = start_client(simulation, job);
   const auto& addresses = simulation.checker.get_saved_addresses();
   std::vector<ChunkAddress> shuffled(addresses.begin(), addresses.end());
   for (size_t index = shuffled.size(); index > 1; --index)
     std::swap(shuffled[index - 1], shuffled[simulation.get_random().generate_below(index)]);
+  shuffled.resize(chunk_count);
   std::ignore = measure_transfer(
       simulation, "get", job, *process,
       sim::download_file(process->context.loop, process->client, std::move(shuffled)));
+}
+
+template <size_t NatEntryCount>
+void run_fast_get(Simulation& simulation) {
+  start_network(simulation, CongestionControl::kBbr);
+  simulation.preload_chunks(kCardChunkCount);
+  measure_download(simulation, make_fast_job(NatEntryCount), kCardChunkCount);
+}
+
+template <CongestionControl Algorithm>
+void run_downloads(Simulation& simulation) {
+  constexpr size_t kChunkCountPerMbit = 10;  // 84 s of the link.
+  start_network(simulation, Algorithm);
+  simulation.preload_chunks(1000 * kChunkCountPerMbit);
+  for (const size_t rate : {100, 300, 600, 1000}) {
+    measure_download(simulation, {.mbit_per_second = static_cast<double>(rate)},
+                     rate * kChunkCountPerMbit);
+  }
 }
 
 Task<> probe_chunk(Client& client, uint64_t content_id, size_t& replicated_count) {
@@ -196,6 +212,9 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      adjust_options},
     {"link-bbr", "the same under BBR", run_main_job<CongestionControl::kBbr>, 200, 200,
      adjust_options},
+    {"get-reno", "downloads at 100 Mbit/s to 1 Gbit/s under Reno",
+     run_downloads<CongestionControl::kReno>, 200, 200},
+    {"get-cubic", "the same under CUBIC", run_downloads<CongestionControl::kCubic>, 200, 200},
     {"verify-card", "the probes of an 80 GB card that is read at 500 MiB/s", run_verification, 2700,
      2700},
     {"gigabit", "put and get of 10 GB at 1 Gbit/s under BBR", run_gigabit_job, 2400, 2400,

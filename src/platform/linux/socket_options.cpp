@@ -39,6 +39,14 @@ void limit_segment_size(Socket socket, const SocketAddress& peer) {
   set_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMaxPacketSize - header_size);
 }
 
+// The fields that the kernel lacks are zero.
+tcp_info get_tcp_info(Socket socket) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Socket create_socket(int family) {
@@ -71,18 +79,18 @@ size_t count_unacknowledged_bytes(Socket socket) {
   return byte_count;
 }
 
+bool is_peer_window_closed(Socket socket) {
+  const tcp_info info = get_tcp_info(socket);
+  return info.tcpi_snd_wnd < info.tcpi_snd_mss;
+}
+
 uint32_t get_accept_delay_ms(Socket socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   // Until the first send, this counts from the end of the TCP handshake.
-  return info.tcpi_last_data_sent;
+  return get_tcp_info(socket).tcpi_last_data_sent;
 }
 
 size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  const tcp_info info = get_tcp_info(socket);
   const size_t limit = compute_unsent_limit(
       is_bulk, uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss, info.tcpi_rtt);
   if (std::exchange(applied_limit_, limit) != limit) {
@@ -93,7 +101,7 @@ size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   // What the kernel would not take would have to be buffered in this process. Emulators such as
   // qemu-user leave these counters at zero.
   std::array<uint32_t, SK_MEMINFO_VARS> memory{};
-  size = sizeof(memory);
+  socklen_t size = sizeof(memory);
   getsockopt(socket, SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
   if (const int64_t buffer_size = memory[SK_MEMINFO_SNDBUF]; buffer_size > 0) {
     capacity = std::min(capacity, (buffer_size - memory[SK_MEMINFO_WMEM_QUEUED]) * 7 / 8);

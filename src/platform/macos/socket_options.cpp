@@ -20,6 +20,13 @@ Socket set_descriptor_flags(Socket socket) {
   return socket;
 }
 
+tcp_connection_info get_tcp_info(Socket socket) {
+  tcp_connection_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket, IPPROTO_TCP, TCP_CONNECTION_INFO, &info, &size);
+  return info;
+}
+
 }  // namespace
 
 Socket create_socket(int family) {
@@ -49,10 +56,13 @@ size_t count_unacknowledged_bytes(Socket socket) {
   return byte_count;
 }
 
+bool is_peer_window_closed(Socket socket) {
+  const tcp_connection_info info = get_tcp_info(socket);
+  return info.tcpi_snd_wnd < info.tcpi_maxseg;
+}
+
 size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
-  tcp_connection_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket, IPPROTO_TCP, TCP_CONNECTION_INFO, &info, &size);
+  const tcp_connection_info info = get_tcp_info(socket);
   const size_t limit =
       compute_unsent_limit(is_bulk, info.tcpi_snd_cwnd, uint64_t{info.tcpi_srtt} * 1000);
   if (std::exchange(applied_limit_, limit) != limit) {

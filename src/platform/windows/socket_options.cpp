@@ -46,6 +46,15 @@ class SocketErrorCategory final : public std::error_category {
   }
 };
 
+TCP_INFO_v0 get_tcp_info(Socket socket) {
+  DWORD version = 0;
+  TCP_INFO_v0 info{};
+  DWORD size = 0;
+  WSAIoctl(socket, SIO_TCP_INFO, &version, sizeof(version), &info, sizeof(info), &size, nullptr,
+           nullptr);
+  return info;
+}
+
 }  // namespace
 
 std::error_code convert_socket_error(int error_number) {
@@ -89,13 +98,11 @@ bool is_failed_dial_exceptional() { return true; }
 
 // Windows does not report the unsent bytes, but there are none unless some are in flight or the
 // peer's window is closed.
-size_t count_unacknowledged_bytes(Socket socket) {
-  DWORD version = 0;
-  TCP_INFO_v0 info{};
-  DWORD size = 0;
-  WSAIoctl(socket, SIO_TCP_INFO, &version, sizeof(version), &info, sizeof(info), &size, nullptr,
-           nullptr);
-  return info.BytesInFlight;
+size_t count_unacknowledged_bytes(Socket socket) { return get_tcp_info(socket).BytesInFlight; }
+
+bool is_peer_window_closed(Socket socket) {
+  const TCP_INFO_v0 info = get_tcp_info(socket);
+  return info.SndWnd < info.Mss;
 }
 
 // The send buffer bounds the bytes in flight, so it follows the kernel's estimate of the path's
