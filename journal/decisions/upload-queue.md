@@ -30,3 +30,7 @@ Cards that are saved one after another also leave the link idle during each star
 - **The seeded test of kills and removals failed three jobs that should have waited:** a card that was exchanged during its read, a copy that needed the absent card, and an unmounted drive, which was called damaged.
 - **The first card's verdict waited for the second card's chunks.** At 8 Mbit/s it stayed at 100% for over 70 s. Its manifest, project and catalog record are sequential steps, and each joined the end of the shared backlog.
   Only a look at the pages showed this; every test had passed.
+- **An independent test found three more.** One unreadable file failed a watch's job, and the readable files of that job were never taken again. A render that writes small frames caused a job, and five paid chunks, every 2 s; a token bucket now rations small jobs.
+  And a queued `--update` took another card wherever volumes have no id; it now keeps samples of its largest files.
+- **The verdict named only a path.** With the next card in the reader, and both named `Untitled`, it seemed to cover that one. It now names the clips, says that another card was there, and can be checked against the present card.
+- **A copy went below an unmounted drive,** and two copies filled a drive that had room for one. A job now records its drives, and each drive gets one copy at a time.

@@ -109,6 +109,14 @@ Task<Result<Json>> control_job(ApiContext& context, const ApiArguments& argument
   co_return format_job(job);
 }
 
+Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const int64_t id, arguments.require_integer("job_id"));
+  CO_ASSIGN_OR_RETURN(const QueuedJob job, co_await context.store.call_offloaded(
+                                               context.loop, &QueueStore::read_job, id));
+  CO_RETURN_IF_ERROR(co_await check_same_card(context.loop, context.home, job));
+  co_return Json::object();
+}
+
 Task<Result<Json>> list_added_jobs(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const int64_t since, arguments.require_integer("since_unix_time_s"));
   CO_ASSIGN_OR_RETURN(const int64_t until, arguments.require_integer("until_unix_time_s"));
@@ -125,15 +133,15 @@ Task<Result<Json>> add_watch(ApiContext& context, const ApiArguments& arguments)
   co_return co_await context.store.call_offloaded(
       context.loop, [=, home = context.home](const auto& store) -> Result<Json> {
         ASSIGN_OR_RETURN(auto watch, prepare_watch(home, path, options, kDefaultSettleDuration));
-        ASSIGN_OR_RETURN(watch, store->add_watch(watch));
+        ASSIGN_OR_RETURN(watch, store->add_watch(watch, std::time(nullptr)));
         return format_watch(watch);
       });
 }
 
 Task<Result<Json>> remove_watch(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const int64_t id, arguments.require_integer("watch_id"));
-  CO_RETURN_IF_ERROR(
-      co_await context.store.call_offloaded(context.loop, &QueueStore::remove_watch, id));
+  CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(context.loop, &QueueStore::remove_watch,
+                                                           id, std::time(nullptr)));
   co_return Json::object();
 }
 
@@ -155,6 +163,7 @@ ApiMethods list_queue_methods() {
           {"pause-job", control_job<JobCommand::kPause>},
           {"resume-job", control_job<JobCommand::kResume>},
           {"cancel-job", control_job<JobCommand::kCancel>},
+          {"check-card", check_card},
           {"list-jobs", list_added_jobs},
           {"add-watch", add_watch},
           {"remove-watch", remove_watch},

@@ -8,6 +8,29 @@ namespace {
 constexpr Duration kMinScanInterval = 2s;
 // Bounds the share of the time in which a large directory is being scanned.
 constexpr int kPauseToScanRatio = 20;
+// Each job pays for about five chunks of parity and manifests, so small ones are rationed.
+constexpr uint64_t kMinLargeJobSize = 256 * kMiB;
+constexpr Duration kSmallJobInterval = 5min;
+constexpr double kSmallJobBurstCount = 8;
+
+struct ReadableFiles {
+  std::vector<uint64_t> fingerprints;
+  Result<> result;  // Names one of the others.
+};
+
+ReadableFiles find_readable_files(const std::filesystem::path& directory,
+                                  const std::vector<WatchedFile>& files) {
+  ReadableFiles readable;
+  for (const WatchedFile& file : files) {
+    const Result<File> opened = File::open(directory / file.path, FileAccess::kReadRegular);
+    if (opened || file.size == 0) {
+      readable.fingerprints.push_back(file.fingerprint);
+    } else if (opened.error().code != ErrorCode::kNotFound) {
+      readable.result = std::unexpected(opened.error());
+    }
+  }
+  return readable;
+}
 
 }  // namespace
 
@@ -19,13 +42,16 @@ Task<Result<std::vector<WatchedFile>>> list_watched_files(EventLoop& loop, std::
       [directory = std::move(directory), excluded]() -> Result<std::vector<WatchedFile>> {
         SourceTraversal traversal(directory, excluded, nullptr, MetadataPolicy::kOmit,
                                   WalkMode::kList, MountPointLog());
+        // A recorder without a clock can write equal names, sizes and times to two cards.
+        const uint64_t volume_hash = std::hash<std::string>()(platform::get_volume_id(directory));
         std::vector<WatchedFile> files;
         while (true) {
           ASSIGN_OR_RETURN(std::vector<SourceEntry> batch, traversal.read_batch());
           if (batch.empty()) return files;
           for (SourceEntry& entry : batch) {
             if (entry.metadata.type != EntryType::kDirectory)
-              files.push_back({entry.fingerprint, std::move(entry.relative_path), entry.size});
+              files.push_back(
+                  {entry.fingerprint ^ volume_hash, std::move(entry.relative_path), entry.size});
           }
         }
       });
@@ -38,7 +64,9 @@ Task<> DirectoryWatcher::run_watches() {
         return std::ranges::count(*watches, item.first, &wire::Watch::id) == 0;
       });
       for (const wire::Watch& watch : *watches) {
-        const auto [item, is_new] = states_.try_emplace(watch.id());
+        const auto [item, is_new] = states_.try_emplace(
+            watch.id(),
+            TokenBucket(1 / to_seconds(kSmallJobInterval), kSmallJobBurstCount, loop_.get_time()));
         WatchState& state = item->second;
         state.watch = watch;
         if (is_new) (state.task = run_watch(state)).start();
@@ -68,24 +96,46 @@ Task<Result<>> DirectoryWatcher::scan_directory(WatchState& state) {
   CO_ASSIGN_OR_RETURN(
       std::vector<WatchedFile> files,
       co_await list_watched_files(loop_, state.watch.directory(), state.watch.options()));
-  const auto previous_times = std::exchange(state.first_seen_times, {});
   const TimePoint end_time = loop_.get_time();
-  uint64_t sum = 0;
-  std::erase_if(files, [&](const WatchedFile& file) {
+  const auto previous_times = std::exchange(state.first_seen_times, {});
+  std::vector<WatchedFile> new_files;
+  std::vector<WatchedFile> stable_files;
+  for (WatchedFile& file : files) {
     const auto previous = previous_times.find(file.fingerprint);
-    const bool is_new = previous == previous_times.end();
-    state.first_seen_times[file.fingerprint] = is_new ? end_time : previous->second;
-    if (is_new || previous->second > latest_stable_time) return true;
-    sum += file.fingerprint;
-    return false;
-  });
+    if (previous == previous_times.end()) {
+      new_files.push_back(std::move(file));
+      continue;
+    }
+    state.first_seen_times.insert(*previous);
+    if (previous->second <= latest_stable_time) stable_files.push_back(std::move(file));
+  }
+  // An unreadable file would fail the job of the others.
+  const ReadableFiles readable = co_await run_offloaded(
+      loop_, WorkKind::kBlockingIo,
+      std::bind_front(find_readable_files, state.watch.directory(), std::move(new_files)));
+  for (const uint64_t fingerprint : readable.fingerprints)
+    state.first_seen_times[fingerprint] = end_time;
+  CO_RETURN_IF_ERROR(co_await offer_files(state, std::move(stable_files)));
+  co_return readable.result;
+}
+
+Task<Result<>> DirectoryWatcher::offer_files(WatchState& state, std::vector<WatchedFile> files) {
+  uint64_t sum = state.watch.revision();
+  for (const WatchedFile& file : files) sum += file.fingerprint;
   if (sum == state.settled_sum) co_return {};
+  const bool has_token = state.small_job_tokens.count_tokens(loop_.get_time()) >= 1;
   CO_ASSIGN_OR_RETURN(
-      const bool is_settled,
+      const OfferResult result,
       co_await store_.call_offloaded(loop_, &QueueStore::offer_files, state.watch.id(),
-                                     std::move(files), to_unix_seconds(loop_.get_unix_time())));
-  if (is_settled) state.settled_sum = sum;
-  co_return {};
+                                     std::move(files), has_token ? 0 : kMinLargeJobSize,
+                                     to_unix_seconds(loop_.get_unix_time())));
+  if (result.has_added_job && has_token) state.small_job_tokens.remove_tokens(1, loop_.get_time());
+  if (result.is_settled) state.settled_sum = sum;
+  if (!result.failed_job) co_return {};
+  const Error error = decode_error(result.failed_job->error());
+  co_return make_error(error.code,
+                       "the files of job {} are not saved; resume it, or add the watch again: {}",
+                       result.failed_job->id(), error.message);
 }
 
 }  // namespace larkspur

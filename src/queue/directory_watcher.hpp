@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "core/token_bucket.hpp"
 #include "queue/queue_store.hpp"
 
 namespace larkspur {
@@ -22,15 +23,17 @@ class DirectoryWatcher {
 
  private:
   struct WatchState {
+    TokenBucket small_job_tokens;
     wire::Watch watch;
     std::unordered_map<uint64_t, TimePoint> first_seen_times;  // By fingerprint.
-    // The sum of the stable files' fingerprints, when all of them last belonged to ended jobs.
+    // The sum of the stable files' fingerprints, with the revision, at the last settled offer.
     uint64_t settled_sum = 0;
     Task<> task;
   };
 
   Task<> run_watch(WatchState& state);
   Task<Result<>> scan_directory(WatchState& state);
+  Task<Result<>> offer_files(WatchState& state, std::vector<WatchedFile> files);
 
   EventLoop& loop_;
   QueueStore& store_;

@@ -1,6 +1,8 @@
 #include "queue/job_run.hpp"
 
+#include "queue/copy_drives.hpp"
 #include "queue/directory_watcher.hpp"
+#include "queue/source_samples.hpp"
 #include "upload/source_identity.hpp"
 
 namespace larkspur {
@@ -120,7 +122,8 @@ Task<Result<>> JobRun::save_source() {
   options.on_copied = std::bind_front(&JobRun::record_copies, this);
   options.acquire_upload_turn = std::bind_front(&JobRun::acquire_turn, this);
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(check_balance()));
-  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(restrict_source(options)));
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(
+      record_.watch_id() == 0 ? select_card(options) : select_files(options)));
   const PutOutcome outcome = co_await context_.account.put_sources(*job_, std::move(options));
   if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
   co_return outcome.result;
@@ -136,13 +139,29 @@ Task<Result<>> JobRun::check_balance() {
   co_return std::unexpected(previous_error);
 }
 
-// Makes `options` accept only what the user has queued.
-Task<Result<>> JobRun::restrict_source(PutOptions& options) {
-  EventLoop& loop = job_->get_loop();
-  if (record_.watch_id() == 0) {
-    options.expected_identity = {record_.volume_id(), record_.fingerprint()};
-    co_return {};
+Task<Result<>> JobRun::select_card(PutOptions& options) {
+  if (!record_.is_copied()) {
+    const Result<> checked = co_await run_offloaded(job_->get_loop(), WorkKind::kBlockingIo,
+                                                    [record = record_]() -> Result<> {
+                                                      RETURN_IF_ERROR(check_copy_drives(record));
+                                                      return check_samples(record);
+                                                    });
+    is_device_absent_ = !checked;
+    CO_RETURN_IF_ERROR(checked);
   }
+  // The runs after the copy need the identity of what was copied.
+  if (options.is_update && needs_copies(record_)) {
+    CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
+                        co_await scan_source_tree(*job_, record_.source(), options.excluded));
+    CO_ASSIGN_OR_RETURN(const auto identity, co_await identify_source(job_->get_loop(), source));
+    record_.set_fingerprint(identity.fingerprint);
+  }
+  options.expected_identity = {record_.volume_id(), record_.fingerprint()};
+  co_return {};
+}
+
+Task<Result<>> JobRun::select_files(PutOptions& options) {
+  EventLoop& loop = job_->get_loop();
   auto present = co_await list_watched_files(loop, record_.source(), record_.options());
   is_device_absent_ = !present;
   CO_RETURN_IF_ERROR(present);
@@ -168,7 +187,8 @@ void JobRun::record_copies(const SourceOutcome& outcome) {
   for (const LocalCopy& copy : outcome.copies) {
     QueuedJob::Copy& item = *record_.add_copies();
     item.set_path(copy.path.string());
-    item.set_is_verified(copy.is_verified);
+    // The job's record outlasts the connection of a drive.
+    item.set_is_verified(outcome.copied_source && !copy.error);
   }
   record_.set_is_copied(outcome.is_copied());
 }
@@ -188,6 +208,11 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
   }
   record_.set_is_safe_to_erase(outcome.is_finished && outcome.erase_check == CheckResult::kPassed);
   if (record_.is_safe_to_erase()) {
+    record_.set_has_other_card(outcome.has_other_card);
+    if (outcome.has_other_card)
+      record_.add_warnings(
+          fmt::format("ANOTHER card was at '{}' when this job ended; the verdict does not cover it",
+                      record_.source()));
     record_.set_read_unix_time_s(
         outcome.read_unix_time_s.value_or(to_unix_seconds(job_->get_loop().get_unix_time())));
   }

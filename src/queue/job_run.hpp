@@ -31,6 +31,7 @@ class JobRun {
   JobRun(const Context& context, QueuedJob record, std::optional<Amount> insufficient_balance);
 
   Stage get_stage() const { return stage_; }
+  const QueuedJob& get_record() const { return record_; }
   void grant_turn();
   // Ends the run within seconds, with the state QUEUED unless it has saved the source.
   void request_stop();
@@ -47,7 +48,9 @@ class JobRun {
   Task<Result<Amount>> read_charge();
   Task<Result<>> save_source();
   Task<Result<>> check_balance();
-  Task<Result<>> restrict_source(PutOptions& options);
+  // These two make `options` accept only what the user or a watch has queued.
+  Task<Result<>> select_card(PutOptions& options);
+  Task<Result<>> select_files(PutOptions& options);
   Task<std::shared_ptr<void>> acquire_turn();
   void record_copies(const SourceOutcome& outcome);
   void record_outcome(const SourceOutcome& outcome);

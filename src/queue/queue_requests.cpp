@@ -1,5 +1,7 @@
 #include "queue/queue_requests.hpp"
 
+#include "queue/copy_drives.hpp"
+#include "queue/source_samples.hpp"
 #include "upload/source_identity.hpp"
 
 namespace larkspur {
@@ -34,11 +36,28 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
     options.set_name(snapshot.get_name());
   }
   *job.mutable_options() = std::move(options);
+  CO_RETURN_IF_ERROR(co_await add_samples(loop, snapshot, job));
+  add_copy_drives(job);
   job.set_add_unix_time_s(to_unix_seconds(loop.get_unix_time()));
   job.set_size(snapshot.get_size());
   job.set_file_count(snapshot.get_file_count());
   job.set_skipped_count(snapshot.get_omissions().size());
   co_return job;
+}
+
+Task<Result<>> check_same_card(EventLoop& loop, Home home, QueuedJob job) {
+  const auto& excluded = job.options().excluded();
+  CO_ASSIGN_OR_RETURN(const auto snapshot,
+                      co_await SourceSnapshot::scan_tree(
+                          loop, job.source(), PathPatterns({excluded.begin(), excluded.end()}),
+                          home.get_directory()));
+  CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
+  if (identity.fingerprint == job.fingerprint() &&
+      identity.matches({job.volume_id(), job.fingerprint()}))
+    co_return {};
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "'{}' has another card, or its files have changed: DO NOT ERASE it",
+                       job.source());
 }
 
 Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory,

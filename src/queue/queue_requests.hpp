@@ -13,6 +13,9 @@ inline constexpr Duration kDefaultSettleDuration = 15s;
 Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path,
                                     wire::UploadOptions options);
 
+// Fails unless the source has the fingerprint of `job` now.
+Task<Result<>> check_same_card(EventLoop& loop, Home home, QueuedJob job);
+
 // Blocks. A file is saved once it has not changed for `settle_duration`.
 Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory,
                                   wire::UploadOptions options, Duration settle_duration);

@@ -25,6 +25,8 @@ constexpr std::string_view kVersion1 = R"(
 constexpr std::string_view kSelectJobsBelowState =
     "SELECT record FROM jobs INDEXED BY jobs_by_state WHERE state < ? ORDER BY id";
 constexpr std::string_view kSelectWatch = "SELECT record FROM watches WHERE id = ?";
+constexpr std::string_view kSelectJobFiles =
+    "SELECT fingerprint FROM watched_files WHERE job_id = ?";
 constexpr int kFirstUnrunnableState = QueuedJob::PAUSED;
 constexpr int kFirstEndedState = QueuedJob::SAVED;
 
@@ -64,6 +66,23 @@ Result<std::unordered_set<uint64_t>> QueueStore::read_fingerprints(std::string_v
   RETURN_IF_ERROR(database_.for_each_row(
       sql, {id}, [&](const sqlite::Row& row) { fingerprints.insert(row.get_integer(0)); }));
   return fingerprints;
+}
+
+Result<std::vector<QueuedJob>> QueueStore::read_open_jobs(int64_t watch_id) {
+  ASSIGN_OR_RETURN(auto jobs,
+                   read_records<QueuedJob>("SELECT record FROM jobs WHERE state < ? OR state = ?",
+                                           {kFirstEndedState, int{QueuedJob::FAILED}}));
+  std::erase_if(jobs, [&](const QueuedJob& job) { return job.watch_id() != watch_id; });
+  return jobs;
+}
+
+Result<> QueueStore::cancel_open_jobs(int64_t watch_id, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(auto jobs, read_open_jobs(watch_id));
+  for (QueuedJob& job : jobs) {
+    RETURN_IF_ERROR(apply_command(job, JobCommand::kCancel, unix_time_s));
+    RETURN_IF_ERROR(write_job(job));
+  }
+  return {};
 }
 
 Result<QueuedJob> QueueStore::read_job(int64_t id) {
@@ -156,34 +175,39 @@ Result<> QueueStore::write_watch(const wire::Watch& watch) {
                            {sqlite::Blob{watch.SerializeAsString()}, watch.id()});
 }
 
-Result<wire::Watch> QueueStore::add_watch(wire::Watch watch) {
+Result<wire::Watch> QueueStore::add_watch(wire::Watch watch, int64_t unix_time_s) {
   return run_transaction([&]() -> Result<wire::Watch> {
     ASSIGN_OR_RETURN(
         const auto id,
         database_.query_integer(
             "INSERT INTO watches (directory, project_path, record) VALUES (?, ?, x'') "
-            "ON CONFLICT DO UPDATE SET record = x'' RETURNING id",
+            "ON CONFLICT DO UPDATE SET record = record RETURNING id",
             {sqlite::Blob{watch.directory()}, sqlite::Blob{watch.options().project_path()}}));
     ASSIGN_OR_RETURN(const auto count, database_.query_integer("SELECT count(*) FROM watches"));
     if (count > kMaxWatchCount) {
       return make_error(ErrorCode::kResourceExhausted, "the home already has {} watches",
                         kMaxWatchCount);
     }
+    ASSIGN_OR_RETURN(const auto previous, read_records<wire::Watch>(kSelectWatch, {*id}));
     watch.set_id(*id);
+    watch.set_revision(previous.front().revision() + 1);
+    RETURN_IF_ERROR(cancel_open_jobs(*id, unix_time_s));
+    RETURN_IF_ERROR(
+        database_.execute("DELETE FROM watched_files WHERE watch_id = ? AND job_id IN (SELECT id "
+                          "FROM jobs WHERE state = ?)",
+                          {*id, int{QueuedJob::CANCELLED}}));
     RETURN_IF_ERROR(write_watch(watch));
     return watch;
   });
 }
 
-Result<> QueueStore::remove_watch(int64_t id) {
+Result<> QueueStore::remove_watch(int64_t id, int64_t unix_time_s) {
   return run_transaction([&]() -> Result<> {
     RETURN_IF_ERROR(database_.execute("DELETE FROM watches WHERE id = ?", {id}));
     if (database_.get_changed_row_count() == 0)
       return make_error(ErrorCode::kNotFound, "there is no watch {}", id);
-    return database_.execute(
-        "DELETE FROM watched_files WHERE watch_id = ? AND job_id NOT IN "
-        "(SELECT id FROM jobs WHERE state < ?)",
-        {id, kFirstEndedState});
+    RETURN_IF_ERROR(cancel_open_jobs(id, unix_time_s));
+    return database_.execute("DELETE FROM watched_files WHERE watch_id = ?", {id});
   });
 }
 
@@ -201,14 +225,20 @@ Result<> QueueStore::record_scan(int64_t watch_id, const Result<>& result) {
   });
 }
 
-Result<bool> QueueStore::offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
-                                     int64_t unix_time_s) {
-  return run_transaction([&]() -> Result<bool> {
+Result<OfferResult> QueueStore::offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
+                                            uint64_t min_size, int64_t unix_time_s) {
+  return run_transaction([&]() -> Result<OfferResult> {
     ASSIGN_OR_RETURN(const auto watches, read_records<wire::Watch>(kSelectWatch, {watch_id}));
-    ASSIGN_OR_RETURN(const auto unfinished,
-                     read_records<QueuedJob>(kSelectJobsBelowState, {kFirstEndedState}));
-    if (watches.empty() || std::ranges::count(unfinished, watch_id, &QueuedJob::watch_id) > 0)
-      return false;
+    ASSIGN_OR_RETURN(const auto open_jobs, read_open_jobs(watch_id));
+    OfferResult result;
+    if (watches.empty()) return result;
+    for (const QueuedJob& job : open_jobs) {
+      if (job.state() != QueuedJob::FAILED) return result;
+      ASSIGN_OR_RETURN(const auto failed, read_fingerprints(kSelectJobFiles, job.id()));
+      if (std::ranges::any_of(files,
+                              [&](const auto& file) { return failed.contains(file.fingerprint); }))
+        result.failed_job = job;
+    }
     ASSIGN_OR_RETURN(
         auto known,
         read_fingerprints("SELECT fingerprint FROM watched_files WHERE watch_id = ?", watch_id));
@@ -219,7 +249,9 @@ Result<bool> QueueStore::offer_files(int64_t watch_id, const std::vector<Watched
       fingerprints.push_back(file.fingerprint);
       job.set_size(job.size() + file.size);
     }
-    if (fingerprints.empty()) return true;
+    result.is_settled = fingerprints.empty() && !result.failed_job;
+    result.has_added_job = !fingerprints.empty() && job.size() >= min_size;
+    if (!result.has_added_job) return result;
     job.set_source(watches.front().directory());
     *job.mutable_options() = watches.front().options();
     job.set_watch_id(watch_id);
@@ -230,16 +262,14 @@ Result<bool> QueueStore::offer_files(int64_t watch_id, const std::vector<Watched
       RETURN_IF_ERROR(database_.execute("INSERT INTO watched_files VALUES (?, ?, ?)",
                                         {watch_id, fingerprint, job.id()}));
     }
-    return false;
+    return result;
   });
 }
 
 Result<std::vector<WatchedFile>> QueueStore::retain_files(int64_t job_id,
                                                           std::vector<WatchedFile> files) {
   return run_transaction([&]() -> Result<std::vector<WatchedFile>> {
-    ASSIGN_OR_RETURN(
-        auto absent,
-        read_fingerprints("SELECT fingerprint FROM watched_files WHERE job_id = ?", job_id));
+    ASSIGN_OR_RETURN(auto absent, read_fingerprints(kSelectJobFiles, job_id));
     std::erase_if(files,
                   [&](const WatchedFile& file) { return absent.erase(file.fingerprint) == 0; });
     for (const uint64_t fingerprint : absent) {

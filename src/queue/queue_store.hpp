@@ -18,6 +18,12 @@ struct WatchedFile {
   uint64_t size = 0;
 };
 
+struct OfferResult {
+  bool has_added_job = false;
+  bool is_settled = false;                // Each file belongs to a saved or cancelled job.
+  std::optional<QueuedJob> failed_job{};  // One that has an offered file.
+};
+
 // The jobs and watches of a home, in queue.sqlite. Commands and the daemon communicate only through
 // it. Each method is thread-safe, blocks, and is one durable transaction.
 class QueueStore : public std::enable_shared_from_this<QueueStore> {
@@ -39,6 +45,7 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
 
   // Returns `job` with its id, or an unfinished job with the same source and options.
   Result<QueuedJob> add_job(const QueuedJob& job);
+  Result<QueuedJob> read_job(int64_t id);
   Result<QueuedJob> control_job(int64_t id, JobCommand command, int64_t unix_time_s);
   // Applies merge_report to each of `reports`, and returns the runnable jobs in their order.
   Result<std::vector<QueuedJob>> exchange_reports(const std::vector<QueuedJob>& reports);
@@ -51,16 +58,17 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   Result<std::vector<QueuedJob>> list_unannounced_jobs();
   Result<> mark_announced(const QueuedJob& job);
 
-  // Replaces the options of a watch of the same directory and project path.
-  Result<wire::Watch> add_watch(wire::Watch watch);
-  // Its unfinished job stays in the queue.
-  Result<> remove_watch(int64_t id);
+  // Replaces the options of a watch of the same directory and project path. That cancels its
+  // unfinished and failed jobs, and releases the files of all that have saved none.
+  Result<wire::Watch> add_watch(wire::Watch watch, int64_t unix_time_s);
+  // Also cancels those jobs.
+  Result<> remove_watch(int64_t id, int64_t unix_time_s);
   Result<std::vector<wire::Watch>> list_watches();
   Result<> record_scan(int64_t watch_id, const Result<>& result);
-  // Adds a job for those of `files` that no job of the watch has, unless it has an unfinished job.
-  // Returns whether all of `files` belong to jobs that have ended.
-  Result<bool> offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
-                           int64_t unix_time_s);
+  // Adds a job for those of `files` that no job of the watch has, unless it has an unfinished job
+  // or their total size is below `min_size`.
+  Result<OfferResult> offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
+                                  uint64_t min_size, int64_t unix_time_s);
   // Returns those of `files` that belong to the job, which loses all others.
   Result<std::vector<WatchedFile>> retain_files(int64_t job_id, std::vector<WatchedFile> files);
 
@@ -77,7 +85,9 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   template <typename Record>
   Result<std::vector<Record>> read_records(std::string_view sql,
                                            const sqlite::Parameters& parameters = {});
-  Result<QueuedJob> read_job(int64_t id);
+  // Returns the unfinished and the failed ones.
+  Result<std::vector<QueuedJob>> read_open_jobs(int64_t watch_id);
+  Result<> cancel_open_jobs(int64_t watch_id, int64_t unix_time_s);
   Result<QueuedJob> insert_job(QueuedJob job);
   Result<> write_job(const QueuedJob& job);
   Result<> write_watch(const wire::Watch& watch);

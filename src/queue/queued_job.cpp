@@ -82,6 +82,9 @@ Json format_job(const QueuedJob& job) {
   const bool has_progress = job.state() == QueuedJob::RUNNING && job.has_progress();
   item.update({{"link", job.link().empty() ? Json() : Json(job.link())},
                {"safe_to_erase", job.is_safe_to_erase()},
+               {"has_other_card", job.has_other_card()},
+               {"clip_range", job.clip_range()},
+               {"is_update", job.options().is_update()},
                {"is_copied", job.is_copied()},
                {"copies", Json::array()},
                {"error", format_optional_error(job.has_error(), job.error())},

@@ -1,5 +1,7 @@
 #include "queue/upload_queue.hpp"
 
+#include "queue/copy_drives.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -78,6 +80,17 @@ size_t UploadQueue::count_runs(Stage stage) const {
   return std::ranges::count(runs_, stage, [](const auto& item) { return item.second.get_stage(); });
 }
 
+// Two copies on one drive would halve each other's rate, and could both fill it.
+bool UploadQueue::can_copy(const QueuedJob& job) const {
+  return count_runs(Stage::kCopying) < kMaxCopyingCount &&
+         std::ranges::none_of(
+             runs_,
+             [&](const auto& item) {
+               return item.second.get_stage() == Stage::kCopying &&
+                      shares_copy_drive(item.second.get_record(), job);
+             });
+}
+
 void UploadQueue::start_run_if_due(const QueuedJob& job) {
   const Retry retry = job.state() == QueuedJob::WAITING ? retries_[job.id()] : Retry();
   if (loop_.get_time() >= retry.time)
@@ -90,8 +103,7 @@ void UploadQueue::schedule_runs() {
   }
   bool has_next_job = false;  // An earlier job is to get the next turn.
   for (const QueuedJob& job : runnable_jobs_) {
-    if (needs_copies(job) ? count_runs(Stage::kCopying) < kMaxCopyingCount : !has_next_job)
-      start_run_if_due(job);
+    if (needs_copies(job) ? can_copy(job) : !has_next_job) start_run_if_due(job);
     const auto item = runs_.find(job.id());
     if (item == runs_.end()) {
       // An outage stops all jobs alike, so they keep their order.

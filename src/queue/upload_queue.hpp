@@ -31,6 +31,7 @@ class UploadQueue {
   // Writes the runs' records, and returns the runnable jobs.
   Task<Result<std::vector<QueuedJob>>> synchronize_store();
   void finish_run(int64_t id);
+  bool can_copy(const QueuedJob& job) const;
   void start_run_if_due(const QueuedJob& job);
   void schedule_runs();
   size_t count_runs(JobRun::Stage stage) const;

@@ -52,8 +52,8 @@ TEST_F(UploadQueueTest, WatchTakesAFileAgainThatHasChangedSinceItsJobWasAdded) {
   wire::UploadOptions options;
   options.set_project_path("Film");
   const int64_t id =
-      store->add_watch(prepare_watch(home, directory, options, 15s).value()).value().id();
-  store->offer_files(id, world.run_task(list_watched_files(loop, directory, {})).value(), 0)
+      store->add_watch(prepare_watch(home, directory, options, 15s).value(), 0).value().id();
+  store->offer_files(id, world.run_task(list_watched_files(loop, directory, {})).value(), 0, 0)
       .value();
   write_card("Day03", 2, 2000);
   tasks.spawn(watcher.run_watches());
@@ -62,6 +62,46 @@ TEST_F(UploadQueueTest, WatchTakesAFileAgainThatHasChangedSinceItsJobWasAdded) {
   world.run_for(10min);
   EXPECT_THAT(list_states(), ElementsAre(QueuedJob::CANCELLED, QueuedJob::SAVED));
   EXPECT_EQ(list_uploads(laptop).uploads.at(0).size(), 2000);
+}
+
+TEST_F(UploadQueueTest, WatchRationsSmallJobs) {
+  const std::string directory = write_card("Render", 1);
+  store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0).value();
+  tasks.spawn(watcher.run_watches());
+  for (int index = 0; index < 30; ++index) {
+    std::ofstream(fmt::format("{}/{}.exr", directory, index)) << 'x';
+    world.run_for(8s);
+  }
+  world.run_for(5min);
+  EXPECT_THAT(list_states(), testing::AllOf(testing::SizeIs(9), Each(QueuedJob::SAVED)));
+  EXPECT_EQ(list_uploads(laptop).uploads.at(0).size(), 1030);
+}
+
+TEST_F(UploadQueueTest, WatchReportsAFailedJobAndRetriesItWithNewOptions) {
+  const std::string directory = write_card("Day03", 1);
+  wire::UploadOptions options;
+  options.set_max_total(1);
+  store->add_watch(prepare_watch(home, directory, options, 1s).value(), 0).value();
+  tasks.spawn(watcher.run_watches());
+  world.run_for(1min);
+  EXPECT_EQ(decode_error(store->list_watches()->at(0).error()).code, ErrorCode::kSpendingLimit);
+  store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0).value();
+  world.run_for(1min);
+  EXPECT_THAT(list_states(), ElementsAre(QueuedJob::CANCELLED, QueuedJob::SAVED));
+  EXPECT_FALSE(store->list_watches()->at(0).has_error());
+}
+
+TEST_F(UploadQueueTest, UpdateTakesItsGrownCardButNoOther) {
+  wire::UploadOptions options;
+  options.set_is_update(true);
+  store->add_job(world.run_task(prepare_job(loop, home, write_card("CARD", 1), options)).value())
+      .value();
+  write_card("CARD", 2);
+  world.run_for(1min);
+  EXPECT_THAT(list_states(), ElementsAre(QueuedJob::WAITING));
+  std::ofstream(write_card("CARD", 1) + "/CLIPS/clip.mov", std::ios::app) << "more";
+  world.run_for(1min);
+  EXPECT_THAT(list_states(), ElementsAre(QueuedJob::SAVED));
 }
 
 TEST(QueuedJobTest, CommandOutlastsAReportUnlessTheSourceIsSaved) {

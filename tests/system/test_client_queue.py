@@ -64,9 +64,11 @@ def test_card_is_copied_while_an_earlier_one_is_uploading(client, tmp_path):
         card_id = add_job(client, card, "--verify", "--copy-to", tmp_path / "drive")
         wait_until(lambda: list_jobs(client)[card_id]["is_copied"], 60, "the card is copied")
         card.rename(tmp_path / "removed")
+        write_clips(card, "next.mov")
         assert not wait_for_state(client, card_id, "queued")["safe_to_erase"]
         client.run_command("queue", "pause", slow_id)
-        assert wait_for_state(client, card_id, "saved")["safe_to_erase"]
+        job = wait_for_state(client, card_id, "saved")
+        assert (job["safe_to_erase"], job["has_other_card"]) == (True, True)
         assert list_jobs(client)[slow_id]["state"] == "paused"
         client.run_command("queue", "resume", slow_id)
         wait_for_state(client, slow_id, "running")

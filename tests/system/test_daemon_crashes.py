@@ -8,6 +8,7 @@ import os
 import random
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -70,6 +71,16 @@ def drive(tmp_path):
     subprocess.run(["umount", "--lazy", mounted.device], check=True)
 
 
+def test_job_waits_for_the_drive_of_its_copy(client, drive, tmp_path):
+    job_id = add_job(client, write_clips(tmp_path / "CARD", "a.mov"), "--copy-to", drive.path)
+    drive.set_mounted(False)
+    with run_client_daemon(client):
+        wait_for_state(client, job_id, "waiting")
+        assert list(drive.path.iterdir()) == []
+        drive.set_mounted(True)
+        assert wait_for_state(client, job_id, "saved")["is_copied"]
+
+
 def inject_fault(generator, client, daemon, reader, drive):
     job_id = generator.randint(1, CARD_COUNT)
     match generator.choice(["kill", "kill", "card", "card", "mount", "space", "pause"]):
@@ -90,12 +101,12 @@ def inject_fault(generator, client, daemon, reader, drive):
     time.sleep(generator.choice([0.01, 0.03, 0.1, 0.8]) * generator.random())
 
 
-def check_claims(client, job, expected_clips, output_directory):
-    if job["is_copied"]:
-        assert [copy["is_verified"] for copy in job["copies"]] == [True, True], job
-        assert (
-            describe_tree(output_directory / job["copies"][1]["path"] / "CLIPS") == expected_clips
-        )
+def check_claims(client, drive, job, expected_clips, output_directory):
+    paths = [copy["path"] for copy in job["copies"] if copy["is_verified"]]
+    assert job["is_copied"] == (len(paths) == 2), job
+    for path in paths:
+        device_path = Path(path.replace(str(drive.path), str(drive.device)))
+        assert describe_tree(device_path / "CLIPS") == expected_clips
     if job["safe_to_erase"] and not output_directory.exists():
         client.run_command("get", job["link"], output_directory)
         assert describe_tree(output_directory / "CLIPS") == expected_clips
@@ -122,7 +133,7 @@ def test_each_job_is_saved_and_paid_once(client, drive, tmp_path, seed):
         assert jobs.keys() == expected_clips.keys()
         for job_id, job in jobs.items():
             assert job["state"] != "failed", job
-            check_claims(client, job, expected_clips[job_id], tmp_path / f"output-{job_id}")
+            check_claims(client, drive, job, expected_clips[job_id], tmp_path / f"output-{job_id}")
 
     with run_client_daemon(client, "--bwlimit", "8M") as daemon:
         for _ in range(FAULT_COUNT):

@@ -165,7 +165,7 @@ class Client:
             command = self._commands.queue("add", self._directory / upload.name, *options)
             run_until_success(self._recorder, command)
         self._recorder.wait_until(self.plan.start_s)
-        started = self._recorder.get_elapsed_s()
+        started = time.time()
         thread = self._recorder.start_thread(
             lambda: self._record_command(
                 "daemon", self._run_command(self._commands.daemon(), is_expired)

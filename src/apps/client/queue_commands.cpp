@@ -55,6 +55,7 @@ std::string describe_job(const QueuedJob& job) {
                                    get_state_name(job.state()), job.source(),
                                    format_count(job.file_count(), "file"), format_size(job.size()),
                                    project_path.empty() ? "" : " into " + project_path)};
+  if (!job.clip_range().empty()) lines.push_back(job.clip_range());
   if (job.state() == QueuedJob::RUNNING) {
     const QueuedJob::Progress& progress = job.progress();
     std::string& line = lines.emplace_back(progress.phase());
@@ -136,7 +137,7 @@ Result<CommandOutput> add_watch(const QueueContext& context) {
   ASSIGN_OR_RETURN(const wire::UploadOptions options, encode_options(context));
   ASSIGN_OR_RETURN(wire::Watch watch, prepare_watch(context.home, context.arguments.watch, options,
                                                     context.arguments.settle_duration));
-  ASSIGN_OR_RETURN(watch, context.store.add_watch(watch));
+  ASSIGN_OR_RETURN(watch, context.store.add_watch(watch, std::time(nullptr)));
   return CommandOutput{format_watch(watch), describe_watch(watch)};
 }
 
@@ -156,7 +157,7 @@ Result<CommandOutput> remove_watches(const QueueContext& context) {
   CommandOutput output;
   for (const wire::Watch& watch : watches) {
     if (!matches_watch(watch, context.arguments.watch)) continue;
-    RETURN_IF_ERROR(context.store.remove_watch(watch.id()));
+    RETURN_IF_ERROR(context.store.remove_watch(watch.id(), std::time(nullptr)));
     output.json["watches"].push_back(format_watch(watch));
     output.text += "Removed" + describe_watch(watch);
   }
@@ -207,8 +208,8 @@ void add_queue_commands(CommandBuilder& builder) {
                       "How long a file must stay unchanged (default: 15s)");
   builder.add_spending_options(add_directory);
   add_action(watch, "list", "List the watched directories", "", list_watches);
-  add_action(watch, "remove", "Stop watching a directory; its saved files stay", "~/Ingest",
-             remove_watches)
+  add_action(watch, "remove", "Stop watching a directory, and cancel its unfinished job",
+             "~/Ingest", remove_watches)
       .add_option("WATCH", arguments->watch, "The directory, or its id in `watch list`")
       ->required();
 }

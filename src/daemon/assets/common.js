@@ -110,6 +110,7 @@ export function createProgress(progress) {
     createElement("p", {}, parts.join(" · ")), createNotice(progress.delay?.message));
 }
 
+export const readProjectPath = (form) => form.elements.into.value.split("/").map((name) => name.trim()).join("/");
 export const getFileName = (path) => path.split(/[/\\]/).findLast(Boolean) ?? path;
 export const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 export const formatTime = (unixTimeS) =>

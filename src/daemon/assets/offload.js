@@ -1,6 +1,6 @@
 // Adds a card to the queue, after showing its cost.
-import { callApi, createButton, createElement, formatAmount, formatCount, formatSize, getElement, refreshState,
-  renderChanges, runAction, setAction } from "./common.js";
+import { callApi, createButton, createElement, formatAmount, formatCount, formatSize, getElement, readProjectPath,
+  refreshState, renderChanges, runAction, setAction } from "./common.js";
 import { pickPath } from "./picker.js";
 
 const MAX_COPY_COUNT = 3;
@@ -72,7 +72,7 @@ setAction(getElement("add-copy"), async () => {
 setAction(form, async () => {
   await callApi("add-job", {
     ...getSourceArguments(),
-    into: form.elements.into.value.trim(),
+    into: readProjectPath(form),
     encoded_copy_to: copyDirectories.map((directory) => directory.encoded_path),
     trusts_cache: form.elements.trusts_cache.checked,
   });

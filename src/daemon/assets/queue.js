@@ -1,7 +1,7 @@
 // Shows the jobs, the upload rate and the watched directories.
 import { callApi, createButton, createElement, createHeading, createNotice, createProgress, formatAmount,
-  formatCount, formatDuration, formatSize, formatTime, getElement, getFileName, refreshState, renderChanges,
-  renderSections, setAction, state, stateChanges } from "./common.js";
+  formatCount, formatDuration, formatSize, formatTime, getElement, getFileName, readProjectPath, refreshState,
+  renderChanges, renderSections, setAction, state, stateChanges } from "./common.js";
 import { pickPath } from "./picker.js";
 
 const CHART_DURATION_S = 600;
@@ -10,7 +10,9 @@ const CHART_HEIGHT = 100;
 const MAX_SAMPLE_GAP_S = 6;
 const COMMANDS = { queued: ["Pause", "Cancel"], running: ["Pause", "Cancel"], waiting: ["Retry", "Pause", "Cancel"],
   paused: ["Resume", "Cancel"], failed: ["Retry"], saved: [], cancelled: [] };
-const METHODS = { Pause: "pause-job", Resume: "resume-job", Retry: "resume-job", Cancel: "cancel-job" };
+const CHECK_LABEL = "Is this the card in the reader?";
+const METHODS = { Pause: "pause-job", Resume: "resume-job", Retry: "resume-job", Cancel: "cancel-job",
+  [CHECK_LABEL]: "check-card" };
 
 const hasEnded = (job) => job.end_unix_time_s !== null;
 const formatRate = (bytesPerS) => `${(bytesPerS * 8 / 1e6).toFixed(1)} Mbit/s`;
@@ -35,6 +37,7 @@ function createJobDetails(job) {
   if (job.paid_amount) facts.push(`paid ${formatAmount(job.paid_amount)}`);
   return [createHeading(getFileName(job.source), verdict),
     createElement("p", { className: "dim" }, facts.join(" · ")),
+    createElement("p", { className: "dim" }, job.clip_range),
     ...job.copies.map((copy) =>
       createElement("p", { className: "dim" }, `${copy.is_verified ? "Verified" : "UNVERIFIED"} copy: ${copy.path}`)),
     job.progress && createProgress(job.progress),
@@ -45,9 +48,11 @@ function createJobDetails(job) {
 
 function renderJob(job, details, actions) {
   renderChanges(details, job, createJobDetails);
-  renderChanges(actions, COMMANDS[job.state], (labels) => labels.map((label) => createButton(label, async () => {
+  const commands = job.safe_to_erase && !job.is_update ? [CHECK_LABEL] : COMMANDS[job.state];
+  renderChanges(actions, commands, (labels) => labels.map((label) => createButton(label, async () => {
     if (label === "Cancel" && !confirm(`Cancel the upload of ${getFileName(job.source)}?`)) return;
     await callApi(METHODS[label], { job_id: job.job_id });
+    if (label === CHECK_LABEL) alert(`Yes: ${job.source} is this card, and has no new files.`);
     await refreshState();
   })));
 }
@@ -85,7 +90,7 @@ function createWatchRow(watch) {
 setAction(getElement("watch-form"), async () => {
   const directory = await pickPath("Choose the folder to watch");
   if (!directory) return;
-  const into = getElement("watch-form").elements.into.value.trim();
+  const into = readProjectPath(getElement("watch-form"));
   await callApi("add-watch", { encoded_path: directory.encoded_path, into });
   await refreshState();
 });

@@ -11,7 +11,7 @@ function createRow(job) {
   const createTextCell = (title, ...lines) => createElement("td", { className: "text" },
     title && createElement("strong", {}, `${title}\n`), lines.filter(Boolean).join("\n"));
   return createElement("tr", {},
-    createTextCell(getFileName(job.source), job.into && `in ${job.into}`),
+    createTextCell(getFileName(job.source), job.clip_range, job.into && `in ${job.into}`),
     createCell(job.file_count.toLocaleString()),
     createCell(formatSize(job.bytes)),
     createTextCell("", ...job.copies.map((copy) => `${copy.path} (${copy.is_verified ? "verified" : "UNVERIFIED"})`)),

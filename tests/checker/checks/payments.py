@@ -54,10 +54,12 @@ def check_stored_chunks_are_paid(run: Run, verdict: Verdict) -> None:
 
 
 def check_reported_amounts(run: Run, verdict: Verdict) -> None:
-    """The amounts that `put` reports add up to the debit, or to less if a run did not finish."""
+    """The amounts of `put` and the queue add up to the debit, or to less if a run failed."""
     for name, debit in _compute_debits(run).items():
         puts = [p for p in run.record.list_commands("put", "repeated_put") if p["client"] == name]
         amount = sum((put["stdout"] or {}).get("paid_amount", 0) for put in puts)
+        queues = [event for event in run.record.get_events("queue") if event["client"] == name]
+        amount += sum(job["paid_amount"] for event in queues for job in event["jobs"])
         is_complete = all(put["exit_status"] == 0 for put in puts)
         verdict.require(
             amount == debit if is_complete else amount <= debit,

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "queue/queued_job.hpp"
+
+// Keeps a job's local copies on the drives that had their directories when it was added.
+namespace larkspur {
+
+// These two block.
+void add_copy_drives(QueuedJob& job);
+Result<> check_copy_drives(const QueuedJob& job);
+
+bool shares_copy_drive(const QueuedJob& left, const QueuedJob& right);
+
+}  // namespace larkspur

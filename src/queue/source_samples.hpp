@@ -1,0 +1,15 @@
+#pragma once
+
+#include "archive/source.hpp"
+#include "queue/queued_job.hpp"
+
+// Tells a source from others by some of its files. Many cards have the same name, and no volume id.
+namespace larkspur {
+
+// Sets the clip range of `job`, and for an update samples the largest files of `source`.
+Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, QueuedJob& job);
+
+// Fails if `job` has samples, and none matches its file. Blocks.
+Result<> check_samples(const QueuedJob& job);
+
+}  // namespace larkspur
