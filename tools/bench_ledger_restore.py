@@ -1,7 +1,7 @@
 """Measures backup, restore and check of an SQLite ledger with many payments.
 
-TMPDIR needs 130 bytes per payment. The databases are evicted from the page cache twice a second,
-as if they exceeded the memory.
+TMPDIR needs 130 bytes per payment. From the restore on, the databases are evicted from the page
+cache twice a second, as if they exceeded the memory.
 """
 
 import argparse
@@ -64,7 +64,6 @@ def main() -> None:
             print(f"{command}_bytes_per_payment  {(measure_size(url) - size) / count:.1f}")
 
         add_payments("load", options.payments)
-        threading.Thread(target=evict_databases, args=(Path(name),), daemon=True).start()
         run_timed(network, "backup", "backup", backup)
         add_payments("log", options.new_payments)
         accounts = network.run_command("accounts")
@@ -72,6 +71,7 @@ def main() -> None:
         network.stop_ledgers()
         for path in network.ledger_directory.glob("ledger.sqlite*"):
             path.unlink()
+        threading.Thread(target=evict_databases, args=(Path(name),), daemon=True).start()
         run_timed(network, "restore", "restore", backup)
         ledger = network.ledgers[0]
         with print_duration("replay"):

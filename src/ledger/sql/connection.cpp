@@ -23,6 +23,12 @@ std::string expand_tuples(std::string_view sql, size_t tuple_count, size_t tuple
 
 }  // namespace
 
+Result<> Connection::create_bulk_trigger(std::string_view name, std::string_view event,
+                                         std::string_view statement, std::string_view /*row_name*/,
+                                         std::string_view value) {
+  return create_trigger(name, event, fmt::format(fmt::runtime(statement), value));
+}
+
 Result<std::vector<Column>> Connection::list_columns(std::string_view table) {
   ASSIGN_OR_RETURN(const auto rows, query_rows(get_columns_query(), {table}));
   std::vector<Column> columns;

@@ -97,6 +97,12 @@ class Connection {
   // Runs `statements` for each row after `event`, such as "INSERT ON accounts".
   virtual Result<> create_trigger(std::string_view name, std::string_view event,
                                   std::string_view statements) = 0;
+  // Runs `statement` after `event`, an INSERT or DELETE, with "{}" replaced by the text `value`,
+  // which refers to `row_name`, NEW or OLD. One run may get the values of many rows, joined by
+  // semicolons.
+  virtual Result<> create_bulk_trigger(std::string_view name, std::string_view event,
+                                       std::string_view statement, std::string_view row_name,
+                                       std::string_view value);
   virtual Result<> copy_to_file(const std::string& /*path*/) {
     return make_error(ErrorCode::kInvalidArgument, "only SQLite copies a database to a file");
   }

@@ -148,16 +148,31 @@ class PostgresqlConnection final : public Connection {
 
   Result<> create_trigger(std::string_view name, std::string_view event,
                           std::string_view statements) override {
-    // DROP TABLE leaves the functions of its triggers.
-    RETURN_IF_ERROR(
-        execute(fmt::format("CREATE OR REPLACE FUNCTION {}() RETURNS trigger "
-                            "LANGUAGE plpgsql AS $$ BEGIN {} RETURN NULL; END $$",
-                            name, statements)));
-    return execute(fmt::format("CREATE TRIGGER {0} AFTER {1} FOR EACH ROW EXECUTE FUNCTION {0}()",
-                               name, event));
+    return create_function_trigger(name, fmt::format("{} FOR EACH ROW", event), statements);
+  }
+
+  Result<> create_bulk_trigger(std::string_view name, std::string_view event,
+                               std::string_view statement, std::string_view row_name,
+                               std::string_view value) override {
+    const std::string values =
+        fmt::format("(SELECT string_agg({}, ';') FROM changed AS {})", value, row_name);
+    return create_function_trigger(
+        name, fmt::format("{} REFERENCING {} TABLE AS changed FOR EACH STATEMENT", event, row_name),
+        fmt::format("IF EXISTS (SELECT FROM changed) THEN {} END IF;",
+                    fmt::format(fmt::runtime(statement), values)));
   }
 
  private:
+  Result<> create_function_trigger(std::string_view name, std::string_view event,
+                                   std::string_view statements) {
+    // DROP TABLE leaves the functions of its triggers.
+    RETURN_IF_ERROR(
+        execute(fmt::format("CREATE OR REPLACE FUNCTION {}() RETURNS trigger LANGUAGE plpgsql "
+                            "AS $$ #variable_conflict use_column BEGIN {} RETURN NULL; END $$",
+                            name, statements)));
+    return execute(fmt::format("CREATE TRIGGER {0} AFTER {1} EXECUTE FUNCTION {0}()", name, event));
+  }
+
   std::string_view get_columns_query() const override {
     return R"(
       SELECT CAST(attname AS TEXT), upper(format_type(atttypid, NULL)),

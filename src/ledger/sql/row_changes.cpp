@@ -9,8 +9,8 @@ namespace larkspur::sql {
 namespace {
 
 // The content is the values with commas between them: integers in decimal, others in hexadecimal.
-std::string make_capture_statement(const Connection& connection, std::string_view table,
-                                   std::span<const Column> columns, std::string_view row_name) {
+std::string make_content_expression(const Connection& connection, std::span<const Column> columns,
+                                    std::string_view row_name) {
   std::vector<std::string> values;
   for (const Column& column : columns) {
     const std::string value = fmt::format("{}.{}", row_name, column.name);
@@ -18,9 +18,13 @@ std::string make_capture_statement(const Connection& connection, std::string_vie
                          ? fmt::format("CAST({} AS TEXT)", value)
                          : connection.make_hex_expression(value, column.type));
   }
+  return fmt::to_string(fmt::join(values, " || ',' || "));
+}
+
+std::string make_capture_statement(const Connection& connection, std::string_view table, int sign,
+                                   std::string_view content) {
   return fmt::format("INSERT INTO captured_rows VALUES ({}, '{}', {}, {});",
-                     connection.get_transaction_id_expression(), table, row_name == "NEW" ? 1 : -1,
-                     fmt::join(values, " || ',' || "));
+                     connection.get_transaction_id_expression(), table, sign, content);
 }
 
 std::optional<Value> parse_value(std::string_view text, ColumnType type) {
@@ -85,13 +89,16 @@ std::string join_column_names(std::span<const Column> columns) {
 
 Result<> create_capture_triggers(Connection& connection, const Schema& schema) {
   for (const auto& [table, columns] : schema) {
-    const std::string removal = make_capture_statement(connection, table, columns, "OLD");
-    const std::string addition = make_capture_statement(connection, table, columns, "NEW");
-    RETURN_IF_ERROR(connection.create_trigger(table + "_insert", "INSERT ON " + table, addition));
-    RETURN_IF_ERROR(connection.create_trigger(table + "_delete", "DELETE ON " + table, removal));
+    const std::string old_row = make_content_expression(connection, columns, "OLD");
+    const std::string new_row = make_content_expression(connection, columns, "NEW");
+    const auto capture = std::bind_front(make_capture_statement, std::cref(connection), table);
+    RETURN_IF_ERROR(connection.create_bulk_trigger(table + "_insert", "INSERT ON " + table,
+                                                   capture(1, "{}"), "NEW", new_row));
+    RETURN_IF_ERROR(connection.create_bulk_trigger(table + "_delete", "DELETE ON " + table,
+                                                   capture(-1, "{}"), "OLD", old_row));
     RETURN_IF_ERROR(connection.create_trigger(
         table + "_update", fmt::format("UPDATE OF {} ON {}", join_column_names(columns), table),
-        removal + addition));
+        capture(-1, old_row) + capture(1, new_row)));
   }
   return {};
 }
@@ -106,7 +113,8 @@ Result<RowChanges> take_captured_changes(Connection& connection, const Schema& s
                   "RETURNING table_name, content, sign",
                   connection.get_transaction_id_expression()),
       {}, [&](const Row& row) {
-        signs[{row[0].get_text(), row[1].get_text()}] += row[2].get_integer();
+        for (const auto content : std::views::split(row[1].get_text(), ';'))
+          signs[{row[0].get_text(), {content.begin(), content.end()}}] += row[2].get_integer();
         return Result<>();
       }));
   RowChanges changes;
