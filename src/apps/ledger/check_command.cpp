@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/backup.hpp"
 #include "apps/ledger/formatting.hpp"
