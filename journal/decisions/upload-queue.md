@@ -34,3 +34,4 @@ Cards that are saved one after another also leave the link idle during each star
   And a queued `--update` took another card wherever volumes have no id; it now keeps samples of its largest files.
 - **The verdict named only a path.** With the next card in the reader, and both named `Untitled`, it seemed to cover that one. It now names the clips, says that another card was there, and can be checked against the present card.
 - **A copy went below an unmounted drive,** and two copies filled a drive that had room for one. A job now records its drives, and each drive gets one copy at a time.
+- **`--max-total` could still be exceeded** after a kill between the ledger's debit and its record, if the folder grew meanwhile. The rest of the limit is now stored before each payment is sent.

@@ -81,7 +81,8 @@ const QueuedJob& JobRun::update_record() {
 
 Task<> JobRun::run_attempt() {
   const Result<> result = co_await context_.decorate(*job_, save_source());
-  if (const auto amount = co_await read_charge()) record_.set_paid_amount(amount->value);
+  if (const auto charge = co_await read_charge())
+    record_.set_paid_amount(charge->paid_amount.value);
   record_.set_state(result ? QueuedJob::SAVED : classify_failure(result.error().code));
   if (result || record_.error().message() != result.error().message) {
     spdlog::info("job {} is {}{}", record_.id(), get_state_name(record_.state()),
@@ -110,13 +111,14 @@ QueuedJob::State JobRun::classify_failure(ErrorCode code) {
   return may_end || record_.has_device_error() ? QueuedJob::WAITING : QueuedJob::FAILED;
 }
 
-Task<Result<Amount>> JobRun::read_charge() {
+Task<Result<JobCharge>> JobRun::read_charge() {
   return read_job_charge(job_->get_state(), job_->get_options().charge_key);
 }
 
 Task<Result<>> JobRun::save_source() {
-  CO_ASSIGN_OR_RETURN(earlier_paid_amount_, co_await read_charge());
-  if (auto& limit = job_->get_budget()->max_total) limit = *limit - earlier_paid_amount_;
+  CO_ASSIGN_OR_RETURN(const JobCharge charge, co_await read_charge());
+  earlier_paid_amount_ = charge.paid_amount;
+  if (charge.remaining_limit) job_->get_budget()->max_total = charge.remaining_limit;
   PutOptions options = decode_put_options(record_.options());
   options.paths = {record_.source()};
   options.on_copied = std::bind_front(&JobRun::record_copies, this);
@@ -125,6 +127,7 @@ Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(
       record_.watch_id() == 0 ? select_card(options) : select_files(options)));
   const PutOutcome outcome = co_await context_.account.put_sources(*job_, std::move(options));
+  record_remaining_limit(job_->get_state(), job_->get_options().charge_key, *job_->get_budget());
   if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
   co_return outcome.result;
 }

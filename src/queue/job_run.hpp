@@ -45,7 +45,7 @@ class JobRun {
   JobOptions make_job_options();
   void set_stage(Stage stage);
   Task<> run_attempt();
-  Task<Result<Amount>> read_charge();
+  Task<Result<JobCharge>> read_charge();
   Task<Result<>> save_source();
   Task<Result<>> check_balance();
   // These two make `options` accept only what the user or a watch has queued.

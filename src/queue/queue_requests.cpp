@@ -10,6 +10,12 @@ namespace {
 Result<> check_options(const std::string& path, const wire::UploadOptions& message) {
   PutOptions options = decode_put_options(message);
   options.paths = {path};
+  const auto is_valid = [](const std::string& name) { return is_valid_name(name, kMaxNameSize); };
+  if (message.project_path().starts_with('/') ||
+      !std::ranges::all_of(split_path(message.project_path()), is_valid)) {
+    return make_error(ErrorCode::kInvalidArgument, "the project path '{}' is not like Film/Day03",
+                      message.project_path());
+  }
   return check_put_options(options);
 }
 

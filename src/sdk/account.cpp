@@ -36,9 +36,13 @@ Result<SessionFiles> open_files(EventLoop& loop, const AccountOptions& options, 
 }
 
 // The home learns of each payment request before the ledger does.
-void add_payment_hooks(StateDatabase& state, ClientOptions& options) {
+void add_payment_hooks(StateDatabase& state, const std::shared_ptr<JobBudgets>& budgets,
+                       ClientOptions& options) {
   using Addresses = std::vector<ChunkAddress>;
-  options.prepare_payments = [&state](const std::string& batch_id, const Addresses& addresses) {
+  options.prepare_payments = [&state, budgets](const std::string& batch_id,
+                                               const Addresses& addresses) {
+    std::erase_if(*budgets, [](const auto& item) { return item.second.expired(); });
+    for (const auto& [key, budget] : *budgets) record_remaining_limit(state, key, *budget.lock());
     return record_payment_batch(state, batch_id, addresses, false).wait_for_result();
   };
   options.on_payments_answered = [&state](const std::string& batch_id, const Addresses& addresses) {
@@ -57,12 +61,22 @@ Result<std::unique_ptr<Account>> Account::open(Environment environment,
   client.retry_budget = limit_attempt_duration(client.retry_budget, options.retry_duration);
   client.read_retry_budget =
       limit_attempt_duration(client.read_retry_budget, options.retry_duration);
-  if (files.state) add_payment_hooks(*files.state, client);
+  const auto budgets = std::make_shared<JobBudgets>();
+  if (files.state) add_payment_hooks(*files.state, budgets, client);
   ASSIGN_OR_RETURN(auto session,
                    Session::open({*loop, environment.random, environment.signatures}, *loop,
                                  transports, std::move(files), std::move(client)));
-  return std::unique_ptr<Account>(
+  std::unique_ptr<Account> account(
       new Account(transports, std::move(options), std::move(loop), std::move(session)));
+  account->job_budgets_ = budgets;
+  return account;
+}
+
+std::unique_ptr<Job> Account::create_job(JobOptions options) {
+  auto job = std::make_unique<Job>(*session_, std::move(options));
+  if (const std::string& key = job->get_options().charge_key; !key.empty())
+    (*job_budgets_)[key] = job->get_budget();
+  return job;
 }
 
 Account::Account(TransportFactory& transports, AccountOptions options,

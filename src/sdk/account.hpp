@@ -11,6 +11,8 @@
 
 namespace larkspur {
 
+using JobBudgets = std::map<std::string, std::weak_ptr<const Budget>>;  // By charge key.
+
 // The entry point of the client library: one home, and its connections to the network. See
 // docs/design/client-library.md.
 //
@@ -27,9 +29,7 @@ class Account {
                                                TransportFactory& transports, AccountOptions options,
                                                Access access = Access::kAccount);
 
-  std::unique_ptr<Job> create_job(JobOptions options = {}) {
-    return std::make_unique<Job>(*session_, std::move(options));
-  }
+  std::unique_ptr<Job> create_job(JobOptions options = {});
   // See Client::report_saved_chunks. It takes at most seconds.
   Task<> report_saved_chunks();
   // Completes the writes to the home. No Job may exist any more. Without this call, destroying the
@@ -112,6 +112,7 @@ class Account {
   std::unique_ptr<WorkCountingLoop> loop_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<Catalog> catalog_;  // Null with Access::kReader.
+  std::shared_ptr<JobBudgets> job_budgets_;
   bool has_changed_secret_ = false;
 };
 

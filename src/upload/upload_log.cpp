@@ -72,7 +72,8 @@ struct UploadLog::Run {
   Result<> add_job_charge(Database& database, Amount amount) const {
     if (upload.charge_key.empty()) return {};
     return database.execute(
-        "INSERT INTO job_charges VALUES (?1, ?2) ON CONFLICT DO UPDATE SET amount = amount + ?2",
+        "INSERT INTO job_charges VALUES (?1, ?2, NULL) ON CONFLICT DO UPDATE SET amount = amount + "
+        "?2",
         {upload.charge_key, amount.value});
   }
 
@@ -372,15 +373,29 @@ SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_
   });
 }
 
-Task<Result<Amount>> read_job_charge(StateDatabase& state, std::string charge_key) {
-  const auto amount = std::make_shared<Amount>();
+Task<Result<JobCharge>> read_job_charge(StateDatabase& state, std::string charge_key) {
+  const auto charge = std::make_shared<JobCharge>();
   // As a mutation, it follows the records of the payments.
-  auto select = [key = std::move(charge_key), amount](Database& database) {
-    return database.for_each_row("SELECT amount FROM job_charges WHERE key = ?", {key},
-                                 [&](const Row& row) { *amount = {row.get_integer(0)}; });
+  auto select = [key = std::move(charge_key), charge](Database& database) {
+    return database.for_each_row("SELECT amount, remaining_limit FROM job_charges WHERE key = ?",
+                                 {key}, [&](const Row& row) {
+                                   charge->paid_amount = {row.get_integer(0)};
+                                   if (!row.is_null(1))
+                                     charge->remaining_limit = Amount{row.get_integer(1)};
+                                 });
   };
   CO_RETURN_IF_ERROR(co_await state.submit_mutation(std::move(select)).wait_for_result());
-  co_return *amount;
+  co_return *charge;
+}
+
+void record_remaining_limit(StateDatabase& state, std::string charge_key, const Budget& budget) {
+  if (!budget.max_total) return;
+  const Amount amount = *budget.max_total - budget.paid_amount - budget.unconfirmed_amount;
+  state.submit_mutation([key = std::move(charge_key), amount](Database& database) {
+    return database.execute(
+        "INSERT INTO job_charges VALUES (?1, 0, ?2) ON CONFLICT DO UPDATE SET remaining_limit = ?2",
+        {key, amount.value});
+  });
 }
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state) {

@@ -88,6 +88,19 @@ def test_job_waits_for_a_deposit_and_through_a_key_rotation(devnet, tmp_path):
         assert wait_for_state(client, job_id, "saved")["error"] is None
 
 
+def test_spending_limit_counts_a_payment_whose_answer_a_crash_has_lost(client, tmp_path):
+    card = write_clips(tmp_path / "Day03", "a.mov", size=40 * MIB)
+    limit = client.run_command("put", card, "--dry-run")["estimated_amount"] + 300
+    job_id = add_job(client, card, "--update", "--max-total", limit)
+    with run_client_daemon(client, "--bwlimit", "1M") as daemon:
+        wait_until(lambda: client.get_balance() < 10**9, 60, "a payment", interval_s=0.001)
+        daemon.kill()
+    write_clips(card, "b.mov", size=8 * MIB)
+    with run_client_daemon(client):
+        assert wait_for_state(client, job_id, "failed")["error"]["code"] == "spending_limit"
+    assert 10**9 - client.get_balance() <= limit
+
+
 def test_watch_saves_a_file_only_once_it_has_stopped_changing(client, tmp_path):
     directory = write_clips(tmp_path / "Day03", "first.mov", "proxy.lrv")
     options = ("--into", "Film", "--exclude", "*.lrv", "--settle", "3s")
