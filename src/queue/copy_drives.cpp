@@ -29,7 +29,12 @@ Result<> check_copy_drives(const QueuedJob& job) {
   for (int index = 0; index < job.copy_drives_size(); ++index) {
     const std::string& directory = job.options().copy_directories(index);
     const QueuedJob::Drive& expected = job.copy_drives(index);
-    if (find_drive(directory).SerializeAsString() == expected.SerializeAsString()) continue;
+    const QueuedJob::Drive drive = find_drive(directory);
+    // A longer mount point is that of a drive which was absent when the job was added.
+    if (drive.mount_point().size() > expected.mount_point().size() ||
+        drive.SerializeAsString() == expected.SerializeAsString()) {
+      continue;
+    }
     return make_error(ErrorCode::kNotFound,
                       "the drive of '{}' is not mounted on '{}', or another is there", directory,
                       expected.mount_point());

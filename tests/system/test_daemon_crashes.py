@@ -81,6 +81,14 @@ def test_job_waits_for_the_drive_of_its_copy(client, drive, tmp_path):
         assert wait_for_state(client, job_id, "saved")["is_copied"]
 
 
+def test_job_accepts_a_drive_that_is_mounted_after_it_was_added(client, drive, tmp_path):
+    drive.set_mounted(False)
+    job_id = add_job(client, write_clips(tmp_path / "CARD", "a.mov"), "--copy-to", drive.path)
+    drive.set_mounted(True)
+    with run_client_daemon(client):
+        assert wait_for_state(client, job_id, "saved")["is_copied"]
+
+
 def inject_fault(generator, client, daemon, reader, drive):
     job_id = generator.randint(1, CARD_COUNT)
     match generator.choice(["kill", "kill", "card", "card", "mount", "space", "pause"]):
