@@ -19,7 +19,7 @@ struct Client::Components {
         fallback_transport(peer_transport.make_context()),
         transport(
             {network_context, network_context.network, fallback_transport, network_context.records},
-            statistics),
+            statistics, options.may_exceed_dial_budget),
         context{{network_context, network_context.network, transport, network_context.records},
                 options,
                 ledger,

@@ -55,10 +55,11 @@ class RelayedReadTest : public ClusterTest {
     world.run_for(2min);
   }
 
-  void start_reader(NatLimits limits = {.connection_count = 256, .dial_count_per_window = 4000}) {
+  void start_reader(NatLimits limits = {.connection_count = 256, .dial_count_per_window = 4000},
+                    ClientOptions options = {}) {
     transfers = {};
     reader = cluster.start_client(
-        cluster.add_user(), {}, [&](NetworkContext context, const NodeIdentity&) {
+        cluster.add_user(), std::move(options), [&](NetworkContext context, const NodeIdentity&) {
           return std::make_unique<ObservedTransport>(
               context.loop,
               std::make_unique<NatLimitedTransport>(context.loop, context.transport, limits),
@@ -122,6 +123,19 @@ TEST_F(RelayedReadTest, ALargeReadPrefersDialableHolders) {
   start_reader({.connection_count = 15, .dial_count_per_window = 90});
   ASSERT_TRUE(read_all_chunks());
   EXPECT_LT(transfers.undialable_target_count, kChunkCount / 10);
+}
+
+TEST_F(RelayedReadTest, TransfersDialBeyondTheDefaultBudgetInsteadOfTakingRelays) {
+  constexpr size_t kChunkCount = 300;
+  constexpr NatLimits kLimits{.connection_count = 15, .dial_count_per_window = 90};
+  save_chunks(69, kChunkCount);
+  start_reader(kLimits);
+  ASSERT_TRUE(read_all_chunks());
+  EXPECT_GT(transfers.dialable_target_count, kChunkCount / 10);
+
+  start_reader(kLimits, {.may_exceed_dial_budget = true});
+  ASSERT_TRUE(read_all_chunks());
+  EXPECT_LT(transfers.dialable_target_count + transfers.undialable_target_count, kChunkCount / 20);
 }
 
 TEST_F(RelayedReadTest, OtherTransfersDoNotDelayTheNextRelayAfterAStall) {

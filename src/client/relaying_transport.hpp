@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "client/dial_overdraft.hpp"
 #include "client/peer_selector.hpp"
 #include "client/relay_set.hpp"
 #include "client/types.hpp"
@@ -17,7 +18,8 @@ namespace larkspur::client {
 class RelayingTransport final : public ForwardingTransport {
  public:
   // `context.transport` is the transport that dials.
-  RelayingTransport(const NetworkContext& context, ClientStatistics& statistics);
+  RelayingTransport(const NetworkContext& context, ClientStatistics& statistics,
+                    bool may_exceed_dial_budget = false);
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
@@ -35,6 +37,7 @@ class RelayingTransport final : public ForwardingTransport {
   Task<Delivery> relay_control_call(const Call& call);
   Task<Delivery> send_through(RecordPtr relay, const Call& call);
   Task<Result<CallResult>> send_directly(Call call);
+  Task<Result<CallResult>> send_beyond_dial_budget(Call call);
   const Route* find_route(const PublicKey& target) const;
   void set_route(const PublicKey& target, RecordPtr relay);
 
@@ -42,6 +45,7 @@ class RelayingTransport final : public ForwardingTransport {
   ClientStatistics& statistics_;
   RelaySet relays_;
   PeerSelector transfer_relays_;
+  std::optional<DialOverdraft> overdraft_;
   std::map<PublicKey, Route> routes_;
   TimePoint prune_time_;
 };

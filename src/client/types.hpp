@@ -40,6 +40,8 @@ struct ClientOptions {
   // In each direction. It must leave the transport some connections for other calls. Only a link of
   // several Gbit/s exceeds it.
   size_t max_transfer_count = 224;
+  // Lets transfers dial instead of taking a relay. See DialOverdraft.
+  bool may_exceed_dial_budget = false;
   // Is awaited before a request that may charge for `addresses`. An error fails those payments.
   std::function<Task<Result<>>(const std::string& batch_id,
                                const std::vector<ChunkAddress>& addresses)>

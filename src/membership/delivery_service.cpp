@@ -3,6 +3,7 @@
 #include <array>
 
 #include "core/scope_exit.hpp"
+#include "rpc/punch_rpc.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -14,12 +15,17 @@ constexpr double kMinDialBudget = 0.125;
 constexpr double kMinJoiningDialBudget = 0.75;
 
 // These methods concern the connection on which they arrive, or would nest.
-constexpr std::array kUndeliverableMethods = {
-    Rpc<wire::ListContactsRequest>::kMethod,     Rpc<wire::CheckReachabilityRequest>::kMethod,
-    Rpc<wire::DeliverNonceRequest>::kMethod,     Rpc<wire::ReserveRelayRequest>::kMethod,
-    Rpc<wire::RequestDialBackRequest>::kMethod,  Rpc<wire::DialBackRequest>::kMethod,
-    Rpc<wire::CompleteDialBackRequest>::kMethod, Rpc<wire::RelayRequest>::kMethod,
-    Rpc<wire::DeliverRequest>::kMethod};
+constexpr std::array kUndeliverableMethods = {Rpc<wire::ListContactsRequest>::kMethod,
+                                              Rpc<wire::CheckReachabilityRequest>::kMethod,
+                                              Rpc<wire::DeliverNonceRequest>::kMethod,
+                                              Rpc<wire::ReserveRelayRequest>::kMethod,
+                                              Rpc<wire::RequestDialBackRequest>::kMethod,
+                                              Rpc<wire::DialBackRequest>::kMethod,
+                                              Rpc<wire::CompleteDialBackRequest>::kMethod,
+                                              Rpc<wire::RelayRequest>::kMethod,
+                                              Rpc<wire::DeliverRequest>::kMethod,
+                                              Rpc<wire::RequestPunchRequest>::kMethod,
+                                              Rpc<wire::PunchRequest>::kMethod};
 
 // The request inside a DeliverRequest.
 class DeliveredRequest final : public IncomingRequest {

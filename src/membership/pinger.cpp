@@ -1,5 +1,7 @@
 #include "membership/pinger.hpp"
 
+#include "rpc/address_scope.hpp"
+
 namespace larkspur::membership {
 
 Pinger::Pinger(LocalView& view, RpcServer& server) : view_(view) {
@@ -62,7 +64,10 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
     on_admission_status(current, response.is_sender_admitted());
   // A relayed node sees the address of a relay, or the one that it was told to dial.
   const auto observed_address = IpAddress::from_bytes(response.observed_address());
-  if (observed_address && !record->is_relayed()) on_observed_address(*observed_address);
+  if (observed_address && !record->is_relayed() &&
+      !is_rewritten_source(*observed_address, record->endpoint.address)) {
+    on_observed_address(*observed_address);
+  }
   if (options.compares_tables && response.has_digest() &&
       response.digest().fingerprint_sum() !=
           view_.compute_digest(AddressRange::from_prefix(

@@ -5,6 +5,7 @@
 #include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "core/hedge.hpp"
+#include "rpc/address_scope.hpp"
 #include "rpc/relay_rpc.hpp"
 #include "rpc/relayed_call.hpp"
 
@@ -236,6 +237,9 @@ Task<Result<IpAddress>> RelayLinks::request_reservation(Destination destination,
   CO_ASSIGN_OR_RETURN(const auto reply,
                       co_await call_rpc(view_.context.transport, destination, request, options));
   CO_ASSIGN_OR_RETURN(const Endpoint observed, decode_endpoint(reply.body.observed_address(), 1));
+  // It would also give this node the gateway's address for each dial-back and hole punch.
+  if (is_rewritten_source(observed.address, destination.endpoint.address))
+    co_return make_error(ErrorCode::kUnavailable, "it does not see the addresses of its callers");
   co_return observed.address;
 }
 

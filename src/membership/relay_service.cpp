@@ -23,6 +23,7 @@ RelayService::RelayService(LocalView& view, const SelfCheck& self_check, RpcServ
       dial_bucket_(kDialsPerSecond, kDialBurstCount, view.get_time()) {
   server.add_method(this, &RelayService::reserve_relay);
   server.add_method(this, &RelayService::request_dial_back);
+  server.add_method(this, &RelayService::request_punch);
   server.add_method(this, &RelayService::relay_request);
 }
 
@@ -75,6 +76,24 @@ Task<Result<wire::RequestDialBackResponse>> RelayService::request_dial_back(
   CO_RETURN_IF_ERROR(co_await call_rpc(view_.context.transport, forwarding.target, dial_back,
                                        {.timeout = kProbeTimeout}));
   co_return wire::RequestDialBackResponse();
+}
+
+// As in a dial-back, each end gets only what this node has observed of the other.
+Task<Result<wire::RequestPunchResponse>> RelayService::request_punch(
+    const wire::RequestPunchRequest& request, IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const Forwarding forwarding, admit_reserved_call(request.target_key()));
+  wire::PunchRequest punch;
+  punch.set_caller_key(incoming.peer_key.to_bytes());
+  punch.set_ip_address(incoming.peer_endpoint.address.to_bytes());
+  punch.set_port(incoming.peer_endpoint.port);
+  if (request.has_delay_ms()) punch.set_delay_ms(request.delay_ms());
+  CO_ASSIGN_OR_RETURN(const CallResult result,
+                      co_await view_.context.transport.call(
+                          forwarding.target, Rpc<wire::PunchRequest>::kMethod,
+                          {punch.SerializeAsString(), {}}, {.timeout = kProbeTimeout}));
+  wire::RequestPunchResponse response;
+  response.set_port(result.peer_endpoint.port);
+  co_return response;
 }
 
 Task<Result<Reply<wire::RelayResponse>>> RelayService::relay_request(

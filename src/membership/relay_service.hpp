@@ -4,13 +4,13 @@
 
 #include "core/token_bucket.hpp"
 #include "membership/self_check.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "rpc/punch_rpc.hpp"
 
 namespace larkspur::membership {
 
-// The relay's side of relaying. It passes requests, and requests for a dial-back, to the nodes
-// behind NAT that have a reservation here. It also dials nodes for a client whose router has no
-// room for more connections.
+// The relay's side of relaying. It passes requests, and those for a dial-back or a hole punch, to
+// the nodes behind NAT that have a reservation here. It also dials nodes for a client whose router
+// has no room for more connections.
 class RelayService {
  public:
   RelayService(LocalView& view, const SelfCheck& self_check, RpcServer& server);
@@ -41,6 +41,8 @@ class RelayService {
                                                          IncomingRequest& incoming);
   Task<Result<wire::RequestDialBackResponse>> request_dial_back(
       const wire::RequestDialBackRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::RequestPunchResponse>> request_punch(const wire::RequestPunchRequest& request,
+                                                         IncomingRequest& incoming);
   Task<Result<Reply<wire::RelayResponse>>> relay_request(const wire::RelayRequest& request,
                                                          IncomingRequest& incoming);
   Result<Forwarding> admit_reserved_call(std::string_view target_key);

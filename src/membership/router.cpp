@@ -8,6 +8,7 @@
 #include "membership/lookup_service.hpp"
 #include "membership/paced_transport.hpp"
 #include "membership/partition_recovery.hpp"
+#include "membership/punch_service.hpp"
 #include "membership/relay_links.hpp"
 #include "membership/relay_service.hpp"
 #include "membership/snapshot_writer.hpp"
@@ -44,6 +45,7 @@ struct Router::Components {
         relay_links(view, discovery, seeds),
         relay_service(view, self_check, server),
         delivery_service(view, transport, server),
+        punch_service(view.context, std::bind_front(&RelayLinks::is_relay, &relay_links), server),
         snapshot_writer(view, seeds, revocations, self_check, recovery, state_store) {
     connect_table();
     connect_reachability();
@@ -80,6 +82,7 @@ struct Router::Components {
   RelayLinks relay_links;
   RelayService relay_service;
   DeliveryService delivery_service;
+  PunchService punch_service;
   SnapshotWriter snapshot_writer;
   Reachability reachability = Reachability::kProbing;
   std::vector<RecordPtr> last_section_listing;

@@ -316,11 +316,8 @@ void SeedList::adopt_dialled_address(const wire::ListContactsRequest& request,
 bool SeedList::guess_own_address(const IpAddress& address, const IpAddress& reporter_address) {
   const RecordPtr own_record = view_.get_own_record();
   const IpAddress& old_address = own_record->endpoint.address;
-  const auto is_host_local = [](const IpAddress& other) {
-    return get_address_scope(other) == AddressScope::kHost;
-  };
   if (!guesses_address_ || own_record->state != NodeState::kProbing || address.is_unspecified() ||
-      address == old_address || (is_host_local(address) && !is_host_local(reporter_address)) ||
+      address == old_address || is_rewritten_source(address, reporter_address) ||
       (old_address.is_v4() && !old_address.is_unspecified() && !address.is_v4())) {
     return false;
   }

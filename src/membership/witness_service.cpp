@@ -1,6 +1,7 @@
 #include "membership/witness_service.hpp"
 
 #include "core/scope_exit.hpp"
+#include "rpc/address_scope.hpp"
 
 namespace larkspur::membership {
 namespace {
@@ -51,8 +52,10 @@ Task<Result<wire::CheckReachabilityResponse>> WitnessService::check_reachability
   wire::CheckReachabilityResponse response;
   response.set_observed_address(endpoint.address.to_bytes());
   response.set_remembered_verdict(find_nat_state(sender->id, endpoint));
-  if (!request.expected_address().empty() &&
-      request.expected_address() != response.observed_address()) {
+  if (is_rewritten_source(endpoint.address, view_.get_own_record()->endpoint.address)) {
+    response.set_outcome(wire::DIAL_OUTCOME_INCONCLUSIVE);
+  } else if (!request.expected_address().empty() &&
+             request.expected_address() != response.observed_address()) {
     response.set_outcome(wire::DIAL_OUTCOME_WRONG_ADDRESS);
   } else {
     wire::DialNodeRequest delegation;

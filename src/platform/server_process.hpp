@@ -20,6 +20,9 @@ void configure_heap(size_t retained_size);
 // Returns the heap's free pages to the system.
 void trim_heap();
 
+// Returns whether the kernel lets this process's sockets select the congestion control BBR.
+bool has_bbr();
+
 struct ProgramOutput {
   bool has_succeeded = false;
   std::string standard_output;

@@ -138,7 +138,7 @@ SystemResult<Socket> open_listening_socket(const SocketAddress& local) {
 }
 
 SystemResult<Socket> open_dialling_socket(const SocketAddress& peer,
-                                          const std::optional<AddressBytes>& source) {
+                                          const std::optional<SocketAddress>& source) {
   return open_socket(peer.address, [&](Socket socket) {
     configure_dialling_socket(socket, peer);
     delay_acknowledgements(socket);
@@ -147,7 +147,8 @@ SystemResult<Socket> open_dialling_socket(const SocketAddress& peer,
     const linger option{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket, SOL_SOCKET, SO_LINGER, reinterpret_cast<const char*>(&option),
                sizeof(option));
-    const SystemResult<> bound = source ? bind_socket(socket, {*source, 0}) : SystemResult<>();
+    if (source && source->port != 0) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    const SystemResult<> bound = source ? bind_socket(socket, *source) : SystemResult<>();
     return bound ? connect_socket(socket, peer) : bound;
   });
 }

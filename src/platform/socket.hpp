@@ -33,9 +33,10 @@ std::string format_address(const AddressBytes& address);
 std::expected<std::vector<AddressBytes>, std::string> look_up_host(const std::string& host);
 
 SystemResult<Socket> open_listening_socket(const SocketAddress& local);
-// Starts to connect. The socket becomes writable when that has succeeded or failed.
+// Starts to connect. The socket becomes writable when that has succeeded or failed. The port of
+// `source` is 0, or that of another socket from this function.
 SystemResult<Socket> open_dialling_socket(const SocketAddress& peer,
-                                          const std::optional<AddressBytes>& source);
+                                          const std::optional<SocketAddress>& source);
 // Fails if `address` is not an address of this host.
 SystemResult<> validate_source_address(const AddressBytes& address);
 // Fails with operation_would_block if no connection is waiting.
@@ -73,6 +74,8 @@ bool has_peer_closed(Socket socket);
 size_t count_unacknowledged_bytes(Socket socket);
 // Returns whether the peer's kernel has no room for a further segment.
 bool is_peer_window_closed(Socket socket);
+// Returns how many segments, SYNs included, were sent again, or 0 on a system that runs no nodes.
+uint32_t count_retransmissions(Socket socket);
 // Returns how long a socket that was just accepted has waited in the kernel's queue, or 0 where the
 // system does not tell.
 uint32_t get_accept_delay_ms(Socket socket);

@@ -26,6 +26,8 @@ class ForwardingTransport : public Transport {
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override {
     return inner_.get_last_contact_time(address);
   }
+  Task<Result<>> punch_hole(HolePunch punch) override { return inner_.punch_hole(punch); }
+  bool is_punched(const PublicKey& key) const override { return inner_.is_punched(key); }
   TransportStatistics get_statistics() const override { return inner_.get_statistics(); }
 
  private:

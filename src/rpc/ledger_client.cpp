@@ -54,7 +54,7 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
             Error{ErrorCode::kLedgerUnavailable,
                   fmt::format("the ledger refuses the request for now: {}; try again later",
                               refusal->message),
-                  refusal->retry_delay});
+                  refusal->retry_delay, true});
       }
       co_return make_error(ErrorCode::kLedgerUnavailable,
                            "the ledger did not answer within {:.0f} s: {}", to_seconds(timeout),

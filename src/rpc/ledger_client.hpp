@@ -14,6 +14,7 @@ class LedgerClient {
       : environment_(environment), transport_(transport), network_(network) {}
 
   // Repeats the request after temporary errors, and returns kLedgerUnavailable after `timeout`.
+  // That error has `is_answer` set if the ledger has refused the request.
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call(Request request, Duration timeout) {
     CO_ASSIGN_OR_RETURN(

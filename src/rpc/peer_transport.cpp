@@ -88,13 +88,23 @@ Task<> PeerTransport::update_network_scope() {
   has_network_scope_ = is_complete;
 }
 
+Task<Result<>> PeerTransport::check_scope(Endpoint endpoint) {
+  const AddressScope scope = get_address_scope(endpoint.address);
+  if (scope < network_scope_ && !has_network_scope_) co_await update_network_scope();
+  if (scope >= network_scope_) co_return {};
+  co_return make_error(ErrorCode::kConnectionFailed,
+                       "{} is a local address, but the bootstrap nodes have none like it",
+                       endpoint.to_text());
+}
+
+Task<Result<>> PeerTransport::punch_hole(HolePunch punch) {
+  CO_RETURN_IF_ERROR(co_await check_scope(punch.endpoint));
+  if (on_call) on_call(punch.endpoint.address);
+  co_return co_await context_.transport.punch_hole(punch);
+}
+
 Task<Result<CallResult>> PeerTransport::call_after_scope_check(RelayedCall call) {
-  if (!has_network_scope_) co_await update_network_scope();
-  if (get_address_scope(call.destination.endpoint.address) < network_scope_) {
-    co_return make_error(ErrorCode::kConnectionFailed,
-                         "{} is a local address, but the bootstrap nodes have none like it",
-                         call.destination.endpoint.to_text());
-  }
+  CO_RETURN_IF_ERROR(co_await check_scope(call.destination.endpoint));
   co_return co_await context_.transport.call(call.destination, call.method, std::move(call.request),
                                              call.options);
 }
@@ -113,6 +123,7 @@ Task<Result<CallResult>> PeerTransport::call_relayed_node(RelayedCall call) {
         co_return result;
       }
     }
+    if (auto answer = co_await puncher_.try_transfer(call)) co_return *std::move(answer);
   }
   if (!dial_back_port_) {
     CO_ASSIGN_OR_RETURN(auto answer, co_await try_relays(call, deadline, nullptr));
@@ -208,6 +219,7 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
   CO_RETURN_IF_ERROR(co_await run_attempts(empty_call, relays, hedge_delay, attempts));
   std::ranges::iter_swap(relays.begin(),
                          std::ranges::find(relays, attempts.working_relay, &RelayAddress::key));
+  puncher_.record_relayed_transfer(call.destination, relays.front());
   attempts = {deadline, nullptr};
   co_return co_await run_attempts(call, relays, kTransferHedgeDelay, attempts);
 }

@@ -7,14 +7,16 @@
 #include "core/condition.hpp"
 #include "rpc/address_scope.hpp"
 #include "rpc/forwarding_transport.hpp"
+#include "rpc/hole_puncher.hpp"
 #include "rpc/peer_health.hpp"
 #include "rpc/relayed_call.hpp"
 
 namespace larkspur {
 
 // Calls nodes as their records describe. A relayed node is asked to dial back if this participant
-// is dialable; otherwise one of its relays carries the call. With use_fresh_connection, only an
-// answer to a new nonce that went through an advertised relay counts.
+// is dialable; otherwise one of its relays carries the call, or a punched connection a transfer.
+// With use_fresh_connection, only an answer to a new nonce that went through an advertised relay
+// counts.
 //
 // Any node can put any address in its record. So a call to an address of a narrower scope than all
 // bootstrap endpoints have, such as one of the caller's LAN, fails with kConnectionFailed.
@@ -28,6 +30,7 @@ class PeerTransport final : public ForwardingTransport {
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
+  Task<Result<>> punch_hole(HolePunch punch) override;
 
   // Is called with the address of each direct call, before it starts.
   std::function<void(const IpAddress&)> on_call;
@@ -63,6 +66,7 @@ class PeerTransport final : public ForwardingTransport {
   };
 
   Task<> update_network_scope();
+  Task<Result<>> check_scope(Endpoint endpoint);
   Task<Result<CallResult>> call_after_scope_check(RelayedCall call);
   Task<Result<CallResult>> call_relayed_node(RelayedCall call);
   Task<Result<CallResult>> call_connected_node(const RelayedCall& call, TimePoint deadline);
@@ -86,6 +90,7 @@ class PeerTransport final : public ForwardingTransport {
   Condition dial_back_ended_;
   PeerHealthTable<PublicKey> relay_health_;
   RttEstimator delivery_duration_;
+  HolePuncher puncher_{make_context()};
 };
 
 }  // namespace larkspur

@@ -46,8 +46,20 @@ struct Destination {
   // Without it, a call fails with kConnectionFailed unless the peer has dialled this side.
   bool may_dial = true;
   RelayRoute route{};  // For PeerTransport.
+  // The call takes the punched connection to `key`, or fails with kConnectionFailed.
+  bool is_punched = false;
+  // A dial for this call neither waits for the dial budget nor counts toward it.
+  bool is_dial_exempt = false;
 
   bool is_relayed() const { return !route.relays.empty(); }
+};
+
+// One end of a TCP simultaneous open.
+struct HolePunch {
+  Endpoint endpoint;  // At which the relay sees the peer.
+  PublicKey key;
+  PublicKey relay_key;        // The dial leaves from the port of the open connection to this node.
+  bool is_initiator = false;  // Exactly one end is, and starts the handshake.
 };
 
 struct CallOptions {
@@ -72,6 +84,7 @@ struct CallOptions {
 struct CallResult {
   Message message;
   PublicKey peer_key;
+  Endpoint peer_endpoint{};  // Of the connection. Unspecified if a relay carried the call.
 };
 
 class IncomingRequest {
@@ -109,6 +122,7 @@ struct TransportStatistics {
   size_t connection_count = 0;
   // Accepted connections whose handshake waited for the dialler for seconds, and never finished.
   uint64_t blocked_handshake_count = 0;
+  uint64_t punched_connection_count = 0;
 };
 
 // Returns whether the idle connection to the peer whose key has `key_prefix` stays open.
@@ -154,6 +168,13 @@ class Transport {
   // Returns when an established connection last sent to `address`, if within the last 10 minutes.
   // The kernel sends keepalives on a kept connection, which therefore counts as sending now.
   virtual std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const = 0;
+
+  // Opens a punched connection, if the peer does the same at about the same time. Only calls with
+  // Destination::is_punched use it, and is_connected ignores it.
+  virtual Task<Result<>> punch_hole(HolePunch /*punch*/) {
+    co_return make_error(ErrorCode::kUnavailable, "this transport cannot punch holes");
+  }
+  virtual bool is_punched(const PublicKey& /*key*/) const { return false; }
 
   virtual TransportStatistics get_statistics() const = 0;
 };

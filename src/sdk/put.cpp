@@ -87,7 +87,12 @@ class PutRun {
     if (co_await job_.get_client().connect_to_nodes()) job_.get_retry_policy().record_success();
   }
 
-  Task<> connect_to_ledger() { std::ignore = co_await job_.call_ledger(wire::GetBeaconRequest()); }
+  // So does any answer of the ledger, even the refusal of one that lacks its log replicas. It must
+  // be known before the first attempt of another call fails.
+  Task<> connect_to_ledger() {
+    const auto beacon = co_await job_.get_session().get_ledger().call(wire::GetBeaconRequest(), 8s);
+    if (beacon || beacon.error().is_answer) job_.record_ledger_answer();
+  }
 
   Task<Result<>> save_sources() {
     if (options_.acquire_upload_turn) {
@@ -99,8 +104,6 @@ class PutRun {
     auto connection = connect_to_nodes();
     connection.start();
     job_.get_progress().start_phase("connecting");
-    // A ledger answers this without its database. That first success makes the other calls wait
-    // through a database failover instead of failing.
     TaskScope beacon_call(job_.get_loop());
     beacon_call.spawn(connect_to_ledger());
     beacon_call.spawn(job_.get_client().prefetch_beacon());

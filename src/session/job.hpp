@@ -79,6 +79,11 @@ class Job final : public ChunkSource {
   Task<Result<>> run_cancellable(Task<Result<>> task);
   // See RetryPolicy::enable_offline_wait.
   void enable_offline_wait();
+  // Counts an answer to a call that did not go through call_ledger.
+  void record_ledger_answer() {
+    has_ledger_answered_ = true;
+    retry_policy_.record_success();
+  }
   // Applies Client::classify_outage to a failure, if the ledger has answered this job.
   Task<Result<>> classify_outage(Result<> result);
 

@@ -30,9 +30,10 @@ Result<std::unique_ptr<Transport>> SocketTransports::create_transport(
 }
 
 ClientOptions SocketTransports::make_client_options() const {
-  const TransportLimits limits = TransportLimits::make_for_client(options_.nat_entry_count);
+  const TransportLimits limits = make_limits();
   return {.max_memory_bytes = platform::get_physical_memory_bytes() / 4,
           .max_transfer_count = limits.max_outbound_connection_count * 7 / 8,
+          .may_exceed_dial_budget = !options_.nat_entry_count && !proxy_,
           .has_proxy = proxy_ != nullptr};
 }
 
@@ -49,7 +50,7 @@ TransportOptions SocketTransports::make_transport_options(const KeyPair& key_pai
           .network_parameters = network.parameters,
           .source_address = options_.bind_address,
           .proxy = proxy_,
-          .limits = TransportLimits::make_for_client(options_.nat_entry_count)};
+          .limits = make_limits()};
 }
 
 }  // namespace larkspur

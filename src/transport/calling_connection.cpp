@@ -229,7 +229,7 @@ void CallingConnection::complete_response(Call& call) {
   if (head.error_code) {
     finish_call(call, make_peer_error(*head.error_code, message.body, head.retry_delay_ms * 1ms));
   } else {
-    finish_call(call, CallResult{std::move(message), *get_peer_key()});
+    finish_call(call, CallResult{std::move(message), *get_peer_key(), get_peer_endpoint()});
   }
 }
 

@@ -60,6 +60,8 @@ void Connection::close_after_path_loss() {
 
 Result<> Connection::start_tls() {
   RETURN_IF_ERROR(take_socket_error(socket_->get_descriptor()));
+  if (role_ == TlsRole::kDialler)
+    counters_.lost_syn_count = platform::count_retransmissions(get_descriptor());
   stream_.emplace(context_.tls, context_.buffers, socket_->get_descriptor(), role_);
   if (const Proxy* proxy = role_ == TlsRole::kDialler ? find_proxy() : nullptr) {
     stream_->set_tunnel({proxy->get_settings(), proxy->get_target(peer_endpoint_)});

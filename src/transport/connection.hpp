@@ -7,6 +7,7 @@
 #include "transport/asio_loop.hpp"
 #include "transport/contact_log.hpp"
 #include "transport/incoming_message.hpp"
+#include "transport/nat_table_monitor.hpp"
 #include "transport/path_monitor.hpp"
 #include "transport/rate_limiter.hpp"
 #include "transport/request_budget.hpp"
@@ -54,6 +55,8 @@ struct ConnectionContext {
   SharedConnections shared_connections;
   KeepPolicy keep_policy;
   ContactLog contacts;
+  NatTableMonitor nat_table;
+  Callback on_nat_table_full = [] {};
   TransportStatistics statistics;
   std::optional<PathMonitor> path_monitor;
   // The established inbound connections, by their peer and TlsStream::get_connection_id.
@@ -78,6 +81,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool has_lost_path() const { return has_lost_path_; }
   virtual bool has_calls() const = 0;
   const Endpoint& get_peer_endpoint() const { return peer_endpoint_; }
+  // Requires an open connection.
+  Endpoint get_source_endpoint() const { return get_local_endpoint(socket_->get_descriptor()); }
   // Is set once the handshake has finished.
   const std::optional<PublicKey>& get_peer_key() const { return peer_key_; }
   // Returns when the connection was created or last finished a request.
@@ -92,6 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     uint64_t received_message_bytes = 0;
     uint64_t payload_bytes = 0;  // In both directions.
     uint64_t upload_limiter_wait_count = 0;
+    uint32_t lost_syn_count = 0;
   };
 
   Connection(ConnectionContext& context, const Endpoint& peer_endpoint);
@@ -208,6 +214,17 @@ auto find_least_recently_used(const Range& connections, Predicate predicate) {
     }
   }
   return found;
+}
+
+// Closes idle connections, each of which then leaves `connections`, until `max_count` remain.
+template <typename Range>
+void close_surplus_connections(const Range& connections, size_t max_count) {
+  while (connections.size() > max_count) {
+    auto* idle =
+        find_least_recently_used(connections, [](const auto& other) { return other.is_idle(); });
+    if (idle == nullptr) return;
+    idle->close({ErrorCode::kConnectionFailed, "evicted"});
+  }
 }
 
 }  // namespace larkspur::transport

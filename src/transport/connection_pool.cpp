@@ -27,9 +27,17 @@ ConnectionPool::ConnectionPool(ConnectionContext& context, std::optional<IpAddre
       source_address_(source_address),
       observer_(std::move(observer)),
       dial_timer_(context.loop) {
-  if (const auto limit = context.limits.max_dial_count_per_window) {
-    dial_bucket_ = make_dial_bucket(*limit, context.loop.get_time());
+  apply_limits();
+}
+
+void ConnectionPool::apply_limits() {
+  if (const auto limit = context_.limits.max_dial_count_per_window) {
+    const double used_share = 1 - std::max(get_dial_budget(), 0.0);
+    dial_bucket_ = make_dial_bucket(*limit, context_.loop.get_time());
+    dial_bucket_->remove_tokens(used_share * dial_bucket_->get_capacity(),
+                                context_.loop.get_time());
   }
+  close_surplus_connections(dialled_connections_, context_.limits.max_outbound_connection_count);
 }
 
 Task<Result<CallResult>> ConnectionPool::call(Destination destination, MethodId method,
@@ -89,6 +97,13 @@ bool ConnectionPool::is_acknowledged(const PublicKey& key) const {
 double ConnectionPool::get_dial_budget() const {
   if (!dial_bucket_) return 1;
   return compute_dial_budget(*dial_bucket_, queued_connections_.size(), context_.loop.get_time());
+}
+
+bool ConnectionPool::try_charge_dial() {
+  const TimePoint time = context_.loop.get_time();
+  if (dial_bucket_ && dial_bucket_->count_tokens(time) < 1) return false;
+  if (dial_bucket_) dial_bucket_->remove_tokens(1, time);
+  return true;
 }
 
 void ConnectionPool::disconnect(const PublicKey& key) {
@@ -151,6 +166,7 @@ Task<Result<bool>> ConnectionPool::check_port(const Destination& destination, Du
   statistics.received_bytes += probe.response.size();
   if (probe.response == exchange->response) {
     connection->confirm_port_check();
+    context_.nat_table.record_success(context_.loop.get_time());
     co_return true;
   }
   // A prompt failure is cheap to repeat, and the handshake's error names the cause.
@@ -182,7 +198,9 @@ Result<ConnectionPool::CallerPointer> ConnectionPool::find_or_queue_connection(
       [this](OutboundConnection& changed) { handle_change(changed); });
   if (!is_fresh) current_connections_[index_key] = connection;
   if (is_fresh && !is_primary) connection->retire();
-  queued_connections_.push_back(connection);
+  queued_connections_.insert(
+      destination.is_dial_exempt ? queued_connections_.begin() : queued_connections_.end(),
+      connection);
   schedule_dials(0s);
   return connection;
 }
@@ -219,10 +237,12 @@ void ConnectionPool::schedule_dials(Duration delay) {
 void ConnectionPool::start_dials() {
   while (!queued_connections_.empty()) {
     const TimePoint time = context_.loop.get_time();
-    const Duration delay = dial_bucket_ ? dial_bucket_->get_delay(1, time) : 0s;
+    const bool is_charged =
+        dial_bucket_ && !queued_connections_.front()->get_destination().is_dial_exempt;
+    const Duration delay = is_charged ? dial_bucket_->get_delay(1, time) : 0s;
     if (delay > 0s) return schedule_dials(delay);
     if (!make_room_for_dial()) return;
-    if (dial_bucket_) dial_bucket_->remove_tokens(1, time);
+    if (is_charged) dial_bucket_->remove_tokens(1, time);
     const ConnectionPointer connection =
         dialled_connections_.emplace_back(queued_connections_.front());
     queued_connections_.pop_front();

@@ -27,13 +27,18 @@ class ConnectionPool {
   void cancel_requests();
   void close_connections(const Error& error);
 
+  // Is called after a change of ConnectionContext::limits.
+  void apply_limits();
+  const CallingConnection* find_open_connection(const PublicKey& key) const;
+  // Charges the dial budget for a dial that bypasses the queue, unless it would have to wait.
+  bool try_charge_dial();
+
  private:
   using ConnectionPointer = std::shared_ptr<OutboundConnection>;
   using CallerPointer = std::shared_ptr<CallingConnection>;
 
   // Returns the newest first.
   std::vector<CallerPointer> list_offered_connections(const PublicKey& key) const;
-  const CallingConnection* find_open_connection(const PublicKey& key) const;
   CallerPointer find_reusable_connection(const Destination& destination, uint8_t flow_index) const;
   // Returns whether a port check has shown that the peer of an open connection accepts dials at
   // `destination`. After false, only a handshake can tell.

@@ -279,6 +279,18 @@ TEST_F(ConnectionPoolTest, BoundsDialRate) {
       fails_with(ErrorCode::kBusy, "dial limits"));
 }
 
+TEST_F(ConnectionPoolTest, AnExemptDialPassesThoseThatWaitForTheBudget) {
+  const Peer first = start_peer();
+  const Peer second = start_peer();
+  Peer third = start_peer();
+  const Peer client = start_peer({.limits{.max_dial_count_per_window = 1}});
+  ASSERT_THAT(call(client, first.destination, kEcho), succeeds());
+  const auto waiting = start_call(client, second.destination, kEcho);
+  third.destination.is_dial_exempt = true;
+  EXPECT_THAT(call(client, third.destination, kEcho), succeeds());
+  EXPECT_FALSE(waiting.is_done());
+}
+
 TEST_F(ConnectionPoolTest, ClosesIdleConnectionOnly) {
   const Peer server = start_peer();
   const Peer client = start_peer({.limits{.idle_timeout = 20ms}});

@@ -14,6 +14,10 @@ class Listener final : InboundConnection::Owner {
   Listener(ConnectionContext& context, int descriptor);
 
   Endpoint get_endpoint() const { return get_local_endpoint(socket_.get_descriptor()); }
+  // Is called after a change of ConnectionContext::limits.
+  void apply_limits() {
+    close_surplus_connections(admitted_connections_, context_.limits.max_inbound_connection_count);
+  }
   void cancel_requests();
   void close_connections(const Error& error);
 

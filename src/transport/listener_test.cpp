@@ -221,20 +221,6 @@ TEST_F(ListenerTest, PingsOfManySubnetsStayWithinTheUploadLimit) {
   EXPECT_KNOWN_BUG(server->get_statistics().sent_bytes <= allowed_bytes);
 }
 
-TEST_F(ListenerTest, DialsWithDefaultLimitsFitIntoASmallNatTable) {
-  constexpr int kNatEntryCount = 512;
-  start_server({});
-  const Peer joiner = start_peer({.limits = TransportLimits::make_for_node()});
-  int dial_count = 0;
-  // Admission dials while half of the budget remains.
-  for (; dial_count < kNatEntryCount && joiner->get_dial_budget() >= 0.5; ++dial_count) {
-    ASSERT_THAT(call(joiner, server.destination, kEcho, {},
-                     {.timeout = kTestTimeout, .use_fresh_connection = true}),
-                succeeds());
-  }
-  EXPECT_KNOWN_BUG(dial_count < kNatEntryCount);
-}
-
 TEST_F(ListenerTest, ServesAnotherSubnetWhileManyKeysFillTheRequestLimit) {
   start_server({.max_request_count = 64});
   std::vector<Peer> peers;

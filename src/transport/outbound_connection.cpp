@@ -24,7 +24,14 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   if (context.is_offline) return close(make_offline_error());
   ++context.statistics.dial_count;
   const Duration timeout = context.limits.handshake_timeout;
-  timer_.schedule(timeout, [this, timeout] { close(describe_timeout(timeout)); });
+  timer_.schedule(
+      timeout, [this, &context, timeout, received_bytes = context.statistics.received_bytes] {
+        if (!has_tcp_connection() && context.statistics.received_bytes > received_bytes &&
+            context.nat_table.record_timeout(context.loop.get_time())) {
+          context.on_nat_table_full();
+        }
+        close(describe_timeout(timeout));
+      });
 
   const Proxy* proxy = find_proxy();
   if (proxy) watch_tunnel();
@@ -68,6 +75,12 @@ Result<> OutboundConnection::on_established() {
   }
   timer_.cancel();
   handshake_end_time_ = get_context().loop.get_time();
+  const uint32_t lost_syn_count = get_counters().lost_syn_count;
+  const NatTableMonitor::Dial dial{
+      *dial_time_, lost_syn_count > 0,
+      platform::count_retransmissions(get_descriptor()) > lost_syn_count};
+  if (get_context().nat_table.record_handshake(dial, handshake_end_time_))
+    get_context().on_nat_table_full();
   is_offered_ = is_primary_ && get_context().handler != nullptr;
   if (is_offered_) {
     send_control_frame(OfferFrame());

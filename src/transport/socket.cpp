@@ -48,12 +48,20 @@ platform::SystemResult<int> start_dial(const Endpoint& endpoint,
   const bool has_source = source_address && source_address->is_v4() == endpoint.address.is_v4();
   return platform::open_dialling_socket(
       {endpoint.address.bytes, endpoint.port},
-      has_source ? std::optional(source_address->bytes) : std::nullopt);
+      has_source ? std::optional<platform::SocketAddress>({source_address->bytes}) : std::nullopt);
 }
 
 Result<int> open_dialling_socket(const Endpoint& endpoint,
                                  std::optional<IpAddress> source_address) {
   const auto socket = start_dial(endpoint, source_address);
+  if (!socket) return make_socket_error(socket.error());
+  return *socket;
+}
+
+Result<int> open_punching_socket(const Endpoint& endpoint, const Endpoint& source) {
+  const auto socket =
+      platform::open_dialling_socket({endpoint.address.bytes, endpoint.port},
+                                     platform::SocketAddress{source.address.bytes, source.port});
   if (!socket) return make_socket_error(socket.error());
   return *socket;
 }

@@ -31,6 +31,8 @@ Result<int> open_dialling_socket(const Endpoint& endpoint, std::optional<IpAddre
 // As open_dialling_socket, with the system's error.
 platform::SystemResult<int> start_dial(const Endpoint& endpoint,
                                        std::optional<IpAddress> source_address);
+// As open_dialling_socket, but from the endpoint of another dialled connection.
+Result<int> open_punching_socket(const Endpoint& endpoint, const Endpoint& source);
 // Returns and clears the socket's pending error, such as that of a refused dial.
 Result<> take_socket_error(int descriptor);
 // Fails if `address` is not an address of this host.

@@ -22,8 +22,19 @@ class ThreadedTransport final : public Transport {
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
-    return assign_thread(destination.key.value_or(PublicKey{}))
+    const PublicKey key = destination.key.value_or(PublicKey{});
+    TransportThread* thread = destination.is_punched ? find_punched_thread(key) : nullptr;
+    return (thread != nullptr ? *thread : assign_thread(key))
         .call(destination, method, std::move(request), options);
+  }
+
+  // A punched connection belongs to the thread of its relay.
+  Task<Result<>> punch_hole(HolePunch punch) override {
+    return assign_thread(punch.relay_key).punch_hole(punch);
+  }
+
+  bool is_punched(const PublicKey& key) const override {
+    return find_punched_thread(key) != nullptr;
   }
 
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
@@ -62,6 +73,7 @@ class ThreadedTransport final : public Transport {
       sum.sent_payload_bytes += statistics.sent_payload_bytes;
       sum.received_payload_bytes += statistics.received_payload_bytes;
       sum.dial_count += statistics.dial_count;
+      sum.punched_connection_count += statistics.punched_connection_count;
       sum.blocked_handshake_count += statistics.blocked_handshake_count;
       sum.connection_count += statistics.connection_count;
     }
@@ -73,6 +85,13 @@ class ThreadedTransport final : public Transport {
   TransportThread& assign_thread(const PublicKey& key) {
     const size_t next_index = thread_indexes_.size() % threads_.size();
     return *threads_[thread_indexes_.try_emplace(key, next_index).first->second];
+  }
+
+  TransportThread* find_punched_thread(const PublicKey& key) const {
+    for (const auto& thread : threads_) {
+      if (thread->is_punched(key)) return thread.get();
+    }
+    return nullptr;
   }
 
   transport::HostResolver resolver_;

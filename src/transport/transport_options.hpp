@@ -23,6 +23,8 @@ struct TransportLimits {
   static TransportLimits make_for_client(size_t nat_entry_count = kDefaultNatEntryCount);
   static TransportLimits make_for_node(size_t nat_entry_count = kDefaultNatEntryCount);
   static TransportLimits make_for_ledger();
+  // Lowers a node's limits to what `entry_count` NAT entries permit.
+  void limit_nat_entries(size_t entry_count);
 
   // At either bound the least recently used idle connection is closed.
   size_t max_outbound_connection_count = 640;
@@ -33,6 +35,7 @@ struct TransportLimits {
   // 2 s of that, they replace the handshakes of the subnet that has the most.
   size_t max_inbound_handshake_count = 128;
   size_t max_concurrent_dial_count = 128;
+  size_t max_punched_connection_count = 32;
   // Dials in any 120 s, the time for which a NAT router remembers a closed connection.
   std::optional<size_t> max_dial_count_per_window;
 
@@ -89,6 +92,7 @@ struct TransportOptions {
   RateSchedule rate_schedule;  // If set, it replaces those two each second.
   TransportLimits limits;
   ConnectionObserver on_connection_changed;
+  ConnectionObserver on_punched_connection_changed;  // For Transport::is_punched.
 };
 
 inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) {
@@ -100,18 +104,25 @@ inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) 
           .max_inbound_connection_count = 0,
           .max_inbound_handshake_count = 0,
           .max_concurrent_dial_count = connection_count / 2,
+          .max_punched_connection_count = connection_count / 2,
           .max_dial_count_per_window = nat_entry_count,
           .monitors_paths = true};
 }
 
 inline TransportLimits TransportLimits::make_for_node(size_t nat_entry_count) {
-  // Open connections get a quarter of the entries in each direction, and closed ones the rest.
-  TransportLimits limits{.max_dial_count_per_window = nat_entry_count};
-  for (size_t* count : {&limits.max_outbound_connection_count, &limits.max_inbound_connection_count,
-                        &limits.max_kept_connection_count, &limits.max_concurrent_dial_count}) {
-    *count = std::min(*count, nat_entry_count / 4);
-  }
+  TransportLimits limits;
+  limits.limit_nat_entries(nat_entry_count);
   return limits;
+}
+
+inline void TransportLimits::limit_nat_entries(size_t entry_count) {
+  max_dial_count_per_window = entry_count;
+  // Open connections get a quarter of the entries in each direction, and closed ones the rest.
+  for (size_t* count : {&max_outbound_connection_count, &max_inbound_connection_count,
+                        &max_kept_connection_count, &max_concurrent_dial_count}) {
+    *count = std::min(*count, entry_count / 4);
+  }
+  max_punched_connection_count = std::min(max_punched_connection_count, entry_count / 32);
 }
 
 inline TransportLimits TransportLimits::make_for_ledger() {

@@ -20,8 +20,10 @@ struct TransportThread::PendingCall {
 Result<std::unique_ptr<TransportThread>> TransportThread::start(AsioLoop& caller_loop,
                                                                 TransportOptions options) {
   std::unique_ptr<TransportThread> thread(new TransportThread(caller_loop));
-  options.on_connection_changed =
-      std::bind_front(&TransportThread::publish_connection_state, thread.get());
+  options.on_connection_changed = std::bind_front(&TransportThread::publish_connection_state,
+                                                  thread.get(), &thread->published_connected_keys_);
+  options.on_punched_connection_changed = std::bind_front(
+      &TransportThread::publish_connection_state, thread.get(), &thread->published_punched_keys_);
   ASSIGN_OR_RETURN(thread->transport_, TlsTransport::create(thread->loop_, std::move(options)));
   thread->thread_ = std::jthread(std::bind_front(&TransportThread::run_loop, thread.get()));
   return thread;
@@ -33,10 +35,24 @@ TransportThread::~TransportThread() {
 
 Task<Result<CallResult>> TransportThread::call(Destination destination, MethodId method,
                                                Message request, CallOptions options) {
+  return run_on_thread([this, destination = std::move(destination), method,
+                        request = std::move(request), options]() mutable {
+    return transport_->call(std::move(destination), method, std::move(request), options);
+  });
+}
+
+Task<Result<>> TransportThread::punch_hole(HolePunch punch) {
+  CO_RETURN_IF_ERROR(
+      co_await run_on_thread(std::bind_front(&TransportThread::run_punch, this, punch)));
+  co_return {};
+}
+
+Task<Result<CallResult>> TransportThread::run_on_thread(
+    std::function<Task<Result<CallResult>>()> start) {
   const auto pending = std::make_shared<PendingCall>(next_call_id_++, Condition(caller_loop_));
-  loop_.post([this, pending, destination, method, request = std::move(request), options]() mutable {
+  loop_.post([this, pending, start = std::move(start)] {
     Task<>& task = running_calls_[pending->id];
-    task = run_call(pending, transport_->call(destination, method, std::move(request), options));
+    task = run_call(pending, start());
     task.start();
   });
   const ScopeExit cancel_if_running([&] {
@@ -49,6 +65,11 @@ Task<Result<CallResult>> TransportThread::call(Destination destination, MethodId
 bool TransportThread::is_connected(const PublicKey& key) const {
   const std::scoped_lock lock(published_mutex_);
   return published_connected_keys_.contains(key);
+}
+
+bool TransportThread::is_punched(const PublicKey& key) const {
+  const std::scoped_lock lock(published_mutex_);
+  return published_punched_keys_.contains(key);
 }
 
 double TransportThread::get_dial_budget() const {
@@ -87,12 +108,18 @@ Task<> TransportThread::run_call(PendingCallPointer pending, Task<Result<CallRes
   });
 }
 
-void TransportThread::publish_connection_state(const PublicKey& key, bool is_connected) {
+Task<Result<CallResult>> TransportThread::run_punch(HolePunch punch) {
+  CO_RETURN_IF_ERROR(co_await transport_->punch_hole(punch));
+  co_return CallResult();
+}
+
+void TransportThread::publish_connection_state(std::set<PublicKey>* keys, const PublicKey& key,
+                                               bool is_connected) {
   const std::scoped_lock lock(published_mutex_);
   if (is_connected) {
-    published_connected_keys_.insert(key);
+    keys->insert(key);
   } else {
-    published_connected_keys_.erase(key);
+    keys->erase(key);
   }
 }
 

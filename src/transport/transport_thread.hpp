@@ -22,6 +22,8 @@ class TransportThread {
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options);
+  Task<Result<>> punch_hole(HolePunch punch);
+  bool is_punched(const PublicKey& key) const;
   bool is_connected(const PublicKey& key) const;
   double get_dial_budget() const;
   void disconnect(const PublicKey& key);
@@ -33,10 +35,14 @@ class TransportThread {
 
   explicit TransportThread(AsioLoop& caller_loop) : caller_loop_(caller_loop) {}
 
+  // Calls `start` on the thread, and awaits its Task there.
+  Task<Result<CallResult>> run_on_thread(std::function<Task<Result<CallResult>>()> start);
+
   // These run on the thread.
   void run_loop();
   Task<> run_call(PendingCallPointer pending, Task<Result<CallResult>> call);
-  void publish_connection_state(const PublicKey& key, bool is_connected);
+  Task<Result<CallResult>> run_punch(HolePunch punch);
+  void publish_connection_state(std::set<PublicKey>* keys, const PublicKey& key, bool is_connected);
   void publish_counters();
 
   AsioLoop& caller_loop_;
@@ -44,6 +50,7 @@ class TransportThread {
 
   mutable std::mutex published_mutex_;
   std::set<PublicKey> published_connected_keys_;
+  std::set<PublicKey> published_punched_keys_;
   TransportStatistics published_statistics_;
   double published_dial_budget_ = 1;
 

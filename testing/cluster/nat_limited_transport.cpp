@@ -9,7 +9,7 @@ namespace larkspur::sim {
 NatLimitedTransport::NatLimitedTransport(EventLoop& loop, Transport& inner, NatLimits limits)
     : ForwardingTransport(inner),
       loop_(loop),
-      max_connection_count_(limits.connection_count),
+      limits_(limits),
       dial_bucket_(make_dial_bucket(limits.dial_count_per_window, loop.get_time())),
       dial_queue_(loop, 1),
       call_finished_(loop) {}
@@ -24,8 +24,9 @@ Task<Result<CallResult>> NatLimitedTransport::call(Destination destination, Meth
     connections_.erase(entry);
   }
   if (!has_connection(key, options.flow_index) &&
-      !co_await run_with_timeout(loop_, options.timeout,
-                                 open_connection(key, options.flow_index))) {
+      !co_await run_with_timeout(
+          loop_, options.timeout,
+          open_connection(key, options.flow_index, destination.is_dial_exempt))) {
     co_return make_error(ErrorCode::kBusy, "the call waited for a dial until its timeout");
   }
   ++connections_[key].call_count;
@@ -49,23 +50,36 @@ TransportStatistics NatLimitedTransport::get_statistics() const {
   return statistics;
 }
 
+bool NatLimitedTransport::is_table_full() {
+  while (!close_times_.empty() &&
+         loop_.get_time() - close_times_.front() >= limits_.closed_entry_lifetime)
+    close_times_.pop_front();
+  return connection_count_ + close_times_.size() >= limits_.table_size;
+}
+
 bool NatLimitedTransport::has_connection(const PublicKey& key, uint8_t flow_index) const {
   const auto entry = connections_.find(key);
   return entry != connections_.end() && entry->second.flow_indexes.contains(flow_index);
 }
 
-Task<Result<>> NatLimitedTransport::open_connection(PublicKey key, uint8_t flow_index) {
-  const Semaphore::Permit turn = co_await dial_queue_.acquire();
+Task<Result<>> NatLimitedTransport::open_connection(PublicKey key, uint8_t flow_index,
+                                                    bool is_exempt) {
+  while (is_table_full()) co_await sleep_for(loop_, 1s);
+  Semaphore::Permit turn;
+  if (!is_exempt) turn = co_await dial_queue_.acquire();
   if (has_connection(key, flow_index)) co_return {};
-  if (const Duration delay = dial_bucket_.get_delay(1, loop_.get_time()); delay > 0s) {
+  if (const Duration delay = dial_bucket_.get_delay(1, loop_.get_time());
+      delay > 0s && !is_exempt) {
     co_await sleep_for(loop_, delay);
   }
-  while (connection_count_ >= max_connection_count_ && !close_idle_connection()) {
+  while (connection_count_ >= limits_.connection_count && !close_idle_connection()) {
     co_await call_finished_.wait();
   }
-  dial_bucket_.remove_tokens(1, loop_.get_time());
+  if (has_connection(key, flow_index)) co_return {};
+  if (!is_exempt) dial_bucket_.remove_tokens(1, loop_.get_time());
   ++dial_count_;
   ++connection_count_;
+  peak_entry_count_ = std::max(peak_entry_count_, connection_count_ + close_times_.size());
   connections_[key].flow_indexes.insert(flow_index);
   connections_[key].last_use_time = loop_.get_time();
   co_return {};
@@ -77,6 +91,7 @@ bool NatLimitedTransport::close_idle_connection() {
   });
   if (oldest->second.call_count > 0) return false;
   disconnect(oldest->first);
+  close_times_.insert(close_times_.end(), oldest->second.flow_indexes.size(), loop_.get_time());
   connection_count_ -= oldest->second.flow_indexes.size();
   connections_.erase(oldest);
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -13,6 +14,9 @@ namespace larkspur::sim {
 struct NatLimits {
   size_t connection_count = 256;
   size_t dial_count_per_window = 4000;
+  // The router drops dials while its table is full. The lifetime is that of Linux.
+  size_t table_size = SIZE_MAX;
+  Duration closed_entry_lifetime = 10s;
 };
 
 // Gives a simulated client the real client transport's limits on connections and dials.
@@ -26,6 +30,9 @@ class NatLimitedTransport final : public ForwardingTransport {
   // Unlike the inner transport's, `dial_count` counts concurrent calls to one node once.
   TransportStatistics get_statistics() const override;
 
+  size_t get_peak_entry_count() const { return peak_entry_count_; }
+  bool is_table_full();
+
  private:
   // The connections to one peer, which are closed together.
   struct Connection {
@@ -35,18 +42,20 @@ class NatLimitedTransport final : public ForwardingTransport {
   };
 
   bool has_connection(const PublicKey& key, uint8_t flow_index) const;
-  Task<Result<>> open_connection(PublicKey key, uint8_t flow_index);
+  Task<Result<>> open_connection(PublicKey key, uint8_t flow_index, bool is_exempt);
   // Closes the least recently used idle connection, if there is one.
   bool close_idle_connection();
 
   EventLoop& loop_;
-  size_t max_connection_count_;
+  NatLimits limits_;
   TokenBucket dial_bucket_;
   Semaphore dial_queue_;
   Condition call_finished_;
   std::map<PublicKey, Connection> connections_;
   size_t connection_count_ = 0;
   uint64_t dial_count_ = 0;
+  std::deque<TimePoint> close_times_;  // Of the closed connections in the router's table.
+  size_t peak_entry_count_ = 0;
 };
 
 }  // namespace larkspur::sim

@@ -11,6 +11,7 @@ void make_undialable(NodeMachine& node, size_t kind_index) {
   constexpr std::array kFirewalls = {sim::Firewall::kDrop, sim::Firewall::kReject,
                                      sim::Firewall::kStatefulNat, sim::Firewall::kOpen};
   node.host.firewall = kFirewalls.at(kind_index % kFirewalls.size());
+  node.host.has_symmetric_nat = kind_index % 3 == 2;
   if (node.host.firewall != sim::Firewall::kOpen) return;
   // Each host has a subnet of its own, so no machine has the next address.
   node.options.routing.advertised_endpoint = {

@@ -11,7 +11,8 @@ namespace larkspur::simulator {
 struct FleetOptions {
   sim::WorldOptions world;
   size_t dialable_count = 20;
-  // In turn: dropped, rejected, behind stateful NAT, and with a wrong advertised address.
+  // In turn: dropped, rejected, behind stateful NAT, and with a wrong advertised address. A third
+  // of them defeat hole punches.
   size_t undialable_count = 0;
   size_t client_count = 2;
   // The link of every node. By default each one draws a home link.

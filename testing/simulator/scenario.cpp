@@ -47,9 +47,10 @@ FleetOptions make_fleet_options(const Scenario& scenario, const RunOptions& run)
 
 std::vector<Scenario> list_scenarios() {
   return join_lists({list_random_scenarios(), list_scripted_scenarios(), list_large_scenarios(),
-                     list_bandwidth_scenarios(), list_year_one_scenarios(),
-                     list_section_scenarios(), list_night_scenarios(), list_cpu_scenarios(),
-                     list_slow_node_scenarios(), list_overload_scenarios(), list_link_scenarios()});
+                     list_relay_share_scenarios(), list_bandwidth_scenarios(),
+                     list_year_one_scenarios(), list_section_scenarios(), list_night_scenarios(),
+                     list_cpu_scenarios(), list_slow_node_scenarios(), list_overload_scenarios(),
+                     list_link_scenarios()});
 }
 
 Scenario select_campaign_scenario(uint64_t seed) {

@@ -21,6 +21,7 @@ std::span<const Scenario> list_random_scenarios();
 std::span<const Scenario> list_churn_scenarios();
 std::span<const Scenario> list_routing_scenarios();
 std::span<const Scenario> list_relay_scenarios();
+std::span<const Scenario> list_relay_share_scenarios();
 std::span<const Scenario> list_repair_scenarios();
 std::span<const Scenario> list_large_scenarios();
 std::span<const Scenario> list_bandwidth_scenarios();

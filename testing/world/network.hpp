@@ -61,7 +61,10 @@ struct Host {
   Disk disk;
   Link link;
   Firewall firewall = Firewall::kOpen;
-  Duration nat_timeout = 2min;  // At most 10 minutes.
+  Duration nat_timeout = 2min;     // At most 10 minutes.
+  bool has_symmetric_nat = false;  // It defeats every hole punch.
+  // What the host's processes see as the address of each caller, as in some containers.
+  std::optional<IpAddress> rewritten_source_address;
   // An offline host neither sends nor receives. An online host without a process refuses dials.
   bool is_online = true;
   RequestObserver* observer = nullptr;

@@ -190,6 +190,7 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
       request.body.size() <= kMaxBodySize && request.payload.get_size() <= kMaxPayloadSize,
       "a request is within the size limits");
   const TimePoint deadline = host_.loop.get_time() + options.timeout;
+  if (destination.is_punched) options.flow_index = kPunchedFlowIndex;
   OutgoingCall call(streams_);
   call.peer.endpoint = destination.endpoint;
   call.expected_key = destination.key;
@@ -243,6 +244,7 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
       connections_.close_connection(*destination.key, options.flow_index);
     }
   }
+  if (result) result->peer_endpoint = destination.endpoint;
   if (result && result->message.payload.get_size() > options.max_response_payload_size) {
     co_return make_error(ErrorCode::kProtocolError,
                          "the response payload exceeds max_response_payload_size");
@@ -258,6 +260,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
   const bool is_dial = !packet.connected_instance;
   const size_t payload_size = packet.message.payload.get_size();
   call.progress_count = std::move(packet.message.progress_count);
+  // The caller of such a dial tests is_connected before the call ends.
+  bool is_dial_watched = is_dial && packet.destination.is_dial_exempt;
   const bool is_accepted = is_dial && network_.accepts_connection(host_, call.peer.endpoint);
   const auto observed = host_.observer != nullptr && payload_size > 0
                             ? std::make_unique<RequestPacket>(packet)
@@ -279,6 +283,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
     const TimePoint wait_time = loop.get_time();
     co_await call.changed.wait_for(call.limit_wait(deadline - wait_time));
     call.report_progress(wait_time, upload);
+    if (call.peer_instance && std::exchange(is_dial_watched, false))
+      connections_.record_use(*call.expected_key, call.peer.endpoint, *call.peer_instance, false);
     if (idle_timeout && call.has_progressed_since(deadline - *idle_timeout)) {
       deadline = std::min(call.flow->progress_time + *idle_timeout, final_deadline);
     }
@@ -376,6 +382,8 @@ void SimulatedTransport::accept_request(RequestPacket packet) {
   request.payload = std::move(packet.message.payload);
   request.peer_key = packet.caller_key;
   request.peer_endpoint = packet.caller.endpoint;
+  if (host_.rewritten_source_address)
+    request.peer_endpoint.address = *host_.rewritten_source_address;
   request.task = serve_request(request);
   request.task.start();
   if (!request.task.is_done()) request.announce_stream(false);
@@ -445,6 +453,7 @@ bool SimulatedTransport::is_acknowledged(const PublicKey& key) const {
 
 void SimulatedTransport::disconnect(const PublicKey& key) {
   connections_.close_connection(key);
+  connections_.close_connection(key, kPunchedFlowIndex);
   for (const auto& [id, stream] : streams_.get_streams()) {
     auto* call = dynamic_cast<OutgoingCall*>(stream);
     if (call != nullptr && call->expected_key == key) call->handle_reset();

@@ -31,12 +31,19 @@ class SimulatedTransport final : public Transport {
   void disconnect(const PublicKey& key) override;
   void release_connection(const PublicKey& key) override { connections_.close_connection(key); }
   std::optional<TimePoint> get_last_contact_time(const IpAddress& address) const override;
+  Task<Result<>> punch_hole(HolePunch punch) override;
+  bool is_punched(const PublicKey& key) const override;
   TransportStatistics get_statistics() const override;
 
  private:
   struct OutgoingCall;
   struct ServedRequest;
   struct RequestPacket;
+  struct PendingPunch;
+
+  static constexpr uint8_t kPunchedFlowIndex = UINT8_MAX;
+
+  void send_punch_packet(const HolePunch& punch, bool is_handshake);
 
   Task<Result<CallResult>> exchange_messages(OutgoingCall& call, RequestPacket packet,
                                              TimePoint deadline,
@@ -58,6 +65,7 @@ class SimulatedTransport final : public Transport {
   Semaphore dial_slots_;
   ConnectionTable connections_;
   StreamTable streams_;
+  std::multimap<PublicKey, PendingPunch*> pending_punches_;
   std::map<uint64_t, std::unique_ptr<ServedRequest>> served_requests_;
 };
 

@@ -4,7 +4,7 @@
 #include "fuzz_target.hpp"
 #include "request_seeds.hpp"
 #include "rpc/ledger_rpc.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "rpc/punch_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {
@@ -63,8 +63,9 @@ std::vector<std::string> generate_seeds() {
     samples.push_back(MessageInput{.method = method}.to_bytes());
   }
   std::ranges::copy(construct_requests(tapped), std::back_inserter(samples));
-  // A node accepts DialBack only from its relay, which sends it for each RequestDialBack.
-  std::map<MethodId, bool> has_seed = {{Rpc<wire::DialBackRequest>::kMethod, true}};
+  // A node accepts these only from its relay, for a RequestDialBack or a RequestPunch.
+  std::map<MethodId, bool> has_seed = {{Rpc<wire::DialBackRequest>::kMethod, true},
+                                       {Rpc<wire::PunchRequest>::kMethod, true}};
   for (const std::string& sample : samples) {
     MessageInput input = *MessageInput::from_bytes(sample);
     for (input.selector = 0; input.selector < 128; ++input.selector) {

@@ -5,7 +5,7 @@
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/inspection_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "rpc/punch_rpc.hpp"
 #include "rpc/replication_rpc.hpp"
 
 namespace larkspur::fuzz {
@@ -78,6 +78,11 @@ void add_node_requests(Samples& samples, TappedCluster& tapped) {
   dial_back.set_port(1);
   dial_back.set_nonce(1);
   add_request(samples, dial_back);
+
+  wire::RequestPunchRequest punch;
+  punch.set_target_key(dial_back.target_key());
+  punch.set_delay_ms(1);
+  add_request(samples, punch);
 
   wire::GetDeliveryStatusRequest delivery_status;
   delivery_status.set_request_digest(Digest().to_bytes());

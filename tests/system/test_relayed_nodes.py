@@ -98,6 +98,19 @@ def test_relays_keep_their_upload_limit_and_memory_budget(world, tmp_path):
     assert sum(relayed_bytes) >= CLIP_SIZE
 
 
+def test_client_punches_a_hole_to_a_node_that_keeps_its_ports(world, tmp_path):
+    def count_punches(name):
+        return world.nodes[name].try_command("status").output["punched_connection_count"]
+
+    old_count = count_punches("port-restricted")
+    clip = write_random_file(tmp_path / "clip", CLIP_SIZE)
+    link = world.network.run_client_command(world.homes["double"], "put", clip)["link"]
+    world.network.run_client_command(world.homes["double"], "get", link, tmp_path / "copy")
+    assert (tmp_path / "copy").read_bytes() == clip.read_bytes()
+    assert count_punches("port-restricted") > old_count
+    assert count_punches("symmetric") == 0
+
+
 def test_nodes_pass_audits_and_earn(world):
     network = world.network
     node_ids = {node.try_command("status").output["node_id"] for node in world.nodes.values()}

@@ -1,8 +1,8 @@
-"""Undialable nodes and partitions, as one nftables table that matches only the test bed's ports."""
+"""Undialable nodes and partitions, as one nftables table that matches only the run's traffic."""
 
 import json
 import threading
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import product
 
 from testbed.placement import LAST_PORT, LEDGER_PORT, SHAPED_NETWORK
@@ -12,14 +12,24 @@ from testbed.system import run_program
 
 SYN = "tcp flags & (syn | ack) == syn"
 PORTS = f"{LEDGER_PORT}-{LAST_PORT}"
+PUNCHED_PORTS = "tcp sport 32768-65535 tcp dport 32768-65535"
+"""Both ends of a punched connection have ephemeral ports."""
+SHAPED_PUNCH = f"ip saddr {SHAPED_NETWORK} ip daddr {SHAPED_NETWORK} {PUNCHED_PORTS}"
 
 
 class Firewall:
     """Thread-safe. Reachability affects only new connections; a partition drops every packet."""
 
-    def __init__(self, table_name: str, nat_timeout_s: int, is_shaped: bool) -> None:
+    def __init__(
+        self,
+        table_name: str,
+        nat_timeout_s: int,
+        is_shaped: bool,
+        host_addresses: Sequence[str] = (),
+    ) -> None:
         self._table = f"ip {table_name}"
         self._is_shaped = is_shaped
+        self._host_addresses = host_addresses
         self._reachabilities: dict[Endpoint, Reachability] = {}
         self._partitions: dict[int, tuple[list[str], Direction]] = {}
         self._addresses_without_ledger: set[str] = set()
@@ -73,13 +83,19 @@ class Firewall:
         return int(listing["nftables"][-1]["counter"]["packets"])
 
     def _replace_rules(self) -> None:
-        rules = [*self._list_partition_rules(), *self._list_reachability_rules()]
+        rules = [
+            *self._list_partition_rules(),
+            *self._list_punch_rules(),
+            *self._list_reachability_rules(),
+        ]
         lines = [f"flush table {self._table}", *(f"add rule {self._table} {r}" for r in rules)]
         run_program("nft", "-f", "-", stdin="\n".join(lines) + "\n")
 
     def _list_partition_rules(self) -> Iterator[str]:
         for address, port in product(self._silent_addresses, ("sport", "dport")):
             yield f"output ip saddr {address} tcp {port} {PORTS} drop"
+        for address in self._silent_addresses:
+            yield f"output ip saddr {address} {SHAPED_PUNCH} drop"
         for address in self._addresses_without_ledger:
             yield f"input ip saddr {address} tcp dport {LEDGER_PORT} drop"
         for addresses, direction in self._partitions.values():
@@ -92,6 +108,17 @@ class Firewall:
                 if direction in (name, "both"):
                     yield f"input {match} tcp dport {PORTS} drop"
                     yield f"input {match} tcp sport {PORTS} drop"
+                    yield f"input {match} {SHAPED_PUNCH} drop"
+
+    def _list_punch_rules(self) -> Iterator[str]:
+        if not self._is_shaped and self._host_addresses:
+            hosts = _format_set(self._host_addresses)
+            yield f'input iif != "lo" ip saddr {hosts} {SYN} {PUNCHED_PORTS} drop'
+        elif endpoints := self._find_endpoints("drop", "wrong-address"):
+            addresses = _format_set(endpoint.address for endpoint in endpoints)
+            # One SYN in either direction completes a simultaneous open.
+            for key in ("saddr", "daddr"):
+                yield f"input ip {key} {addresses} {SYN} {SHAPED_PUNCH} drop"
 
     def _list_reachability_rules(self) -> Iterator[str]:
         reject = "reject with tcp reset"

@@ -71,7 +71,9 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
             stack.callback(shaper.close)
         else:
             processes = stack.enter_context(configure_host_network(plan, options.index))
-        firewall = Firewall(f"testbed_{options.index}", settings.nat_timeout_s, plan.is_shaped)
+        firewall = Firewall(
+            f"testbed_{options.index}", settings.nat_timeout_s, plan.is_shaped, plan.hosts
+        )
         stack.callback(firewall.close)
         context = HostContext(plan, paths, recorder, firewall, shaper, processes)
         runner = HostRunner(context, options)

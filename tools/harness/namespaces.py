@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 from unittest import SkipTest
 
+from harness.delay_line import open_tunnel, start_delay_line
 from harness.log_replicas import LogReplicas
 from harness.node_process import NodeProcess
 from harness.programs import Json, build_command, run_json_command
@@ -55,6 +56,11 @@ class Namespace:
 
     def create_socket(self, kind: int = socket.SOCK_STREAM) -> socket.socket:
         """Returns an IPv4 socket that belongs to this namespace."""
+        with self._enter_namespace():
+            return socket.socket(socket.AF_INET, kind)
+
+    @contextmanager
+    def _enter_namespace(self) -> Iterator[None]:
         libc = ctypes.CDLL(None, use_errno=True)
         with (
             Path("/proc/thread-self/ns/net").open() as original,
@@ -63,16 +69,25 @@ class Namespace:
             if libc.setns(target.fileno(), CLONE_NEWNET) != 0:
                 raise OSError(ctypes.get_errno(), "setns failed")
             try:
-                return socket.socket(socket.AF_INET, kind)
+                yield
             finally:
                 libc.setns(original.fileno(), CLONE_NEWNET)
 
-    def add_child(self, subnet: str) -> "Namespace":
-        """Returns a namespace at `subnet`.2, whose interface `wan` has this one as its gateway."""
+    def add_child(self, subnet: str, delay_s: float = 0) -> "Namespace":
+        """Returns a namespace at `subnet`.2, whose interface `wan` has this one as its gateway.
+
+        `delay_s` applies to each direction.
+        """
         child = Namespace(self.stack)
         device = f"lan{subnet}"
+        if delay_s:
+            with self._enter_namespace():
+                gateway_end = open_tunnel(self.stack, device)
+            with child._enter_namespace():
+                start_delay_line(self.stack, gateway_end, open_tunnel(self.stack, "wan"), delay_s)
+        else:
+            self.run_script(f"ip link add {device} type veth peer name wan netns {child.pid}")
         self.run_script(f"""
-            ip link add {device} type veth peer name wan netns {child.pid}
             ip address add {subnet}.1/24 dev {device}; ip link set {device} up
             sysctl -qw net.ipv4.ip_forward=1""")
         child.run_script(f"""

@@ -10,4 +10,5 @@ ledger's beacon, which now needs the quorum, or from one attempt to reach the no
 
 **Tests:** `test_put_waits_for_log_replicas`.
 
-**Open:** Not fixed. Nothing is lost, and `--retry-for` makes the command wait.
+**Fix:** It counts now. `put` asks for the beacon for 8 s, so that it has the refusal before the first attempt of another call ends after 15 s.
+Other commands still report the refusal after 15 s, since nobody leaves them running for the night.

@@ -60,11 +60,11 @@ void CommandBuilder::add_global_options() {
           "An http://, socks5:// or socks5h:// proxy; '' for none (default: ALL_PROXY)")
       ->type_name("URL");
   root_
-      .add_option("--nat-entries", options_.sockets.nat_entry_count,
-                  "The most connections to open in any 2 minutes; beyond that, connected "
-                  "nodes relay the requests")
+      .add_option(
+          "--nat-entries", options_.sockets.nat_entry_count,
+          "The most connections to open in any 2 minutes; beyond that, connected "
+          "nodes relay the requests (default: 4000, and more for chunks while the router keeps up)")
       ->check(CLI::Range(kMinNatEntryCount, kMaxNatEntryCount))
-      ->capture_default_str()
       ->type_name("COUNT");
   root_.add_option("--progress", progress_, "The format of the progress on stderr")
       ->check(CLI::IsMember({"text", "json", "none"}))

@@ -97,6 +97,16 @@ Finding check_traffic(const ReportedStatus& status) {
               "positions"};
 }
 
+// It is no warning, because that would be a permanent alert on a NAS whose kernel has no BBR.
+Finding describe_missing_bbr() {
+  return {
+      "congestion", Verdict::kOk,
+      "the kernel does not offer BBR, so chunks are sent more slowly on paths with packet loss. "
+      "To enable it, run on the host, outside any container: sudo modprobe tcp_bbr && echo "
+      "tcp_bbr | sudo tee /etc/modules-load.d/bbr.conf; then restart the node. If this message "
+      "stays, add bbr to the sysctl net.ipv4.tcp_allowed_congestion_control"};
+}
+
 Finding check_ledger(const ReportedStatus& status) {
   if (!status.earnings) {
     return {"ledger", Verdict::kWarning,
@@ -154,6 +164,7 @@ std::vector<Finding> assess_health(const ReportedStatus& status) {
   if (is_online && is_reachable(status)) findings.push_back(check_state(status));
   findings.push_back(check_disk(status));
   findings.push_back(check_traffic(status));
+  if (!status.has_bbr) findings.push_back(describe_missing_bbr());
   if (is_online || status.earnings) findings.push_back(check_ledger(status));
   if (status.is_log_replica) findings.push_back(check_log_replica(status));
   return findings;

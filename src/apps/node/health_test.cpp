@@ -54,6 +54,15 @@ TEST_F(HealthTest, ExhaustedTrafficLimitIsNotAttributedToConnectionOrLedger) {
   EXPECT_THAT(list_problems(), ElementsAre("reachability failed"));
 }
 
+TEST_F(HealthTest, SaysHowToGetBbrWithoutRaisingAnAlert) {
+  const auto has_advice =
+      testing::Contains(testing::Field(&Finding::message, testing::HasSubstr("modprobe tcp_bbr")));
+  EXPECT_THAT(assess_health(status), testing::Not(has_advice));
+  status.has_bbr = false;
+  EXPECT_THAT(assess_health(status), has_advice);
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+}
+
 TEST_F(HealthTest, ANodeWithOneWayAdmissionFails) {
   status.has_one_way_admission = true;
   EXPECT_THAT(list_problems(), ElementsAre("reachability failed"));

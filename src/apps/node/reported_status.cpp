@@ -24,6 +24,7 @@ ReportedStatus read_members(const Json& json, NodeState state) {
                         .is_leaving = json.at("is_leaving"),
                         .is_safe_to_switch_off = json.at("is_safe_to_switch_off"),
                         .is_paced = json.at("is_paced"),
+                        .has_bbr = json.value("has_bbr", true),
                         .uptime = from_seconds(json.at("uptime_seconds")),
                         .configured_capacity_bytes = json.at("configured_capacity_bytes"),
                         .log_bytes = json.value("log_bytes", uint64_t{0}),

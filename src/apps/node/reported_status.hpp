@@ -29,6 +29,7 @@ struct ReportedStatus {
   bool is_leaving = false;
   bool is_safe_to_switch_off = false;
   bool is_paced = false;
+  bool has_bbr = true;
   Duration uptime{};
   StoreUsage usage;
   uint64_t configured_capacity_bytes = 0;

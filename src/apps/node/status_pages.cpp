@@ -4,6 +4,7 @@
 #include "apps/node/dashboard_assets.hpp"
 #include "http/syntax.hpp"
 #include "ledger_log/sqlite_log_store.hpp"
+#include "platform/server_process.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -55,6 +56,7 @@ Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request&
       .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
       .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
       .is_paced = sources_.traffic.is_pacing(),
+      .has_bbr = platform::has_bbr(),
       .currency = context_.get_parameters().currency,
       .earnings = earnings};
 }

@@ -25,6 +25,7 @@ struct ProcessStatus {
   uint64_t monthly_traffic_bytes = 0;
   std::optional<uint64_t> monthly_traffic_limit;
   bool is_paced = false;
+  bool has_bbr = true;
   Currency currency;
   std::optional<Earnings> earnings;  // Absent unless the ledger has answered recently.
 };

@@ -8,10 +8,12 @@
 #include <utility>
 
 #include "native_socket.hpp"
+#include "platform/server_process.hpp"
 
 namespace larkspur::platform {
 namespace {
 
+constexpr std::string_view kAlgorithm = "bbr";
 constexpr int kEthernetMtu = 1500;
 // Fits PPPoE, WireGuard and IPsec, and costs 0.25% of the link compared with kEthernetMtu.
 constexpr int kMaxPacketSize = 1400;
@@ -54,9 +56,17 @@ Socket create_socket(int family) {
   if (created < 0) return created;
   set_option(created, IPPROTO_TCP, TCP_USER_TIMEOUT, kAcknowledgementTimeoutSeconds * 1000);
   // BBR keeps its rate on lossy links. A kernel that does not permit it keeps its default.
-  constexpr std::string_view kAlgorithm = "bbr";
   setsockopt(created, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
   return created;
+}
+
+bool has_bbr() {
+  const Socket probe = create_socket(AF_INET);
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  const bool is_known = getsockopt(probe, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0;
+  if (probe >= 0) close(probe);
+  return !is_known || name.data() == kAlgorithm;
 }
 
 Socket accept_non_blocking(Socket listener, void* address, size_t address_size) {
@@ -67,6 +77,8 @@ Socket accept_non_blocking(Socket listener, void* address, size_t address_size) 
 void configure_dialling_socket(Socket socket, const SocketAddress& peer) {
   // Lets connect() choose the port of a source address, so that one port serves many destinations.
   set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+  // A hole punch can bind this socket's port only if all sockets on that port have the option.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   limit_segment_size(socket, peer);
 }
 
@@ -83,6 +95,8 @@ bool is_peer_window_closed(Socket socket) {
   const tcp_info info = get_tcp_info(socket);
   return info.tcpi_snd_wnd < info.tcpi_snd_mss;
 }
+
+uint32_t count_retransmissions(Socket socket) { return get_tcp_info(socket).tcpi_total_retrans; }
 
 uint32_t get_accept_delay_ms(Socket socket) {
   // Until the first send, this counts from the end of the TCP handshake.

@@ -47,6 +47,8 @@ void configure_dialling_socket(Socket /*socket*/, const SocketAddress& /*peer*/)
 // That is the default.
 void delay_acknowledgements(Socket /*socket*/) {}
 
+uint32_t count_retransmissions(Socket /*socket*/) { return 0; }
+
 uint32_t get_accept_delay_ms(Socket /*socket*/) { return 0; }
 
 size_t count_unacknowledged_bytes(Socket socket) {

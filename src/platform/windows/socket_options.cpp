@@ -92,6 +92,8 @@ void configure_dialling_socket(Socket /*socket*/, const SocketAddress& /*peer*/)
 // That is the default.
 void delay_acknowledgements(Socket /*socket*/) {}
 
+uint32_t count_retransmissions(Socket /*socket*/) { return 0; }
+
 uint32_t get_accept_delay_ms(Socket /*socket*/) { return 0; }
 
 bool is_failed_dial_exceptional() { return true; }

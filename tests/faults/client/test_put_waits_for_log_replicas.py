@@ -15,7 +15,6 @@ from harness.footage import write_random_file
 OUTAGE_S = 30
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_put_waits_for_log_replicas(stack, directory):
     network = start_network(stack, directory, 5)

@@ -47,6 +47,29 @@ def dial(source, destination, timeout_s=TIMEOUT_S):
     return socket.create_connection(target, timeout_s, (source.address, 0))
 
 
+@contextlib.contextmanager
+def punch_hole(shaper):
+    """Yields the two sockets of a simultaneous open, which may still be connecting."""
+    shaper.set_link(NODE.address, replace(LINK, latency_ms=100))
+    ends = [(NODE.address, 40001), (PEER.address, 40002)]
+    with socket.socket() as first, socket.socket() as second:
+        for end, source, target in zip((first, second), ends, reversed(ends), strict=True):
+            end.bind(source)
+            end.setblocking(False)
+            end.connect_ex(target)
+        yield first, second
+
+
+def can_send(sender, receiver, timeout_s):
+    try:
+        for end in (sender, receiver):
+            end.settimeout(timeout_s)
+        sender.send(b"x")
+        return receiver.recv(1) == b"x"
+    except TimeoutError:
+        return False
+
+
 def send_datagrams(payloads):
     """Sends from NODE to PEER, and returns the receiving socket."""
     receiver = socket.socket(type=socket.SOCK_DGRAM)
@@ -210,3 +233,18 @@ def test_unbound_socket_cannot_bypass_the_shaper(firewall):
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection((NODE.address, NODE.port), TIMEOUT_S)
     assert firewall.count_unbound_dials() == 1
+
+
+@pytest.mark.parametrize("reachability", ["nat", "reject"])
+def test_partition_cuts_a_punched_connection(shaper, firewall, reachability):
+    firewall.set_reachabilities({NODE: reachability})
+    with punch_hole(shaper) as ends:
+        assert can_send(*ends, TIMEOUT_S)
+        firewall.add_partition(0, [NODE.address], "both")
+        assert not can_send(*ends, SILENCE_TIMEOUT_S)
+
+
+def test_drop_defeats_a_hole_punch(shaper, firewall):
+    firewall.set_reachabilities({NODE: "drop"})
+    with punch_hole(shaper) as ends:
+        assert not can_send(*ends, 2 * SILENCE_TIMEOUT_S)
