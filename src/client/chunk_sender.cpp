@@ -5,10 +5,10 @@
 namespace larkspur::client {
 namespace {
 
-constexpr size_t kMaxTransferCountPerCoordinator = 16;
 constexpr Duration kPollTimeout = 2s;
-// The chunks that start within this time of the end are urgent.
-constexpr Duration kEndDuration = 8s;
+// The chunks that start within this time of the end, plus that of some transfers, are urgent.
+constexpr Duration kEndDuration = 4s;
+constexpr double kEndTransferCount = 1.6;
 // In a LAN, a late chunk waits for a disk or a CPU, and further routes would only add load.
 constexpr Duration kMaxLanRtt = 10ms;
 constexpr Duration kMinForwardTimeout = 6s;
@@ -17,20 +17,48 @@ constexpr Duration kMaxForwardTimeout = 1min;
 constexpr Duration kTrialInterval = 4s;
 constexpr double kMaxBusyShare = 0.25;
 constexpr Duration kKeptLeadLifetime = 5s;
+// The chunks that are being quoted, or wait for their payment.
+constexpr size_t kMinQuotedCount = 64;
+constexpr Duration kQuoteLeadDuration = 6s;
+constexpr Duration kPaymentDuration = 1s;
 
 }  // namespace
 
-ChunkSender::QueueEntry::QueueEntry(ChunkSender& sender, const ChunkAddress& base_address)
-    : sender_(sender), count_(*sender.queued_chunks_.try_acquire()), base_address_(base_address) {
-  if (auto kept = sender.kept_leads_.extract(base_address)) failed_lead_ = std::move(kept.mapped());
+ChunkSender::QueueEntry::QueueEntry(ChunkSender& sender, const ChunkAddress& base_address,
+                                    size_t job_rank)
+    : sender_(sender),
+      count_(*sender.queued_chunks_.try_acquire()),
+      base_address_(base_address),
+      job_rank_(job_rank) {
+  if (const auto kept = sender.kept_leads_.extract(base_address)) record_failed_delivery();
 }
 
-Task<> ChunkSender::QueueEntry::wait_for_payment_turn(const GroupView& view) {
-  if (!lead_) lead_ = co_await sender_.window_.acquire_lead(needs_relayed_member(view));
+Task<> ChunkSender::QueueEntry::wait_for_quote_turn() {
+  sender_.quote_turns_.set_capacity(
+      std::max(kMinQuotedCount, sender_.window_.count_chunks(kQuoteLeadDuration)));
+  quote_turn_ = co_await sender_.quote_gate_.acquire_permit([this] { return job_rank_; });
+}
+
+Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
+  if (!lead_) lead_ = co_await sender_.window_.acquire_lead(false, [this] { return job_rank_; });
+  quote_turn_ = {};
+}
+
+void ChunkSender::QueueEntry::release_payment_turn() {
+  quote_turn_ = {};
+  lead_ = {};
 }
 
 void ChunkSender::QueueEntry::record_failed_delivery() {
-  if (!failed_lead_) failed_lead_ = sender_.window_.overcommit_lead();
+  if (std::exchange(has_failed_, true)) return;
+  failed_lead_ = sender_.window_.overcommit_lead();
+  sender_.failed_entries_.push_back(this);
+}
+
+void ChunkSender::QueueEntry::record_saved_chunk() {
+  if (failed_lead_ || sender_.failed_entries_.empty()) return;
+  sender_.failed_entries_.front()->failed_lead_.reset();
+  sender_.failed_entries_.pop_front();
 }
 
 void ChunkSender::QueueEntry::keep_lead_for_retry() {
@@ -42,16 +70,16 @@ void ChunkSender::QueueEntry::keep_lead_for_retry() {
 
 void ChunkSender::QueueEntry::leave_queue() {
   count_ = {};
-  lead_ = {};
+  release_payment_turn();
 }
 
 ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
-                         TransferWindow& window)
+                         UploadScheduler& scheduler, TransferWindow& window)
     : context_(context),
       caller_(caller),
       pool_(pool),
+      scheduler_(scheduler),
       window_(window),
-      coordinators_(context, kMaxTransferCountPerCoordinator),
       inputs_(context.loop, std::numeric_limits<uint32_t>::max()),
       queued_chunks_(context.loop, std::numeric_limits<uint32_t>::max()) {}
 
@@ -65,10 +93,13 @@ Task<Result<>> ChunkSender::refresh_view(const Job& job) {
   co_return {};
 }
 
-bool ChunkSender::needs_relayed_member(const GroupView& view) {
-  const std::vector<RecordPtr> members = view.list_members();
-  return std::cmp_greater(2 * std::ranges::count_if(members, &NodeRecord::is_relayed),
-                          members.size());
+Duration ChunkSender::compute_payment_slack(size_t job_rank) const {
+  // The rate of the first seconds is too low, and a delayed payment would then idle the link.
+  if (!window_.has_steady_rate() || window_.get_transfer_count() < window_.get_limit()) return 0s;
+  const Duration queue_delay =
+      window_.estimate_link_duration() * static_cast<int64_t>(scheduler_.count_waiters(job_rank));
+  return std::max(queue_delay / 3,
+                  queue_delay * 3 / 4 - kPaymentDuration - 2 * window_.estimate_path_rtt());
 }
 
 bool ChunkSender::is_network_overloaded() const { return busy_share_ > kMaxBusyShare; }
@@ -81,8 +112,11 @@ Duration ChunkSender::compute_forward_timeout() const {
 bool ChunkSender::has_urgent_tail() const {
   if (is_network_overloaded()) return false;
   if (const Duration rtt = window_.estimate_path_rtt(); rtt > 0s && rtt < kMaxLanRtt) return false;
+  const Duration tail_duration =
+      kEndDuration +
+      from_seconds(kEndTransferCount * to_seconds(transfer_durations_.get_smoothed_rtt()));
   return inputs_.get_used_count() == 0 &&
-         queued_chunks_.get_used_count() <= std::max<size_t>(window_.count_chunks(kEndDuration),
+         queued_chunks_.get_used_count() <= std::max<size_t>(window_.count_chunks(tail_duration),
                                                              window_.has_steady_rate() ? 2 : 40);
 }
 

@@ -12,16 +12,24 @@ class ChunkSender {
   // A chunk's position in the queue for the client's link, from before its quotes.
   class QueueEntry {
    public:
-    QueueEntry(ChunkSender& sender, const ChunkAddress& base_address);
+    QueueEntry(ChunkSender& sender, const ChunkAddress& base_address, size_t job_rank);
+    QueueEntry(const QueueEntry&) = delete;
+    ~QueueEntry() { sender_.failed_entries_.remove(this); }
 
+    size_t get_job_rank() const { return job_rank_; }
+
+    // Returns once the chunk is near its payment. An earlier quote could be that of a group that
+    // has lost its majority since, and a paid chunk cannot move to another one.
+    Task<> wait_for_quote_turn();
     // Returns once the link will take the chunk within seconds, so that an interrupted upload has
     // paid for little that is not saved. A chunk whose quotes have expired keeps its turn.
-    Task<> wait_for_payment_turn(const GroupView& view);
-    void release_payment_turn() { lead_ = {}; }
+    Task<> wait_for_payment_turn();
+    void release_payment_turn();
     void leave_queue();
-    // From now on the chunk counts toward the lead until it is saved, so that failures admit no
-    // further payments.
+    // From now on the chunk counts toward the lead until it or one further chunk is saved, so
+    // that payments stop if most deliveries fail.
     void record_failed_delivery();
+    void record_saved_chunk();
     // Passes that share of the lead to the next entry of the chunk, if one comes within seconds.
     void keep_lead_for_retry();
     // Counts how often each coordinator has failed this chunk, other than by being busy.
@@ -30,9 +38,12 @@ class ChunkSender {
    private:
     ChunkSender& sender_;
     Semaphore::Permit count_;
+    Semaphore::Permit quote_turn_;
     std::optional<Semaphore::Permit> lead_;
     ChunkAddress base_address_;
+    size_t job_rank_;
     std::optional<Semaphore::Permit> failed_lead_;
+    bool has_failed_ = false;
     std::map<NodeId, int> failure_counts_;
   };
 
@@ -45,7 +56,7 @@ class ChunkSender {
   };
 
   ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
-              TransferWindow& window);
+              UploadScheduler& scheduler, TransferWindow& window);
 
   // See Client::announce_input.
   Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
@@ -54,16 +65,13 @@ class ChunkSender {
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
   Task<Result<bool>> run_delivery(const Job& job);
   Task<> wait_for_memory_stall() const { return window_.wait_for_memory_stall(); }
-  Duration estimate_queue_delay() const { return window_.estimate_queue_delay(); }
+  // Returns how long a payment can wait for a larger batch, while paid chunks keep the link busy.
+  Duration compute_payment_slack(size_t job_rank) const;
 
  private:
   class Delivery;
 
   static constexpr size_t kMaxSmallChunkSize = 8 * kKiB;
-
-  // Such a chunk is slow, because a node behind NAT receives over one connection. It passes the
-  // queued chunks, so that it is not among an upload's last ones.
-  static bool needs_relayed_member(const GroupView& view);
 
   // Returns whether the nodes' links are the bottleneck, so that a further route only adds load.
   bool is_network_overloaded() const;
@@ -82,8 +90,8 @@ class ChunkSender {
   ClientContext context_;
   GroupCaller& caller_;
   CoordinatorPool& pool_;
+  UploadScheduler& scheduler_;
   TransferWindow& window_;
-  PeerSelector coordinators_;
   RttEstimator transfer_durations_;
   RttEstimator forward_durations_{3s};
   double busy_share_ = 0;          // Of the recent offers to coordinators.
@@ -91,9 +99,12 @@ class ChunkSender {
   TimePoint handover_time_;        // When a coordinator last took a chunk.
   TimePoint trial_time_;           // When the circuit breaker admits the next transfer.
   TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.
+  Semaphore quote_turns_{context_.loop, 1};
+  RankedGate quote_gate_{context_.loop, quote_turns_};
   // These two only count.
   Semaphore inputs_;
   Semaphore queued_chunks_;
+  std::list<QueueEntry*> failed_entries_;  // Those with a `failed_lead_`, oldest first.
   std::map<ChunkAddress, Semaphore::Permit> kept_leads_;
   Timer kept_lead_timer_{context_.loop};
 };

@@ -44,9 +44,10 @@ struct Client::Components {
   client::GroupLocator locator{context, finder, queue_probe};
   client::BeaconSource beacons{context, finder};
   client::CoordinatorPool coordinators{context};
-  client::GroupCaller caller{context, locator, coordinators};
+  client::UploadScheduler scheduler{context, upload_window};
+  client::GroupCaller caller{context, locator, scheduler};
   client::Quoter quoter{context, locator, caller, beacons, coordinators};
-  client::ChunkSender sender{context, caller, coordinators, upload_window};
+  client::ChunkSender sender{context, caller, coordinators, scheduler, upload_window};
   client::Uploader uploader{context, beacons, quoter, sender};
   client::ChunkReader reader{context, locator, download_window};
   client::Prober prober{context, locator, reader, beacons};

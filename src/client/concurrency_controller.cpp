@@ -17,7 +17,22 @@ constexpr double kIncreaseGain = 1;
 constexpr double kDecreaseGain = 0.5;
 // Until the first queue appears, the limit follows this much of the rate.
 constexpr Duration kStartDuration = 3s;
+constexpr double kStartHeadroom = 0.5;
+// A new flow shows in the queue after its dial, its admission and its slow start.
+constexpr Duration kMinResponseDuration = 300ms;
+constexpr int kResponseRoundTripCount = 6;
+// The limit's growth within that time, before the first queue and while the queue stays empty.
+constexpr double kStartGrowthFactor = 2;
+constexpr double kIdleGrowthFactor = 1.3;
+// What a flow keeps in flight on a clean link. A lossy one needs up to this many times the flows.
 constexpr double kMinFlowWindowBytes = 8 * 1448;
+constexpr double kLossyFlowFactor = 3;
+// Where no queue is visible, that factor follows the rate's response to a change of the limit.
+constexpr int kResponseCountPerRound = 3;
+constexpr double kMinLimitChange = 1.1;
+constexpr double kMinElasticity = 0.3;
+constexpr double kFactorIncrease = 1.5;
+constexpr double kFactorDecrease = 0.8;
 constexpr Duration kMinPathRtt = 60ms;
 // Flows that are faster than a chunk in this time share connections, which hides their round trips.
 constexpr Duration kPipelineDuration = 750ms;
@@ -54,31 +69,66 @@ void ConcurrencyController::add_sample(const Sample& sample) {
       std::lerp(rate, instant_rate_, compute_decay(sample.interval, kInstantTimeConstant));
   smoothed_rate_ =
       std::lerp(rate, smoothed_rate_, compute_decay(sample.interval, kSmoothedTimeConstant));
-  peak_rate_ =
-      std::max(smoothed_rate_, peak_rate_ * compute_decay(sample.interval, kPeakTimeConstant));
+  // While the chunks wait for something else, a low rate says nothing about the link.
+  if (sample.has_waiter || has_queue_)
+    peak_rate_ *= compute_decay(sample.interval, kPeakTimeConstant);
+  peak_rate_ = std::max(peak_rate_, smoothed_rate_);
 
   const double bytes_in_flight =
       get_peak_rate() * kMaxChunkSize * to_seconds(std::max(sample.path_rtt, kMinPathRtt));
   const double max_limit = std::max(max_limit_, get_peak_rate() * to_seconds(kPipelineDuration));
-  rate_limit_ =
-      std::clamp(kMinLimit + bytes_in_flight / kMinFlowWindowBytes,
-                 active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit);
+  const double clean_flow_count = bytes_in_flight / kMinFlowWindowBytes;
+  rate_limit_ = std::clamp(
+      kMinLimit + clean_flow_count + (flow_factor_ - 1) * std::max(clean_flow_count - 1, 0.0),
+      active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit);
 
   // From 1 for an empty queue, through 0 at kTargetDelay, to -1.
   const double headroom =
       std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(kTargetDelay), -1.0);
   // The lookups and quotes before the first transfers cause a transient queue.
-  if (headroom < 0.5 && total_chunk_count_ > 2) is_starting_ = false;
+  if (headroom < kStartHeadroom && total_chunk_count_ > 2) {
+    is_starting_ = false;
+    flow_factor_ = kLossyFlowFactor;
+  }
   has_queue_ = headroom < 0.75;
   has_deep_queue_ |= sample.queueing_delay > kDeepQueueDelay;
+  const Duration response_duration =
+      kMinResponseDuration + kResponseRoundTripCount * sample.path_rtt;
+  empty_duration_ = has_queue_ && !is_starting_ ? 0s : empty_duration_ + sample.interval;
   if (headroom < 0) {
     delay_limit_ = std::max(
         std::min(delay_limit_, rate_limit_) + kDecreaseGain * headroom * chunk_count, kMinLimit);
   } else if (sample.has_waiter && delay_limit_ < rate_limit_) {
     delay_limit_ += kIncreaseGain * headroom * chunk_count;
+    if (is_starting_ || empty_duration_ > response_duration)
+      delay_limit_ *= std::pow(is_starting_ ? kStartGrowthFactor : kIdleGrowthFactor,
+                               to_seconds(sample.interval) / to_seconds(response_duration));
   }
   if (is_starting_)
     delay_limit_ = std::max(delay_limit_, instant_rate_ * to_seconds(kStartDuration));
+  round_.duration += sample.interval;
+  round_.chunk_count += chunk_count;
+  round_.flow_seconds += rate_limit_ * to_seconds(sample.interval);
+  if (!sample.has_waiter || delay_limit_ < rate_limit_ / kMinLimitChange) round_ = {};
+  if (round_.duration >= kResponseCountPerRound * response_duration) finish_round();
+}
+
+void ConcurrencyController::finish_round() {
+  const Round round = std::exchange(round_, {});
+  if (round.chunk_count == 0) return;
+  bool is_limited_by_flows = false;
+  if (reference_round_) {
+    const double scale = to_seconds(reference_round_->duration) / to_seconds(round.duration);
+    const double limit_change =
+        std::log(scale * round.flow_seconds / reference_round_->flow_seconds);
+    const double rate_change = std::log(scale * round.chunk_count / reference_round_->chunk_count);
+    if (std::abs(limit_change) < std::log(kMinLimitChange)) return;
+    is_limited_by_flows = rate_change / limit_change > kMinElasticity;
+  }
+  reference_round_ = round;
+  flow_factor_ =
+      std::clamp(flow_factor_ * (is_limited_by_flows ? kFactorIncrease : kFactorDecrease), 1.0,
+                 kLossyFlowFactor);
 }
 
 size_t ConcurrencyController::get_limit() const {

@@ -13,7 +13,8 @@ namespace larkspur::client {
 // A transfer's duration is no signal, because packet loss limits one flow to a few Mbit/s on an
 // idle link. Instead the limit keeps a short standing queue on the link, as LEDBAT (RFC 6817) does
 // with a window. Where probes see no queue, as behind fair queueing or --bwlimit, the delivered
-// rate bounds it: each flow must keep enough segments in flight for fast retransmit.
+// rate bounds it: each flow must keep enough segments in flight for fast retransmit, unless fewer
+// flows have moved less, as on a lossy link.
 class ConcurrencyController {
  public:
   struct Sample {
@@ -44,6 +45,15 @@ class ConcurrencyController {
   bool is_link_full() const;
 
  private:
+  // A period in which the bound from the rate was the limit.
+  struct Round {
+    Duration duration;
+    double chunk_count;
+    double flow_seconds;
+  };
+
+  void finish_round();
+
   double max_limit_;
   double delay_limit_;
   double rate_limit_;
@@ -55,6 +65,10 @@ class ConcurrencyController {
   double instant_rate_ = 0;
   double smoothed_rate_ = 0;
   double peak_rate_ = 0;
+  double flow_factor_ = 1;  // How many times the flows of a clean link the rate allows.
+  Round round_{};
+  std::optional<Round> reference_round_;
+  Duration empty_duration_{};  // For how long the link has had no queue.
 };
 
 }  // namespace larkspur::client

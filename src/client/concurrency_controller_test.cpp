@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace larkspur::client {
 namespace {
 
@@ -11,9 +13,8 @@ class ConcurrencyControllerTest : public testing::Test {
  protected:
   void run_for(Duration duration) {
     constexpr Duration kInterval = 50ms;
-    constexpr double kFlowWindowBytes = 30'000;
     for (; duration > 0s; duration -= kInterval) {
-      const double drain_seconds = static_cast<double>(controller.get_limit()) * kFlowWindowBytes /
+      const double drain_seconds = static_cast<double>(controller.get_limit()) * flow_window_bytes /
                                    (link_mbit_per_second * 125e3);
       link_share = std::min(drain_seconds / to_seconds(rtt), 1.0);
       queueing_delay = std::max<Duration>(from_seconds(drain_seconds) - rtt, 0s);
@@ -21,7 +22,7 @@ class ConcurrencyControllerTest : public testing::Test {
           is_online ? link_share * link_mbit_per_second * 125e3 * to_seconds(kInterval) : 0;
       controller.add_sample({.interval = kInterval,
                              .byte_count = static_cast<uint64_t>(byte_count),
-                             .has_waiter = true,
+                             .has_waiter = has_waiter,
                              .queueing_delay = has_fair_queueing ? 0s : queueing_delay,
                              .path_rtt = rtt});
     }
@@ -32,6 +33,8 @@ class ConcurrencyControllerTest : public testing::Test {
   Duration rtt = 75ms;
   bool has_fair_queueing = false;
   bool is_online = true;
+  bool has_waiter = true;
+  double flow_window_bytes = 30'000;
   double link_share = 0;
   Duration queueing_delay{};
 };
@@ -75,6 +78,38 @@ TEST_F(ConcurrencyControllerTest, ALongPathIsNotTakenForASlowLink) {
   rtt = 600ms;
   run_for(3min);
   EXPECT_EQ(link_share, 1);
+}
+
+TEST_F(ConcurrencyControllerTest, FillsALossyLinkWithinSeconds) {
+  link_mbit_per_second = 40;
+  run_for(3s);  // The first losses end the slow start.
+  flow_window_bytes = 5 * 1448;
+  for (const Duration duration : {5s, 60s}) {
+    run_for(duration);
+    EXPECT_EQ(link_share, 1);
+  }
+}
+
+TEST_F(ConcurrencyControllerTest, ALossyLinkWithoutAVisibleQueueStaysMostlyFull) {
+  has_fair_queueing = true;
+  link_mbit_per_second = 40;
+  run_for(3s);
+  flow_window_bytes = 5 * 1448;
+  double share_sum = 0;
+  for (int second = 0; second < 100; ++second) {
+    run_for(1s);
+    share_sum += link_share;
+  }
+  EXPECT_GT(share_sum, 90);
+}
+
+TEST_F(ConcurrencyControllerTest, KeepsItsLimitsWhileTheChunksWaitForNodes) {
+  has_fair_queueing = true;
+  run_for(1min);
+  const auto limits = std::pair(controller.get_limit(), std::lround(controller.get_peak_rate()));
+  is_online = has_waiter = false;
+  run_for(1min);
+  EXPECT_EQ(std::pair(controller.get_limit(), std::lround(controller.get_peak_rate())), limits);
 }
 
 TEST_F(ConcurrencyControllerTest, RecoversFromAnOutageWithinSeconds) {

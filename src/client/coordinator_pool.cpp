@@ -8,12 +8,6 @@ constexpr double kOutsiderCostFactor = 2;
 // With a larger dial budget, the client dials a member.
 constexpr double kMaxOutsiderDialBudget = 0.75;
 constexpr double kUnresponsiveCostFactor = 16;
-// A standby needs a copy anyway, but its own receipt does not count.
-constexpr double kStandbyCostFactor = 1.3;
-// In bytes per second. It is about the harmonic mean of volunteers' uplinks.
-constexpr uint64_t kDefaultSendRate = 3 * kMiB;
-// A rate is an unsigned claim. It counts up to this multiple of the next highest one.
-constexpr uint64_t kMaxRateFactor = 8;
 
 }  // namespace
 
@@ -32,31 +26,6 @@ std::vector<PeerSelector::Choice> CoordinatorPool::list_choices(const GroupView&
     if (std::ranges::count(members, node->id, &NodeRecord::id) == 0 && !view.has_failed(node->id)) {
       choices.emplace_back(std::move(node), kOutsiderCostFactor);
     }
-  }
-  return choices;
-}
-
-std::vector<PeerSelector::Choice> CoordinatorPool::list_transfer_choices(const GroupView& view) {
-  std::vector<PeerSelector::Choice> choices = list_choices(view);
-  for (const RecordPtr& standby : view.list_standbys()) {
-    if (standby->is_relayed()) continue;
-    choices.emplace_back(
-        standby, kStandbyCostFactor * (view.has_failed(standby->id) ? kUnresponsiveCostFactor : 1));
-  }
-  const uint64_t byte_count = (context_.get_parameters().group_size - 1) * kMaxChunkSize;
-  const auto get_rate = [&](const PeerSelector::Choice& choice) {
-    const uint64_t rate = send_rates_[choice.record->id];
-    return rate > 0 ? rate : kDefaultSendRate;
-  };
-  std::vector<uint64_t> rates{kDefaultSendRate};
-  std::ranges::transform(choices, std::back_inserter(rates), get_rate);
-  std::ranges::sort(rates, std::greater());
-  for (PeerSelector::Choice& choice : choices) {
-    // An unresponsive node has reported no rate, and must not seem faster than those that have.
-    const uint64_t rate = choice.cost_factor >= kUnresponsiveCostFactor
-                              ? rates.back()
-                              : std::min(get_rate(choice), kMaxRateFactor * rates[1]);
-    choice.service_duration = Duration(1s) * byte_count / rate;
   }
   return choices;
 }

@@ -32,6 +32,11 @@ constexpr Duration kMinSuspectDuration = 20s;
 constexpr Duration kMaxReceiverTrialDuration = 30s;
 constexpr Duration kReceiverTrialInterval = 10min;
 constexpr double kBusyShareGain = 1.0 / 32;
+// A node keeps an offer waiting for at most 2 s.
+constexpr Duration kAdmissionTimeout = 2500ms;
+constexpr double kUnresponsiveCostFactor = 16;
+// A standby needs a copy anyway, but its own receipt does not count.
+constexpr double kStandbyCostFactor = 1.3;
 // A dead coordinator is noticed after this long.
 constexpr Duration kReceiptWaitDuration = 5s;
 
@@ -69,6 +74,8 @@ class ChunkSender::Delivery {
   }
 
  private:
+  using Candidate = UploadScheduler::Candidate;
+
   RouteSchedule::Conditions get_conditions() const {
     const Duration transfer_duration = window_.estimate_transfer_duration().value_or(0s);
     RouteSchedule::Conditions conditions{
@@ -76,6 +83,11 @@ class ChunkSender::Delivery {
         .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
+    if (is_offer_unanswered()) {
+      conditions.transfer_timeout =
+          kAdmissionTimeout + kFirstBlockRoundTripCount * window_.estimate_path_rtt() +
+          window_.estimate_link_duration() / 2 * (window_.has_steady_rate() ? 1 : 0);
+    }
     if (conditions.is_small && sender_.has_urgent_tail())
       conditions.unused_member_count = list_copy_receivers().size();
     if (!conditions.has_spare_capacity) return conditions;
@@ -90,6 +102,8 @@ class ChunkSender::Delivery {
                   block_timeout});
     return conditions;
   }
+
+  bool is_offer_unanswered() const { return progress_count_ && *progress_count_ == 0; }
 
   // A relay reads a payload even if its target then refuses it, so a relayed node that has failed
   // must first answer poll_members.
@@ -142,6 +156,9 @@ class ChunkSender::Delivery {
   void start_coordinator_route(bool is_trial = false) {
     const bool is_hedge = schedule_.started_coordinator_count++ > 0;
     if (is_hedge) ++sender_.context_.statistics.hedge_count;
+    // A silent coordinator uses none of the link, and must get no further chunks.
+    if (const auto lease = latest_lease_.lock(); lease && is_offer_unanswered())
+      lease->record_error(describe_missing_receipts());
     ++schedule_.coordinator_count;
     schedule_.is_waiting = true;
     routes_.spawn(finish_route(is_trial ? run_trial_route() : run_coordinator_route(is_hedge, true),
@@ -151,11 +168,9 @@ class ChunkSender::Delivery {
   bool try_start_copy() {
     auto permit = window_.try_acquire_extra_flow();
     if (!permit && chunk_.get_size() > kMaxSmallChunkSize) return false;
-    const RecordPtr member =
-        std::ranges::min(list_copy_receivers(), {}, [&](const RecordPtr& node) {
-          return std::tuple(!view_.is_responsive(node->id), node->is_relayed(),
-                            sender_.coordinators_.estimate_duration(node->id));
-        });
+    std::vector<Candidate> members;
+    for (RecordPtr& node : list_copy_receivers()) members.push_back(make_member_candidate(node));
+    const RecordPtr member = sender_.scheduler_.select_fastest_holder(members);
     used_ids_.insert(member->id);
     ++sender_.context_.statistics.hedge_count;
     ++schedule_.copy_count;
@@ -176,9 +191,27 @@ class ChunkSender::Delivery {
     schedule_.is_handed_over |= is_handed_over;
   }
 
+  Candidate make_member_candidate(const RecordPtr& member) const {
+    const bool is_responsive = view_.is_responsive(member->id) || !view_.has_majority_of_quotes();
+    return {member, is_responsive ? 1 : kUnresponsiveCostFactor};
+  }
+
+  std::vector<Candidate> list_holders() const {
+    std::vector<Candidate> holders;
+    for (const RecordPtr& member : view_.list_members())
+      holders.push_back(make_member_candidate(member));
+    for (const RecordPtr& standby : view_.list_standbys()) {
+      if (standby->is_relayed()) continue;
+      holders.emplace_back(
+          standby,
+          kStandbyCostFactor * (view_.has_failed(standby->id) ? kUnresponsiveCostFactor : 1));
+    }
+    return holders;
+  }
+
   // A member that has the chunk forwards it from its disk, which costs the client's link nothing.
-  std::vector<PeerSelector::Choice> list_coordinator_choices() {
-    std::vector<PeerSelector::Choice> choices = sender_.pool_.list_transfer_choices(view_);
+  std::vector<Candidate> list_coordinator_choices() const {
+    std::vector<Candidate> choices = list_holders();
     std::erase_if(choices, [&](const auto& choice) { return !may_use_node(*choice.record); });
     // A relay's uplink is as scarce as that of a dialable holder that is only busy.
     const bool is_overload_advancing = sender_.is_network_overloaded() &&
@@ -187,7 +220,7 @@ class ChunkSender::Delivery {
         job_.retry.get_retry_count() == 0 ||
         (!job_.is_view_stale &&
          (job_.retry.get_elapsed_time() < kMaxBusyDuration || is_overload_advancing));
-    const auto get_preference = [&](const PeerSelector::Choice& choice) {
+    const auto get_preference = [&](const Candidate& choice) {
       const NodeId& id = choice.record->id;
       if (view_.has_receipt(id) && !view_.has_failed(id)) return std::pair(0, 3);
       // No estimate of a node's speed may select it again before the others have had their turn.
@@ -202,55 +235,71 @@ class ChunkSender::Delivery {
     return choices;
   }
 
+  // Returns null if no node may coordinate now.
+  Task<UploadScheduler::LeasePtr> acquire_coordinator(bool is_hedge, bool needs_slot) {
+    UploadScheduler::Request request{.address = view_.get_address(),
+                                     .byte_count = chunk_.get_size(),
+                                     .holders = list_coordinator_choices(),
+                                     .is_retry = is_hedge || job_.retry.get_retry_count() > 0,
+                                     .job_rank = job_.queue_entry.get_job_rank()};
+    if (request.holders.empty() || view_.is_saved()) co_return nullptr;
+    if (!needs_slot || view_.has_receipt(request.holders.front().record->id))
+      co_return sender_.scheduler_.overcommit_lease(request);
+    request.may_use_outsider = [this, holders = list_holders()](const NodeRecord& node) {
+      return may_use_node(node) && !view_.has_failed(node.id) &&
+             std::ranges::none_of(
+                 holders, [&](const Candidate& holder) { return holder.record->id == node.id; });
+    };
+    auto lease = co_await sender_.scheduler_.acquire_lease(std::move(request));
+    co_return sender_.try_admit_transfer(job_) && !view_.is_saved() ? lease : nullptr;
+  }
+
   Task<Result<>> run_coordinator_route(bool is_hedge, bool needs_slot) {
-    std::vector<PeerSelector::Choice> choices = list_coordinator_choices();
-    Semaphore::Permit slot;
-    if (needs_slot && !choices.empty() && !view_.is_saved() &&
-        !view_.has_receipt(choices.front().record->id)) {
-      slot = co_await window_.acquire_slot(is_hedge || job_.retry.get_retry_count() > 0 ||
-                                           needs_relayed_member(view_));
-      choices = list_coordinator_choices();
-      if (!sender_.try_admit_transfer(job_)) choices.clear();
-    }
+    const TimePoint queue_time = loop_.get_time();
+    const UploadScheduler::LeasePtr lease = co_await acquire_coordinator(is_hedge, needs_slot);
     job_.queue_entry.leave_queue();
-    if (choices.empty() || view_.is_saved()) {
-      schedule_.is_waiting = false;
-      co_return {};
-    }
-    PeerSelector::Lease lease =
-        co_await sender_.coordinators_.acquire_weighted_peer(std::move(choices));
-    const RecordPtr coordinator = lease.get_record();
-    used_ids_.insert(coordinator->id);
     schedule_.is_waiting = false;
+    if (!lease) co_return {};
+    latest_lease_ = lease;
+    const RecordPtr coordinator = lease->get_record();
+    used_ids_.insert(coordinator->id);
     changed_.notify_all();
+    const TimePoint start_time = loop_.get_time();
     Result<> result;
-    if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(coordinator);
-    const Duration transfer_duration = lease.get_elapsed_time();
+    if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(*lease);
+    const TimePoint handover_time = loop_.get_time();
     const bool is_busy =
         !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
-    sender_.busy_share_ = std::lerp(sender_.busy_share_, is_busy ? 1.0 : 0.0, kBusyShareGain);
-    if (result) sender_.handover_time_ = loop_.get_time();
-    if (result && !is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize) {
-      sender_.transfer_durations_.add_sample(transfer_duration, loop_.get_time());
-    }
-    slot = {};
-    // The transfer mostly measured the client's own link, and says little about the coordinator.
-    lease.restart_timer();
-    if (result) result = co_await wait_for_majority(coordinator);
-    spdlog::debug("chunk {:016x} through {}: transfer {:.3f} s, forwarding {:.3f} s: {}",
-                  view_.get_address().get_prefix(), coordinator->endpoint.to_text(),
-                  to_seconds(transfer_duration), to_seconds(lease.get_elapsed_time()),
-                  result ? "saved" : result.error().message);
+    sender_.busy_share_ =
+        std::lerp(sender_.busy_share_, is_busy || !lease->has_credit() ? 1.0 : 0.0, kBusyShareGain);
     if (result) {
-      lease.record_success();
+      lease->record_handover();
+      sender_.handover_time_ = handover_time;
+      if (!is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize)
+        sender_.transfer_durations_.add_sample(handover_time - start_time, handover_time);
+      result = co_await wait_for_majority(coordinator);
+    }
+    spdlog::debug(
+        "chunk {:016x} through {}{}: queue {:.3f} s, transfer {:.3f} s, forwarding {:.3f} s: {}",
+        view_.get_address().get_prefix(), is_holder(*coordinator) ? "" : "outsider ",
+        coordinator->endpoint.to_text(), to_seconds(start_time - queue_time),
+        to_seconds(handover_time - start_time), to_seconds(loop_.get_time() - handover_time),
+        result ? "saved" : result.error().message);
+    if (result) {
+      lease->record_success();
       sender_.pool_.add_node(coordinator);
     } else {
       if (result.error().code != ErrorCode::kBusy)
         ++job_.queue_entry.get_failure_count(coordinator->id);
-      lease.record_error(result.error());
+      lease->record_error(result.error());
       view_.add_error(coordinator->id, result.error());
     }
     co_return result;
+  }
+
+  bool is_holder(const NodeRecord& node) const {
+    return std::ranges::count(view_.list_members(), node.id, &NodeRecord::id) > 0 ||
+           std::ranges::count(view_.list_standbys(), node.id, &NodeRecord::id) > 0;
   }
 
   transfer::PushOptions make_push_options(RecordPtr receiver, bool is_urgent) {
@@ -268,24 +317,25 @@ class ChunkSender::Delivery {
     return options;
   }
 
-  Task<Result<>> send_to_coordinator(RecordPtr coordinator) {
+  Task<Result<>> send_to_coordinator(const UploadScheduler::Lease& lease) {
     record_progress(false);
     transfer_start_time_ = loop_.get_time();
     if (!has_sent_ && job_.retry.get_retry_count() == 0)
       sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
     const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
-    auto options = make_push_options(std::move(coordinator), sender_.has_urgent_tail() && !is_fast);
+    auto options = make_push_options(lease.get_record(), sender_.has_urgent_tail() && !is_fast);
     // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
     // then forwards it from its disk.
     const bool is_plain_copy = sender_.has_urgent_tail() && schedule_.coordinator_count > 2 &&
                                std::ranges::count(view_.list_members(), options.receiver) > 0;
     options.request.set_should_forward(!is_plain_copy);
-    const auto is_listed = [&](const std::vector<RecordPtr>& nodes) {
-      return std::ranges::count(nodes, options.receiver->id, &NodeRecord::id) > 0;
-    };
-    options.request.set_allows_transit(!is_listed(view_.list_members()) &&
-                                       !is_listed(view_.list_standbys()));
+    options.request.set_allows_transit(!is_holder(*options.receiver));
+    options.request.set_uses_credit(lease.has_credit() && !is_plain_copy);
+    // A relay hides the progress.
+    if (!options.receiver->is_relayed())
+      options.progress_count = std::make_shared<std::atomic<uint64_t>>();
+    progress_count_ = options.progress_count;
     options.uses_ranges |= duration > kMaxWholeDuration || window_.needs_pacing();
     options.is_paced = [this] { return window_.needs_pacing() && !window_.has_spare_capacity(); };
     options.on_progress = [this] {
@@ -334,6 +384,9 @@ class ChunkSender::Delivery {
   RouteSchedule schedule_;
   std::set<NodeId> used_ids_;
   bool has_sent_ = false;
+  // Of the latest offer to a coordinator.
+  std::weak_ptr<UploadScheduler::Lease> latest_lease_;
+  std::shared_ptr<const std::atomic<uint64_t>> progress_count_;
   TimePoint transfer_start_time_;
   Error error_ = describe_missing_receipts();
   Condition changed_;

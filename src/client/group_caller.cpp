@@ -68,6 +68,14 @@ std::vector<wire::Attestation> list_attestations(const Response& response) {
   }
 }
 
+CoordinatorTable::Report parse_report(const auto& message) {
+  CoordinatorTable::Report report;
+  if (message.has_credit_kib()) report.credit_bytes = uint64_t{message.credit_kib()} * kKiB;
+  if (message.send_rate_kib_per_s() > 0)
+    report.bytes_per_second = uint64_t{message.send_rate_kib_per_s()} * kKiB;
+  return report;
+}
+
 }  // namespace
 
 Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& retry) {
@@ -117,6 +125,7 @@ Task<Result<>> GroupCaller::store_chunk(GroupView& view, transfer::PartialChunk&
   *options.request.mutable_proof() = view.get_payment()->proof;
   const auto response = co_await transfer::push_chunk(context_, flows_, chunk, std::move(options));
   if (!response) co_return record_error(view, *node, response.error());
+  scheduler_.add_report(node, parse_report(*response));
   co_await add_attestations(view, list_attestations(*response));
   co_return {};
 }
@@ -127,7 +136,7 @@ Task<Result<bool>> GroupCaller::collect_receipts(GroupView& view, RecordPtr coor
   request.set_wait_ms(static_cast<uint32_t>(wait_duration / 1ms));
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_node(view, coordinator, std::move(request),
                                                               wait_duration + kResponseTimeout));
-  pool_.set_send_rate(coordinator->id, response.send_rate_kib_per_s());
+  scheduler_.add_report(coordinator, parse_report(response));
   co_return response.is_pending();
 }
 
@@ -166,7 +175,7 @@ Task<> GroupCaller::add_attestations(GroupView& view, std::vector<wire::Attestat
   for (wire::Attestation& attestation : attestations) {
     if (auto signer = context_.records.verify_record(attestation.record());
         signer && locator_.may_attest((*signer)->id)) {
-      pool_.set_send_rate((*signer)->id, attestation.send_rate_kib_per_s());
+      scheduler_.add_report(*signer, parse_report(attestation));
       unverified.emplace_back(*std::move(signer), std::move(attestation));
     }
   }

@@ -2,10 +2,10 @@
 
 #include <functional>
 
-#include "client/coordinator_pool.hpp"
 #include "client/group_locator.hpp"
 #include "client/group_view.hpp"
 #include "client/retry_budget.hpp"
+#include "client/upload_scheduler.hpp"
 #include "transfer/chunk_push.hpp"
 
 namespace larkspur::client {
@@ -14,8 +14,8 @@ namespace larkspur::client {
 // the view.
 class GroupCaller {
  public:
-  GroupCaller(ClientContext context, GroupLocator& locator, CoordinatorPool& pool)
-      : context_(context), locator_(locator), pool_(pool) {}
+  GroupCaller(ClientContext context, GroupLocator& locator, UploadScheduler& scheduler)
+      : context_(context), locator_(locator), scheduler_(scheduler) {}
 
   // Replaces the view's candidates by the result of a lookup. The nodes that it passes over are
   // unconfirmed, until `retry` has run for a minute.
@@ -42,7 +42,7 @@ class GroupCaller {
 
   ClientContext context_;
   GroupLocator& locator_;
-  CoordinatorPool& pool_;
+  UploadScheduler& scheduler_;
   transfer::FlowTable flows_{context_.transport};
 };
 

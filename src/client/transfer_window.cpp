@@ -11,12 +11,15 @@ constexpr Duration kIdleTimeout = 3s;
 constexpr size_t kMinLeadCount = 16;
 constexpr size_t kInitialLeadCount = 32;  // Until the rate is known.
 constexpr Duration kLeadDuration = 3s;
+constexpr int kLeadRoundTripCount = 3;
 constexpr uint64_t kMinMemoryBytes = 96 * kMiB;
 // Quote, payment, transfer and forwarding take about 3 s, which at 1 Gbit/s is this much.
 constexpr uint64_t kGigabitMemoryBytes = 384 * kMiB;
 constexpr double kGigabitRate = 130e6 / kMaxChunkSize;
 // A slower link keeps more seconds in memory, so that a few stalled groups cannot idle it.
 constexpr Duration kMemoryDuration = 20s;
+// About twice the round trips of a chunk's quote, payment and transfer under loss-based TCP.
+constexpr int kMemoryRoundTripCount = 60;
 constexpr Duration kFastMemoryDuration = 6s;
 constexpr Duration kStallCheckInterval = 1s;
 constexpr int kStallRoundTripCount = 4;
@@ -100,12 +103,6 @@ std::optional<Duration> TransferWindow::estimate_transfer_duration() const {
                       controller_.get_rate());
 }
 
-Duration TransferWindow::estimate_queue_delay() const {
-  // The rate of the first seconds is too low, and a delayed payment would then idle the link.
-  if (!controller_.has_steady_rate()) return 0s;
-  return estimate_link_duration() * static_cast<int64_t>(get_waiter_count());
-}
-
 size_t TransferWindow::get_waiter_count() const {
   return slots_.get_waiter_count() + slot_gate_.get_waiter_count();
 }
@@ -135,11 +132,12 @@ Task<> TransferWindow::sample_link() {
     controller_.add_sample(sample);
     if (sample.has_waiter || (sample.queueing_delay && get_transfer_count() > 0)) request_probes();
     slots_.set_capacity(controller_.get_limit());
-    lead_.set_capacity(std::max(has_steady_rate() ? kMinLeadCount : kInitialLeadCount,
-                                count_chunks(kLeadDuration)));
-    memory_.set_capacity(std::clamp<uint64_t>(count_chunks(kMemoryDuration) * kMaxChunkSize,
-                                              kMinMemoryBytes,
-                                              compute_memory_limit(kGigabitMemoryBytes)));
+    lead_.set_capacity(
+        std::max(has_steady_rate() ? kMinLeadCount : kInitialLeadCount,
+                 count_chunks(kLeadDuration + kLeadRoundTripCount * estimate_path_rtt())));
+    memory_.set_capacity(std::clamp<uint64_t>(
+        count_chunks(kMemoryDuration + kMemoryRoundTripCount * estimate_path_rtt()) * kMaxChunkSize,
+        kMinMemoryBytes, compute_memory_limit(kGigabitMemoryBytes)));
     spdlog::debug(
         "link at {:.2f} s: {:.1f} Mbit/s, queue {} ms, {}+{} of {} flows, {} waiting, {} MiB held",
         to_seconds(loop_.get_time().time_since_epoch()),

@@ -57,8 +57,6 @@ class TransferWindow {
   Duration estimate_link_duration() const {
     return from_seconds(1 / std::max(controller_.get_peak_rate(), 0.01));
   }
-  // Estimates how long acquire_slot would wait now.
-  Duration estimate_queue_delay() const;
   Duration estimate_path_rtt() const { return probe_.estimate_path_rtt(); }
 
  private:

@@ -94,8 +94,10 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
   });
 
   const std::string nonce = context_.random.generate_bytes(kNonceSize);
-  ChunkSender::QueueEntry queue_entry(sender_, base_address);
+  ChunkSender::QueueEntry queue_entry(sender_, base_address, job.options.budget->rank);
   const ChunkUpload::State& state = upload.get_state();
+  if (std::holds_alternative<ChunkUpload::Quoting>(state))
+    co_await queue_entry.wait_for_quote_turn();
   while (!std::holds_alternative<ChunkUpload::Saved>(state)) {
     if (const Duration delay = upload.take_retry_delay(); delay > 0s) {
       ++context_.statistics.retry_count;
@@ -106,7 +108,7 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
       CO_RETURN_IF_ERROR(co_await request_quotes(upload, job));
     } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {
       if (paying->agreement) {
-        co_await queue_entry.wait_for_payment_turn(upload.get_view());
+        co_await queue_entry.wait_for_payment_turn();
       } else {
         queue_entry.release_payment_turn();
       }
@@ -145,6 +147,7 @@ Task<Result<>> Uploader::deliver_chunk(ChunkUpload& upload, const ChunkUpload::C
     is_sent = std::unexpected(refreshed.error());
   }
   if (!is_sent && job.may_pay) queue_entry.record_failed_delivery();
+  if (is_sent.value_or(false)) queue_entry.record_saved_chunk();
   upload.handle_delivery(is_sent);
   co_return {};
 }
@@ -184,8 +187,8 @@ Task<> Uploader::request_payment(ChunkUpload& upload, const ChunkUpload::Context
   if (agreement) {
     order.agreement = *agreement;
     order.quotes = upload.get_view().list_quotes(*agreement);
-    // While chunks queue for the link, waiting costs nothing and makes the batches larger.
-    max_delay = std::clamp(sender_.estimate_queue_delay() / 3, kMinBatchDelay, kMaxBatchDelay);
+    max_delay = std::clamp(sender_.compute_payment_slack(job.options.budget->rank), kMinBatchDelay,
+                           kMaxBatchDelay);
   }
   Result<PaymentOutcome> outcome = co_await payer_.pay_chunk(std::move(order), max_delay);
   // Refused quotes may have expired because the beacon is old.

@@ -8,7 +8,7 @@ namespace {
 wire::Attestation make_empty_attestation(const ServiceContext& context) {
   wire::Attestation attestation;
   attestation.set_record(context.membership.get_own_record()->encoded);
-  attestation.set_send_rate_kib_per_s(context.forward_links.get_send_rate() / kKiB);
+  context.advertise_credit(attestation);
   return attestation;
 }
 

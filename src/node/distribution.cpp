@@ -61,19 +61,14 @@ bool Distribution::needs_relay(const NodeRecord& receiver) const {
   return receiver.is_relayed() && context_.membership.get_own_record()->is_relayed();
 }
 
-std::vector<RecordPtr> Distribution::list_first_receivers(const Placement& placement) const {
-  // Standbys wait for the majority, unless newer chunks would then overtake them in the queue.
-  const Semaphore& window = context_.forward_links.get_window();
-  const bool is_backlogged =
-      !request_.is_urgent() && started_ids_.empty() &&
-      window.get_used_count() + required_attestation_count_ * chunk_->get_size() >
-          window.get_capacity();
+std::vector<RecordPtr> Distribution::list_receivers(const Placement& placement) const {
   std::vector<RecordPtr> receivers = placement.members;
   std::erase_if(receivers, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
   // Relayed holders coordinate little, so they are the best delegates, and they can send only to
   // dialable ones. They go first, except that the first receivers are the members of a majority.
   std::ranges::partition(receivers, &NodeRecord::is_relayed);
-  if (is_backlogged) std::ranges::copy(placement.standbys, std::back_inserter(receivers));
+  // The members of an urgent chunk get the whole uplink.
+  if (!request_.is_urgent()) std::ranges::copy(placement.standbys, std::back_inserter(receivers));
   std::ranges::partition(receivers | std::views::drop(required_attestation_count_),
                          &NodeRecord::is_relayed);
   return receivers;
@@ -81,37 +76,37 @@ std::vector<RecordPtr> Distribution::list_first_receivers(const Placement& place
 
 Task<> Distribution::forward_to_holders() {
   TaskScope forwards(context_.loop);
-  const auto start_forwards = [&](const std::vector<RecordPtr>& receivers, bool is_urgent) {
+  Placement placement;
+  const auto start_forwards = [&](const std::vector<RecordPtr>& receivers) {
     for (const RecordPtr& receiver : receivers) {
       if (receiver->id == context_.identity.id || !started_ids_.insert(receiver->id).second)
         continue;
       if (!receiver->is_relayed()) ++dialable_forward_count_;
-      forwards.spawn(run_forward(receiver, is_urgent));
+      forwards.spawn(run_forward(receiver, std::ranges::count(placement.members, receiver) > 0));
     }
   };
   // The group can change until a majority has the chunk.
-  Placement placement;
   do {
     placement = context_.replicator.get_placement(address_);
     required_attestation_count_ =
         context_.get_parameters().get_majority() -
         std::ranges::count(placement.members, context_.identity.id, &NodeRecord::id);
-    start_forwards(list_first_receivers(placement), request_.is_urgent());
+    start_forwards(list_receivers(placement));
     co_await changed_.wait_for(kGroupCheckInterval);
   } while (!has_majority() && finished_count_ < started_ids_.size());
-  start_forwards(placement.standbys, false);
+  start_forwards(placement.standbys);
   co_await forwards.wait_for_all();
 }
 
-Task<> Distribution::run_forward(RecordPtr receiver, bool is_urgent) {
+Task<> Distribution::run_forward(RecordPtr receiver, bool is_member) {
   // An urgent copy is outside the window, because its client may set its pace.
-  std::optional<Semaphore::Permit> share = Semaphore::Permit();
-  if (!is_urgent) share = co_await acquire_uplink_or_delegate(receiver);
+  const bool is_urgent = is_member && request_.is_urgent();
+  ForwardWindow::Permit share;
+  if (!is_urgent) share = co_await acquire_uplink_or_delegate(receiver, is_member);
   // A receiver that has the chunk reads no payload, so this call also checks a delegate's work.
   const Forwarder::Copy copy{receiver, request_, *chunk_, [this] { return has_majority(); },
-                             !share};
-  if (!share) share.emplace();
-  const auto response = co_await forwarder_.send_copy(copy, *share);
+                             !is_urgent && !share};
+  const auto response = co_await forwarder_.send_copy(copy, share);
   ++finished_count_;
   if (!receiver->is_relayed()) --dialable_forward_count_;
   changed_.notify_all();
@@ -127,9 +122,12 @@ Task<> Distribution::run_forward(RecordPtr receiver, bool is_urgent) {
     attestations_.push_back(attestation);
 }
 
-Task<std::optional<Semaphore::Permit>> Distribution::acquire_uplink_or_delegate(
-    RecordPtr receiver) {
-  Semaphore& window = context_.forward_links.get_window();
+Task<ForwardWindow::Permit> Distribution::acquire_uplink_or_delegate(RecordPtr receiver,
+                                                                     bool is_member) {
+  const auto acquire_share = [&] {
+    return context_.forward_links.get_window().acquire_bytes(
+        chunk_->get_size(), [this, is_member] { return is_member && !has_majority(); });
+  };
   RecordPtr delegate;
   if (needs_relay(*receiver)) {
     co_await wait_until(context_.loop, changed_, kDialableHolderTimeout, [&] {
@@ -138,18 +136,18 @@ Task<std::optional<Semaphore::Permit>> Distribution::acquire_uplink_or_delegate(
     });
   }
   if (!delegate) {
-    std::optional<Semaphore::Permit> share;
-    Task<> waiter = store_result(window.acquire(chunk_->get_size()), share, changed_);
+    std::optional<ForwardWindow::Permit> share;
+    Task<> waiter = store_result(acquire_share(), share, changed_);
     waiter.start();
     while (!share) {
       delegate = take_delegate(*receiver);
       if (delegate) break;
       co_await changed_.wait();
     }
-    if (share) co_return share;
+    if (share) co_return *std::move(share);
   }
-  if (co_await delegate_copy(delegate, receiver)) co_return std::nullopt;
-  co_return co_await window.acquire(chunk_->get_size());
+  if (co_await delegate_copy(delegate, receiver)) co_return nullptr;
+  co_return co_await acquire_share();
 }
 
 RecordPtr Distribution::take_delegate(const NodeRecord& receiver) {

@@ -33,11 +33,11 @@ class Distribution {
 
   bool has_majority() const { return attestations_.size() >= required_attestation_count_; }
   bool needs_relay(const NodeRecord& receiver) const;
-  std::vector<RecordPtr> list_first_receivers(const Placement& placement) const;
+  std::vector<RecordPtr> list_receivers(const Placement& placement) const;
   Task<> forward_to_holders();
-  Task<> run_forward(RecordPtr receiver, bool is_urgent);
-  // Returns the copy's share of the uplink, or nothing once another holder has sent the copy.
-  Task<std::optional<Semaphore::Permit>> acquire_uplink_or_delegate(RecordPtr receiver);
+  Task<> run_forward(RecordPtr receiver, bool is_member);
+  // Returns the copy's share of the uplink, or null once another holder has sent the copy.
+  Task<ForwardWindow::Permit> acquire_uplink_or_delegate(RecordPtr receiver, bool is_member);
   RecordPtr take_delegate(const NodeRecord& receiver);
   Task<bool> delegate_copy(RecordPtr delegate, RecordPtr receiver);
   // Shows the receivers that every member has the chunk, which saves each one a dial.

@@ -15,6 +15,29 @@ TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
   EXPECT_GE(call_node(*holders[2], request).value().body.attestations_size(), 2);
 }
 
+TEST_F(NodeTest, ACoordinatorAdmitsItsCreditAndThenRefusesAtOnce) {
+  NodeHost& coordinator = *holders[0];
+  coordinator.host.link.up_bytes_per_second = 100e3;
+  uint32_t credit_kib =
+      call_node(coordinator, wire::GetAttestationRequest()).value().body.attestation().credit_kib();
+  ASSERT_GE(credit_kib, 2 * 1024);
+  const auto offer_chunk = [&] {
+    const std::string content = std::to_string(credit_kib);
+    address = compute_chunk_address(content);
+    wire::StoreChunkRequest request;
+    *request.mutable_proof() = world.issue_payment_proof(address, {250});
+    request.set_should_forward(true);
+    request.set_allows_transit(true);
+    request.set_uses_credit(true);
+    return call_node(coordinator, request, Payload::make_size_only(content, kMaxChunkSize));
+  };
+  for (; credit_kib >= 1024; credit_kib -= 1024)
+    ASSERT_EQ(offer_chunk().value().body.credit_kib(), credit_kib - 1024);
+  const TimePoint start_time = world.get_time();
+  EXPECT_EQ(get_outcome_name(offer_chunk()), "busy");
+  EXPECT_LT(world.get_time() - start_time, 100ms);
+}
+
 TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {
   holders[3]->kill_node();
   ASSERT_TRUE(store(*holders[0], proof, payload));
@@ -140,13 +163,31 @@ class DelegationTest : public NodeTest {
   std::vector<ChunkAddress> addresses;
 };
 
+TEST(ForwardWindow, CopiesThatAClientWaitsForGoFirst) {
+  VirtualLoop loop;
+  node::ForwardWindow window(loop, {.byte_count = 1, .critical_byte_count = 2});
+  const auto start_copy = [&](bool is_critical) {
+    auto task = window.acquire_bytes(1, [=] { return is_critical; });
+    task.start();
+    return task;
+  };
+  std::array copies{start_copy(false), start_copy(false), start_copy(true), start_copy(true)};
+  const auto list_started_copies = [&] {
+    loop.run_for(1ms);
+    return std::vector{copies[1].is_done(), copies[2].is_done(), copies[3].is_done()};
+  };
+  EXPECT_EQ(list_started_copies(), (std::vector{false, true, false}));
+  copies[0] = {};
+  EXPECT_EQ(list_started_copies(), (std::vector{false, true, true}));
+}
+
 TEST(ForwardLinks, TheWindowGrowsOnlyWhileItsForwardsAreStalled) {
   VirtualLoop loop;
   node::ForwardLinks links(loop, 0);
-  Semaphore& window = links.get_window();
-  const uint64_t initial_capacity = window.get_capacity();
-  const auto stalled = window.try_acquire(window.get_capacity());
-  Task<Semaphore::Permit> waiter = window.acquire(kMaxChunkSize);
+  node::ForwardWindow& window = links.get_window();
+  const uint64_t initial_capacity = window.get_capacity().byte_count;
+  const auto stalled = loop.run_task(window.acquire_bytes(initial_capacity, [] { return false; }));
+  auto waiter = window.acquire_bytes(kMaxChunkSize, [] { return false; });
   waiter.start();
   for (int second = 0; second < 3; ++second) {
     links.record_sent_bytes(0);
@@ -154,7 +195,7 @@ TEST(ForwardLinks, TheWindowGrowsOnlyWhileItsForwardsAreStalled) {
   }
   EXPECT_TRUE(waiter.is_done());
   links.record_sent_bytes(500 * kKiB);
-  EXPECT_LE(window.get_capacity(), initial_capacity);
+  EXPECT_LE(window.get_capacity().critical_byte_count, initial_capacity);
 }
 
 TEST(ForwardLinks, SlowFlowsFillAFastUplink) {
@@ -164,8 +205,9 @@ TEST(ForwardLinks, SlowFlowsFillAFastUplink) {
   node::ForwardLinks links(loop, 0);
   uint64_t sent_bytes = 0;
   for (int second = 0; second < 20; ++second) {
-    sent_bytes += std::min<uint64_t>(links.get_window().get_capacity() / kMaxChunkSize * kFlowRate,
-                                     kUplinkRate);
+    sent_bytes += std::min<uint64_t>(
+        links.get_window().get_capacity().critical_byte_count / kMaxChunkSize * kFlowRate,
+        kUplinkRate);
     loop.run_for(1s);
     links.record_sent_bytes(sent_bytes);
   }

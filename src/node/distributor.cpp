@@ -14,12 +14,14 @@ void Distributor::start_forwarding(const Key& key, wire::StoreChunkRequest reque
                                    std::shared_ptr<transfer::PartialChunk> chunk) {
   if (scope_.get_task_count() >= kMaxDistributionCount) return;
   // Every client calls its last chunks urgent, so under overload they queue like the others.
-  if (chunk->get_verified_payload() && context_.forward_links.get_window().get_waiter_count() > 0)
+  if (chunk->get_verified_payload() && context_.forward_links.get_window().has_critical_waiter())
     request.clear_is_urgent();
   request.clear_should_forward();
   request.clear_allows_transit();
   request.clear_chunk_size();
   request.clear_offset();
+  request.clear_uses_credit();
+  request.clear_ticket();
   distributions_[key] = std::make_shared<Distribution>(context_, forwarder_, key.first,
                                                        std::move(request), std::move(chunk));
   scope_.spawn(run_distribution(key, distributions_[key]));

@@ -14,16 +14,19 @@ constexpr uint64_t kInitialWindowSize = 6 * kMaxChunkSize;
 constexpr uint64_t kMinWindowSize = 3 * kMaxChunkSize;
 // A short queue keeps the uplink busy between two delegations.
 constexpr size_t kSpareQueueSize = 2;
-// Beyond the rate of a few flows, each flow is limited by its path. This exceeds the time that
-// loss-based TCP needs for a chunk on a lossy path, so the window grows until the uplink is full.
+// Beyond the rate of a few flows, each flow is limited by its path. These exceed the time that
+// loss-based TCP needs for a chunk on a typical and on a lossy path, so the window grows until the
+// uplink is full.
 constexpr uint64_t kFewFlowsRate = 1'250'000;
+constexpr Duration kTypicalChunkDuration = 7s;
 constexpr Duration kLossyChunkDuration = 15s;
 
-uint64_t compute_window_size(uint64_t peak_rate) {
+ForwardWindow::Capacity compute_capacity(uint64_t peak_rate) {
   const uint64_t excess_rate = peak_rate - std::min(peak_rate, kFewFlowsRate);
-  return std::max<uint64_t>({kMinWindowSize,
-                             peak_rate * kMeanPercentOfPeak / 100 * (kWindowDuration / 1s),
-                             excess_rate * (kLossyChunkDuration / 1s)});
+  const uint64_t byte_count = std::max<uint64_t>(
+      {kMinWindowSize, peak_rate * kMeanPercentOfPeak / 100 * (kWindowDuration / 1s),
+       excess_rate * (kTypicalChunkDuration / 1s)});
+  return {byte_count, std::max<uint64_t>(byte_count, excess_rate * (kLossyChunkDuration / 1s))};
 }
 
 }  // namespace
@@ -31,13 +34,13 @@ uint64_t compute_window_size(uint64_t peak_rate) {
 ForwardLinks::ForwardLinks(EventLoop& loop, uint64_t known_rate)
     : loop_(loop),
       known_rate_(known_rate),
-      window_(loop, kInitialWindowSize),
-      window_size_(kInitialWindowSize) {}
+      window_(loop, {kInitialWindowSize}),
+      capacity_(window_.get_capacity()) {}
 
 size_t ForwardLinks::count_spare_forwards() const {
-  const size_t limit = window_.get_capacity() / kMaxChunkSize + kSpareQueueSize;
+  const size_t limit = window_.get_capacity().byte_count / kMaxChunkSize + kSpareQueueSize;
   return limit - std::min<size_t>(
-                     limit, window_.get_used_count() / kMaxChunkSize + window_.get_waiter_count());
+                     limit, window_.get_used_bytes() / kMaxChunkSize + window_.get_waiter_count());
 }
 
 void ForwardLinks::record_success(const NodeId& peer_id) {
@@ -63,18 +66,19 @@ void ForwardLinks::record_sent_bytes(uint64_t total_bytes) {
   }
   // Without a queue, the rate shows the demand and not the uplink.
   const bool has_queue = window_.get_waiter_count() > 0;
-  const uint64_t size = compute_window_size(peak_rate_);
-  if (size > window_size_ || has_queue) window_size_ = size;
+  const ForwardWindow::Capacity capacity = compute_capacity(peak_rate_);
+  if (capacity.byte_count > capacity_.byte_count || has_queue) capacity_ = capacity;
   // Dead receivers can hold the whole window. The rate of a full uplink varies by over a half.
   const bool is_stalled = has_queue && 8 * rate <= peak_rate_;
-  window_.set_capacity(is_stalled
-                           ? std::max(window_size_, window_.get_used_count() + kMinWindowSize / 2)
-                           : window_size_);
+  const uint64_t min_bytes = is_stalled ? window_.get_used_bytes() + kMinWindowSize / 2 : 0;
+  window_.set_capacity({std::max(capacity_.byte_count, min_bytes),
+                        std::max(capacity_.critical_byte_count, min_bytes)});
 }
 
 bool ForwardLinks::is_uplink_busy() const {
-  return window_.get_waiter_count() > 0 || (2 * latest_rate_ > get_peak_rate() &&
-                                            2 * window_.get_used_count() >= window_.get_capacity());
+  return window_.get_waiter_count() > 0 ||
+         (2 * latest_rate_ > get_peak_rate() &&
+          2 * window_.get_used_bytes() >= window_.get_capacity().critical_byte_count);
 }
 
 bool ForwardLinks::is_failing(const NodeId& peer_id) const {
@@ -83,8 +87,9 @@ bool ForwardLinks::is_failing(const NodeId& peer_id) const {
 
 bool ForwardLinks::is_overdue(const NodeId& receiver_id, TimePoint start_time) const {
   const Duration window_duration =
-      from_seconds(static_cast<double>(window_.get_used_count()) /
-                   static_cast<double>(window_.get_capacity()) * to_seconds(kWindowDuration));
+      from_seconds(static_cast<double>(window_.get_used_bytes()) /
+                   static_cast<double>(window_.get_capacity().critical_byte_count) *
+                   to_seconds(kWindowDuration));
   return is_failing(receiver_id) ||
          loop_.get_time() - start_time >
              std::max<Duration>(4 * std::max(durations_.get_smoothed_rtt(), window_duration), 3s);

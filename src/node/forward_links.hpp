@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/semaphore.hpp"
+#include "node/forward_window.hpp"
 #include "protocol/types.hpp"
 #include "rpc/peer_health.hpp"
 
@@ -13,7 +13,7 @@ class ForwardLinks {
 
   // The bytes of the running forwards. Its capacity is some seconds of the send rate: more flows
   // would overflow the uplink's queue, and would finish later without finishing more.
-  Semaphore& get_window() { return window_; }
+  ForwardWindow& get_window() { return window_; }
   // Returns how many further chunks of the maximum size would start soon.
   size_t count_spare_forwards() const;
 
@@ -39,8 +39,8 @@ class ForwardLinks {
 
   EventLoop& loop_;
   uint64_t known_rate_;
-  Semaphore window_;
-  uint64_t window_size_;  // The capacity of `window_` unless its forwards have stalled.
+  ForwardWindow window_;
+  ForwardWindow::Capacity capacity_;  // That of `window_` unless its forwards have stalled.
   RttEstimator durations_{4s};
   TimePoint sample_time_;
   uint64_t total_bytes_ = 0;

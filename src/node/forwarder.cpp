@@ -18,12 +18,14 @@ constexpr Duration kReceiverTimeout = 30s;
 
 Forwarder::Forwarder(ServiceContext context, RpcServer& server)
     : context_(context),
+      transport_(context, server),
       extra_flow_slots_(context.loop, kMaxExtraFlowCount),
       overdue_delegation_slots_(context.loop, kMaxOverdueDelegationCount) {
   server.add_method(this, &Forwarder::forward_chunk);
 }
 
-Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy, Semaphore::Permit& share) {
+Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy,
+                                                            ForwardWindow::Permit& share) {
   ForwardLinks& links = context_.forward_links;
   const NodeId& receiver_id = copy.receiver->id;
   const TimePoint start_time = context_.loop.get_time();
@@ -70,8 +72,9 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(const Copy& 
                                 .request = copy.request,
                                 .idle_timeout = kReceiverTimeout,
                                 .uses_ranges = copy.request.is_urgent() && !copy.has_majority()};
-  // A node behind NAT has one connection, whatever the flow index.
-  if (options.uses_ranges && !copy.receiver->is_relayed()) {
+  // Two nodes behind NAT have one connection, whatever the flow index.
+  if (options.uses_ranges &&
+      !(copy.receiver->is_relayed() && context_.membership.get_own_record()->is_relayed())) {
     options.try_acquire_flow = [&] {
       auto permit = copy.has_majority() ? std::nullopt : extra_flow_slots_.try_acquire();
       return permit ? std::make_shared<Semaphore::Permit>(*std::move(permit)) : nullptr;
@@ -80,7 +83,8 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(const Copy& 
   const TimePoint busy_deadline = context_.loop.get_time() + kReceiverTimeout;
   Backoff backoff(20ms, 1s);
   while (true) {
-    auto response = co_await transfer::push_chunk(context_, flows_, copy.chunk, options);
+    auto response = co_await transfer::push_chunk(
+        {context_, context_.network, transport_, context_.records}, flows_, copy.chunk, options);
     if (response) co_return response;
     const Error& error = response.error();
     context_.report_call_error(copy.receiver->id, error);
@@ -108,10 +112,10 @@ Task<Result<wire::ForwardChunkResponse>> Forwarder::forward_chunk(
   if (!context_.replicator.is_section_peer(incoming.peer_key))
     co_return make_error(ErrorCode::kPermissionDenied, "the caller is no peer of this section");
   CO_ASSIGN_OR_RETURN(const RecordPtr receiver, find_other_holder(request.address(), receiver_id));
-  Semaphore& window = context_.forward_links.get_window();
+  ForwardWindow& window = context_.forward_links.get_window();
   if (window.get_waiter_count() >= kMaxDelegatedQueueSize)
     co_return make_busy_error("too many copies wait for the uplink");
-  Semaphore::Permit share = co_await window.acquire(kMaxChunkSize);
+  ForwardWindow::Permit share = co_await window.acquire_bytes(kMaxChunkSize, [] { return false; });
   CO_ASSIGN_OR_RETURN(const StoredChunk stored,
                       co_await context_.replicator.read_for_forward(address, incoming.peer_key));
   wire::StoreChunkRequest store;

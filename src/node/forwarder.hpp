@@ -1,6 +1,7 @@
 #pragma once
 
-#include "node/service_context.hpp"
+#include "core/semaphore.hpp"
+#include "node/pulling_transport.hpp"
 #include "transfer/chunk_push.hpp"
 
 namespace larkspur::node {
@@ -21,7 +22,7 @@ class Forwarder {
   Forwarder(ServiceContext context, RpcServer& server);
 
   // `share` is the copy's part of ForwardLinks::get_window, which it keeps until it is overdue.
-  Task<Result<wire::StoreChunkResponse>> send_copy(Copy copy, Semaphore::Permit& share);
+  Task<Result<wire::StoreChunkResponse>> send_copy(Copy copy, ForwardWindow::Permit& share);
 
  private:
   Task<Result<wire::ForwardChunkResponse>> forward_chunk(const wire::ForwardChunkRequest& request,
@@ -30,6 +31,7 @@ class Forwarder {
   Task<Result<wire::StoreChunkResponse>> push_with_retries(const Copy& copy);
 
   ServiceContext context_;
+  PullingTransport transport_;
   transfer::FlowTable flows_{context_.transport};
   Semaphore extra_flow_slots_;
   Semaphore overdue_delegation_slots_;

@@ -234,6 +234,10 @@ bool Replicator::has_waiting_upload() const {
   return components_->pool.has_waiter(PayloadClass::kCoordinatorWrite);
 }
 
+uint64_t Replicator::get_upload_credit() const {
+  return components_->pool.count_free_bytes(PayloadClass::kCoordinatorWrite);
+}
+
 Task<> Replicator::complete_forwarding(ChunkAddress address, std::vector<NodeId> receiver_ids) {
   components_->hinted_handoff.add_forwarded_chunk(address, std::move(receiver_ids));
   // No holder offers the chunk to its coordinator, whose own write ends if the client cancels it.

@@ -31,6 +31,12 @@ struct ServiceContext : NetworkContext {
     return {};
   }
 
+  // Sets the fields by which a client chooses its coordinators.
+  void advertise_credit(auto& message) const {
+    message.set_credit_kib(static_cast<uint32_t>(replicator.get_upload_credit() / kKiB));
+    message.set_send_rate_kib_per_s(static_cast<uint32_t>(forward_links.get_send_rate() / kKiB));
+  }
+
   // A slow answer is not reported, because this node's own uplink may have caused it.
   void report_call_error(const NodeId& peer_id, const Error& error) const {
     if (classify_error(error) == ErrorClass::kUnreachable) {

@@ -16,6 +16,7 @@ UploadService::UploadService(ServiceContext context, Attester& attester, RpcServ
       attester_(attester),
       distributor_(context, server),
       assembler_(context.loop) {
+  context_.replicator.set_send_rate(context_.forward_links.get_send_rate());
   server.add_method(this, &UploadService::store_chunk);
   server.add_method(this, &UploadService::collect_receipts);
   server.add_method(this, &UploadService::confirm_chunk);
@@ -24,11 +25,15 @@ UploadService::UploadService(ServiceContext context, Attester& attester, RpcServ
 Task<Result<wire::StoreChunkResponse>> UploadService::store_chunk(
     const wire::StoreChunkRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const AttestationQuery query, attester_.parse_query(request));
-  CO_ASSIGN_OR_RETURN(const auto price,
-                      co_await receive_payload({query.address, query.nonce}, request, incoming));
+  std::optional<PulledRequest> pulled;
+  if (request.has_ticket()) pulled.emplace(context_, incoming, request.ticket());
+  CO_ASSIGN_OR_RETURN(
+      const auto price,
+      co_await receive_payload({query.address, query.nonce}, request, pulled ? *pulled : incoming));
   wire::StoreChunkResponse response;
   if (!price) co_return response;
   response.set_is_complete(true);
+  context_.advertise_credit(response);
   // A coordinator that was no holder when the chunk arrived has not stored it.
   if (*price == kTransitPrice) co_return response;
   // A standby or a syncing node keeps the chunk, but may not sign for it.
@@ -49,7 +54,7 @@ Task<Result<std::optional<Amount>>> UploadService::receive_payload(
   if (request.chunk_size() == 0) co_return co_await write_chunk(key, request, incoming, nullptr);
   // Forwarding while receiving occupies the members' pools for as long as the client sends.
   const bool is_cut_through = request.should_forward() && request.is_urgent() &&
-                              context_.forward_links.get_window().get_waiter_count() == 0;
+                              !context_.forward_links.get_window().has_critical_waiter();
   ChunkAssembler::Callbacks callbacks{
       .write_chunk =
           [=, this](IncomingRequest& whole_chunk, ChunkPtr chunk) {
@@ -71,6 +76,8 @@ Task<Result<Amount>> UploadService::write_chunk(Distributor::Key key,
   Replicator& replicator = context_.replicator;
   const ChunkAddress& address = key.first;
   Replicator::PayloadListener listener;
+  if (request.uses_credit() && replicator.get_upload_credit() < incoming.payload_size)
+    co_return make_busy_error("the node's credit is spent");
   if (request.should_forward()) {
     listener = [&](Payload payload) {
       if (arriving_chunk) return arriving_chunk->set_verified_payload(std::move(payload));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <list>
 #include <map>
 #include <numeric>
@@ -28,12 +29,14 @@ struct ClassLimits {
   // Up to this, the limit is at least half of the bytes that have recently passed within `window`.
   // Slow transfers are then due to their peers, which must not leave the node's link idle.
   uint64_t fast_link_bytes = 0;
+  // A coordinator's chunk also occupies the buffers of a connection for each copy.
+  uint64_t max_bytes = PayloadPool::kCapacity;
 };
 
 // In the order of PayloadClass. The senders of replicas limit their own rate.
 constexpr std::array<ClassLimits, 11> kClassLimits{{
-    {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB},
-    {3 * kMiB, PayloadPool::kCapacity, 8s},
+    {2 * kMiB, 3 * kMiB, 12s, true, 2 * kMiB, 0, 18 * kMiB},
+    {10 * kMiB, PayloadPool::kCapacity, 8s},
     // A fast node has many bands, and fetches their chunks from slow and busy sources.
     {17 * kMiB, 7 * kMiB, 6s},
     {2 * kMiB, 4 * kMiB, 4s, true},
@@ -46,12 +49,13 @@ constexpr std::array<ClassLimits, 11> kClassLimits{{
     {0, 8 * kMiB, 8s, true},
 }};
 
-constexpr uint64_t kCommonBytes = [] {
-  uint64_t byte_count = PayloadPool::kCapacity;
-  for (const ClassLimits& limits : kClassLimits) byte_count -= limits.guaranteed_bytes;
-  return byte_count;
-}();
-static_assert(kCommonBytes < PayloadPool::kCapacity);
+static_assert(std::transform_reduce(kClassLimits.begin(), kClassLimits.end(), uint64_t{0},
+                                    std::plus(), std::mem_fn(&ClassLimits::guaranteed_bytes)) <
+              PayloadPool::kCapacity);
+
+// Only this much of a class's unused guarantee is kept free, and the other classes may borrow the
+// rest. A class that grows takes it back as their payloads are released.
+constexpr uint64_t kMaxIdleReserveBytes = 3 * kMiB;
 
 // Covers the request's own state, and bounds the number of permits for tiny payloads.
 constexpr uint64_t kMinChargedBytes = 32 * kKiB;
@@ -211,6 +215,13 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     serve_waiters();
   }
 
+  uint64_t count_free_bytes(size_t class_index) const {
+    const uint64_t limit =
+        std::min({compute_throughput_limit(class_index), compute_memory_limit(class_index),
+                  kClassLimits[class_index].max_bytes});
+    return limit - std::min(limit, classes_[class_index].used_bytes);
+  }
+
   uint64_t get_used_bytes() const {
     uint64_t byte_count = 0;
     for (const ClassUsage& usage : classes_) byte_count += usage.used_bytes;
@@ -232,30 +243,36 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
 
   bool has_room(const Demand& demand) const {
     const ClassUsage& usage = classes_[demand.class_index];
-    const ClassLimits& limits = kClassLimits[demand.class_index];
-    if (limits.serves_clients && usage.peer_bytes.size() == 1 &&
-        !usage.peer_bytes.contains(demand.peer)) {
-      return true;
-    }
-    const uint64_t used_bytes = usage.used_bytes + demand.byte_count;
-    const auto recent_bytes =
-        static_cast<uint64_t>(usage.released_bytes.get_value(loop_.get_time()));
-    const uint64_t limit =
-        usage.is_congested
-            ? std::max({recent_bytes, usage.expected_bytes, limits.initial_bytes})
-            : std::max(std::max(recent_bytes, usage.expected_bytes) + limits.headroom_bytes,
-                       limits.initial_bytes);
-    const auto fast_bytes = static_cast<uint64_t>(usage.fast_bytes.get_value(loop_.get_time()));
-    if (used_bytes > std::max(limit, std::min(fast_bytes / 2, limits.fast_link_bytes)))
-      return false;
-    if (used_bytes <= limits.guaranteed_bytes) return true;
-    uint64_t common_bytes = 0;
+    return (kClassLimits[demand.class_index].serves_clients && usage.peer_bytes.size() == 1 &&
+            !usage.peer_bytes.contains(demand.peer)) ||
+           demand.byte_count <= count_free_bytes(demand.class_index);
+  }
+
+  uint64_t compute_throughput_limit(size_t class_index) const {
+    const ClassUsage& usage = classes_[class_index];
+    const ClassLimits& limits = kClassLimits[class_index];
+    const TimePoint now = loop_.get_time();
+    const auto recent_bytes = static_cast<uint64_t>(usage.released_bytes.get_value(now));
+    const auto fast_bytes = static_cast<uint64_t>(usage.fast_bytes.get_value(now));
+    const uint64_t headroom_bytes = usage.is_congested ? 0 : limits.headroom_bytes;
+    return std::max({std::max(recent_bytes, usage.expected_bytes) + headroom_bytes,
+                     limits.initial_bytes, std::min(fast_bytes / 2, limits.fast_link_bytes)});
+  }
+
+  uint64_t compute_memory_limit(size_t class_index) const {
+    uint64_t reserved_bytes = 0;  // Used by the other classes, or kept free for them.
+    uint64_t firm_bytes = 0;      // The same without the room for their growth.
     for (size_t index = 0; index < classes_.size(); ++index) {
-      const uint64_t byte_count =
-          index == demand.class_index ? used_bytes : classes_[index].used_bytes;
-      common_bytes += byte_count - std::min(byte_count, kClassLimits[index].guaranteed_bytes);
+      if (index == class_index) continue;
+      const uint64_t used_bytes = classes_[index].used_bytes;
+      const uint64_t guaranteed_bytes = kClassLimits[index].guaranteed_bytes;
+      reserved_bytes += std::clamp(guaranteed_bytes, used_bytes, used_bytes + kMaxIdleReserveBytes);
+      firm_bytes += std::max(used_bytes, std::min(guaranteed_bytes, kMaxIdleReserveBytes));
     }
-    return common_bytes <= kCommonBytes;
+    const uint64_t guaranteed_bytes =
+        std::min(kClassLimits[class_index].guaranteed_bytes,
+                 std::max(kCapacity - std::min(kCapacity, firm_bytes), kMaxIdleReserveBytes));
+    return std::max(guaranteed_bytes, kCapacity - std::min(kCapacity, reserved_bytes));
   }
 
   PermitPtr grant_permit(const Demand& demand) {
@@ -349,6 +366,11 @@ void PayloadPool::set_send_rate(uint64_t bytes_per_second) {
 
 bool PayloadPool::has_waiter(PayloadClass payload_class) const {
   return state_->has_waiter(std::to_underlying(payload_class));
+}
+
+uint64_t PayloadPool::count_free_bytes(PayloadClass payload_class) const {
+  return has_waiter(payload_class) ? 0
+                                   : state_->count_free_bytes(std::to_underlying(payload_class));
 }
 
 uint64_t PayloadPool::get_used_bytes() const { return state_->get_used_bytes(); }

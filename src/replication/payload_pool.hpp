@@ -62,6 +62,8 @@ class PayloadPool {
   void set_send_rate(uint64_t bytes_per_second);
 
   bool has_waiter(PayloadClass payload_class) const;
+  // Returns how much the class would admit now without a wait.
+  uint64_t count_free_bytes(PayloadClass payload_class) const;
   uint64_t get_used_bytes() const;
 
  private:

@@ -46,6 +46,23 @@ TEST_F(PayloadPoolTest, EveryClassKeepsAShareWithinTheCapacity) {
   EXPECT_EQ(pool.get_used_bytes(), PayloadPool::kCapacity);
 }
 
+TEST_F(PayloadPoolTest, UploadsBorrowTheIdleShareOfRepairUntilRepairNeedsIt) {
+  for (int round = 0; round < 10; ++round) fill_class(PayloadClass::kRepairWrite);
+  pool.set_send_rate(100 * kMiB);
+  auto uploads = fill_class(PayloadClass::kCoordinatorWrite);
+  EXPECT_GE(uploads.size(), 18);
+  std::ranges::move(fill_class(PayloadClass::kReplicaWrite),
+                    std::inserter(uploads, uploads.begin()));
+  EXPECT_GE(uploads.size(), 28);
+  auto repairs = fill_class(PayloadClass::kRepairWrite);
+  EXPECT_GE(repairs.size(), 3);
+  while (repairs.size() < 17) {
+    uploads.pop_back();
+    EXPECT_EQ(pool.count_free_bytes(PayloadClass::kCoordinatorWrite), 0);
+    ASSERT_TRUE(repairs.emplace_back(pool.try_acquire(PayloadClass::kRepairWrite, {}, kMiB)));
+  }
+}
+
 TEST_F(PayloadPoolTest, TwoSlowReceiversCannotIdleALinkThatWasRecentlyFast) {
   EXPECT_EQ(fill_class(PayloadClass::kUrgentRead).size(), 2);
   for (int round = 0; round < 10; ++round) fill_class(PayloadClass::kUrgentRead);

@@ -1,8 +1,15 @@
 #include "session/job.hpp"
 
+#include <atomic>
+
 #include "core/scope_exit.hpp"
 
 namespace larkspur {
+namespace {
+
+std::atomic<size_t> job_count = 0;
+
+}  // namespace
 namespace {
 
 // Even with --retry-for 0, one attempt gets time for a connection and a request.
@@ -19,7 +26,8 @@ Job::Job(Session& session, JobOptions options)
     : session_(session),
       options_(std::move(options)),
       start_time_(get_loop().get_time()),
-      budget_(std::make_shared<Budget>(Budget{options_.max_price, options_.max_total})),
+      budget_(std::make_shared<Budget>(Budget{
+          .max_price = options_.max_price, .max_total = options_.max_total, .rank = job_count++})),
       cancellation_changed_(get_loop()),
       progress_(get_loop()),
       retry_policy_(get_loop(), get_random(), options_.retry_duration),

@@ -98,14 +98,18 @@ class Push {
 
   Task<Result<>> send_request(uint8_t flow_index, wire::StoreChunkRequest request,
                               Payload payload) {
-    CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context_.transport,
-                                                      get_destination(*options_.receiver), request,
-                                                      {.timeout = options_.idle_timeout,
-                                                       .priority = Priority::kClient,
-                                                       .flow_index = flow_index,
-                                                       .is_idle_timeout = true},
-                                                      std::move(payload)));
-    if (reply.body.is_complete()) response_ = std::move(reply.body);
+    CO_ASSIGN_OR_RETURN(
+        const CallResult result,
+        co_await context_.transport.call(
+            get_destination(*options_.receiver), Rpc<wire::StoreChunkRequest>::kMethod,
+            {request.SerializeAsString(), std::move(payload), options_.progress_count},
+            {.timeout = options_.idle_timeout,
+             .priority = Priority::kClient,
+             .flow_index = flow_index,
+             .is_idle_timeout = true}));
+    CO_ASSIGN_OR_RETURN(auto response,
+                        parse_message<wire::StoreChunkResponse>(result.message.body));
+    if (response.is_complete()) response_ = std::move(response);
     if (options_.on_progress) options_.on_progress();
     co_return {};
   }

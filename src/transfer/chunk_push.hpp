@@ -23,6 +23,8 @@ struct PushOptions {
   std::function<bool()> is_paced{};
   // Optional. Is called when a range has arrived.
   std::function<void()> on_progress{};
+  // Optional. See Message::progress_count.
+  std::shared_ptr<std::atomic<uint64_t>> progress_count{};
 };
 
 // Sends `chunk` to one node, and returns the response that says that the node has all of it. With

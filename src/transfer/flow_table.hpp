@@ -13,7 +13,8 @@ namespace larkspur::transfer {
 // connection's rate. It must outlive its leases.
 class FlowTable {
  public:
-  static constexpr size_t kMaxFlowCountPerPeer = 8;
+  static constexpr size_t kMaxFlowCountPerPeer = 16;
+  static constexpr double kMinDialBudget = 0.2;
 
   // Holds a CallOptions::flow_index.
   using Lease = std::shared_ptr<const uint8_t>;
@@ -43,7 +44,6 @@ class FlowTable {
  private:
   using Counts = std::array<size_t, kMaxFlowCountPerPeer>;
 
-  static constexpr double kMinDialBudget = 0.2;
   // Beyond this many transfers, a new connection would evict one of the default 256 that is in use.
   static constexpr size_t kMaxSeparateFlowCount = 192;
   static constexpr double kAmpleDialBudget = 0.75;

@@ -279,6 +279,8 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
         host_.observer->observe_payload_send(observed->destination, observed->method,
                                              observed->message);
       upload.emplace(streams_.send_blocks(call, payload_size)).start();
+      // A socket takes the first bytes at once.
+      if (call.progress_count) ++*call.progress_count;
     }
     const TimePoint wait_time = loop.get_time();
     co_await call.changed.wait_for(call.limit_wait(deadline - wait_time));
