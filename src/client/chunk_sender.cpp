@@ -80,8 +80,12 @@ ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, Coordinator
       pool_(pool),
       scheduler_(scheduler),
       window_(window),
-      inputs_(context.loop, std::numeric_limits<uint32_t>::max()),
-      queued_chunks_(context.loop, std::numeric_limits<uint32_t>::max()) {}
+      queued_chunks_(context.loop, std::numeric_limits<int64_t>::max()) {}
+
+Semaphore::Permit ChunkSender::announce_input(std::optional<uint64_t> remaining_chunk_count) {
+  return *queued_chunks_.try_acquire(
+      remaining_chunk_count.value_or(std::numeric_limits<uint32_t>::max()));
+}
 
 Task<Result<>> ChunkSender::refresh_view(const Job& job) {
   if (job.is_view_stale) {
@@ -115,9 +119,8 @@ bool ChunkSender::has_urgent_tail() const {
   const Duration tail_duration =
       kEndDuration +
       from_seconds(kEndTransferCount * to_seconds(transfer_durations_.get_smoothed_rtt()));
-  return inputs_.get_used_count() == 0 &&
-         queued_chunks_.get_used_count() <= std::max<size_t>(window_.count_chunks(tail_duration),
-                                                             window_.has_steady_rate() ? 2 : 40);
+  return queued_chunks_.get_used_count() <=
+         std::max<size_t>(window_.count_chunks(tail_duration), window_.has_steady_rate() ? 2 : 40);
 }
 
 bool ChunkSender::has_copy_budget() const {

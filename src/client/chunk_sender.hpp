@@ -59,7 +59,7 @@ class ChunkSender {
               UploadScheduler& scheduler, TransferWindow& window);
 
   // See Client::announce_input.
-  Semaphore::Permit announce_input() { return *inputs_.try_acquire(); }
+  Semaphore::Permit announce_input(std::optional<uint64_t> remaining_chunk_count);
   // Looks up the group and its receipts again if job.is_view_stale.
   Task<Result<>> refresh_view(const Job& job);
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
@@ -101,9 +101,7 @@ class ChunkSender {
   TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.
   Semaphore quote_turns_{context_.loop, 1};
   RankedGate quote_gate_{context_.loop, quote_turns_};
-  // These two only count.
-  Semaphore inputs_;
-  Semaphore queued_chunks_;
+  Semaphore queued_chunks_;  // Only counts those that the link has yet to take, announced ones too.
   std::list<QueueEntry*> failed_entries_;  // Those with a `failed_lead_`, oldest first.
   std::map<ChunkAddress, Semaphore::Permit> kept_leads_;
   Timer kept_lead_timer_{context_.loop};

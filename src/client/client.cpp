@@ -77,7 +77,9 @@ Task<Semaphore::Permit> Client::acquire_upload_permit(uint64_t byte_count) {
   return components_->upload_window.acquire_memory(std::max(byte_count, kMinChargedSize));
 }
 
-Semaphore::Permit Client::announce_input() { return components_->sender.announce_input(); }
+Semaphore::Permit Client::announce_input(std::optional<uint64_t> remaining_chunk_count) {
+  return components_->sender.announce_input(remaining_chunk_count);
+}
 
 Task<Result<SavedChunk>> Client::save_chunk(ChunkAddress address, Payload payload,
                                             SaveOptions options) {

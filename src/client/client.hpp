@@ -33,9 +33,9 @@ class Client {
   // bytes, and keep it until save_chunk has returned.
   Task<Semaphore::Permit> acquire_upload_permit(uint64_t byte_count);
 
-  // A producer holds this until it has acquired the permit of its last chunk. While nobody does,
-  // the last chunks use the link's spare capacity to finish early.
-  Semaphore::Permit announce_input();
+  // A producer holds this until it has acquired the permit of its last chunk, and renews it if it
+  // can estimate how many remain. The last chunks use the link's spare capacity to finish early.
+  Semaphore::Permit announce_input(std::optional<uint64_t> remaining_chunk_count = {});
 
   // Returns once a majority of the group of one of the chunk's variants has signed receipts.
   // `payload` is variant 0, and `address` its SHA-256. A chunk that is already paid, as any

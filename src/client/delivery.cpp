@@ -11,6 +11,7 @@
 #include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "core/scope_exit.hpp"
+#include "transfer/progress_monitor.hpp"
 #include "transfer/range_transfer.hpp"
 
 namespace larkspur::client {
@@ -57,6 +58,7 @@ class ChunkSender::Delivery {
   Task<Result<bool>> run() {
     const TimePoint deadline = loop_.get_time() + 2 * kMaxCallDuration;
     while (!view_.is_saved()) {
+      progress_.poll_count(loop_.get_time());
       const RouteSchedule::Step step = schedule_.choose_step(get_conditions());
       if (step == RouteSchedule::Step::kFail || loop_.get_time() > deadline) {
         if (!error_.is_answer) error_.message += view_.describe_refusals();
@@ -83,11 +85,7 @@ class ChunkSender::Delivery {
         .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
-    if (is_offer_unanswered()) {
-      conditions.transfer_timeout =
-          kAdmissionTimeout + kFirstBlockRoundTripCount * window_.estimate_path_rtt() +
-          window_.estimate_link_duration() / 2 * (window_.has_steady_rate() ? 1 : 0);
-    }
+    if (is_transfer_stalled()) conditions.transfer_timeout = 0s;
     if (conditions.is_small && sender_.has_urgent_tail())
       conditions.unused_member_count = list_copy_receivers().size();
     if (!conditions.has_spare_capacity) return conditions;
@@ -103,7 +101,14 @@ class ChunkSender::Delivery {
     return conditions;
   }
 
-  bool is_offer_unanswered() const { return progress_count_ && *progress_count_ == 0; }
+  bool is_transfer_stalled() const {
+    if (!progress_.has_count() || schedule_.is_handed_over) return false;
+    Duration timeout = kAdmissionTimeout + kFirstBlockRoundTripCount * window_.estimate_path_rtt();
+    if (progress_.is_admitted()) timeout = std::max(timeout, kMinHedgeDelay);
+    // The sockets of a slow link take bytes only now and then.
+    if (window_.has_steady_rate()) timeout += window_.estimate_link_duration();
+    return loop_.get_time() - progress_.get_progress_time() >= timeout;
+  }
 
   // A relay reads a payload even if its target then refuses it, so a relayed node that has failed
   // must first answer poll_members.
@@ -157,7 +162,7 @@ class ChunkSender::Delivery {
     const bool is_hedge = schedule_.started_coordinator_count++ > 0;
     if (is_hedge) ++sender_.context_.statistics.hedge_count;
     // A silent coordinator uses none of the link, and must get no further chunks.
-    if (const auto lease = latest_lease_.lock(); lease && is_offer_unanswered())
+    if (const auto lease = latest_lease_.lock(); lease && is_transfer_stalled())
       lease->record_error(describe_missing_receipts());
     ++schedule_.coordinator_count;
     schedule_.is_waiting = true;
@@ -250,6 +255,8 @@ class ChunkSender::Delivery {
              std::ranges::none_of(
                  holders, [&](const Candidate& holder) { return holder.record->id == node.id; });
     };
+    // If members have the chunk, the group lacks a majority and not a fast uplink.
+    if (!view_.list_receipts().empty()) request.may_use_outsider = nullptr;
     auto lease = co_await sender_.scheduler_.acquire_lease(std::move(request));
     co_return sender_.try_admit_transfer(job_) && !view_.is_saved() ? lease : nullptr;
   }
@@ -270,8 +277,9 @@ class ChunkSender::Delivery {
     const TimePoint handover_time = loop_.get_time();
     const bool is_busy =
         !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
-    sender_.busy_share_ =
-        std::lerp(sender_.busy_share_, is_busy || !lease->has_credit() ? 1.0 : 0.0, kBusyShareGain);
+    // An immediate refusal shows only that the credit was outdated.
+    if (!is_busy || !lease->has_credit() || handover_time - start_time > kAdmissionTimeout / 2)
+      sender_.busy_share_ = std::lerp(sender_.busy_share_, is_busy ? 1.0 : 0.0, kBusyShareGain);
     if (result) {
       lease->record_handover();
       sender_.handover_time_ = handover_time;
@@ -332,10 +340,10 @@ class ChunkSender::Delivery {
     options.request.set_should_forward(!is_plain_copy);
     options.request.set_allows_transit(!is_holder(*options.receiver));
     options.request.set_uses_credit(lease.has_credit() && !is_plain_copy);
+    progress_ = {};
     // A relay hides the progress.
     if (!options.receiver->is_relayed())
-      options.progress_count = std::make_shared<std::atomic<uint64_t>>();
-    progress_count_ = options.progress_count;
+      options.progress_count = progress_.start_transfer(loop_.get_time());
     options.uses_ranges |= duration > kMaxWholeDuration || window_.needs_pacing();
     options.is_paced = [this] { return window_.needs_pacing() && !window_.has_spare_capacity(); };
     options.on_progress = [this] {
@@ -386,7 +394,7 @@ class ChunkSender::Delivery {
   bool has_sent_ = false;
   // Of the latest offer to a coordinator.
   std::weak_ptr<UploadScheduler::Lease> latest_lease_;
-  std::shared_ptr<const std::atomic<uint64_t>> progress_count_;
+  transfer::ProgressMonitor progress_;
   TimePoint transfer_start_time_;
   Error error_ = describe_missing_receipts();
   Condition changed_;

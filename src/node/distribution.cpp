@@ -57,10 +57,6 @@ Task<> Distribution::wait_until_collected(Duration timeout) {
   co_await wait_until(context_.loop, changed_, timeout, [&] { return is_collected_; });
 }
 
-bool Distribution::needs_relay(const NodeRecord& receiver) const {
-  return receiver.is_relayed() && context_.membership.get_own_record()->is_relayed();
-}
-
 std::vector<RecordPtr> Distribution::list_receivers(const Placement& placement) const {
   std::vector<RecordPtr> receivers = placement.members;
   std::erase_if(receivers, [&](const RecordPtr& node) { return node->id == context_.identity.id; });
@@ -129,7 +125,7 @@ Task<ForwardWindow::Permit> Distribution::acquire_uplink_or_delegate(RecordPtr r
         chunk_->get_size(), [this, is_member] { return is_member && !has_majority(); });
   };
   RecordPtr delegate;
-  if (needs_relay(*receiver)) {
+  if (context_.needs_relay(*receiver)) {
     co_await wait_until(context_.loop, changed_, kDialableHolderTimeout, [&] {
       delegate = take_delegate(*receiver);
       return delegate || dialable_forward_count_ == 0;
@@ -161,7 +157,8 @@ RecordPtr Distribution::take_delegate(const NodeRecord& receiver) {
       best = &candidate;
   }
   // Through a relay, the copy would take a dialable node's uplink too.
-  if (best == nullptr || (best->spare_forward_count == 0 && !needs_relay(receiver))) return nullptr;
+  if (best == nullptr || (best->spare_forward_count == 0 && !context_.needs_relay(receiver)))
+    return nullptr;
   if (best->spare_forward_count > 0) --best->spare_forward_count;
   return best->record;
 }

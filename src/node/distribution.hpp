@@ -32,7 +32,6 @@ class Distribution {
   };
 
   bool has_majority() const { return attestations_.size() >= required_attestation_count_; }
-  bool needs_relay(const NodeRecord& receiver) const;
   std::vector<RecordPtr> list_receivers(const Placement& placement) const;
   Task<> forward_to_holders();
   Task<> run_forward(RecordPtr receiver, bool is_member);

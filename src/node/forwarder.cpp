@@ -5,12 +5,14 @@
 namespace larkspur::node {
 namespace {
 
-constexpr size_t kMaxExtraFlowCount = 16;
+constexpr size_t kMaxExtraFlowCount = 48;
 // Several coordinators can act on the same spare_forward_count.
 constexpr size_t kMaxDelegatedQueueSize = 8;
 // Each holds a chunk in the common part of the payload pool, at the pace of its receiver.
 constexpr size_t kMaxOverdueDelegationCount = 4;
 constexpr Duration kCheckInterval = 500ms;
+// A dial, and the longest wait for the receiver's pool.
+constexpr Duration kSilenceTimeout = 4s;
 // For a receiver that stays busy or silent.
 constexpr Duration kReceiverTimeout = 30s;
 
@@ -35,21 +37,26 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy,
   links.record_sent_bytes(context_.transport.get_statistics().sent_payload_bytes);
   Condition finished(context_.loop);
   std::optional<Result<wire::StoreChunkResponse>> response;
-  Task<> transfer = store_result(push_with_retries(copy), response, finished);
+  const auto progress_count = std::make_shared<std::atomic<uint64_t>>();
+  Task<> transfer = store_result(push_with_retries(copy, progress_count), response, finished);
   transfer.start();
   std::optional<Semaphore::Permit> overdue_slot;
   while (!response) {
-    if (links.is_overdue(receiver_id, start_time)) {
+    const bool is_silent = *progress_count == 0 && !context_.needs_relay(*copy.receiver) &&
+                           copy.chunk.get_verified_payload() &&
+                           context_.loop.get_time() - start_time >= kSilenceTimeout;
+    if (is_silent || links.is_overdue(receiver_id, start_time)) {
       share = {};
       if (const auto holder = find_other_holder(copy.request.address(), receiver_id); !holder)
         co_return std::unexpected(holder.error());
       if (copy.is_delegated && !overdue_slot)
         overdue_slot = overdue_delegation_slots_.try_acquire();
       // Repair costs a slow receiver more than the rest of its transfer does, so a forward is
-      // abandoned only to free the pool for another upload, and only if the uplink could carry
-      // that.
-      const bool delays_upload = copy.has_majority() && context_.replicator.has_waiting_upload() &&
-                                 !links.is_uplink_busy();
+      // abandoned only to free the pool for another upload, and only if it has not begun or the
+      // uplink could carry that upload.
+      const bool delays_upload = copy.has_majority() &&
+                                 context_.replicator.get_upload_credit() < kMaxChunkSize &&
+                                 (is_silent || !links.is_uplink_busy());
       if (delays_upload || (copy.is_delegated && !overdue_slot)) {
         links.record_abandonment(receiver_id);
         response = make_error(ErrorCode::kTimeout, "the forward was overdue");
@@ -67,14 +74,14 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy,
   co_return *std::move(response);
 }
 
-Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(const Copy& copy) {
+Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(
+    const Copy& copy, std::shared_ptr<std::atomic<uint64_t>> progress_count) {
   transfer::PushOptions options{.receiver = copy.receiver,
                                 .request = copy.request,
                                 .idle_timeout = kReceiverTimeout,
-                                .uses_ranges = copy.request.is_urgent() && !copy.has_majority()};
-  // Two nodes behind NAT have one connection, whatever the flow index.
-  if (options.uses_ranges &&
-      !(copy.receiver->is_relayed() && context_.membership.get_own_record()->is_relayed())) {
+                                .uses_ranges = copy.request.is_urgent() && !copy.has_majority(),
+                                .progress_count = progress_count};
+  if (options.uses_ranges && !context_.needs_relay(*copy.receiver)) {
     options.try_acquire_flow = [&] {
       auto permit = copy.has_majority() ? std::nullopt : extra_flow_slots_.try_acquire();
       return permit ? std::make_shared<Semaphore::Permit>(*std::move(permit)) : nullptr;
@@ -90,6 +97,7 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(const Copy& 
     context_.report_call_error(copy.receiver->id, error);
     if (error.code != ErrorCode::kBusy || context_.loop.get_time() >= busy_deadline)
       co_return response;
+    ++*progress_count;
     co_await sleep_for(context_.loop, backoff.take_delay(context_.random, error.retry_delay));
   }
 }

@@ -28,7 +28,9 @@ class Forwarder {
   Task<Result<wire::ForwardChunkResponse>> forward_chunk(const wire::ForwardChunkRequest& request,
                                                          IncomingRequest& incoming);
   Result<RecordPtr> find_other_holder(std::string_view encoded_address, const NodeId& id) const;
-  Task<Result<wire::StoreChunkResponse>> push_with_retries(const Copy& copy);
+  // `progress_count` counts the signs of the receiver's life.
+  Task<Result<wire::StoreChunkResponse>> push_with_retries(
+      const Copy& copy, std::shared_ptr<std::atomic<uint64_t>> progress_count);
 
   ServiceContext context_;
   PullingTransport transport_;

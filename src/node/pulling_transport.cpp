@@ -37,8 +37,8 @@ Task<Result<CallResult>> PullingTransport::call_with_ticket(Destination destinat
   ticket.set_payload_size(static_cast<uint32_t>(request.payload.get_size()));
   ticket.set_flow_index(options.flow_index);
   const std::pair key(*destination.key, ticket.id());
-  payloads_[key] = request.payload;
-  const ScopeExit remove_payload([&] { payloads_.erase(key); });
+  requests_[key] = &request;
+  const ScopeExit remove_request([&] { requests_.erase(key); });
   auto result =
       co_await ForwardingTransport::call(destination, kStoreMethod, {store.SerializeAsString(), {}},
                                          {.timeout = kTicketTimeout, .priority = options.priority});
@@ -53,13 +53,15 @@ Task<Result<CallResult>> PullingTransport::call_with_ticket(Destination destinat
 
 Task<Result<Reply<wire::PullPayloadResponse>>> PullingTransport::pull_payload(
     const wire::PullPayloadRequest& request, IncomingRequest& incoming) {
-  auto entry = payloads_.extract({incoming.peer_key, request.ticket_id()});
+  const auto entry = requests_.extract({incoming.peer_key, request.ticket_id()});
   if (!entry) {
     co_return make_error(ErrorCode::kNotFound, "the caller has no payload with ticket_id {}",
                          request.ticket_id());
   }
   record_coverage<"forward.pulled">();
-  co_return Reply<wire::PullPayloadResponse>{{}, std::move(entry.mapped())};
+  const Message& message = *entry.mapped();
+  if (message.progress_count) ++*message.progress_count;
+  co_return Reply<wire::PullPayloadResponse>{{}, message.payload};
 }
 
 PulledRequest::PulledRequest(ServiceContext context, const IncomingRequest& request,

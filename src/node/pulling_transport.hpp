@@ -26,7 +26,7 @@ class PullingTransport final : public ForwardingTransport {
 
   ServiceContext context_;
   // By the receiver's key and the ticket's id.
-  std::map<std::pair<PublicKey, uint64_t>, Payload> payloads_;
+  std::map<std::pair<PublicKey, uint64_t>, const Message*> requests_;
 };
 
 // The receiver's view of a request with a ticket: read_payload pulls the payload.

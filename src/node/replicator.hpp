@@ -81,9 +81,7 @@ class Replicator {
   // chunk.
   void cancel_offer(const ChunkAddress& address, const PublicKey& sender_key);
 
-  // Returns whether a write_chunk with a listener waits for a share of the pool.
-  bool has_waiting_upload() const;
-  // Returns how many bytes of such writes the uplink and the pool have room for.
+  // Returns how many bytes of write_chunk with a listener the uplink and the pool have room for.
   uint64_t get_upload_credit() const;
   // Replaces ReplicationOptions::position_count.
   void set_position_count(size_t position_count);

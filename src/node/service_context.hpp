@@ -31,6 +31,11 @@ struct ServiceContext : NetworkContext {
     return {};
   }
 
+  // Two nodes behind NAT share one connection to a relay, which also hides a transfer's progress.
+  bool needs_relay(const NodeRecord& receiver) const {
+    return receiver.is_relayed() && membership.get_own_record()->is_relayed();
+  }
+
   // Sets the fields by which a client chooses its coordinators.
   void advertise_credit(auto& message) const {
     message.set_credit_kib(static_cast<uint32_t>(replicator.get_upload_credit() / kKiB));

@@ -154,6 +154,7 @@ class Upload {
   // once. Its link counts only if that needs no confirmation by a second pass.
   Task<Result<Link>> save_content(std::shared_ptr<UploadSummary> summary) {
     StoredStripes stripes(*sink_, {});
+    if (source_.snapshot) sink_->announce_size(source_.get_upload_size());
     CO_ASSIGN_OR_RETURN(const Link link,
                         co_await write_source("saving", *sink_, summary->saved_size, &stripes));
     if (!source_.snapshot) co_return link;

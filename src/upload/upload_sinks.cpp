@@ -1,5 +1,6 @@
 #include "upload/upload_sinks.hpp"
 
+#include "archive/erasure_code.hpp"
 #include "session/account_entries.hpp"
 #include "upload/receipt_archive.hpp"
 
@@ -42,6 +43,17 @@ SavingSink::SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
       records_(std::make_shared<Records>(std::move(log), std::move(summary))),
       input_(job.get_client().announce_input()),
       on_input_ended_(std::move(on_input_ended)) {}
+
+void SavingSink::announce_size(uint64_t byte_count) {
+  const uint64_t data_count = byte_count / kMaxChunkSize;
+  remaining_chunk_count_ = data_count + (data_count / kStripeDataCount + 1) * kStripeParityCount;
+}
+
+Task<Semaphore::Permit> SavingSink::reserve_chunk() {
+  Client& client = job_.get_client();
+  if (remaining_chunk_count_ > 0) input_ = client.announce_input(remaining_chunk_count_--);
+  return client.acquire_upload_permit(kMaxChunkSize);
+}
 
 Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
                                                      ReferenceCallback on_paid) {

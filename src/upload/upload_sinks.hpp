@@ -30,13 +30,14 @@ class SavingSink final : public ChunkSink {
   SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
              std::shared_ptr<UploadSummary> summary, std::function<void()> on_input_ended = {});
 
-  Task<Semaphore::Permit> reserve_chunk() override {
-    return job_.get_client().acquire_upload_permit(kMaxChunkSize);
-  }
+  // Says that chunks for `byte_count` bytes of files will follow.
+  void announce_size(uint64_t byte_count);
+  Task<Semaphore::Permit> reserve_chunk() override;
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
                                            ReferenceCallback on_paid) override;
   void end_input() override {
     input_ = {};
+    remaining_chunk_count_ = 0;
     if (on_input_ended_) on_input_ended_();
   }
 
@@ -66,6 +67,7 @@ class SavingSink final : public ChunkSink {
   const VariantPolicy& variants_;
   std::shared_ptr<Records> records_;
   Semaphore::Permit input_;
+  uint64_t remaining_chunk_count_ = 0;
   std::function<void()> on_input_ended_;
   Semaphore query_slots_{job_.get_loop(), 4};
   // These two are keyed by the address of variant 0.

@@ -49,8 +49,9 @@ Task<Result<std::vector<UploadedChunk>>> upload_file(EventLoop& loop, Client& cl
       client,      file, variants, std::move(options), std::vector<UploadedChunk>(file.chunk_count),
       std::nullopt};
   TaskScope saves(loop);
-  Semaphore::Permit input = client.announce_input();
+  Semaphore::Permit input;
   for (size_t index = 0; index < file.chunk_count && !upload.error; ++index) {
+    input = client.announce_input(file.chunk_count - index);
     saves.spawn(
         upload_chunk(upload, index, co_await client.acquire_upload_permit(file.chunk_size)));
   }
