@@ -190,6 +190,10 @@ void Checker::check_transfer(const Transfer& transfer) {
     if (byte_count == 0) repair_traffic_.missing_bytes += transfer.size;
     byte_count += transfer.size;
   }
+  // Any node of the section may coordinate. A client can know the section from before a split.
+  const auto section =
+      AddressRange::from_prefix(transfer.address.get_prefix(), initial_section_depth_);
+  if (transfer.is_transit && section.contains(receiver->identity.id.get_prefix())) return;
   if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
                           transfer.time)) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));

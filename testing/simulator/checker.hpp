@@ -69,6 +69,7 @@ class Checker {
                     TimePoint start_time, Check check);
 
   Fleet& fleet_;
+  int initial_section_depth_ = fleet_.get_parameters().section_depth;
   GroundTruth truth_;
   Violations violations_;
   std::vector<ChunkAddress> saved_addresses_;

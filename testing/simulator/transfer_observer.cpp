@@ -36,9 +36,12 @@ void TransferObserver::observe_payload_send(const Destination& destination, Meth
     body = delivered.body();
   }
   const bool is_repair = method == Rpc<wire::PushChunkRequest>::kMethod;
+  const bool is_transit =
+      !is_repair && parse_message<wire::StoreChunkRequest>(body).value().allows_transit();
   transfers_.push_back({is_repair ? parse_address<wire::PushChunkRequest>(body)
                                   : parse_address<wire::StoreChunkRequest>(body),
-                        destination.key.value(), request.payload.get_size(), is_repair});
+                        destination.key.value(), request.payload.get_size(), is_repair,
+                        is_transit});
 }
 
 }  // namespace larkspur::simulator

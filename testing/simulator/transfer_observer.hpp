@@ -12,7 +12,8 @@ struct Transfer {
   ChunkAddress address;
   PublicKey receiver_key;
   size_t size = 0;
-  bool is_repair = false;  // False for an upload and its forwarding.
+  bool is_repair = false;   // False for an upload and its forwarding.
+  bool is_transit = false;  // From a client to a coordinator that it knows to be no holder.
   // When the transfer was due. A sender that was paused answers requests that are minutes old.
   TimePoint time = sim::get_execution_point().time;
 };
