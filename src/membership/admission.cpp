@@ -37,7 +37,7 @@ bool Admission::nominate_candidate(RecordPtr record, Source source) {
   }
   const uint64_t id_prefix = record->id.get_prefix();
   const TimePoint dial_time = now + draw_dial_delay(*record, source);
-  const auto [entry, is_new] = candidates_.try_emplace(id_prefix, record, dial_time);
+  const auto [entry, is_new] = candidates_.try_emplace(id_prefix, record, dial_time, nomination_count_++);
   Candidate& candidate = entry->second;
   // Repeated hearsay must not shorten the random delay.
   const bool is_newer = record->sequence > candidate.record->sequence;
@@ -78,8 +78,12 @@ RecordPtr Admission::find_candidate(uint64_t id_prefix) const {
 }
 
 Task<> Admission::wait_for_dials(std::vector<RecordPtr> records) {
+  const auto is_pending = [this, end_index = nomination_count_](const RecordPtr& record) {
+    const auto entry = candidates_.find(record->id.get_prefix());
+    return entry != candidates_.end() && entry->second.nomination_index < end_index;
+  };
   for (const RecordPtr& record : records) {
-    while (candidates_.contains(record->id.get_prefix())) co_await finished_.wait();
+    while (is_pending(record)) co_await finished_.wait();
   }
 }
 
@@ -188,8 +192,10 @@ Task<Result<>> Admission::probe_with_hedge(RecordPtr record) {
 }
 
 void Admission::remove_candidate(const RecordPtr& dialled_record) {
-  RecordPtr newest = candidates_.extract(dialled_record->id.get_prefix()).mapped().record;
-  if (newest != dialled_record) nominate_candidate(std::move(newest), Source::kListing);
+  const uint64_t id_prefix = dialled_record->id.get_prefix();
+  const Candidate newest = std::move(candidates_.extract(id_prefix).mapped());
+  if (newest.record != dialled_record && nominate_candidate(newest.record, Source::kListing))
+    candidates_.at(id_prefix).nomination_index = newest.nomination_index;
   finished_.notify_all();
 }
 

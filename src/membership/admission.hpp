@@ -30,13 +30,15 @@ class Admission {
   void nominate_reached_node(RecordPtr record);
   // Returns the record that awaits a dial, or null.
   RecordPtr find_candidate(uint64_t id_prefix) const;
-  // Returns once no dial to any of `records` is pending.
+  // Returns once the dials to `records` that are pending now have ended. A later nomination can
+  // have a delay of minutes.
   Task<> wait_for_dials(std::vector<RecordPtr> records);
 
  private:
   struct Candidate {
     RecordPtr record;
     TimePoint dial_time;
+    uint64_t nomination_index;
   };
 
   Duration draw_dial_delay(const NodeRecord& record, Source source) const;
@@ -51,6 +53,7 @@ class Admission {
   std::map<uint64_t, Candidate> candidates_;        // By id prefix, queued or being dialled.
   std::set<std::pair<TimePoint, uint64_t>> queue_;  // Dial times and id prefixes.
   PeerHealthTable<uint64_t> health_by_fingerprint_;
+  uint64_t nomination_count_ = 0;
   TokenBucket dial_bucket_;
   DialPacer pacer_;
   Condition queued_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "core/scope_exit.hpp"
@@ -114,7 +116,13 @@ Task<> Discovery::run_maintenance() {
     }
     join_backoff.reset();
     const Duration delay = refresh_backoff.take_delay(random);
-    co_await woken_.wait_for(delay);
+    // The lookup for a bucket that has just lost its peers may have found other dead nodes.
+    const bool has_unexplained_gap =
+        std::ranges::any_of(std::views::iota(0, view_.table.get_depth()), [&](int index) {
+          return view_.table.get_index().get_records(view_.table.get_bucket_range(index)).empty() &&
+                 !empty_buckets_.test(index);
+        });
+    co_await woken_.wait_for(has_unexplained_gap ? std::min(delay, kRecoveryInterval) : delay);
     if (needs_listing()) continue;
     // Gossip misses a node until its monitors have admitted it.
     if (const auto subjects = monitor_.list_subjects();
@@ -315,7 +323,14 @@ void Discovery::record_subject_depth(int depth) {
   narrower_subjects_ <<= 1;
   narrower_subjects_.set(0, depth > view_.table.get_depth());
   if ((narrower_subjects_.test(0) || is_widening_deferred_) && !needs_listing()) update_depth();
+  // The nodes that have made the rest of the range dense may never have called this one.
+  if (narrower_subjects_.all() && !needs_listing()) {
+    narrower_subjects_.reset();
+    scope_.spawn(relist_siblings());
+  }
 }
+
+Task<> Discovery::relist_siblings() { std::ignore = co_await admit_siblings(); }
 
 // One dishonest peer must not make this node dial the whole network.
 bool Discovery::is_sparse_bucket(int index) const {

@@ -44,6 +44,7 @@ class Discovery {
   Task<bool> converge_view();
   // Lists the sibling range once, and returns the number of new candidates that it dialled.
   Task<Result<size_t>> admit_siblings();
+  Task<> relist_siblings();
   Task<> fill_buckets();
   Task<bool> fill_bucket(int index);
   Task<> run_comparison(RecordPtr peer);

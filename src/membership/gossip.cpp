@@ -8,6 +8,8 @@ namespace {
 
 constexpr int kMaxBatchSize = 128;
 constexpr size_t kMaxEvictedPeerCount = 128;
+// Each ring alone reaches every sibling.
+constexpr size_t kRoutineReceiverCount = 2;
 // The few records of one join pass without a delay.
 constexpr double kBurstCount = 8;
 // One faulty or dishonest monitor must not make the whole section dial a node.
@@ -39,6 +41,12 @@ void Gossip::spread_record(RecordPtr record) {
   };
   if (record->has_active_positions() && std::ranges::any_of(reports_, accuses_node))
     view_.health.record_starvation();
+  has_urgent_record_ = true;
+  spread_positions(std::move(record));
+}
+
+void Gossip::spread_positions(RecordPtr record) {
+  const uint64_t id_prefix = record->id.get_prefix();
   unsent_records_[id_prefix] = std::move(record);
   woken_.notify_all();
 }
@@ -297,8 +305,13 @@ Task<> Gossip::send_news() {
       unsent_reports_.pop_back();
     }
     const std::string body = request.SerializeAsString();
-    for (RecordPtr& receiver : list_receivers())
-      scope_.spawn(send_request(std::move(receiver), body));
+    std::vector<RecordPtr> receivers = list_receivers();
+    // Under overload the tables differ, so the rings have gaps.
+    if (!has_urgent_record_ && request.failure_reports().empty() &&
+        !view_.health.is_near_overload())
+      receivers.resize(std::min(receivers.size(), kRoutineReceiverCount));
+    has_urgent_record_ &= !unsent_records_.empty();
+    for (RecordPtr& receiver : receivers) scope_.spawn(send_request(std::move(receiver), body));
     co_await sleep_for(view_.context.loop, bucket.get_delay(1, view_.get_time()));
     // A message costs more than the records in it, so a delayed node sends larger batches.
     if (view_.health.is_delayed()) {

@@ -18,6 +18,8 @@ class Gossip {
   std::function<void(uint64_t id_prefix)> on_report;
 
   void spread_record(RecordPtr record);
+  // The same, at half of the cost and twice the delay.
+  void spread_positions(RecordPtr record);
   // See Router::announce_shutdown.
   Task<> announce_shutdown();
   void report_failure(const NodeRecord& subject);
@@ -78,6 +80,7 @@ class Gossip {
   std::vector<RecordPtr> evicted_relayed_peers_;
   std::map<uint64_t, RecordPtr> unsent_records_;
   std::vector<wire::Signed> unsent_reports_;
+  bool has_urgent_record_ = false;
   Condition woken_;
   TaskScope scope_;
 };

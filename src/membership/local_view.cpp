@@ -87,12 +87,22 @@ std::vector<NodeId> LocalView::list_withdrawn() const {
   return ids;
 }
 
-uint64_t LocalView::compute_digest(AddressRange range) const {
-  uint64_t sum = is_member_of(range) ? dht::compute_fingerprint(*get_own_record()) : 0;
-  for (const RecordPtr& peer : table.get_index().get_records(range)) {
-    sum += dht::compute_fingerprint(*peer);
-  }
-  return sum;
+wire::SectionDigest LocalView::compute_digest(AddressRange range) const {
+  const auto key =
+      std::tuple(table_version_, get_own_record()->sequence, range.first, range.prefix_length);
+  if (std::exchange(digest_key_, key) == key) return digest_;
+  uint64_t sum = 0;
+  uint64_t active_sum = 0;
+  const auto add_member = [&](const RecordPtr& member) {
+    sum += dht::compute_fingerprint(*member);
+    if (member->has_active_positions()) active_sum += dht::compute_fingerprint(*member);
+  };
+  if (is_member_of(range)) add_member(get_own_record());
+  std::ranges::for_each(table.get_index().get_records(range), add_member);
+  digest_.set_depth(range.prefix_length);
+  digest_.set_fingerprint_sum(sum);
+  digest_.set_active_fingerprint_sum(active_sum);
+  return digest_;
 }
 
 double LocalView::estimate_node_count() const {
@@ -196,7 +206,10 @@ void LocalView::apply_record(const RecordPtr& record) {
     return;
   }
   report_table_change();
-  if (table.is_sibling(*record)) on_news(record);
+  if (!table.is_sibling(*record)) return;
+  const bool has_new_positions =
+      record->has_positions() && record->get_bands() != known->get_bands();
+  has_new_positions ? on_new_positions(record) : on_news(record);
 }
 
 // A withdrawal can arrive after the probe that has found the node stopped.

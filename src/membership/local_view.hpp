@@ -29,6 +29,8 @@ class LocalView {
 
   // Is called with a sibling's record that the rest of the section may lack.
   std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
+  // Is called instead if only the sibling's positions have changed.
+  std::function<void(RecordPtr)> on_new_positions = [](const RecordPtr&) {};
   std::function<void(const RecordPtr&)> on_admission = [](const RecordPtr&) {};
   std::function<void(const RecordPtr&)> on_readmission = [](const RecordPtr&) {};
   std::function<void(RecordPtr)> on_eviction = [](const RecordPtr&) {};
@@ -48,7 +50,7 @@ class LocalView {
   AddressRange get_known_range() const;
   // Both cover the nodes with an id in `range`: the peers, and this node if it has positions.
   std::vector<RecordPtr> list_members(AddressRange range) const;
-  uint64_t compute_digest(AddressRange range) const;
+  wire::SectionDigest compute_digest(AddressRange range) const;
   // See Membership::rank_nearest.
   std::vector<RecordPtr> rank_members(const dht::Query& request) const;
   // See Membership for both.
@@ -116,6 +118,9 @@ class LocalView {
 
   dht::PeerTable table_;
   uint64_t table_version_ = 0;
+  // The last result of compute_digest, and all that it depends on.
+  mutable wire::SectionDigest digest_;
+  mutable std::optional<std::tuple<uint64_t, uint64_t, Position, int>> digest_key_;
   dht::ExpiringSet admissions_;
   PendingSiblings pending_siblings_;
 };

@@ -68,15 +68,22 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
       !is_rewritten_source(*observed_address, record->endpoint.address)) {
     on_observed_address(*observed_address);
   }
-  if (options.compares_tables && response.has_digest() &&
-      response.digest().fingerprint_sum() !=
-          view_.compute_digest(AddressRange::from_prefix(
-              record->id.get_prefix(), dht::decode_depth(response.digest().depth())))) {
-    on_table_mismatch(current);
-  }
-  if (options.compares_tables && response.has_digest())
-    on_subject_depth(dht::decode_depth(response.digest().depth()));
+  if (options.compares_tables && response.has_digest()) compare_digest(current, response.digest());
   co_return current;
+}
+
+// A joining node reaches one sibling after another, so the tables differ for as long as that takes.
+void Pinger::compare_digest(const RecordPtr& peer, const wire::SectionDigest& digest) {
+  const int depth = dht::decode_depth(digest.depth());
+  const wire::SectionDigest own =
+      view_.compute_digest(AddressRange::from_prefix(peer->id.get_prefix(), depth));
+  const bool is_equal = digest.fingerprint_sum() == own.fingerprint_sum();
+  if (is_equal || digest.active_fingerprint_sum() != own.active_fingerprint_sum() ||
+      !digest.has_active_fingerprint_sum() || view_.get_time() >= comparison_deadline_) {
+    comparison_deadline_ = view_.get_time() + kMaxFailureDetectionTime;
+    if (!is_equal) on_table_mismatch(peer);
+  }
+  on_subject_depth(depth);
 }
 
 Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& request,
@@ -108,9 +115,7 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
   if (request.has_digest_min_depth() && view_.has_complete_view()) {
     const int depth = std::max(dht::decode_depth(request.digest_min_depth()),
                                view_.get_known_range().prefix_length);
-    response.mutable_digest()->set_depth(depth);
-    response.mutable_digest()->set_fingerprint_sum(
-        view_.compute_digest(view_.table.get_own_subtree(depth)));
+    *response.mutable_digest() = view_.compute_digest(view_.table.get_own_subtree(depth));
   }
   co_return response;
 }

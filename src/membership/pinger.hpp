@@ -44,9 +44,11 @@ class Pinger {
   Task<Result<RecordPtr>> send_ping(RecordPtr record, PingOptions options, bool is_record_obsolete);
   Task<Result<wire::PingResponse>> answer_ping(const wire::PingRequest& request,
                                                IncomingRequest& incoming);
+  void compare_digest(const RecordPtr& peer, const wire::SectionDigest& digest);
   wire::NodeCondition get_own_condition() const;
 
   LocalView& view_;
+  TimePoint comparison_deadline_;  // Until then, a difference in joining nodes is ignored.
 };
 
 }  // namespace larkspur::membership

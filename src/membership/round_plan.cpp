@@ -48,8 +48,11 @@ RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& ow
     candidates.erase(best);
   }
 
+  // A server needs no handshake with a witness that is its sibling.
   std::ranges::sort(candidates, {}, [&](const RoundCandidate& node) {
-    return std::tuple(plan.neighbor_subnet && is_neighbor(node), node.server_rank);
+    const uint64_t distance =
+        witnesses.empty() ? 0 : node.record->id.get_prefix() ^ witnesses.front()->id.get_prefix();
+    return std::tuple(plan.neighbor_subnet && is_neighbor(node), node.server_rank, distance);
   });
   // Without other witnesses, all nodes take turns, so that a filter of some addresses shows.
   if (witnesses.empty() && !candidates.empty()) {

@@ -96,6 +96,7 @@ void Router::Components::connect_table() {
            (paced_transport.is_pacing() && view.health.is_overload_shared());
   };
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
+  view.on_new_positions = std::bind_front(&Gossip::spread_positions, &gossip);
   view.on_admission = [this](const RecordPtr& record) { monitor.handle_admission(record); };
   view.on_readmission = std::bind_front(&Discovery::handle_readmission, &discovery);
   view.on_eviction = [this](RecordPtr record) {

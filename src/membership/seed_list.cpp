@@ -125,9 +125,11 @@ std::vector<RoundCandidate> SeedList::list_round_candidates() const {
   Random& random = view_.context.random;
   for (const RecordPtr& peer : view_.table.get_index().sample_dialable(random, kPeerSampleSize))
     add_candidate(peer, false);
-  for (const uint64_t id_prefix :
-       view_.table.get_index().get_id_prefixes(view_.table.get_sibling_range())) {
-    if (view_.is_reserved_witness(id_prefix)) add_candidate(view_.find_peer(id_prefix), false);
+  const AddressRange siblings = view_.table.get_sibling_range();
+  for (const uint64_t id_prefix : view_.table.get_index().get_id_prefixes({})) {
+    // A peer in a bucket is a server with connections to the witnesses of its section.
+    if (view_.is_reserved_witness(id_prefix) || !siblings.contains(id_prefix))
+      add_candidate(view_.find_peer(id_prefix), false);
   }
   std::ranges::shuffle(candidates, random);
   return candidates;

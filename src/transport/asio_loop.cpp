@@ -6,6 +6,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <csignal>
 #include <map>
@@ -66,6 +67,15 @@ struct AsioLoop::State {
 
   bool has_immediate_timer() const { return immediate_timers.get_next_deadline().has_value(); }
 
+  // A wait with a timeout would set a hardware timer each time, and Asio ends it after a second.
+  void schedule_wake_up(TimePoint time) {
+    if (time >= wake_up_time) return;
+    wake_up_timer.expires_at(wake_up_time = time);
+    wake_up_timer.async_wait([this](const boost::system::error_code& error) {
+      if (!error) wake_up_time = TimePoint::max();
+    });
+  }
+
   size_t get_thread_count(WorkKind kind) const {
     if (kind == WorkKind::kCompute) return options.compute_thread_count;
     if (kind == WorkKind::kBlockingIo) return options.blocking_io_thread_count;
@@ -82,6 +92,8 @@ struct AsioLoop::State {
   TimerQueue delayed_timers;
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
+  asio::steady_timer wake_up_timer{context};
+  TimePoint wake_up_time = TimePoint::max();
   std::map<WorkKind, WorkerPool> pools;
 };
 
@@ -163,7 +175,8 @@ void AsioLoop::run_iteration() {
   } else if (state.has_immediate_timer()) {
     state.context.poll_one();
   } else {
-    state.context.run_one_until(get_deadline());
+    state.schedule_wake_up(get_deadline());
+    state.context.run_one();
   }
   state.run_immediate_timers();
 }

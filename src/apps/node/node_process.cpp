@@ -26,16 +26,23 @@ namespace {
 constexpr size_t kRecordCacheSize = 1024;
 constexpr uint64_t kDefaultMinFreeBytes = kGiB;
 constexpr uint64_t kMaxDefaultMinFreePercent = 5;
-constexpr Duration kIntentPollInterval = 2s;
+constexpr Duration kIntentPollInterval = 1min;
 constexpr Duration kMemoryTrimInterval = 20s;
 // A stalled disk must not keep the node from stopping.
 constexpr Duration kFinalSaveTimeout = 3s;
 
 using StopSignal = SharedResult<void>;
 
-Task<> trim_memory_periodically(EventLoop& loop) {
-  while (true) {
+Task<> trim_memory_periodically(EventLoop& loop, const Transport& transport) {
+  // An idle node frees little, and would fault the same pages in again.
+  constexpr uint64_t kIdleRoundCount = 8;
+  for (uint64_t round = 0, traffic_bytes = 0;; ++round) {
     co_await sleep_for(loop, kMemoryTrimInterval);
+    const TransportStatistics statistics = transport.get_statistics();
+    const uint64_t previous_bytes =
+        std::exchange(traffic_bytes, statistics.sent_bytes + statistics.received_bytes);
+    if (traffic_bytes - previous_bytes >= kMiB) round = 0;
+    if (round % kIdleRoundCount > 1) continue;
     platform::trim_heap();
     // Most nodes handle one chunk at a time. Clearing a new huge page costs more than that chunk.
     get_payload_arena().release_free_memory(2 * kMiB);
@@ -59,9 +66,10 @@ Task<> follow_position_count(Node& node, Condition& network_changed,
 }
 
 // The file also applies at the start, because the node may have stopped before it saved its state.
-// Each run of `leave` changes its modification time.
+// Each run of `leave` changes its modification time, and then requests the status.
 Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path path,
-                          DepartureReporter& departure, bool& is_returning) {
+                          DepartureReporter& departure, Condition& status_requested,
+                          bool& is_returning) {
   std::ignore = co_await run_offloaded(loop, WorkKind::kBlockingIo, [path] {
     return is_absent(path) ? write_file(path, kNoIntent, Overwrite::kNo) : Result<>();
   });
@@ -77,7 +85,7 @@ Task<> follow_intent_file(EventLoop& loop, Node& node, std::filesystem::path pat
     if (intent == kLeaveIntent && (!is_leaving || is_rewritten)) node.start_leaving();
     is_returning = intent == kStayIntent && is_leaving;
     if (is_returning && co_await departure.wait_for_return()) node.cancel_leaving();
-    co_await sleep_for(loop, kIntentPollInterval);
+    co_await status_requested.wait_for(is_returning ? 2s : kIntentPollInterval);
   }
 }
 
@@ -223,9 +231,9 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   tasks.spawn(warn_of_invalid_registration(host));
   tasks.spawn(probe_disk_after_errors(*chunks, node));
   tasks.spawn(follow_position_count(node, network_changed, count_positions));
-  tasks.spawn(trim_memory_periodically(loop));
+  tasks.spawn(trim_memory_periodically(loop, host.get_transport()));
   tasks.spawn(follow_intent_file(loop, node, config.data_directory / kIntentFileName, departure,
-                                 is_returning));
+                                 pages.status_requested, is_returning));
   if (config.advertise) {
     tasks.spawn(
         follow_advertised_name(loop, node, *config.advertise, options.routing.advertised_endpoint));

@@ -19,6 +19,7 @@ Page make_json_page(const Json& json) { return {"application/json", format_json(
 
 Task<Result<Page>> StatusPages::get_page(http::Request request) {
   if (request.path == "/status" || request.path == "/metrics") {
+    status_requested.notify_all();
     CO_ASSIGN_OR_RETURN(const ProcessStatus process, co_await get_process_status(request));
     co_await sources_.departure.wait_for_report();
     const NodeStatus status = sources_.node.get_status();

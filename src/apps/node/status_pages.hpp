@@ -26,9 +26,14 @@ class StatusPages final : public PageSource {
   };
 
   StatusPages(NetworkContext context, Sources sources)
-      : context_(context), sources_(sources), start_time_(context.loop.get_time()) {}
+      : status_requested(context.loop),
+        context_(context),
+        sources_(sources),
+        start_time_(context.loop.get_time()) {}
 
   Task<Result<Page>> get_page(http::Request request) override;
+
+  Condition status_requested;
 
  private:
   Task<Result<ProcessStatus>> get_process_status(const http::Request& request);

@@ -147,11 +147,6 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   const std::optional<Earnings>& earnings = process.earnings;
   const std::optional<Duration>& verdict_age = status.replication.leave_verdict_age;
   const std::optional<Duration>& handoff_age = status.replication.intact_handoff_age;
-  Json positions = Json::array();
-  // Positions are padded to the length of an address, so that the two can be compared.
-  for (const Position position : list_active_positions(record)) {
-    positions.push_back(fmt::format("{:016x}{:048}", position, 0));
-  }
   Json json = {
       {"node_id", record.id.to_hex()},
       {"version", LARKSPUR_VERSION},
@@ -164,7 +159,7 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"is_log_replica", status.is_log_replica},
       {"is_fetching_stalled", status.replication.is_fetching_stalled},
       {"endpoint", record.endpoint.to_text()},
-      {"positions", positions},
+      {"positions", Json::array()},
       {"port_mapping", process.port_mapping},
       {"earned_text", earnings ? format_amount(earnings->earned_amount, process.currency) : ""},
       {"price_text", format_amount(status.price, process.currency)},
@@ -186,6 +181,11 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   for (const Finding& finding : assess_health(*reported)) {
     json["checks"].push_back(finding.to_json());
   }
+  // The positions are most of the document, which the steps above copy several times. They are
+  // padded to the length of an address, so that the two can be compared.
+  Json& positions = json["positions"];
+  for (const Position position : list_active_positions(record))
+    positions.push_back(fmt::format("{:016x}{}", position, std::string(48, '0')));
   return json;
 }
 
