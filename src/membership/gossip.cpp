@@ -317,6 +317,9 @@ Task<> Gossip::send_news() {
     if (view_.health.is_delayed()) {
       co_await wait_until(view_.context.loop, woken_, kProbeHedgeDelay,
                           [this] { return !unsent_reports_.empty(); });
+    } else if (view_.health.is_near_overload()) {
+      co_await wait_until(view_.context.loop, woken_, kProbeHedgeDelay / 2,
+                          [this] { return has_urgent_record_ || !unsent_reports_.empty(); });
     }
   }
 }

@@ -161,8 +161,8 @@ void LocalView::report_sibling(const RecordPtr& record, std::optional<uint64_t> 
   const bool is_admission_slow = health.is_near_overload();
   const Duration lifetime = is_admission_slow ? kMaxGracePeriod : kMaxFailureDetectionTime;
   // Otherwise the news of an activation would end at each node that has yet to admit the sibling.
-  if (pending_siblings_.add_report(record, reporter, get_time(), lifetime) && is_admission_slow)
-    on_news(record);
+  if (pending_siblings_.add_report(record, reporter, get_time(), lifetime))
+    is_admission_slow ? on_new_positions(record) : on_news(record);
 }
 
 void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {

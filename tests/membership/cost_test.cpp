@@ -45,7 +45,8 @@ TEST_F(CostTest, IdleNodeMakesLittleMoreThanTheHandshakesOfItsSelfCheck) {
   world.run_for(3min);
   const uint64_t handshake_count = count_handshakes();
   world.run_for(2min);
-  EXPECT_LT(count_handshakes() - handshake_count, 5 * kNodeCount);
+  // Four witnesses, and in so small a network a visit to a bootstrap node with its lookup.
+  EXPECT_LT(count_handshakes() - handshake_count, 7 * kNodeCount);
 }
 
 }  // namespace

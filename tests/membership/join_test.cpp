@@ -240,22 +240,21 @@ TEST_F(JoinTest, LongPathDoesNotCountAsLoad) {
 TEST_F(JoinTest, TimersOfNodesThatStartTogetherDoNotFireTogether) {
   start_network(60);
   world.run_for(60s);
-  const auto count_sent_bytes = [&] {
-    uint64_t byte_count = 0;
-    for (const Member& member : network.members) {
-      byte_count += member.running->process.transport.get_statistics().sent_bytes;
-    }
-    return byte_count;
-  };
+  uint64_t request_count = 0;
+  for (const Member& member : network.members) {
+    member.running->interceptor = [&](const IncomingRequest&) {
+      ++request_count;
+      return std::nullopt;
+    };
+  }
   constexpr int kSecondCount = 600;
-  const uint64_t first_count = count_sent_bytes();
   uint64_t peak_rate = 0;
   for (int second = 0; second < kSecondCount; ++second) {
-    const uint64_t old_count = count_sent_bytes();
+    const uint64_t old_count = request_count;
     world.run_for(1s);
-    peak_rate = std::max(peak_rate, count_sent_bytes() - old_count);
+    peak_rate = std::max(peak_rate, request_count - old_count);
   }
-  EXPECT_LT(peak_rate, 3 * (count_sent_bytes() - first_count) / kSecondCount);
+  EXPECT_LT(peak_rate, 3 * request_count / kSecondCount);
 }
 
 }  // namespace
