@@ -5,12 +5,12 @@ Most cases ran once. The machine has no `/dev/disk/by-uuid`, so each volume id w
 
 ## What broke
 
-Most defects needed a second job, a second card or a retry. The last column is the result of repeating the case with the changes of 4eec3e0a.
+Most defects needed a second job, a second card or a retry. The last column is the result of repeating the case with the changes of 4eec3e0a, or of the commit that it names.
 
 | Case | Result | Then |
 |---|---|---|
 | A card is queued again after an edit that keeps sizes and times; a failed job is retried without its card | [wrong SAFE TO ERASE](../bugs/erase-verdict/jobs-trust-an-earlier-record.md) | open |
-| A kill just after a payment, and a source that grows | [`--max-total` exceeded](../bugs/client/kill-hides-a-payment-from-max-total.md) | open |
+| A kill just after a payment, and a source that grows | [`--max-total` exceeded](../bugs/client/kill-hides-a-payment-from-max-total.md) | fixed by efd87c39 |
 | The next card, of the same name, is in the reader at the verdict | SAFE TO ERASE with its path, and no warning | warns |
 | Four cards of one name, with the same copy directories | 3 jobs failed after their copy | fixed |
 | Two cards, and room for one | both waited for ever | fixed |
@@ -21,7 +21,7 @@ Most defects needed a second job, a second card or a retry. The last column is t
 | Frames of 2 KB arrive steadily in a watched directory | six paid chunks every 2 s | eight such jobs, then a pause |
 | A watched path gets other clips of equal names, sizes and times, on exFAT | never saved | open, unless the volume id differs |
 | A drive is unmounted between `queue add` and the run | copied to the disk below it | fixed, except for another volume there without an id |
-| A job is added while its drive is absent | finished once it was connected | waits for ever |
+| A job is added while its drive is absent | finished once it was connected | waited for ever; fixed by 641226a7 |
 | An unchanged exFAT card is remounted with another umask | failed as changed | not repeated |
 | `t 1:2.mov` is copied to exfat-fuse; `d/a` and `D/b` are | the job waits for ever; one directory, called verified | not repeated |
 | An update of a directory whose ASC MHL chain has grown | stored as `ascmhl_chain (2).xml`, so the fetched history is stale | not repeated |

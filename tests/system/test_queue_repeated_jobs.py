@@ -89,7 +89,6 @@ def test_removing_a_changed_card_does_not_make_it_safe_to_erase(client, card, tm
     assert_no_bug(job["safe_to_erase"], f"the retried job: {job}")
 
 
-@pytest.mark.known_bug("a job's charge is recorded after the payment")
 def test_max_total_covers_a_payment_just_before_a_kill(client, tmp_path):
     max_total = 6700
     card = write_clips(tmp_path / "CARD", *(f"{index}.mov" for index in range(60)), size=MIB + 5)

@@ -9,4 +9,6 @@ With an unchanged source, the amounts were right.
 
 **Tests:** `test_max_total_covers_a_payment_just_before_a_kill`.
 
-**Open:** Not fixed.
+**Fix:** The job stores its remaining limit before each payment (efd87c39).
+
+**Open:** Until a later run sends those chunks again, `paid_amount` lacks that payment: a job that had spent 2,200 showed 0.
