@@ -50,8 +50,7 @@ ledger::SnapshotPtr make_snapshot(sim::World& world) {
                         static_cast<uint16_t>(index)};
     record->state = NodeState::kActive;
     record->slot_count = NetworkParameters().slot_count;
-    record->set_bands(
-        {.active_mask = make_position_mask(kMaxPositionCount), .section_depth = kSectionDepth});
+    record->set_bands({.active_mask = make_position_mask(64), .section_depth = kSectionDepth});
     records.push_back(record);
   }
   return std::make_shared<const ledger::NodeSnapshot>(std::move(records));

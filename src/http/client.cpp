@@ -9,7 +9,8 @@ namespace larkspur::http {
 namespace {
 
 constexpr std::string_view kScheme = "http://";
-constexpr size_t kMaxResponseSize = 4 * kMiB;
+// The positions in a node's status can take 9 MB.
+constexpr size_t kMaxResponseSize = 16 * kMiB;
 
 }  // namespace
 

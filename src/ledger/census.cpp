@@ -36,18 +36,33 @@ struct Answers {
   NodeMap recertified_nodes;
   std::map<NodeId, Amount> prices;
   std::vector<NodeId> upgrading_ids;
+  std::set<NodeId> upgraded_ids;
   std::map<AddressRange, int64_t> section_node_counts;
   std::vector<int64_t> band_capacities;
+  std::map<AddressRange, wire::SectionCensus> sections;
 };
 
 int count_bands(const NodeRecord& record) {
-  return std::popcount(record.active_mask | record.syncing_mask);
+  return (record.active_mask | record.syncing_mask).count_bands();
+}
+
+void add_to_section(wire::SectionCensus& section, int64_t band_count, uint64_t uplink_rate) {
+  // More than a disk reads, and a bound on the effect of a false report.
+  constexpr uint64_t kMaxUplinkRate = 125'000'000;
+  section.set_node_count(section.node_count() + 1);
+  section.set_band_count(section.band_count() + band_count);
+  section.set_squared_band_count(section.squared_band_count() + band_count * band_count);
+  if (uplink_rate == 0) return;
+  section.set_measured_node_count(section.measured_node_count() + 1);
+  section.set_uplink_bytes_per_second(section.uplink_bytes_per_second() +
+                                      static_cast<int64_t>(std::min(uplink_rate, kMaxUplinkRate)));
 }
 
 void summarize_bands(const NodeSnapshot& snapshot, Answers& answers) {
   wire::Census& census = answers.census;
   for (const NodeSnapshot::DepartedNode& node : snapshot.get_departed_nodes())
     census.set_absent_band_count(census.absent_band_count() + count_bands(*node.record));
+  for (const auto& [range, section] : answers.sections) *census.add_sections() = section;
   std::vector<int64_t>& capacities = answers.band_capacities;
   if (capacities.empty()) return;
   const auto median = capacities.begin() + std::ssize(capacities) / 2;
@@ -73,6 +88,7 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   const RecordPtr record = is_usable ? *own_record : listed;
   answers.records.push_back(record);
   answers.prices[record->id] = {usage.price()};
+  if (usage.protocol_version() >= kProtocolVersion) answers.upgraded_ids.insert(record->id);
   if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
   const bool is_syncing = record->syncing_mask != 0 || record->state == NodeState::kSyncing ||
                           record->state == NodeState::kProbing;
@@ -86,12 +102,14 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   census.set_capacity_bytes(census.capacity_bytes() + clamp(usage.capacity_bytes()));
   census.set_stored_bytes(census.stored_bytes() + clamp(usage.stored_bytes()));
   census.set_stored_chunk_count(census.stored_chunk_count() + clamp(usage.chunk_count()));
+  const auto section =
+      AddressRange::from_prefix(record->id.get_prefix(), context.get_parameters().section_depth);
   if (const int band_count = count_bands(*record)) {
+    add_to_section(answers.sections[section], band_count, usage.uplink_bytes_per_second());
     answers.band_capacities.insert(answers.band_capacities.end(), band_count,
                                    clamp(usage.capacity_bytes()) / band_count);
   }
-  const int64_t section_node_count = ++answers.section_node_counts[AddressRange::from_prefix(
-      record->id.get_prefix(), context.get_parameters().section_depth)];
+  const int64_t section_node_count = ++answers.section_node_counts[section];
   census.set_largest_section_node_count(
       std::max(census.largest_section_node_count(), section_node_count));
   if (!is_current) census.set_outdated_node_count(census.outdated_node_count() + 1);
@@ -264,6 +282,7 @@ Task<Result<wire::Census>> Census::run_census() {
   // Logged writes fail without a majority of the replicas, and the next run repeats them.
   std::ignore = co_await record_returned_nodes(departed_ids);
   summarize_bands(*snapshot_, answers);
+  count_older_nodes(answers.upgraded_ids, answers.census);
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
   const size_t confirmed_count =
       (co_await confirm_stored_payments(context_, snapshot_)).value_or(0);
@@ -292,6 +311,25 @@ Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
   co_await visit_nodes(context_, registry_, nodes, kConcurrency,
                        std::bind_front(&NodeRegistry::exchange_certificate, &registry_));
   co_return {};
+}
+
+void Census::count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census) {
+  std::map<AddressRange, std::pair<double, double>> band_counts;  // The older ones, and all.
+  for (auto& [id, node] : known_nodes_) {
+    node.is_upgraded |= upgraded_ids.contains(id);
+    const int band_count = count_bands(*node.record);
+    if (band_count == 0) continue;
+    auto& [older_count, total_count] = band_counts[AddressRange::from_prefix(
+        id.get_prefix(), context_.get_parameters().section_depth)];
+    total_count += band_count;
+    if (node.is_upgraded) continue;
+    older_count += band_count;
+    census.set_version_2_node_count(census.version_2_node_count() + 1);
+  }
+  for (const auto& [section, counts] : band_counts) {
+    census.set_max_version_2_band_share(
+        std::max(census.max_version_2_band_share(), counts.first / counts.second));
+  }
 }
 
 void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {

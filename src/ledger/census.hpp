@@ -40,6 +40,7 @@ class Census {
   struct KnownNode {
     RecordPtr record;
     std::optional<TimePoint> failure_time = {};
+    bool is_upgraded = false;  // It speaks kProtocolVersion.
   };
 
   // Applies the failure times of the books to the known nodes, once per process.
@@ -51,6 +52,8 @@ class Census {
   Task<Result<>> record_returned_nodes(std::vector<NodeId> departed_ids);
   // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
   Task<Result<>> exchange_certificates(NodeMap nodes);
+  // `upgraded_ids` are those of the snapshot that speak kProtocolVersion.
+  void count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census);
   void store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices);
 
   const Context& context_;

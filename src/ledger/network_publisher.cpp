@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kPollInterval = 5s;
 constexpr Duration kNodeTimeout = 5s;
+// Of the bands of a section. The standbys cover the loss of that many at once.
+constexpr double kMaxExcludedBandShare = 0.02;
 
 Result<> replace_endpoints(const google::protobuf::RepeatedPtrField<std::string>& texts,
                            std::vector<HostPort>& endpoints) {
@@ -23,12 +25,23 @@ Result<> replace_endpoints(const google::protobuf::RepeatedPtrField<std::string>
 }
 
 Result<NetworkConfig> apply_request(const NetworkConfig& current,
-                                    const wire::PublishNetworkRequest& request) {
+                                    const wire::PublishNetworkRequest& request,
+                                    int64_t unix_time_s) {
   NetworkConfig changed = current;
   RETURN_IF_ERROR(replace_endpoints(request.ledger_endpoints(), changed.ledger_endpoints));
   RETURN_IF_ERROR(replace_endpoints(request.bootstrap_endpoints(), changed.bootstrap_endpoints));
   for (const std::string& assignment : request.assignments()) {
     RETURN_IF_ERROR(changed.parameters.apply_assignment(assignment));
+  }
+  if (changed.parameters.has_version_3_ranking() && !current.parameters.has_version_3_ranking()) {
+    int64_t& activation_time_s = changed.parameters.protocol_3_unix_time_s;
+    if (activation_time_s == 0) activation_time_s = unix_time_s;
+    if (activation_time_s > unix_time_s) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "extra_standby_count and max_position_count can rise only from "
+                        "protocol_3_unix_time_s on, which is in {} s",
+                        activation_time_s - unix_time_s);
+    }
   }
   RETURN_IF_ERROR(changed.parameters.validate());
   RETURN_IF_ERROR(current.parameters.check_successor(changed.parameters));
@@ -67,7 +80,7 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
     const wire::PublishNetworkRequest& request, IncomingRequest& /*incoming*/) {
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(request));
   CO_RETURN_IF_ERROR(co_await synchronize_with_books());
-  const auto changed = apply_request(context_.network, request);
+  const auto changed = apply_request(context_.network, request, context_.get_unix_seconds());
   if (!changed) co_return make_error(ErrorCode::kInvalidArgument, "{}", changed.error().message);
 
   wire::PublishNetworkResponse response;
@@ -75,6 +88,7 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
   response.set_file(changed->signed_json);
   if (response.is_new()) {
     CO_RETURN_IF_ERROR(co_await check_split(changed->parameters.section_depth));
+    CO_RETURN_IF_ERROR(co_await check_activation(changed->parameters));
     CO_ASSIGN_OR_RETURN(*response.mutable_file(), co_await publish_successor(*changed));
   }
   census_.request_run();
@@ -157,6 +171,22 @@ Task<Result<>> NetworkPublisher::fetch_from_nodes() {
     if (result) co_return {};
   }
   co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
+}
+
+Task<Result<>> NetworkPublisher::check_activation(NetworkParameters changed) {
+  const NetworkParameters& current = context_.get_parameters();
+  if (current.get_min_protocol_version(context_.loop.get_unix_time()) == kProtocolVersion ||
+      changed.protocol_3_unix_time_s == 0 ||
+      changed.protocol_3_unix_time_s == current.protocol_3_unix_time_s)
+    co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::Census census, co_await census_.get_fresh_result());
+  if (census.max_version_2_band_share() <= kMaxExcludedBandShare) co_return {};
+  co_return make_error(
+      ErrorCode::kPermissionDenied,
+      "this change shuts out programs before release 0.4.0, and {} nodes with up to {:.0f}% of a "
+      "section's chunks are not known to have upgraded; `larkspur-ledger nodes` shows "
+      "their versions. Have them upgrade and run, or revoke them",
+      census.version_2_node_count(), 100 * census.max_version_2_band_share());
 }
 
 Task<Result<>> NetworkPublisher::check_split(int new_depth) {

@@ -32,6 +32,8 @@ class NetworkPublisher {
   Task<Result<>> fetch_newest_file(const wire::PublishNetworkRequest& request);
   Task<Result<>> fetch_from_nodes();
   Task<Result<>> check_split(int new_depth);
+  // Fails if `changed` sets a time from which too many nodes would be refused for their version.
+  Task<Result<>> check_activation(NetworkParameters changed);
 
   const Context& context_;
   NetworkFileExchange& files_;

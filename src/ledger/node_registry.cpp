@@ -60,8 +60,10 @@ Task<Result<SignerMap>> NodeRegistry::find_signers(std::vector<NodeId> ids) {
     if (signer == signers_.end() || !may_attest(id)) continue;
     NodeRecord& record =
         signers[id] = {.id = id, .key = signer->second.key, .slot_count = parameters.slot_count};
-    record.set_bands({.active_mask = make_position_mask(signer->second.position_limit),
-                      .section_depth = parameters.section_depth});
+    const size_t band_count =
+        std::min(count_allowed_bands(signer->second.position_limit), parameters.max_position_count);
+    record.set_bands(
+        {.active_mask = make_position_mask(band_count), .section_depth = parameters.section_depth});
   }
   co_return signers;
 }
@@ -169,11 +171,12 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
     installation_id.replace(8, 8, hash.get_view().substr(0, 8));
   }
   const PublicKey key = incoming.peer_key;
-  accounting::Registration registration{compute_node_id(key, derive_salt(key)),
-                                        key,
-                                        {account_key},
-                                        kMaxPositionCount,
-                                        installation_id};
+  accounting::Registration registration{
+      compute_node_id(key, derive_salt(key)),
+      key,
+      {account_key},
+      static_cast<uint32_t>(context_.get_parameters().max_position_count),
+      installation_id};
   registration.is_implicit = request.is_implicit();
   if (request.position_count() > 0) registration.position_limit = request.position_count();
   CO_ASSIGN_OR_RETURN(
@@ -199,10 +202,13 @@ wire::Signed NodeRegistry::sign_certificate(const accounting::Registration& regi
 }
 
 Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
-    const wire::GetEarningsRequest& /*request*/, IncomingRequest& incoming) {
+    const wire::GetEarningsRequest& request, IncomingRequest& incoming) {
   const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
   CO_ASSIGN_OR_RETURN(auto response, co_await context_.read_books(accounting::get_earnings, id));
   response.set_is_revoked(is_revoked(id));
+  constexpr uint32_t kMaxPaddingSize = 500 * kKiB;
+  if (!is_revoked(id) && !response.payout_account().empty())
+    response.mutable_padding()->resize(std::min(request.response_padding_size(), kMaxPaddingSize));
   co_return response;
 }
 

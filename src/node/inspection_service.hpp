@@ -13,7 +13,8 @@ namespace larkspur::node {
 class InspectionService {
  public:
   InspectionService(NetworkContext context, const Membership& membership, ChunkStore& store,
-                    StateStore& state, std::function<Amount()> get_price, RpcServer& server);
+                    StateStore& state, std::function<Amount()> get_price,
+                    uint64_t uplink_bytes_per_second, RpcServer& server);
 
  private:
   Task<Result<wire::GetUsageResponse>> get_usage(const wire::GetUsageRequest& request,
@@ -33,6 +34,7 @@ class InspectionService {
   ChunkStore& store_;
   StateStore& state_;
   std::function<Amount()> get_price_;
+  uint64_t uplink_bytes_per_second_;
   Semaphore certificate_mutex_{context_.loop, 1};
   std::optional<wire::Signed> certificate_;  // Its body is empty if the node has stored none.
 };

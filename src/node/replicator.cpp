@@ -34,7 +34,7 @@ struct Replicator::Components {
                .on_stored = [this](const ChunkEntry& entry) { section.add_stored_chunk(entry); }}),
         saved_slots(context, store, state_store, options.max_unsaved_chunk_count),
         bands(context, state, store, section, gate.get_state(), reconciler, options.position_count),
-        verifier(context, access, sources, server),
+        verifier(context, access, sources, section, server),
         scrubber(context, store, access, state_store),
         service(context, store, access, section, reconciler, gate, hinted_handoff, server) {
     server.add_method(this, &Components::handle_get_repair_status);
@@ -81,6 +81,7 @@ struct Replicator::Components {
     }
     response.set_has_spare_space(space.has_spare_space());
     response.set_has_member_space(space.has_member_space());
+    response.set_spare_bytes(space.count_spare_bytes());
     const StoreUsage usage = store.get_usage();
     response.set_loss_count(usage.unlisted_chunk_count + usage.recovery_count);
     response.set_may_be_in_minority(!gate.get_state().check_majority());

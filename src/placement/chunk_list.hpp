@@ -10,13 +10,13 @@ enum class ListKind : uint8_t {
   kShared,   // In the share of both nodes, so the peer's list for the node should be equal.
   kSurplus,  // In the peer's share alone.
   kMember,   // The peer's Reason is kMember.
-  kRefill,   // The peer's Reason is kRefill.
+  kRefill,   // The peer has another Reason, for which it fetches in the background.
 };
 
 // Returns the kind of the list for the node of `duty`. `own_duty` may be null.
 inline ListKind get_list_kind(const Duty& duty, const Duty* own_duty) {
   if (duty.reason == Reason::kMember) return ListKind::kMember;
-  if (duty.reason == Reason::kRefill) return ListKind::kRefill;
+  if (duty.reason != Reason::kShare) return ListKind::kRefill;
   return own_duty != nullptr && own_duty->reason == Reason::kShare ? ListKind::kShared
                                                                    : ListKind::kSurplus;
 }
@@ -39,11 +39,15 @@ struct ListSummary {
   // The sum of the third big-endian word of the addresses, times an odd factor for the kind.
   uint64_t fingerprint = 0;
 
+  uint64_t get_kind_factor() const { return 2 * std::to_underlying(key.get_kind()) + 1; }
   void add_chunk(const ChunkEntry& entry) {
     ++chunk_count;
     byte_count += entry.size;
-    fingerprint += RangeSummary::from_entry(entry).fingerprint[0] *
-                   (2 * std::to_underlying(key.get_kind()) + 1);
+    fingerprint += RangeSummary::from_entry(entry).fingerprint[0] * get_kind_factor();
+  }
+  bool has_same_chunks(const ListSummary& other) const {
+    return chunk_count == other.chunk_count && byte_count == other.byte_count &&
+           fingerprint * other.get_kind_factor() == other.fingerprint * get_kind_factor();
   }
   bool operator==(const ListSummary&) const = default;
 };

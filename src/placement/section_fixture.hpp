@@ -39,8 +39,8 @@ struct TestSection {
   // Lets a random node join, fail, restart, activate or change its weight.
   void change_random_node() {
     const size_t index = 1 + random.generate_below(records.size() - 1);
-    const uint64_t mask = make_position_mask(1 + random.generate_below(64));
-    const uint64_t active_mask = random.generate_below(2) == 0 ? mask : mask & random();
+    const BandMask mask = make_position_mask(1 + random.generate_below(kMaxPositionCount));
+    const BandMask active_mask = random.generate_below(2) == 0 ? mask : mask & random();
     const Bands bands{active_mask, mask & ~active_mask};
     const uint64_t choice = random.generate_below(4);
     if (choice == 0) {
@@ -54,7 +54,7 @@ struct TestSection {
   }
 
   SeededRandom random{1};
-  NetworkParameters parameters{.slot_count = kMaxSlotCount};
+  NetworkParameters parameters;
   std::vector<RecordPtr> records;
   std::vector<NodeId> withdrawn_ids;
   SectionHistory history;

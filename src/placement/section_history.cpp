@@ -91,7 +91,10 @@ void SectionHistory::update_view(TimePoint now, const RecordPtr& own_record,
                             .bands = {node.held_mask, 0, 0, node.bands.section_depth},
                             .held_mask = node.held_mask,
                             .change_time = change_time,
-                            .is_lost = is_lost});
+                            .is_lost = is_lost,
+                            .is_part_time = node.is_part_time,
+                            .max_band_count = node.max_band_count,
+                            .part_time_deadline = node.part_time_deadline});
   }
   view.nodes.insert(view.nodes.end(), absent_nodes.begin(), absent_nodes.end());
   std::ranges::sort(view.nodes, {}, &SectionNode::id_prefix);
@@ -110,16 +113,21 @@ SectionNode SectionHistory::make_present_node(TimePoint now, RecordPtr record,
                                               const SectionView& view) {
   SectionNode node = make_node(std::move(record), view.parameters.failure_domain);
   const SectionNode* known = previous.find_node(node.id_prefix);
-  const uint64_t known_mask = known != nullptr ? known->held_mask : 0;
+  const BandMask known_mask = known != nullptr ? known->held_mask : 0;
   const bool has_activated = (node.held_mask & ~known_mask) != 0;
   node.held_mask |= known_mask & node.get_band_mask();
   if (known != nullptr) {
-    const uint64_t restarted_mask =
+    const BandMask restarted_mask =
         known->bands.active_mask & node.bands.syncing_mask & ~node.bands.parent_mask;
     const bool has_returned = !known->record || restarted_mask != 0;
     node.change_time = has_returned ? now : known->change_time;
     if (has_returned) return_deadline_ = now + kMaxReturnGap;
+    const bool was_off = !known->record && now - known->change_time >= kMinPartTimeAbsence;
+    node.part_time_deadline = was_off ? now + kMaxAbsence : known->part_time_deadline;
+    node.is_part_time = is_before(now, node.part_time_deadline);
+    node.max_band_count = known->max_band_count;
   }
+  node.max_band_count = std::max(node.max_band_count, node.held_mask.get_width());
   if (has_activated && node.id_prefix == view.own_id_prefix) own_join_time_ = now;
   if (has_activated && (own_join_time_ == now || now < joiner_deadline_)) {
     joiner_deadline_ = std::min(now + kJoinerTimeout, own_join_time_ + kReturnTimeout);
@@ -129,7 +137,7 @@ SectionNode SectionHistory::make_present_node(TimePoint now, RecordPtr record,
 
 Presence SectionHistory::classify_present_node(TimePoint now, const SectionNode& node,
                                                bool is_own_node_joining) {
-  const uint64_t resumed_mask = node.bands.syncing_mask & node.held_mask & ~node.bands.parent_mask;
+  const BandMask resumed_mask = node.bands.syncing_mask & node.held_mask & ~node.bands.parent_mask;
   if (resumed_mask != 0 && is_before(now, node.change_time + kReturnTimeout))
     return Presence::kReturning;
   const bool is_joining = (node.bands.syncing_mask & ~node.held_mask) != 0;

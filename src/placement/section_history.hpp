@@ -15,6 +15,8 @@ inline constexpr Duration kJoinerTimeout = 1min;
 inline constexpr Duration kIsolationTimeout = 5min;
 // An absent node keeps its share for this time, so that nights change neither prices nor bands.
 inline constexpr Duration kMaxAbsence = 72h;
+// A node counts as part-time for kMaxAbsence after an absence of this length.
+inline constexpr Duration kMinPartTimeAbsence = 3h;
 static_assert(kJoinerTimeout < kReturnTimeout && kReturnTimeout < kIsolationTimeout);
 
 // A loss of more nodes at once is more often a restart or a partition than their end.
@@ -28,7 +30,7 @@ constexpr bool is_mass_absence(size_t present_count, size_t expected_count) {
 struct RememberedNode {
   uint64_t id_prefix = 0;
   uint64_t failure_domain = 0;
-  uint64_t held_mask = 0;
+  BandMask held_mask = 0;
   int section_depth = 0;
   Duration absence_duration{};  // It does not grow while the own node is down.
   bool operator==(const RememberedNode&) const = default;

@@ -57,16 +57,14 @@ bool SectionView::has_position_in(const SectionNode& node, AddressRange range) c
          (is_moving && has_position(get_bands(node, Scope::kRemembered)));
 }
 
-uint64_t SectionView::get_own_band_mask(uint32_t slot) const {
+BandMask SectionView::get_own_band_mask(uint32_t slot) const {
   const SectionNode* own = find_node(own_id_prefix);
   if (own == nullptr) return 0;
   const BandLayout layout(own_id_prefix, parameters.section_depth, parameters.slot_count);
-  const AddressRange range = get_slot_range(slot);
-  uint64_t mask = 0;
-  for (Position quarter = 0; quarter < 4; ++quarter) {
-    const Position target = range.first | quarter << (62 - range.prefix_length);
-    mask |= uint64_t{1} << layout.find_nearest(target, own->get_band_mask()).band;
-  }
+  std::vector<BandPosition> positions;
+  layout.append_nearest(get_slot_range(slot), own->get_band_mask(), positions);
+  BandMask mask = 0;
+  for (const BandPosition& nearest : positions) mask |= BandMask::from_band(nearest.band);
   return mask;
 }
 
@@ -97,7 +95,8 @@ void ViewChange::add_node(const SectionNode* previous, const SectionNode* curren
     return;
   }
   const bool has_moved = previous->failure_domain != current->failure_domain ||
-                         previous->is_suspended != current->is_suspended;
+                         previous->is_suspended != current->is_suspended ||
+                         previous->is_part_time != current->is_part_time;
   const bool has_ended_restart = current->presence == Presence::kAwaited &&
                                  previous_->has_restarted != current_->has_restarted;
   if (!has_moved && previous->bands == current->bands && previous->presence == current->presence &&

@@ -30,7 +30,7 @@ struct SectionNode {
   uint64_t id_prefix = 0;
   uint64_t failure_domain = 0;
   Bands bands;             // Of its last record.
-  uint64_t held_mask = 0;  // Those of the bands that have been active.
+  BandMask held_mask = 0;  // Those of the bands that have been active.
   TimePoint change_time;   // When it last left or returned.
   Presence presence = Presence::kPresent;
   RecordPtr record;  // Null unless the node is in the table.
@@ -38,8 +38,12 @@ struct SectionNode {
   bool is_suspended = false;
   // It has left within kIsolationTimeout and signed no withdrawal, as in a partition.
   bool is_lost = false;
+  // It has recently been off for hours, and probably will be again.
+  bool is_part_time = false;
+  int max_band_count = 0;  // The most that it has had since the own process started.
+  TimePoint part_time_deadline{};
 
-  uint64_t get_band_mask() const {
+  BandMask get_band_mask() const {
     return bands.active_mask | bands.syncing_mask | bands.parent_mask;
   }
 };
@@ -73,7 +77,7 @@ struct SectionView {
     return {Position{slot} << (64 - get_slot_prefix_length()), get_slot_prefix_length()};
   }
   // Returns the own bands that are the nearest to an address of `slot`.
-  uint64_t get_own_band_mask(uint32_t slot) const;
+  BandMask get_own_band_mask(uint32_t slot) const;
 };
 
 using ViewPtr = std::shared_ptr<const SectionView>;

@@ -122,7 +122,7 @@ TEST_F(LargeSlotTest, ListsNothingAfterARestartOfTheOwnNode) {
   const auto nodes = section.history.list_remembered_nodes(section.time);
   section.history = {};
   section.history.restore_nodes(nodes);
-  for (const Bands bands : {Bands{.syncing_mask = UINT64_MAX}, Bands{UINT64_MAX}}) {
+  for (const Bands& bands : {Bands{.syncing_mask = UINT64_MAX}, Bands{UINT64_MAX}}) {
     section.set_bands(0, bands);
     section.update_view();
     EXPECT_EQ(update_index(restored), 0);

@@ -79,8 +79,46 @@ const Assignment& SlotRanking::assign_address(Position target) {
     for (const SectionNode* node : skipped_nodes_) {
       if (assignment_.find_duty(node->id_prefix) == nullptr) assignment_.duties.push_back({node});
     }
+    add_night_members(target, assignment_);
   }
   return assignment_;
+}
+
+bool SlotRanking::is_night_candidate(Position target, uint64_t id_prefix) {
+  return std::ranges::any_of(
+      rank_holders(target, Scope::kServing, get_max_night_rank()),
+      [&](const Holder& holder) { return holder.node->id_prefix == id_prefix; });
+}
+
+// The part-time nodes leave and return in another order each day, so every node that ranks before
+// the last of a group of full-time ones is a member sooner or later.
+void SlotRanking::add_night_members(Position target, Assignment& assignment) {
+  const size_t group_size = view_.parameters.group_size;
+  const auto is_full_time = [](const SectionNode* node) {
+    return !node->is_part_time && node->presence != Presence::kAbsent &&
+           (node->bands.syncing_mask & ~node->held_mask) == 0;
+  };
+  if (std::ranges::none_of(assignment.duties, &SectionNode::is_part_time, &Duty::node)) return;
+  const size_t full_time_count = std::ranges::count_if(assignment.duties, [&](const Duty& duty) {
+    return (duty.reason == Reason::kShare || duty.reason == Reason::kExtraStandby) &&
+           is_full_time(duty.node);
+  });
+  if (full_time_count >= group_size) return;
+
+  const Holders holders = rank_holders(target, Scope::kRecent, get_max_night_rank());
+  size_t missing_count = group_size;
+  int length = 0;
+  for (const Holder& holder : holders) {
+    auto duty = std::ranges::find(assignment.duties, holder.node, &Duty::node);
+    if (duty == assignment.duties.end())
+      duty = assignment.duties.insert(duty, {holder.node, Reason::kPrefetch});
+    duty->is_night_member = duty->reason != Reason::kShare;
+    length = std::countl_zero(holder.position ^ target);
+    if (is_full_time(holder.node) && --missing_count == 0) break;
+  }
+  if (missing_count > 0 && holders.size() < get_max_night_rank()) length = 0;
+  assignment.reach =
+      AddressRange::from_prefix(target, std::min(length, assignment.reach.prefix_length));
 }
 
 bool SlotRanking::is_splitting() {
@@ -110,13 +148,15 @@ Assignment SlotRanking::compute_assignment(Position target) {
     auto duty = std::ranges::find(assignment.duties, node, &Duty::node);
     if (duty == assignment.duties.end()) duty = assignment.duties.insert(duty, {node, reason});
     duty->is_member |= reason == Reason::kMember;
+    if (duty->is_member && duty->reason == Reason::kExtraStandby) duty->reason = Reason::kMember;
   };
 
   bool are_scopes_equal = !is_splitting();
   for (const Holder& holder : rank_scope(Scope::kRemembered, copy_count)) {
     const size_t rank = assignment.duties.size();
-    assignment.duties.push_back(
-        {holder.node, Reason::kShare, rank < group_size, rank == group_size});
+    const bool is_extra = rank >= group_size + view_.parameters.standby_count;
+    assignment.duties.push_back({holder.node, is_extra ? Reason::kExtraStandby : Reason::kShare,
+                                 rank < group_size, rank == group_size});
     are_scopes_equal &= holder.node->record && holder.node->bands.syncing_mask == 0;
   }
   if (are_scopes_equal) return assignment;
@@ -152,19 +192,13 @@ std::span<const SlotRanking::Holder> SlotRanking::list_candidates(Position targe
 
   candidates.emplace().reserve(view_.nodes.size());
   const AddressRange range = view_.get_slot_range(slot_);
-  const auto add_bands = [&](const SectionNode& node, int depth, uint64_t mask) {
+  std::vector<BandPosition> positions;
+  const auto add_bands = [&](const SectionNode& node, int depth, const BandMask& mask) {
     if (mask == 0) return;
     const BandLayout layout(node.id_prefix, depth, view_.parameters.slot_count);
-    // The first 16 bands differ by slot, and all bands by the quarter of a slot. A node with a
-    // newer network file has smaller slots.
-    const int bit_count =
-        (mask >> kSlotsPerBlock == 0 ? 0 : 2) + (depth > view_.parameters.section_depth ? 1 : 0);
-    for (Position part = 0; part >> bit_count == 0; ++part) {
-      const Position part_target = range.first | part << (64 - bit_count - range.prefix_length);
-      const Position position = layout.find_nearest(part_target, mask).position;
-      if (part == 0 || position != candidates->back().position)
-        candidates->push_back({position, &node});
-    }
+    positions.clear();
+    layout.append_nearest(range, mask, positions);
+    for (const BandPosition& nearest : positions) candidates->push_back({nearest.position, &node});
   };
   for (const SectionNode& node : view_.nodes) {
     const Bands bands = view_.get_bands(node, scope);

@@ -13,6 +13,9 @@ enum class Reason : uint8_t {
   kShare,   // It would be a holder even if all remembered nodes were active.
   kMember,  // It stands in for absent or syncing nodes in the close group.
   kRefill,  // It stands in as a standby. Unless it is the next member, surplus copies count.
+  // It would be one of the extra standbys. Those copies are owed, but are fetched like a refill.
+  kExtraStandby,
+  kPrefetch,  // It has no other reason than Duty::is_night_member.
 };
 
 struct Duty {
@@ -20,6 +23,8 @@ struct Duty {
   Reason reason = Reason::kShare;
   bool is_member = false;       // Now, or once its bands are active.
   bool is_next_member = false;  // The next departure of a member makes it one.
+  // It is a member while the other part-time nodes are off. Not set for the own share.
+  bool is_night_member = false;
 };
 
 // The nodes that should hold one address.
@@ -48,8 +53,12 @@ class SlotRanking {
   Holders rank_holders(Position target, Scope scope, size_t count);
   // An address outside the known range has no duties. The result is valid until the next call.
   const Assignment& assign_address(Position target);
+  // Returns whether a node is near enough to `target` to be its night member in some view.
+  bool is_night_candidate(Position target, uint64_t id_prefix);
 
  private:
+  size_t get_max_night_rank() const { return 2 * view_.parameters.get_copy_count(); }
+  void add_night_members(Position target, Assignment& assignment);
   bool is_splitting();
   Assignment compute_assignment(Position target);
   std::span<const Holder> list_candidates(Position target, Scope scope);

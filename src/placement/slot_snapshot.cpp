@@ -18,9 +18,9 @@ constexpr uint32_t kListKindCount = 4;
 
 std::string compute_ranking_digest(const SectionView& view) {
   const NetworkParameters& parameters = view.parameters;
-  std::string text =
-      fmt::format("{} {} {} {}", parameters.slot_count, parameters.group_size,
-                  parameters.get_copy_count(), static_cast<int>(parameters.failure_domain));
+  std::string text = fmt::format("{} {} {} {} {}", parameters.slot_count, parameters.group_size,
+                                 parameters.standby_count, parameters.get_copy_count(),
+                                 static_cast<int>(parameters.failure_domain));
   SlotRanking ranking(view);
   const AddressRange range = view.known_range;
   for (Position index = 0; index < kSampleCount; ++index) {
@@ -116,19 +116,20 @@ Result<SectionView> decode_view(const wire::SavedSlotIndex& saved,
   view.parameters.section_depth = static_cast<int>(saved.section_depth());
   const auto placeholder = std::make_shared<const NodeRecord>();
   for (const wire::SavedSectionNode& node : saved.nodes()) {
+    ASSIGN_OR_RETURN(const Bands bands, decode_bands(node));
     if (node.section_depth() > kMaxSectionDepth ||
-        (node.section_depth() == 0 && node.parent_mask() != 0) ||
+        (node.section_depth() == 0 && bands.parent_mask != 0) ||
         node.presence() > std::to_underlying(Presence::kAbsent) ||
         (!view.nodes.empty() && view.nodes.back().id_prefix >= node.id_prefix()))
       return make_snapshot_error("an invalid node");
     const auto presence = static_cast<Presence>(node.presence());
     view.nodes.push_back({.id_prefix = node.id_prefix(),
                           .failure_domain = node.failure_domain(),
-                          .bands = {node.active_mask(), node.syncing_mask(), node.parent_mask(),
-                                    static_cast<int>(node.section_depth())},
+                          .bands = bands,
                           .presence = presence,
                           .record = presence < Presence::kAwaited ? placeholder : nullptr,
-                          .is_suspended = node.is_suspended()});
+                          .is_suspended = node.is_suspended(),
+                          .is_part_time = node.is_part_time()});
   }
   if (compute_ranking_digest(view) != saved.ranking_digest())
     return make_snapshot_error("another ranking");
@@ -149,12 +150,10 @@ std::string encode_snapshot(const SlotSnapshot& snapshot) {
     wire::SavedSectionNode& encoded = *saved.add_nodes();
     encoded.set_id_prefix(node.id_prefix);
     encoded.set_failure_domain(node.failure_domain);
-    encoded.set_active_mask(node.bands.active_mask);
-    encoded.set_syncing_mask(node.bands.syncing_mask);
-    encoded.set_parent_mask(node.bands.parent_mask);
-    encoded.set_section_depth(node.bands.section_depth);
+    encode_bands(node.bands, encoded);
     encoded.set_presence(std::to_underlying(node.presence));
     encoded.set_is_suspended(node.is_suspended);
+    encoded.set_is_part_time(node.is_part_time);
   }
   saved.set_ranking_digest(compute_ranking_digest(view));
   // Concatenated messages parse as one, with all their slots.

@@ -16,6 +16,8 @@ AddressRange merge_ranges(AddressRange left, AddressRange right) {
 Role get_own_role(const SectionView& view, const Assignment& assignment) {
   if (const Duty* duty = assignment.find_duty(view.own_id_prefix)) {
     if (duty->reason == Reason::kShare) return duty->is_member ? Role::kMember : Role::kStandby;
+    if (duty->reason == Reason::kPrefetch) return Role::kSurplus;
+    if (duty->reason == Reason::kExtraStandby) return Role::kStandby;
     return duty->is_member ? Role::kSubstituteMember : Role::kRefilledStandby;
   }
   const SectionNode* own = view.find_node(view.own_id_prefix);

@@ -3,6 +3,7 @@
 #include <bit>
 #include <vector>
 
+#include "protocol/band_mask.hpp"
 #include "protocol/types.hpp"
 
 namespace larkspur {
@@ -27,11 +28,15 @@ class BandLayout {
         block_bit_count_(std::countr_zero(slot_count / kSlotsPerBlock)) {}
 
   // Returns the position of the bands in `mask`, which is not 0, that is nearest to `target`.
-  BandPosition find_nearest(Position target, uint64_t mask) const;
+  BandPosition find_nearest(Position target, const BandMask& mask) const;
+  // Appends each position that find_nearest returns for an address of `range`, which lies in a block.
+  void append_nearest(AddressRange range, const BandMask& mask, std::vector<BandPosition>& positions) const;
   // Returns the positions of the bands in `mask`, by block and then by band.
-  std::vector<Position> list_positions(uint64_t mask) const;
+  std::vector<Position> list_positions(const BandMask& mask) const;
 
  private:
+  // Returns the position of band 0 in the block that is nearest to `target`.
+  Position find_first_position(Position target) const;
   // Returns the first `prefix_length` bits of `prefix`, followed by a hash of them and of the id.
   Position derive_position(Position prefix, int prefix_length) const;
 

@@ -13,7 +13,12 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 2;
+// Only a file with the ranking of protocol version 3 has format version 3.
+constexpr int kFormatVersion = 3;
+// See journal/decisions/year-five-repair.md.
+constexpr size_t kNewNetworkSlotCount = 4096;
+constexpr int64_t kMaxUnixSeconds = 8'000'000'000;
+constexpr size_t kMaxCopyCount = 16;
 constexpr size_t kMaxFileSize = kMiB;
 // Anyone may offer an update, and the time to parse one is quadratic in its number of members.
 constexpr size_t kMaxUpdateSize = 16 * kKiB;
@@ -61,7 +66,8 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
       return make_config_error("parameter {} is {}, expected an integer from {} to {}", name,
                                describe_value(value), min, max);
     }
-    target = (value.get<int>() * ... * unit);
+    target =
+        static_cast<std::remove_reference_t<decltype(target)>>((value.get<int64_t>() * ... * unit));
     return {};
   };
   const auto check_choice = [&](const char* first, const char* second) -> Result<> {
@@ -73,7 +79,13 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
   if (name == "currency_units") return set_currency_units(parameters.currency, value);
   if (name == "group_size") return set_integer(parameters.group_size, 3, 9);
   if (name == "standby_count") return set_integer(parameters.standby_count, 0, 7);
-  if (name == "position_count") return set_integer(parameters.position_count, 1, kMaxPositionCount);
+  if (name == "extra_standby_count") return set_integer(parameters.extra_standby_count, 0, 4);
+  if (name == "max_position_count")
+    return set_integer(parameters.max_position_count, kVersion2PositionCount, kMaxPositionCount);
+  if (name == "protocol_3_unix_time_s")
+    return set_integer(parameters.protocol_3_unix_time_s, 0, kMaxUnixSeconds);
+  if (name == "position_count")
+    return set_integer(parameters.position_count, 1, kVersion2PositionCount);
   if (name == "section_depth") return set_integer(parameters.section_depth, 0, kMaxSectionDepth);
   if (name == "slot_count")
     return set_integer(parameters.slot_count, kSlotsPerBlock, kMaxSlotCount);
@@ -175,7 +187,7 @@ Result<NetworkConfig> parse_network_file(std::string_view text, const SignatureS
                                          const NetworkConfig* predecessor) {
   ASSIGN_OR_RETURN(const Json document, parse_document(text));
   const Json version = get_member(document, "format_version");
-  if (version != 1 && version != kFormatVersion) {
+  if (version != 1 && version != 2 && version != kFormatVersion) {
     const bool is_newer = version.is_number_integer() && version > kFormatVersion;
     return make_error(is_newer ? ErrorCode::kUnsupportedVersion : ErrorCode::kInvalidNetworkFile,
                       "format_version is {}, but this program reads version {}",
@@ -216,6 +228,23 @@ std::string_view get_failure_domain_name(FailureDomain failure_domain) {
   return failure_domain == FailureDomain::kNode ? "node" : "subnet";
 }
 
+NetworkParameters NetworkParameters::make_for_new_network() {
+  return {.max_position_count = kMaxPositionCount,
+          .slot_count = kNewNetworkSlotCount,
+          .protocol_3_unix_time_s = 1};
+}
+
+bool NetworkParameters::has_version_3_ranking() const {
+  return extra_standby_count > 0 || max_position_count > kVersion2PositionCount ||
+         slot_count > kVersion2SlotCount;
+}
+
+int NetworkParameters::get_min_protocol_version(UnixTime now) const {
+  const bool is_due =
+      protocol_3_unix_time_s != 0 && now.time_since_epoch() / 1s >= protocol_3_unix_time_s;
+  return is_due || has_version_3_ranking() ? kProtocolVersion : kOldestProtocolVersion;
+}
+
 Result<> NetworkParameters::apply_assignment(std::string_view assignment) {
   const size_t separator = assignment.find('=');
   if (separator == std::string_view::npos) {
@@ -233,6 +262,17 @@ Result<> NetworkParameters::validate() const {
   if (!std::has_single_bit(slot_count)) {
     return make_config_error("parameter slot_count is {}, expected a power of two", slot_count);
   }
+  if (has_version_3_ranking() && protocol_3_unix_time_s == 0) {
+    return make_config_error(
+        "parameter protocol_3_unix_time_s is 0, which needs extra_standby_count=0, "
+        "max_position_count={} and a slot_count up to {}",
+        kVersion2PositionCount, kVersion2SlotCount);
+  }
+  if (get_copy_count() > kMaxCopyCount) {
+    return make_config_error(
+        "group_size, standby_count and extra_standby_count sum to {}, the limit is {}",
+        get_copy_count(), kMaxCopyCount);
+  }
   if (price_floor <= price_ceiling) return {};
   return make_config_error("price_floor {} exceeds price_ceiling {}", price_floor.value,
                            price_ceiling.value);
@@ -249,6 +289,9 @@ Result<> NetworkParameters::check_successor(const NetworkParameters& newer) cons
         "currency is {} and currency_units is {}; a change would revalue every balance",
         currency.code, currency.unit_count);
   }
+  // Nodes keep their bands until they adopt the file, so older programs would rank differently.
+  if (has_version_3_ranking() && newer.protocol_3_unix_time_s != protocol_3_unix_time_s)
+    return make_config_error("protocol_3_unix_time_s cannot change once the ranking depends on it");
   if (newer.section_depth >= section_depth) return {};
   return make_config_error("section_depth cannot fall from {} to {}", section_depth,
                            newer.section_depth);
@@ -271,7 +314,7 @@ Result<NetworkConfig> NetworkConfig::from_file(const std::filesystem::path& path
 std::string NetworkConfig::to_json() const {
   if (!signed_json.empty()) return signed_json;
   Json document = {
-      {"format_version", kFormatVersion},
+      {"format_version", parameters.has_version_3_ranking() ? kFormatVersion : 2},
       {"network_id", id.to_hex()},
       {"ledger",
        {{"public_key", ledger_key.to_hex()}, {"endpoints", format_endpoints(ledger_endpoints)}}},
@@ -293,6 +336,12 @@ std::string NetworkConfig::to_json() const {
   members["currency_units"] = parameters.currency.unit_count;
   members["account_node_limit"] = parameters.account_node_limit;
   members["account_position_limit"] = parameters.account_position_limit;
+  // Older programs warn of each parameter that they do not know.
+  if (parameters.protocol_3_unix_time_s != 0) {
+    members["protocol_3_unix_time_s"] = parameters.protocol_3_unix_time_s;
+    members["extra_standby_count"] = parameters.extra_standby_count;
+    members["max_position_count"] = parameters.max_position_count;
+  }
   return document.dump(2) + "\n";
 }
 
@@ -302,6 +351,9 @@ std::string NetworkConfig::sign_successor(const SignatureScheme& scheme,
   content.signed_json.clear();
   // Starting from the previous file keeps the members that a newer release has added.
   Json document = signed_json.empty() ? Json::object() : Json::parse(signed_json);
+  for (const char* name : {"protocol_3_unix_time_s", "extra_standby_count", "max_position_count"}) {
+    if (document.contains("parameters")) document["parameters"].erase(name);
+  }
   document.update(Json::parse(content.to_json()), true);
   document["sequence"] = sequence + 1;
   document["signature"] = encode_hex(

@@ -29,7 +29,7 @@ TEST(NetworkConfig, NamesTheInvalidField) {
   EXPECT_THAT(parse_edited("size\": 5", "size\": 0").error().message, HasSubstr("group_size is 0"));
   EXPECT_THAT(parse_edited("org:7000", "org").error().message, HasSubstr("ledger.endpoints"));
   EXPECT_THAT(parse_edited("network_id", "id").error().message, HasSubstr("network_id is missing"));
-  EXPECT_EQ(parse_edited("version\": 2", "version\": 3").error().code,
+  EXPECT_EQ(parse_edited("version\": 2", "version\": 4").error().code,
             ErrorCode::kUnsupportedVersion);
   EXPECT_EQ(NetworkConfig::from_json("[1").error().code, ErrorCode::kInvalidNetworkFile);
 }

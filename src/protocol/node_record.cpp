@@ -37,10 +37,11 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParame
   ASSIGN_OR_RETURN(const auto body, codec.verify<wire::NodeRecord>(certificate.key, envelope));
 
   const auto address = IpAddress::from_bytes(body.ip_address());
-  const uint64_t used_mask = body.active_mask() | body.syncing_mask() | body.parent_mask();
+  ASSIGN_OR_RETURN(const Bands bands, decode_bands(body));
+  const BandMask used_mask = bands.active_mask | bands.syncing_mask | bands.parent_mask;
   if (!address || body.port() > std::numeric_limits<uint16_t>::max() ||
-      !wire::NodeState_IsValid(body.state()) || (body.active_mask() & body.syncing_mask()) != 0 ||
-      (used_mask & ~make_position_mask(certificate.position_limit)) != 0) {
+      !wire::NodeState_IsValid(body.state()) || (bands.active_mask & bands.syncing_mask) != 0 ||
+      (used_mask & ~make_position_mask(count_allowed_bands(certificate.position_limit))) != 0) {
     return make_error(ErrorCode::kProtocolError,
                       "record of node {} has an invalid endpoint, state or position mask",
                       certificate.id.to_hex());
@@ -48,7 +49,7 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParame
   // A greater depth would concentrate the node's positions. One step is allowed, because the node
   // can have a newer network file.
   if (std::cmp_greater(body.section_depth(), parameters.section_depth + 1) ||
-      (body.section_depth() == 0 && body.parent_mask() != 0)) {
+      (body.section_depth() == 0 && bands.parent_mask != 0)) {
     return make_error(ErrorCode::kProtocolError,
                       "record of node {} has bands that do not fit section_depth {}",
                       certificate.id.to_hex(), parameters.section_depth);
@@ -61,8 +62,7 @@ Result<RecordPtr> decode_record(const StatementCodec& codec, const NetworkParame
   record.state = static_cast<NodeState>(body.state());
   record.sequence = body.sequence();
   ASSIGN_OR_RETURN(record.route, decode_route(body));
-  record.set_bands({body.active_mask(), body.syncing_mask(), body.parent_mask(),
-                    static_cast<int>(body.section_depth())});
+  record.set_bands(bands);
   return std::make_shared<const NodeRecord>(std::move(record));
 }
 
@@ -82,10 +82,6 @@ std::string_view get_state_name(NodeState state) {
 
 NodeId compute_node_id(const PublicKey& key, std::string_view salt) {
   return {compute_sha256({key.get_view(), salt}).bytes};
-}
-
-uint64_t make_position_mask(size_t position_count) {
-  return position_count >= kMaxPositionCount ? ~uint64_t{0} : (uint64_t{1} << position_count) - 1;
 }
 
 Result<NodeCertificate> verify_certificate(const StatementCodec& codec,
@@ -110,11 +106,8 @@ std::string sign_record(const StatementCodec& codec, const NodeIdentity& identit
   body.set_ip_address(announcement.endpoint.address.to_bytes());
   body.set_port(announcement.endpoint.port);
   body.set_state(static_cast<wire::NodeState>(announcement.state));
-  body.set_active_mask(announcement.active_mask);
-  body.set_syncing_mask(announcement.syncing_mask);
   body.set_sequence(announcement.sequence);
-  body.set_section_depth(announcement.section_depth);
-  body.set_parent_mask(announcement.parent_mask);
+  encode_bands(announcement.get_bands(), body);
   body.set_uses_address_pool(announcement.route.has_address_pool);
   for (const RelayAddress& relay : announcement.route.relays) {
     wire::RelayAddress& encoded = *body.add_relays();

@@ -8,6 +8,7 @@
 
 #include "core/endpoint.hpp"
 #include "core/hash.hpp"
+#include "protocol/band_mask.hpp"
 #include "protocol/relay_route.hpp"
 #include "protocol/signing.hpp"
 #include "protocol/types.hpp"
@@ -20,8 +21,6 @@ enum class NodeState { kProbing, kUnreachable, kSyncing, kActive, kLeaving };
 std::string_view get_state_name(NodeState state);
 
 NodeId compute_node_id(const PublicKey& key, std::string_view salt);
-// Returns the mask of the first `position_count` bands.
-uint64_t make_position_mask(size_t position_count);
 
 // The content of a verified wire::Certificate.
 struct NodeCertificate {
@@ -44,21 +43,45 @@ struct NodeIdentity {
 
 // The positions that a node takes: bit i of a mask stands for band i of its BandLayout.
 struct Bands {
-  uint64_t active_mask = 0;
-  uint64_t syncing_mask = 0;
-  uint64_t parent_mask = 0;  // During a split: the bands that are active at section_depth - 1.
+  BandMask active_mask = 0;
+  BandMask syncing_mask = 0;
+  BandMask parent_mask = 0;  // During a split: the bands that are active at section_depth - 1.
   int section_depth = 0;
   bool operator==(const Bands&) const = default;
 };
+
+// Both are for a message with the mask fields of wire::NodeRecord. The caller checks the depth.
+template <typename Message>
+Result<Bands> decode_bands(const Message& message) {
+  Bands bands{.section_depth = static_cast<int>(message.section_depth())};
+  ASSIGN_OR_RETURN(bands.active_mask,
+                   BandMask::decode(message.active_mask(), message.high_active_mask()));
+  ASSIGN_OR_RETURN(bands.syncing_mask,
+                   BandMask::decode(message.syncing_mask(), message.high_syncing_mask()));
+  ASSIGN_OR_RETURN(bands.parent_mask,
+                   BandMask::decode(message.parent_mask(), message.high_parent_mask()));
+  return bands;
+}
+
+template <typename Message>
+void encode_bands(const Bands& bands, Message& message) {
+  message.set_active_mask(bands.active_mask.get_low_word());
+  message.set_high_active_mask(bands.active_mask.encode_high_bytes());
+  message.set_syncing_mask(bands.syncing_mask.get_low_word());
+  message.set_high_syncing_mask(bands.syncing_mask.encode_high_bytes());
+  message.set_parent_mask(bands.parent_mask.get_low_word());
+  message.set_high_parent_mask(bands.parent_mask.encode_high_bytes());
+  message.set_section_depth(bands.section_depth);
+}
 
 // The part of a record that its node chooses.
 struct NodeAnnouncement {
   Endpoint endpoint;
   NodeState state = NodeState::kProbing;
-  uint64_t active_mask = 0;
-  uint64_t syncing_mask = 0;
+  BandMask active_mask = 0;
+  BandMask syncing_mask = 0;
   uint64_t sequence = 0;
-  uint64_t parent_mask = 0;
+  BandMask parent_mask = 0;
   int section_depth = 0;
   RelayRoute route{};  // With relays, `endpoint` only names the node's public address.
 
@@ -74,7 +97,7 @@ struct NodeAnnouncement {
 struct NodeRecord : NodeAnnouncement {
   NodeId id;
   PublicKey key;
-  size_t slot_count = kMaxSlotCount;  // That of the network.
+  size_t slot_count = kVersion2SlotCount;  // That of the network.
   std::string encoded;  // The serialized wire::Signed, which messages carry as a bytes field.
 };
 

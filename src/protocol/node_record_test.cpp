@@ -7,13 +7,13 @@ namespace {
 
 class NodeRecordTest : public testing::Test {
  protected:
-  NodeIdentity make_identity(const KeyPair& issuer) const {
+  NodeIdentity make_identity(const KeyPair& issuer, uint32_t position_limit = 4) const {
     NodeIdentity identity{.key_pair = scheme.derive_key_pair({{2}})};
     wire::Certificate certificate;
     certificate.set_public_key(identity.key_pair.public_key.to_bytes());
     certificate.set_salt("salt");
     certificate.set_payout_account(PublicKey().to_bytes());
-    certificate.set_position_limit(4);
+    certificate.set_position_limit(position_limit);
     identity.certificate = codec.sign(issuer, certificate);
     return identity;
   }
@@ -49,6 +49,19 @@ TEST_F(NodeRecordTest, RefusesAForeignCertificateAndUncertifiedPositions) {
   EXPECT_FALSE(verifier.verify_record(sign_record(codec, foreign, announcement)));
   announcement.active_mask = 0b10000;
   EXPECT_FALSE(verifier.verify_record(sign_record(codec, make_identity(ledger), announcement)));
+}
+
+TEST_F(NodeRecordTest, HasAllBandsOnlyWithoutAPositionLimit) {
+  announcement.set_bands({make_position_mask(100), ~make_position_mask(100), kAllBands, 3});
+  announcement.route.relays.resize(kMaxRelayCount, {announcement.endpoint, {}});
+  const auto verify_record = [&](uint32_t position_limit) {
+    return verifier.verify_record(
+        sign_record(codec, make_identity(ledger, position_limit), announcement));
+  };
+  EXPECT_EQ(verify_record(kNoPositionLimit).value()->get_bands(), announcement.get_bands());
+  EXPECT_FALSE(verify_record(63));
+  EXPECT_FALSE(verify_record(255));
+  EXPECT_FALSE(BandMask::decode(0, std::string(25, '\1')));
 }
 
 TEST_F(NodeRecordTest, RefusesADepthThatNoNewerNetworkFileExplains) {

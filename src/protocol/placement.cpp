@@ -31,7 +31,7 @@ bool do_failure_domains_overlap(uint64_t left_key, uint64_t right_key) {
 }
 
 std::vector<Position> list_active_positions(const NodeRecord& record) {
-  const auto list_positions = [&](int depth, uint64_t mask) {
+  const auto list_positions = [&](int depth, const BandMask& mask) {
     return BandLayout(record.id.get_prefix(), depth, record.slot_count).list_positions(mask);
   };
   std::vector<Position> positions = list_positions(record.section_depth, record.active_mask);
@@ -43,14 +43,14 @@ std::vector<Position> list_active_positions(const NodeRecord& record) {
 }
 
 size_t count_active_positions(const NodeRecord& record) {
-  const size_t band_count = std::popcount(record.active_mask) + std::popcount(record.parent_mask);
+  const size_t band_count = record.active_mask.count_bands() + record.parent_mask.count_bands();
   return band_count * record.slot_count / kSlotsPerBlock;
 }
 
 std::optional<uint64_t> compute_distance(uint64_t id_prefix, const Bands& bands, size_t slot_count,
                                          Position target, PositionSet set) {
   std::optional<uint64_t> distance;
-  const auto add_bands = [&](int depth, uint64_t mask) {
+  const auto add_bands = [&](int depth, const BandMask& mask) {
     if (mask == 0) return;
     const uint64_t band_distance =
         BandLayout(id_prefix, depth, slot_count).find_nearest(target, mask).position ^ target;

@@ -15,6 +15,11 @@ namespace larkspur {
 // Groups are made of active positions only. Catch-up and reads also rank syncing ones.
 enum class PositionSet { kActive, kActiveAndSyncing };
 
+// Each band brings a share of reads and repair, which needs these bytes per second of a node's
+// link.
+inline constexpr uint64_t kUploadRatePerPosition = 1'000'000 / 8;
+inline constexpr uint64_t kDownloadRatePerPosition = 4'000'000 / 8;
+
 // Returns the range that has all positions of a node: its section, or the parent during a split.
 AddressRange get_section(const NodeRecord& record);
 // Returns the subnet of which a chunk has at most one holder, under FailureDomain::kSubnet.

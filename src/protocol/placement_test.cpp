@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
+#include "core/random.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -40,6 +44,22 @@ TEST(Placement, RefusesADistantMemberOnlyInALargeNetwork) {
   beacon.set_node_count(1 << 14);
   EXPECT_FALSE(is_plausible_distance(uint64_t{1} << 54, beacon));
   EXPECT_TRUE(is_plausible_distance(uint64_t{1} << 52, beacon));
+}
+
+TEST(Placement, ShareFollowsWeightInASectionOfMixedDisks) {
+  SeededRandom random(1);
+  std::vector<RecordPtr> nodes;
+  for (size_t index = 0; index < 468; ++index) {
+    NodeRecord record{.id = random.generate_id<NodeId>()};
+    record.active_mask = make_position_mask(8UZ << index % 6);
+    nodes.push_back(std::make_shared<const NodeRecord>(std::move(record)));
+  }
+  std::map<int, double> counts_by_weight;
+  for (int sample = 0; sample < 3000; ++sample) {
+    for (const RecordPtr& holder : rank_nodes(nodes, random(), 8, FailureDomain::kNode))
+      ++counts_by_weight[holder->active_mask.count_bands()];
+  }
+  EXPECT_GE(counts_by_weight[256] / counts_by_weight[32], 7);
 }
 
 }  // namespace

@@ -101,10 +101,10 @@ std::string BandController::get_state_reason() const {
   if (const Result<> ready = check_ready(); !ready) return ready.error().message;
   if (bands_.parent_mask != 0) {
     return fmt::format("moving to section depth {}: {} positions are catching up",
-                       bands_.section_depth, std::popcount(pending_mask_));
+                       bands_.section_depth, pending_mask_.count_bands());
   }
   if (pending_mask_ != 0)
-    return fmt::format("{} positions are catching up", std::popcount(pending_mask_));
+    return fmt::format("{} positions are catching up", pending_mask_.count_bands());
   if (const size_t released_count = state_.get_values().released_position_count) {
     return fmt::format("released {} positions because the disk is nearly full", released_count);
   }
@@ -137,7 +137,7 @@ void BandController::update_bands() {
       std::exchange(fetched_bytes_, count) != count || pending_mask_ == 0)
     progress_time_ = context_.get_time();
   const bool is_reachable = context_.membership.get_reachability() == Reachability::kReachable;
-  const uint64_t target_mask = is_reachable ? get_target_mask() : 0;
+  const BandMask target_mask = is_reachable ? get_target_mask() : 0;
   if (const int depth = context_.get_parameters().section_depth; depth != bands_.section_depth) {
     bands_ = {.parent_mask = depth == bands_.section_depth + 1 ? bands_.active_mask : 0,
               .section_depth = depth};
@@ -148,13 +148,13 @@ void BandController::update_bands() {
   // The running catch-up has given up chunks meanwhile.
   if (can_fetch_ && !could_fetch) is_catch_up_running_ = false;
   if (!can_fetch_) bands_.active_mask = bands_.parent_mask = 0;
-  const uint64_t new_mask = target_mask & ~bands_.active_mask & ~bands_.syncing_mask;
+  const BandMask new_mask = target_mask & ~bands_.active_mask & ~bands_.syncing_mask;
   bands_.active_mask &= target_mask;
   bands_.parent_mask &= target_mask;
   bands_.syncing_mask = target_mask & ~bands_.active_mask;
   // A node that was paused or cut off may have been evicted and missed uploads.
   const bool has_complete_view = context_.membership.has_complete_view();
-  uint64_t stale_mask = has_complete_view ? 0 : target_mask & ~pending_mask_;
+  BandMask stale_mask = has_complete_view ? 0 : target_mask & ~pending_mask_;
   if (const uint64_t count = store_.get_usage().recovery_count;
       std::exchange(recovery_count_, count) != count) {
     stale_mask = target_mask;
@@ -177,7 +177,7 @@ void BandController::update_bands() {
   if (is_reachable) publish_bands();
 }
 
-uint64_t BandController::get_target_mask() const {
+BandMask BandController::get_target_mask() const {
   const PersistentState::Values& values = state_.get_values();
   if (values.is_leaving || store_.get_failure()) return 0;
   return make_position_mask(count_kept_bands());
@@ -192,7 +192,7 @@ void BandController::advance_catch_up() {
       !context_.membership.has_complete_view())
     return;
 
-  const uint64_t ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
+  const BandMask ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
   const bool is_batch_due = ready_mask == pending_mask_ ||
                             context_.get_time() - activation_time_ >= kPartialActivationInterval;
   if (ready_mask == 0 || !is_batch_due) return;
@@ -225,8 +225,8 @@ void BandController::publish_bands() {
   const RecordPtr record = context_.membership.get_own_record();
   if (record->state == state && record->get_bands() == bands_) return;
   spdlog::info("{}: {} positions active, {} syncing", get_state_name(state),
-               std::popcount(bands_.active_mask | bands_.parent_mask),
-               std::popcount(bands_.syncing_mask));
+               (bands_.active_mask | bands_.parent_mask).count_bands(),
+               bands_.syncing_mask.count_bands());
   context_.membership.publish_positions(state, bands_);
 }
 

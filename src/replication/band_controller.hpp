@@ -37,7 +37,7 @@ class BandController {
  private:
   Task<> run_updates();
   void update_bands();
-  uint64_t get_target_mask() const;
+  BandMask get_target_mask() const;
   void advance_catch_up();
   bool can_leave_parent_section() const;
   void publish_bands();
@@ -51,7 +51,7 @@ class BandController {
   size_t band_count_;
   Bands bands_;
   // The syncing bands, and after a pause or an outage the active ones, until they have caught up.
-  uint64_t pending_mask_ = 0;
+  BandMask pending_mask_ = 0;
   bool is_catch_up_running_ = false;
   bool had_complete_view_ = false;  // At the previous update.
   bool can_fetch_ = true;

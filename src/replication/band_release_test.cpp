@@ -1,6 +1,5 @@
 // A node keeps only the bands whose chunks it can store, and takes back those that fit again.
 #include "replication/test_network.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -20,7 +19,7 @@ class BandRelease : public ::testing::Test {
  protected:
   BandRelease() { network.seed_chunks(600); }
 
-  int count_bands() const { return std::popcount(machine.get_record()->active_mask); }
+  int count_bands() const { return machine.get_record()->active_mask.count_bands(); }
 
   // Sets the capacity so that the chunks of which `node` is a member take `fullness` of it.
   void set_member_fullness(const Machine& node, double fullness) {
@@ -68,7 +67,7 @@ TEST_F(BandRelease, DoesNotSpreadIfFailuresFillAllNodes) {
   for (size_t index = 3; index < 11; ++index) TestNetwork::kill_node(network.nodes[index]);
   network.world.run_for(20min);
   for (const Machine& node : network.nodes) {
-    if (node.get_node() != nullptr) EXPECT_GE(std::popcount(node.get_record()->active_mask), 14);
+    if (node.get_node() != nullptr) EXPECT_GE(node.get_record()->active_mask.count_bands(), 14);
   }
 }
 
@@ -141,7 +140,7 @@ TEST(BandReleaseInSmallNetwork, NeedsAGroupOfOtherFailureDomains) {
   network.seed_chunks(100);
   set_fullness(network.nodes[4], 0.92);
   network.world.run_for(10min);
-  EXPECT_EQ(std::popcount(network.nodes[4].get_record()->active_mask), 16);
+  EXPECT_EQ(network.nodes[4].get_record()->active_mask.count_bands(), 16);
 }
 
 // Nodes 0 and 1 are large, and the others are full once only `survivor_count` nodes remain.
@@ -167,7 +166,7 @@ TEST(BandReleaseAmongFullNodes, DoesNotCascade) {
 TEST(BandReleaseAmongFullNodes, UsesTwoEmptyNodes) {
   TestNetwork network(36);
   fill_small_nodes(network, 22);
-  EXPECT_KNOWN_BUG(network.wait_until_repaired(10min));
+  EXPECT_TRUE(network.wait_until_repaired(10min));
 }
 
 }  // namespace

@@ -34,20 +34,37 @@ std::vector<uint64_t> rank_other_holders(const SectionView& view, SlotRanking& r
 
 // Returns those of the own bands in `mask` with a position of whose holders too few have answered
 // to include one copy of each chunk that is on a whole group.
-uint64_t find_uncovered_bands(const SectionView& view, uint64_t mask,
+BandMask find_uncovered_bands(const SectionView& view, const BandMask& mask,
                               const std::set<uint64_t>& silent_peers) {
   const BandLayout layout(view.own_id_prefix, view.parameters.section_depth,
                           view.parameters.slot_count);
+  // Further peers that have answered only add to a position's cover, so a view with a few of them
+  // clears most positions at a fraction of the cost.
+  SectionView sample = view;
+  size_t sampled_count = 0;
+  std::erase_if(sample.nodes, [&](const SectionNode& node) {
+    if (silent_peers.contains(node.id_prefix)) return false;
+    return view.get_bands(node, placement::Scope::kServing).active_mask == 0 ||
+           ++sampled_count > 3 * silent_peers.size();
+  });
+  SlotRanking sample_ranking(sample);
   SlotRanking ranking(view);
-  uint64_t uncovered_mask = 0;
+  // Every position has the same number of holders.
+  const size_t holder_count = rank_other_holders(view, ranking, view.own_id_prefix).size();
+  const size_t quorum = std::min(view.parameters.get_majority(), holder_count / 2 + 1);
+  if (holder_count == 0 || silent_peers.size() + quorum <= holder_count) return 0;
+  const auto is_covered = [&](SlotRanking& candidates, Position position) {
+    return std::cmp_greater_equal(
+        std::ranges::count_if(rank_other_holders(view, candidates, position),
+                              [&](uint64_t peer) { return !silent_peers.contains(peer); }),
+        quorum);
+  };
+  BandMask uncovered_mask = 0;
   for (const Position position : layout.list_positions(mask)) {
-    std::vector<uint64_t> holders = rank_other_holders(view, ranking, position);
-    const size_t quorum = std::min(view.parameters.get_majority(), holders.size() / 2 + 1);
-    // Every position has the same number of holders.
-    if (holders.empty() || silent_peers.size() + quorum <= holders.size()) break;
-    std::erase_if(holders, [&](uint64_t peer) { return silent_peers.contains(peer); });
-    if (holders.size() < quorum)
-      uncovered_mask |= uint64_t{1} << layout.find_nearest(position, mask).band;
+    const int band = layout.find_nearest(position, mask).band;
+    if (!uncovered_mask.has_band(band) && !is_covered(sample_ranking, position) &&
+        !is_covered(ranking, position))
+      uncovered_mask |= BandMask::from_band(band);
   }
   return uncovered_mask;
 }
@@ -79,7 +96,7 @@ void CatchUp::remove_peer(uint64_t peer) {
 
 bool CatchUp::is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
 
-uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder,
+BandMask CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder,
                                        const SectionView& view) const {
   if (is_stalled(now)) record_coverage<"replication.catch_up_stalled">();
   const size_t peer_count =
@@ -89,14 +106,14 @@ uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder
   if (now - answer_time_ < kMinorityTimeout)
     tolerated_count = std::min(tolerated_count, view.parameters.get_majority() - 1);
 
-  uint64_t mask = remainder.corroborated_mask;
-  uint64_t silent_mask = 0;
+  BandMask mask = remainder.corroborated_mask;
+  BandMask silent_mask = 0;
   std::set<uint64_t> silent_peers;
-  const auto add_silent_peer = [&](uint64_t peer, uint64_t peer_mask) {
+  const auto add_silent_peer = [&](uint64_t peer, const BandMask& peer_mask) {
     silent_mask |= peer_mask;
     if (peer_mask != 0) silent_peers.insert(peer);
   };
-  for (const auto& [peer, has_failed] : awaited_peers_) add_silent_peer(peer, ~uint64_t{0});
+  for (const auto& [peer, has_failed] : awaited_peers_) add_silent_peer(peer, kAllBands);
   for (const auto& [peer, peer_mask] : failed_peers_) add_silent_peer(peer, peer_mask);
   for (const auto& [peer, peer_mask] : remainder.masks_by_peer) {
     if (is_stalled(now) || failed_peers_.contains(peer)) {
@@ -107,7 +124,7 @@ uint64_t CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder
   }
   if (silent_peers.empty() || silent_peers.size() > tolerated_count) return mask | silent_mask;
   record_coverage<"replication.silent_peer_skipped">();
-  const uint64_t own_mask = view.find_node(view.own_id_prefix)->get_band_mask();
+  const BandMask own_mask = view.find_node(view.own_id_prefix)->get_band_mask();
   return mask | find_uncovered_bands(view, own_mask & silent_mask & ~mask, silent_peers);
 }
 

@@ -19,8 +19,8 @@ class CatchUp {
  public:
   // The work that remains, as masks of own bands.
   struct Remainder {
-    std::map<uint64_t, uint64_t> masks_by_peer;  // Unread lists, and chunks that may not exist.
-    uint64_t corroborated_mask = 0;              // The other chunks.
+    std::map<uint64_t, BandMask> masks_by_peer;  // Unread lists, and chunks that may not exist.
+    BandMask corroborated_mask = 0;              // The other chunks.
   };
 
   explicit CatchUp(TimePoint now) : answer_time_(now), progress_time_(now) {}
@@ -32,7 +32,9 @@ class CatchUp {
   void record_comparison(uint64_t peer, bool has_succeeded, TimePoint now);
   void remove_peer(uint64_t peer);
   // Records that a peer did not supply a list, or a chunk that it may have for `band_mask`.
-  void record_failure(uint64_t peer, uint64_t band_mask = 0) { failed_peers_[peer] |= band_mask; }
+  void record_failure(uint64_t peer, const BandMask& band_mask = 0) {
+    failed_peers_[peer] |= band_mask;
+  }
   void record_progress(uint64_t source, TimePoint now) {
     failed_peers_.erase(source);
     progress_time_ = now;
@@ -41,12 +43,12 @@ class CatchUp {
   bool is_stalled(TimePoint now) const;
 
   // Returns the bands that have not caught up.
-  uint64_t compute_pending_mask(TimePoint now, const Remainder& remainder,
+  BandMask compute_pending_mask(TimePoint now, const Remainder& remainder,
                                 const placement::SectionView& view) const;
 
  private:
   std::map<uint64_t, bool> awaited_peers_;     // The value tells whether a comparison has failed.
-  std::map<uint64_t, uint64_t> failed_peers_;  // With the bands of the chunks that were given up.
+  std::map<uint64_t, BandMask> failed_peers_;  // With the bands of the chunks that were given up.
   TimePoint answer_time_;
   TimePoint progress_time_;
 };

@@ -128,8 +128,10 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
     if (is_arriving(address)) co_return make_arrival_error();
     arrival.mark_as_push();
   }
-  CO_ASSIGN_OR_RETURN(Payload payload, co_await read_verified_payload(
-                                           address, request, std::move(permit), !is_trusted));
+  auto read = read_verified_payload(address, request, std::move(permit), !is_trusted);
+  if (check_arrival_ && is_trusted && payload_class != PayloadClass::kCoordinatorWrite)
+    read = race(context_.loop, std::move(read), fail_with_arrival_check(address));
+  CO_ASSIGN_OR_RETURN(Payload payload, co_await read);
   on_verified(payload);
   CO_RETURN_IF_ERROR(
       co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
@@ -157,6 +159,13 @@ Task<Result<PayloadPool::PermitPtr>> ChunkAccess::admit_write(const IncomingRequ
 Task<Result<Payload>> ChunkAccess::fail_at_preemption(const PayloadPool::Permit& permit) {
   co_await pool_.wait_for_preemption(permit);
   co_return make_busy_error("too many payloads arrive slowly");
+}
+
+Task<Result<Payload>> ChunkAccess::fail_with_arrival_check(ChunkAddress address) {
+  while (true) {
+    co_await sleep_for(context_.loop, kForwardingDelay);
+    CO_RETURN_IF_ERROR(check_arrival_(address));
+  }
 }
 
 Task<Result<Payload>> ChunkAccess::read_verified_payload(ChunkAddress address,
@@ -201,6 +210,8 @@ Task<Result<StoredChunk>> ChunkAccess::read_for_proof(ChunkAddress address, Publ
 Task<Result<StoredChunk>> ChunkAccess::read_in_class(ChunkAddress address, PublicKey peer,
                                                      PayloadClass payload_class, size_t rank,
                                                      bool skips_verification) {
+  if (payload_class == PayloadClass::kBackgroundRead && pool_.has_waiter(PayloadClass::kUrgentRead))
+    co_return make_busy_error("the node needs its link for member copies", kForwardingDelay);
   PayloadPool::PermitPtr permit = pool_.try_acquire(payload_class, peer, kMaxChunkSize);
   if (!permit) {
     CO_ASSIGN_OR_RETURN(const bool is_stored, co_await contains_chunk(store_, address));

@@ -64,6 +64,10 @@ class ChunkAccess {
   bool is_arriving(const ChunkAddress& address) const;
   // Returns whether uploads are reaching this node.
   bool has_recent_forward() const;
+  // A forwarded or pushed payload that takes seconds to arrive is cancelled once `check` fails.
+  void set_arrival_check(std::function<Result<>(const ChunkAddress&)> check) {
+    check_arrival_ = std::move(check);
+  }
   // Fails with kDiskFull unless another chunk fits beside those that are arriving.
   Result<> check_capacity() const;
 
@@ -101,12 +105,14 @@ class ChunkAccess {
   Task<Result<Payload>> read_verified_payload(ChunkAddress address, IncomingRequest& request,
                                               PayloadPool::PermitPtr permit, bool is_preemptible);
   Task<Result<Payload>> fail_at_preemption(const PayloadPool::Permit& permit);
+  Task<Result<Payload>> fail_with_arrival_check(ChunkAddress address);
   Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
 
   ReplicationContext context_;
   ChunkStore& store_;
   PayloadPool& pool_;
   PeerPredicate is_peer_;
+  std::function<Result<>(const ChunkAddress&)> check_arrival_;
   std::optional<TimePoint> abandoned_push_time_;
   std::optional<TimePoint> forward_time_;
   // Bounds the memory of verifications. In the pool they would wait for transfers to slow peers.

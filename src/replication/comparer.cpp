@@ -148,7 +148,9 @@ Task<Result<size_t>> Comparer::compare_lists(RecordPtr peer, bool should_announc
   CO_RETURN_IF_ERROR(check_view());
   wire::CompareListsRequest request;
   request.set_section_depth(view->parameters.section_depth);
-  request.set_band_mask(view->find_node(view->own_id_prefix)->get_band_mask());
+  const BandMask band_mask = view->find_node(view->own_id_prefix)->get_band_mask();
+  request.set_band_mask(band_mask.get_low_word());
+  request.set_high_band_mask(band_mask.encode_high_bytes());
   request.set_known_fingerprint(lists_.compute_known_fingerprint(id_prefix));
   if (should_announce) request.set_own_fingerprint(section_.get_index().get_fingerprint(id_prefix));
   CO_ASSIGN_OR_RETURN(const auto comparison, co_await client_.compare_lists(peer, request, view));

@@ -137,6 +137,7 @@ Task<> Fetcher::dispatch_transfers() {
     while (running_addresses_.size() >= get_concurrency_limit() ||
            std::ranges::all_of(queue_.get_needs(), is_running))
       co_await changed_.wait();
+    pool_.set_band_count(context_.membership.get_own_record()->active_mask.count_bands());
     // A listed size could be false, so every transfer reserves the largest one.
     auto permit = co_await pool_.acquire(PayloadClass::kRepairWrite,
                                          context_.membership.get_own_record()->key, kMaxChunkSize);
@@ -162,7 +163,14 @@ std::optional<Fetcher::Transfer> Fetcher::select_transfer() const {
   const bool is_relayed = context_.membership.get_own_record()->is_relayed();
   const Duration remaining = estimate_backlog_duration().value_or(now - activity_start_);
   const Need* waiting = nullptr;  // Neighboring addresses mostly have the same sources.
+  bool has_member_repair = false;
   for (const Need* need : queue_.get_needs()) {
+    // A standby copy would take a share of the link from a member copy that only waits for its
+    // source.
+    if (has_member_repair && need->get_urgency() == Urgency::kRefill && !need->is_endangered() &&
+        !need->replaces_stored_copy)
+      break;
+    has_member_repair |= need->get_urgency() == Urgency::kRepair && !need->is_endangered();
     if ((waiting != nullptr && waiting->sources == need->sources) ||
         running_addresses_.contains(need->entry.address) ||
         (context_.get_time() < need->forward_deadline && access_.has_recent_forward()))

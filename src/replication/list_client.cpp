@@ -1,6 +1,7 @@
 #include "replication/list_client.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace larkspur::replication {
 namespace {
@@ -74,10 +75,13 @@ Task<Result<ListClient::Listing>> ListClient::list_missing_chunks(RecordPtr peer
   while (!listing.is_complete && listing.missing_entries.size() < kMaxMissingCount) {
     CO_ASSIGN_OR_RETURN(const auto response, co_await query_peer(peer, request));
     if (response.addresses_size() != response.sizes_size() ||
+        response.night_member_indexes_size() > response.sizes_size() ||
         std::cmp_greater(response.sizes_size(), kMaxListedAddressCount)) {
       co_return reject_answer(peer->id, "the numbers of addresses and sizes are invalid");
     }
-    std::vector<ChunkEntry> entries;
+    const std::set<uint32_t> night_member_indexes(response.night_member_indexes().begin(),
+                                                  response.night_member_indexes().end());
+    std::vector<Entry> entries;
     for (int index = 0; index < response.addresses_size(); ++index) {
       const auto address = ChunkAddress::from_bytes(response.addresses(index));
       if (!address || response.addresses(index) <= request.after_address() ||
@@ -86,7 +90,7 @@ Task<Result<ListClient::Listing>> ListClient::list_missing_chunks(RecordPtr peer
                                       &ListKey::get_slot)) {
         co_return reject_answer(peer->id, "the address list is malformed");
       }
-      entries.push_back({*address, response.sizes(index)});
+      entries.push_back({{*address, response.sizes(index)}, night_member_indexes.contains(index)});
       listing.last_position = address->get_prefix();
       request.set_after_address(response.addresses(index));
     }
@@ -98,12 +102,12 @@ Task<Result<ListClient::Listing>> ListClient::list_missing_chunks(RecordPtr peer
   co_return listing;
 }
 
-Task<Result<>> ListClient::append_missing_entries(std::vector<ChunkEntry> entries,
+Task<Result<>> ListClient::append_missing_entries(std::vector<Entry> entries,
                                                   const placement::SectionView& view,
-                                                  std::vector<ChunkEntry>& missing_entries) {
+                                                  std::vector<Entry>& missing_entries) {
   std::optional<uint32_t> stored_slot;
   std::vector<ChunkEntry> stored_entries;
-  for (const ChunkEntry& entry : entries) {
+  for (const Entry& entry : entries) {
     if (const uint32_t slot = view.get_slot(entry.address.get_prefix()); stored_slot != slot) {
       stored_slot = slot;
       CO_ASSIGN_OR_RETURN(stored_entries, co_await store_.list_chunks(view.get_slot_range(slot),

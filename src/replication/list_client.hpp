@@ -15,8 +15,11 @@ class ListClient {
     std::optional<std::vector<placement::ListSummary>> summaries;
     size_t node_count = 0;  // See CompareListsResponse.
   };
+  struct Entry : ChunkEntry {
+    bool is_night_member = false;  // In the view of the peer; see placement::Duty.
+  };
   struct Listing {
-    std::vector<ChunkEntry> missing_entries;
+    std::vector<Entry> missing_entries;
     bool is_complete = false;
     Position last_position = 0;  // Of the last listed address.
     uint64_t fingerprint = 0;    // The sum over the lists, if the listing is complete.
@@ -37,9 +40,9 @@ class ListClient {
   template <typename Request>
   Task<Result<ResponseOf<Request>>> query_peer(RecordPtr peer, Request request);
   // Appends those of `entries`, which are ascending, that the own store lacks.
-  Task<Result<>> append_missing_entries(std::vector<ChunkEntry> entries,
+  Task<Result<>> append_missing_entries(std::vector<Entry> entries,
                                         const placement::SectionView& view,
-                                        std::vector<ChunkEntry>& missing_entries);
+                                        std::vector<Entry>& missing_entries);
   std::unexpected<Error> reject_answer(const NodeId& id, std::string_view reason);
 
   ReplicationContext context_;

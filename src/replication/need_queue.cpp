@@ -29,7 +29,7 @@ Urgency Need::get_urgency() const {
 
 uint8_t Need::get_priority() const {
   const std::array tiers = {is_endangered(), get_urgency() == Urgency::kResumption,
-                            is_member || replaces_stored_copy, is_next_member};
+                            is_member || replaces_stored_copy, is_next_member || is_night_member};
   const auto tier = static_cast<size_t>(std::ranges::find(tiers, true) - tiers.begin());
   return static_cast<uint8_t>(tier * kSafeCopyCount + std::min(sources.size(), kSafeCopyCount));
 }
@@ -50,6 +50,7 @@ bool NeedQueue::add_need(Need need) {
       need.sources = std::move(sources);
       need.catch_up_mask |= known.catch_up_mask;
       need.is_resumption |= known.is_resumption;
+      need.is_night_member |= known.is_night_member;
       need.replaces_stored_copy |= known.replaces_stored_copy;
       need.deferral_count = known.deferral_count;
       need.forward_deadline = std::min(need.forward_deadline, known.forward_deadline);

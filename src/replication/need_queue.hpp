@@ -15,10 +15,12 @@ struct Need {
   ChunkEntry entry;
   boost::container::small_vector<uint64_t, 7> sources;  // Ascending id prefixes.
   AddressRange reach;                                   // Of its Assignment.
-  uint64_t catch_up_mask = 0;                           // The own band that waits for it, if any.
+  BandMask catch_up_mask = 0;                           // The own band that waits for it, if any.
   bool is_resumption = false;                           // The node has held that band before.
   bool is_member = false;
   bool is_next_member = false;
+  // Several peers say so. A part-time node cannot see which other nodes are off at night.
+  bool is_night_member = false;
   bool replaces_stored_copy = false;
   int deferral_count = 0;        // The attempts that have yielded to another transfer of the chunk.
   TimePoint forward_deadline{};  // Until then the chunk may be an upload that is being forwarded.

@@ -38,5 +38,18 @@ TEST(Night, NextMemberIsRefilledBeforeLastStandby) {
   EXPECT_GT(network.count_missing_replicas(7), 30);
 }
 
+TEST(Night, GroupsNeedNoTransferInAnyOrderOfDeparturesAfterTheFirstNight) {
+  TestNetwork network(14);
+  network.seed_chunks(300);
+  for (size_t index = 9; index < 14; ++index) TestNetwork::kill_node(network.nodes[index]);
+  network.world.run_for(190min);
+  for (size_t index = 9; index < 14; ++index) TestNetwork::start_node(network.nodes[index]);
+  network.world.run_for(30min);
+  for (size_t index = 9; index < 14; ++index) {
+    TestNetwork::kill_node(network.nodes[index]);
+    EXPECT_EQ(network.count_missing_member_replicas(), 0) << index;
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::replication

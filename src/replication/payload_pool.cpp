@@ -217,9 +217,16 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
 
   uint64_t count_free_bytes(size_t class_index) const {
     const uint64_t limit =
-        std::min({compute_throughput_limit(class_index), compute_memory_limit(class_index),
-                  kClassLimits[class_index].max_bytes});
+        std::min({compute_throughput_limit(class_index),
+                  std::min(compute_memory_limit(class_index), kClassLimits[class_index].max_bytes) +
+                      classes_[class_index].extra_bytes});
     return limit - std::min(limit, classes_[class_index].used_bytes);
+  }
+
+  void raise_guarantee(PayloadClass payload_class, uint64_t byte_count) {
+    const size_t index = std::to_underlying(payload_class);
+    classes_[index].extra_bytes =
+        byte_count - std::min(byte_count, kClassLimits[index].guaranteed_bytes);
   }
 
   uint64_t get_used_bytes() const {
@@ -233,6 +240,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     DecayingSum released_bytes;
     uint64_t expected_bytes = 0;  // What the link could release within the window.
     uint64_t used_bytes = 0;
+    uint64_t extra_bytes = 0;  // Beyond kCapacity, and for this class alone.
     DecayingSum fast_bytes{2min};
     std::map<PublicKey, uint64_t> peer_bytes{};
     std::map<std::optional<IpAddress>, uint64_t> subnet_bytes{};
@@ -264,7 +272,8 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
     uint64_t firm_bytes = 0;      // The same without the room for their growth.
     for (size_t index = 0; index < classes_.size(); ++index) {
       if (index == class_index) continue;
-      const uint64_t used_bytes = classes_[index].used_bytes;
+      const ClassUsage& usage = classes_[index];
+      const uint64_t used_bytes = usage.used_bytes - std::min(usage.used_bytes, usage.extra_bytes);
       const uint64_t guaranteed_bytes = kClassLimits[index].guaranteed_bytes;
       reserved_bytes += std::clamp(guaranteed_bytes, used_bytes, used_bytes + kMaxIdleReserveBytes);
       firm_bytes += std::max(used_bytes, std::min(guaranteed_bytes, kMaxIdleReserveBytes));
@@ -362,6 +371,10 @@ void PayloadPool::set_send_rate(uint64_t bytes_per_second) {
   constexpr uint64_t kForwardCountPerChunk = 6;
   state_->set_expected_rate(PayloadClass::kCoordinatorWrite,
                             bytes_per_second / kForwardCountPerChunk);
+}
+
+void PayloadPool::set_band_count(size_t band_count) {
+  state_->raise_guarantee(PayloadClass::kRepairWrite, band_count * kRepairBytesPerBand);
 }
 
 bool PayloadPool::has_waiter(PayloadClass payload_class) const {

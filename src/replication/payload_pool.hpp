@@ -34,6 +34,8 @@ class PayloadPool {
 
  public:
   static constexpr uint64_t kCapacity = 39 * kMiB;
+  // A node inherits chunks in proportion to its bands, and one fetch carries a few Mbit/s.
+  static constexpr uint64_t kRepairBytesPerBand = 768 * kKiB;
   static constexpr Duration kMaxWait = 2s;
 
   // Returns its bytes when destroyed, on the loop's thread. It may outlive the pool.
@@ -60,6 +62,9 @@ class PayloadPool {
   // Lets kCoordinatorWrite admit what an uplink of this rate forwards within the class's window,
   // before any payload has been released.
   void set_send_rate(uint64_t bytes_per_second);
+
+  // Raises the guaranteed share of kRepairWrite, beyond kCapacity, to kRepairBytesPerBand per band.
+  void set_band_count(size_t band_count);
 
   bool has_waiter(PayloadClass payload_class) const;
   // Returns how much the class would admit now without a wait.

@@ -20,7 +20,8 @@ std::string encode_values(const PersistentState::Values& values) {
     wire::RememberedNode& encoded = *state.add_nodes();
     encoded.set_id_prefix(node.id_prefix);
     encoded.set_failure_domain(node.failure_domain);
-    encoded.set_held_mask(node.held_mask);
+    encoded.set_held_mask(node.held_mask.get_low_word());
+    encoded.set_high_held_mask(node.held_mask.encode_high_bytes());
     encoded.set_section_depth(node.section_depth);
     encoded.set_absence_duration_s(node.absence_duration / 1s);
   }
@@ -49,7 +50,9 @@ Result<PersistentState::Values> decode_values(const Result<std::string>& encoded
                                  state.needs_majority_check()};
   for (const wire::RememberedNode& node : state.nodes()) {
     const auto depth = static_cast<int>(std::min<uint32_t>(node.section_depth(), kMaxSectionDepth));
-    values.nodes.push_back({node.id_prefix(), node.failure_domain(), node.held_mask(), depth,
+    ASSIGN_OR_RETURN(const BandMask held_mask,
+                     BandMask::decode(node.held_mask(), node.high_held_mask()));
+    values.nodes.push_back({node.id_prefix(), node.failure_domain(), held_mask, depth,
                             node.absence_duration_s() * 1s});
   }
   return values;

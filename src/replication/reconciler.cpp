@@ -17,6 +17,7 @@ constexpr size_t kMaxRoundCount = 4;
 // The sources of a refill announce it at different times, so its lists wait for this share of the
 // standby refill delay.
 constexpr int kRefillWaitDivisor = 10;
+constexpr uint64_t kMaxPrefetchFullnessPercent = 80;
 
 void add_range(std::set<AddressRange>& ranges, AddressRange range) {
   constexpr size_t kMaxRangeCount = 4096;
@@ -29,6 +30,7 @@ void add_range(std::set<AddressRange>& ranges, AddressRange range) {
 Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTracker& section,
                        AttestationGate& gate, SourceTracker& sources, Fetcher& fetcher)
     : context_(context),
+      store_(store),
       section_(section),
       gate_(gate),
       sources_(sources),
@@ -91,9 +93,9 @@ void Reconciler::add_to_catch_up(Need& need) const {
   need.is_resumption = lists_.is_resuming();
 }
 
-uint64_t Reconciler::compute_pending_mask() const {
+BandMask Reconciler::compute_pending_mask() const {
   if (!catch_up_) return 0;
-  if (awaits_new_peers_) return ~uint64_t{0};
+  if (awaits_new_peers_) return kAllBands;
   CatchUp::Remainder remainder{lists_.list_catch_up_masks()};
   const SectionView& view = *section_.get_view();
   const bool is_stalled = catch_up_->is_stalled(context_.get_time());
@@ -110,6 +112,15 @@ void Reconciler::end_catch_up() {
   catch_up_.reset();
   gate_.clear_peer_counts();
   lists_.end_catch_up();
+}
+
+uint64_t Reconciler::count_missing_member_bytes() const {
+  uint64_t byte_count = 0;
+  for (const Need* need : fetcher_.get_queue().get_needs()) {
+    if (need->is_member && need->sources.size() >= context_.get_parameters().get_majority())
+      byte_count += need->entry.size;
+  }
+  return byte_count;
 }
 
 void Reconciler::set_standby_enabled(bool is_enabled) {
@@ -329,11 +340,17 @@ bool Reconciler::queue_needs(const ListingRound& round,
                              std::span<const Result<ListClient::Listing>> listings) {
   const SectionView& view = *section_.get_view();
   std::map<ChunkAddress, Need> needs;
+  std::map<ChunkAddress, size_t> night_member_counts;
   for (auto listing = listings.begin(); const auto& [peer, keys] : round.keys_by_peer) {
     const Result<ListClient::Listing>& result = *listing++;
     if (!result || view.find_peer(peer) == nullptr) continue;
-    for (const ChunkEntry& entry : result->missing_entries) {
-      needs.try_emplace(entry.address, entry).first->second.sources.push_back(peer);
+    for (const ListClient::Entry& entry : result->missing_entries) {
+      Need& need = needs.try_emplace(entry.address, Need{.entry = {entry.address, entry.size}})
+                       .first->second;
+      need.sources.push_back(peer);
+      if (entry.is_night_member)
+        need.is_night_member =
+            ++night_member_counts[entry.address] >= view.parameters.get_majority();
     }
   }
   bool are_all_queued = true;
@@ -342,7 +359,7 @@ bool Reconciler::queue_needs(const ListingRound& round,
     const std::optional<Reason> reason = assess_need(need, ranking);
     if (!reason) continue;
     // Surplus copies would not spare the next member an urgent fetch after one more departure.
-    if (reason == Reason::kRefill && !need.is_next_member &&
+    if (reason == Reason::kRefill && !need.is_next_member && !need.is_night_member &&
         need.sources.size() >= view.parameters.get_copy_count()) {
       record_coverage<"replication.refill_counted_surplus">();
       continue;
@@ -358,10 +375,22 @@ bool Reconciler::queue_needs(const ListingRound& round,
   return are_all_queued;
 }
 
+// Such copies are the first to be deleted, which a fuller disk would soon do.
+bool Reconciler::has_prefetch_space() const {
+  const StoreUsage usage = store_.get_usage();
+  return usage.stored_bytes < usage.capacity_bytes / 100 * kMaxPrefetchFullnessPercent;
+}
+
 std::optional<Reason> Reconciler::assess_need(Need& need, placement::SlotRanking& ranking) {
   const placement::Assignment& assignment = ranking.assign_address(need.entry.address.get_prefix());
   const placement::Duty* duty = assignment.find_duty(section_.get_view()->own_id_prefix);
-  if (duty == nullptr || (!duty->is_member && !is_standby_enabled_)) {
+  const placement::Duty prefetch{.reason = Reason::kPrefetch};
+  if (duty == nullptr && need.is_night_member && !assignment.duties.empty() &&
+      ranking.is_night_candidate(need.entry.address.get_prefix(),
+                                 section_.get_view()->own_id_prefix))
+    duty = &prefetch;
+  if (duty == nullptr || (!duty->is_member && !is_standby_enabled_) ||
+      (duty->reason == Reason::kPrefetch && !has_prefetch_space())) {
     if (!assignment.duties.empty()) add_range(declined_ranges_, assignment.reach);
     return std::nullopt;
   }

@@ -16,13 +16,15 @@ class Reconciler {
   // Compares with all peers, and has the bands wait for what they list.
   void start_catch_up();
   // Returns the bands that have not caught up since start_catch_up.
-  uint64_t compute_pending_mask() const;
+  BandMask compute_pending_mask() const;
   void end_catch_up();
   // Has all lists read again, because the store has lost chunks that it had when they were read.
   void reopen_lists() { lists_.reopen_lists({}); }
   // See Fetcher::is_failing.
   bool can_fetch() const { return !fetcher_.is_failing(); }
   bool has_overdue_member_copy() const { return fetcher_.has_overdue_member_copy(); }
+  // Returns the size of the queued member copies that a majority of a group has listed.
+  uint64_t count_missing_member_bytes() const;
 
   void set_standby_enabled(bool is_enabled);
   bool is_standby_enabled() const { return is_standby_enabled_; }
@@ -53,10 +55,12 @@ class Reconciler {
   // `listings` has one result per peer of `round`. Returns false if the queue was full.
   bool queue_needs(const ListingRound& round,
                    std::span<const Result<ListClient::Listing>> listings);
+  bool has_prefetch_space() const;
   // Sets the role of `need`. Returns null if the node does not take the chunk now.
   std::optional<placement::Reason> assess_need(Need& need, placement::SlotRanking& ranking);
 
   ReplicationContext context_;
+  ChunkStore& store_;
   SectionTracker& section_;
   AttestationGate& gate_;
   SourceTracker& sources_;

@@ -38,6 +38,13 @@ uint64_t RemoteLists::compute_known_fingerprint(uint64_t peer) const {
   return fingerprint;
 }
 
+bool RemoteLists::has_mirrored_list(uint64_t peer, const ListSummary& summary) const {
+  const ListKind kind =
+      summary.key.get_kind() == ListKind::kSurplus ? ListKind::kRefill : ListKind::kSurplus;
+  return summary.has_same_chunks(
+      index_.summarize_list(peer, ListKey::from_slot(summary.key.get_slot(), kind)));
+}
+
 void RemoteLists::replace_lists(uint64_t peer, std::span<const ListSummary> summaries) {
   std::vector<List> previous;
   if (auto entry = lists_by_peer_.extract(peer)) previous = std::move(entry.mapped());
@@ -58,6 +65,7 @@ void RemoteLists::replace_lists(uint64_t peer, std::span<const ListSummary> summ
       if (is_same || known.state != State::kRead)
         list.catch_up_count = std::max(list.catch_up_count, known.catch_up_count);
     }
+    if (has_mirrored_list(peer, summary)) list = {summary, State::kRead};
   }
 }
 
@@ -136,7 +144,7 @@ std::set<uint32_t> RemoteLists::select_slots(Urgency urgency, const PeerFilter& 
       candidate.peer_counts.emplace_back(peer, count);
     }
   }
-  std::vector<std::pair<uint64_t, uint32_t>> order;
+  std::vector<std::pair<BandMask, uint32_t>> order;
   order.reserve(candidates.size());
   for (const auto& [slot, candidate] : candidates)
     order.emplace_back(index_.get_view()->get_own_band_mask(slot), slot);
@@ -228,13 +236,16 @@ void RemoteLists::finish_listing(const ListingRound& round, uint64_t peer, State
   }
 }
 
-std::map<uint64_t, uint64_t> RemoteLists::list_catch_up_masks() const {
-  std::map<uint64_t, uint64_t> masks;
+std::map<uint64_t, BandMask> RemoteLists::list_catch_up_masks() const {
+  std::map<uint64_t, BandMask> masks;
+  std::map<uint32_t, BandMask> masks_by_slot;
   for (const auto& [peer, lists] : lists_by_peer_) {
-    uint64_t mask = 0;
+    BandMask mask = 0;
     for (const List& list : lists) {
       if (list.state == State::kRead || !list.is_in_catch_up()) continue;
-      mask |= index_.get_view()->get_own_band_mask(list.get_slot());
+      BandMask& slot_mask = masks_by_slot[list.get_slot()];
+      if (slot_mask == 0) slot_mask = index_.get_view()->get_own_band_mask(list.get_slot());
+      mask |= slot_mask;
     }
     if (mask != 0) masks[peer] = mask;
   }

@@ -72,7 +72,7 @@ class RemoteLists {
                       Position last_position = 0);
 
   // Maps each peer to the own bands for which it has an unread list of the catch-up.
-  std::map<uint64_t, uint64_t> list_catch_up_masks() const;
+  std::map<uint64_t, BandMask> list_catch_up_masks() const;
   // Estimates what the node lacks of the unread lists, except those of a refill.
   Backlog estimate_backlog() const;
 
@@ -100,6 +100,9 @@ class RemoteLists {
   };
 
   Urgency get_urgency(const List& list) const;
+  // Returns whether the own list for `peer` of the opposite kind has the chunks of `summary`, as
+  // between an extra standby and the other holders.
+  bool has_mirrored_list(uint64_t peer, const placement::ListSummary& summary) const;
   // Maps each slot to the least next_position of its unread refill lists.
   std::map<uint32_t, Position> find_refill_positions(const PeerFilter& is_usable) const;
   std::set<uint32_t> select_slots(Urgency urgency, const PeerFilter& is_usable);
@@ -107,7 +110,7 @@ class RemoteLists {
   const placement::SlotIndex& index_;
   std::map<uint64_t, std::vector<List>> lists_by_peer_;  // Each in key order.
   // For each Urgency, the own bands and the number of the slot that was taken last.
-  std::array<std::pair<uint64_t, uint32_t>, kUrgencyCount> cursors_{};
+  std::array<std::pair<BandMask, uint32_t>, kUrgencyCount> cursors_{};
   Urgency catch_up_urgency_ = Urgency::kCatchUp;
   uint32_t round_count_ = 0;
 };

@@ -34,6 +34,10 @@ RepairService::RepairService(ReplicationContext context, ChunkStore& store, Chun
       gate_(gate),
       hinted_handoff_(hinted_handoff),
       query_slots_(context.loop, kMaxRunningQueryCount) {
+  access.set_arrival_check([this](const ChunkAddress& address) {
+    const Result<> result = check_holder(address, /*is_fresh_upload=*/true);
+    return !result && result.error().code == ErrorCode::kBusy ? result : Result<>();
+  });
   server.add_method(this, &RepairService::handle_compare_lists);
   server.add_method(this, &RepairService::handle_list_chunks);
   server.add_method(this, &RepairService::handle_offer_chunks);
@@ -50,7 +54,7 @@ Task<Result<T>> RepairService::admit_query(Task<Result<T>> query) {
 }
 
 Result<uint64_t> RepairService::identify_peer(const PublicKey& key, uint32_t section_depth,
-                                              uint64_t band_mask) const {
+                                              const BandMask& band_mask) const {
   const placement::SectionView& view = *section_.get_view();
   const placement::SectionNode* peer = view.find_peer(key);
   if (peer == nullptr || (band_mask & ~peer->get_band_mask()) != 0 ||
@@ -70,12 +74,13 @@ Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
       static_cast<int>(std::min<uint32_t>(request.known_prefix_length(), kMaxSectionDepth)));
   response.set_node_count(gate_.count_expected_nodes(incoming.peer_key, caller_range));
   if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) co_return response;
-  CO_RETURN_IF_ERROR(
-      identify_peer(incoming.peer_key, request.section_depth(), request.band_mask()));
+  CO_ASSIGN_OR_RETURN(const BandMask band_mask,
+                      BandMask::decode(request.band_mask(), request.high_band_mask()));
+  CO_RETURN_IF_ERROR(identify_peer(incoming.peer_key, request.section_depth(), band_mask));
   CO_RETURN_IF_ERROR(
       co_await run_with_timeout(context_.loop, kQueryTimeout, section_.update_index()));
-  CO_ASSIGN_OR_RETURN(const uint64_t peer, identify_peer(incoming.peer_key, request.section_depth(),
-                                                         request.band_mask()));
+  CO_ASSIGN_OR_RETURN(const uint64_t peer,
+                      identify_peer(incoming.peer_key, request.section_depth(), band_mask));
   const uint64_t fingerprint = section_.get_index().get_fingerprint(peer);
   reconciler_.handle_comparison(peer, request.own_fingerprint(), fingerprint);
   response.set_is_unchanged(fingerprint == request.known_fingerprint());
@@ -121,6 +126,7 @@ Task<Result<wire::ListChunksResponse>> RepairService::list_chunks(
           !keys.contains(placement::ListKey::from_slot(
               slot, get_list_kind(*duty, assignment.find_duty(view->own_id_prefix)))))
         continue;
+      if (duty->is_night_member) response.add_night_member_indexes(response.sizes_size());
       response.add_addresses(entry.address.to_bytes());
       response.add_sizes(entry.size);
       if (std::cmp_equal(response.sizes_size(), kMaxListedAddressCount)) co_return response;

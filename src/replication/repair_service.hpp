@@ -30,7 +30,7 @@ class RepairService {
   // Returns the caller's id prefix. Fails with kBusy unless the view has it as a peer with the
   // bands of `band_mask`, and has `section_depth`: a new peer or record is there within seconds.
   Result<uint64_t> identify_peer(const PublicKey& key, uint32_t section_depth,
-                                 uint64_t band_mask) const;
+                                 const BandMask& band_mask) const;
   // Bounds the number and the duration of the index queries that peers cause.
   template <typename T>
   Task<Result<T>> admit_query(Task<Result<T>> query);

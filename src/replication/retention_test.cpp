@@ -84,7 +84,7 @@ TEST(SurplusCopy, IsReclaimedAfterANodeOfTheSameSubnetHasDisplacedIt) {
   set_fullness(displaced, 4);
   network.world.run_for(5min);
   EXPECT_TRUE(displaced.get_replicator().check_free_space());
-  EXPECT_EQ(std::popcount(displaced.get_record()->active_mask), 16);
+  EXPECT_EQ(displaced.get_record()->active_mask.count_bands(), 16);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
 }
 

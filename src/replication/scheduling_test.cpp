@@ -16,7 +16,7 @@ class CatchUpTest : public testing::Test {
       catch_up.record_comparison(peer, peer >= failed_count, {});
     }
   }
-  uint64_t get_pending_mask(Duration time) const {
+  BandMask get_pending_mask(Duration time) const {
     placement::SectionView view{.own_id_prefix = kPeerCount};
     for (uint64_t peer = 0; peer <= kPeerCount; ++peer)
       view.nodes.push_back({.id_prefix = peer, .record = std::make_shared<const NodeRecord>()});

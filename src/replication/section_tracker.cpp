@@ -87,7 +87,10 @@ Task<> SectionTracker::run_updates() {
 }
 
 TimePoint SectionTracker::get_next_view_time() const {
-  if (context_.membership.get_own_record()->sequence != own_sequence_) return view_time_;
+  if (context_.membership.get_own_record()->sequence != own_sequence_ ||
+      history_.get_view()->parameters.extra_standby_count !=
+          context_.get_parameters().extra_standby_count)
+    return view_time_;
   if (!has_table_changed_ && is_view_complete_ == context_.membership.has_complete_view())
     return history_.get_expiry_time();
   return view_time_ + kViewIntervalPerNode * std::ssize(view_->nodes);

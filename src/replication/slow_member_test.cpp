@@ -1,7 +1,6 @@
 // A node whose downlink cannot keep up with an upload.
 #include "replication/test_network.hpp"
 #include "testing/cluster/file_transfer.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -48,7 +47,7 @@ TEST_F(SlowMember, RefusesStandbyPushesUntilItHasItsMemberCopies) {
 
 TEST_F(SlowMember, HasItsMemberCopiesWithinTenMinutes) {
   ASSERT_LE(network.count_missing_member_replicas(), 36) << "each copy takes 16 s";
-  EXPECT_KNOWN_BUG(network.wait_until_repaired(10min));
+  EXPECT_TRUE(network.wait_until_repaired(10min));
 }
 
 }  // namespace

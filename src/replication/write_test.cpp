@@ -196,15 +196,15 @@ TEST(FullDisk, AQuarterOfTheDisksFillWithoutLossOrRefetching) {
   for (size_t index = 5; index < 10; ++index) {
     const Machine& machine = network.nodes[index];
     EXPECT_TRUE(machine.get_replicator().check_free_space());
-    EXPECT_LT(std::popcount(machine.get_record()->active_mask), 16);
-    EXPECT_GT(std::popcount(machine.get_record()->active_mask), 4);
+    EXPECT_LT(machine.get_record()->active_mask.count_bands(), 16);
+    EXPECT_GT(machine.get_record()->active_mask.count_bands(), 4);
   }
   network.world.run_for(30min);
   EXPECT_EQ(network.count_transfers(), transfer_count);
 
   network.nodes[5].host.disk.capacity_bytes = 1024 * kGiB;
   network.world.run_for(40s);
-  EXPECT_EQ(std::popcount(network.nodes[5].get_record()->active_mask), 16);
+  EXPECT_EQ(network.nodes[5].get_record()->active_mask.count_bands(), 16);
 }
 
 TEST(FullDisk, ARemovalThatLacksSpaceDoesNotDelayTheNextRelease) {
@@ -229,7 +229,7 @@ TEST(FullDisk, AFullNetworkKeepsItsPositionsAndSaysSo) {
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
   EXPECT_EQ(network.count_transfers(), 0);
   for (const Machine& machine : network.nodes) {
-    EXPECT_EQ(std::popcount(machine.get_record()->active_mask), 16);
+    EXPECT_EQ(machine.get_record()->active_mask.count_bands(), 16);
     EXPECT_EQ(machine.get_replicator().check_free_space().error().code, ErrorCode::kNetworkFull);
   }
 }

@@ -19,6 +19,8 @@ constexpr Duration kProofLifetime = kProofTimeout + 10s;
 constexpr Duration kHedgeDelay = 5s;
 static_assert(kHedgeDelay + kProofTimeout < kProofLifetime);
 constexpr size_t kMaxSlowHolderCount = 1024;
+// Surplus copies are sought on this many times the number of holders.
+constexpr size_t kFormerHolderFactor = 4;
 
 Task<Result<>> wait_for_next_call(TaskScope& calls, size_t running_count) {
   co_await calls.wait_until_fewer_than(running_count);
@@ -42,8 +44,9 @@ bool HoldingVerifier::Lock::have_proofs_expired() const {
 
 HoldingVerifier::HoldingVerifier(replication::ReplicationContext context,
                                  replication::ChunkAccess& access,
-                                 replication::SourceTracker& peers, RpcServer& server)
-    : context_(context), access_(access), peers_(peers) {
+                                 replication::SourceTracker& peers,
+                                 const replication::SectionTracker& section, RpcServer& server)
+    : context_(context), access_(access), peers_(peers), section_(section) {
   server.add_method(this, &HoldingVerifier::handle_prove_holdings);
 }
 
@@ -84,10 +87,11 @@ Task<Result<std::vector<RecordPtr>>> HoldingVerifier::find_other_holders(ChunkAd
   co_return rank_holders(listed_records_);
 }
 
-Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& lock) {
+Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& lock,
+                                                                 Provers provers) {
   const size_t required_count = context_.get_parameters().group_size;
   const std::string nonce = context_.random.generate_bytes(kPossessionNonceSize);
-  Challenges challenges = co_await make_challenges(lock.addresses);
+  Challenges challenges = co_await make_challenges(lock.addresses, provers);
   std::vector<ChunkAddress> proved_addresses;
   TaskScope calls(context_.loop);
   const TimePoint hedge_time = context_.get_time() + kHedgeDelay;
@@ -97,7 +101,7 @@ Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& loc
     const auto answered = std::ranges::find_if(challenges, [&](const auto& entry) {
       return entry.second.valid_count + entry.second.unchecked_proofs.size() >= required_count;
     });
-    send_requests(challenges, nonce, hedge_delay <= 0s, calls);
+    send_requests(challenges, nonce, hedge_delay <= 0s, provers, calls);
     if (answered != challenges.end()) {
       const Result<> checked = co_await check_proofs(answered->first, nonce, answered->second);
       const bool is_proved = answered->second.valid_count >= required_count;
@@ -115,11 +119,12 @@ Task<std::vector<ChunkAddress>> HoldingVerifier::verify_holdings(const Lock& loc
 }
 
 Task<HoldingVerifier::Challenges> HoldingVerifier::make_challenges(
-    std::span<const ChunkAddress> addresses) {
+    std::span<const ChunkAddress> addresses, Provers provers) {
   Challenges challenges;
   for (const ChunkAddress& address : addresses) {
     auto holders = co_await find_other_holders(address);
     if (!holders) break;
+    if (provers == Provers::kHoldersAndSurplus) add_former_holders(address.get_prefix(), *holders);
     std::erase_if(*holders,
                   [&](const RecordPtr& holder) { return peers_.is_suspended(holder->id); });
     if (holders->size() < context_.get_parameters().group_size) continue;
@@ -133,8 +138,32 @@ Task<HoldingVerifier::Challenges> HoldingVerifier::make_challenges(
   co_return challenges;
 }
 
+void HoldingVerifier::add_former_holders(Position target, std::vector<RecordPtr>& holders) const {
+  const NetworkParameters& parameters = context_.get_parameters();
+  std::vector<std::pair<uint64_t, const placement::SectionNode*>> candidates;
+  for (const placement::SectionNode& node : section_.get_view()->nodes) {
+    if (!node.record || !node.record->has_active_positions() || node.is_suspended ||
+        node.record->id == context_.get_own_id())
+      continue;
+    const BandLayout layout(node.id_prefix, node.bands.section_depth, parameters.slot_count);
+    candidates.emplace_back(
+        layout.find_nearest(target, make_position_mask(node.max_band_count)).position ^ target,
+        &node);
+  }
+  std::ranges::sort(candidates);
+  for (const auto& [distance, node] : candidates) {
+    if (holders.size() >= kFormerHolderFactor * parameters.get_copy_count()) break;
+    const auto shares_domain = [&](const RecordPtr& holder) {
+      return holder->id == node->record->id ||
+             (parameters.failure_domain == FailureDomain::kSubnet &&
+              do_failure_domains_overlap(get_failure_domain_key(*holder), node->failure_domain));
+    };
+    if (std::ranges::none_of(holders, shares_domain)) holders.push_back(node->record);
+  }
+}
+
 void HoldingVerifier::send_requests(Challenges& challenges, const std::string& nonce, bool is_hedge,
-                                    TaskScope& calls) {
+                                    Provers provers, TaskScope& calls) {
   const size_t required_count = context_.get_parameters().group_size;
   std::map<NodeId, std::pair<RecordPtr, wire::ProveHoldingsRequest>> requests;
   for (auto& [address, challenge] : challenges) {
@@ -153,6 +182,7 @@ void HoldingVerifier::send_requests(Challenges& challenges, const std::string& n
   for (auto& [holder, request] : std::views::values(requests)) {
     request.set_sender_record(context_.membership.get_own_record()->encoded);
     request.set_nonce(nonce);
+    request.set_includes_surplus(provers == Provers::kHoldersAndSurplus);
     calls.spawn(request_proofs(holder, std::move(request), challenges));
   }
 }
@@ -238,7 +268,7 @@ Task<Result<wire::ProveHoldingsResponse>> HoldingVerifier::handle_prove_holdings
   for (const std::string& bytes : request.addresses()) {
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
     std::string& digest = *response.add_digests();
-    if (!can_prove(address)) continue;
+    if (!can_prove(address, request.includes_surplus())) continue;
     auto chunk =
         co_await access_.read_for_proof(address, incoming.peer_key, request.skips_verification());
     if (!chunk && chunk.error().code == ErrorCode::kBusy) co_return std::unexpected(chunk.error());
@@ -250,11 +280,12 @@ Task<Result<wire::ProveHoldingsResponse>> HoldingVerifier::handle_prove_holdings
   co_return response;
 }
 
-bool HoldingVerifier::can_prove(const ChunkAddress& address) const {
+bool HoldingVerifier::can_prove(const ChunkAddress& address, bool includes_surplus) const {
   if (locked_addresses_.contains(address)) {
     record_coverage<"retention.concurrent_deletion_refused">();
     return false;
   }
+  if (includes_surplus) return context_.membership.get_own_record()->has_active_positions();
   const std::vector<RecordPtr> holders = context_.membership.rank_nearest(
       address.get_prefix(), context_.get_parameters().get_copy_count(), PositionSet::kActive);
   return std::ranges::count(holders, context_.get_own_id(), &NodeRecord::id) > 0;

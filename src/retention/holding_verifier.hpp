@@ -5,14 +5,22 @@
 #include "core/stopwatch.hpp"
 #include "core/task_scope.hpp"
 #include "replication/chunk_access.hpp"
+#include "replication/section_tracker.hpp"
 #include "replication/source_tracker.hpp"
 #include "rpc/replication_rpc.hpp"
 
 namespace larkspur::retention {
 
-// The one rule for when a copy may go: a group's worth of its other holders have just proved that
-// they have its bytes. A node proves only chunks of which it is an active holder, and none that it
-// is about to give up itself. So the last node that gives up a chunk leaves group_size copies.
+enum class Provers : uint8_t {
+  kHolders,
+  // Also the active nodes with a surplus copy. Full nodes that exchange ranks can store nothing
+  // before they have deleted something.
+  kHoldersAndSurplus,
+};
+
+// The one rule for when a copy may go: a group's worth of other nodes have just proved that they
+// have its bytes. Only an active node proves a chunk, and none that it is about to give up itself.
+// So the last node that gives up a chunk leaves group_size copies.
 class HoldingVerifier {
  public:
   // Keeps this node from proving some chunks for as long as it exists.
@@ -35,7 +43,8 @@ class HoldingVerifier {
   };
 
   HoldingVerifier(replication::ReplicationContext context, replication::ChunkAccess& access,
-                  replication::SourceTracker& peers, RpcServer& server);
+                  replication::SourceTracker& peers, const replication::SectionTracker& section,
+                  RpcServer& server);
 
   // Asks the network for the other nodes that can be holders in `section`.
   Task<Result<std::vector<RecordPtr>>> list_other_nodes(AddressRange section);
@@ -43,7 +52,8 @@ class HoldingVerifier {
   Task<Result<std::vector<RecordPtr>>> find_other_holders(ChunkAddress address);
   // Returns the addresses of `lock` whose copies may go until its proofs expire. Only group_size
   // holders read a chunk, unless one of them fails or is slow.
-  Task<std::vector<ChunkAddress>> verify_holdings(const Lock& lock);
+  Task<std::vector<ChunkAddress>> verify_holdings(const Lock& lock,
+                                                  Provers provers = Provers::kHolders);
 
  private:
   struct Proof {
@@ -64,11 +74,13 @@ class HoldingVerifier {
   Task<Result<wire::ProveHoldingsResponse>> handle_prove_holdings(
       const wire::ProveHoldingsRequest& request, IncomingRequest& incoming);
   std::vector<RecordPtr> select_other_nodes(std::vector<RecordPtr> records) const;
-  bool can_prove(const ChunkAddress& address) const;
-  Task<Challenges> make_challenges(std::span<const ChunkAddress> addresses);
+  bool can_prove(const ChunkAddress& address, bool includes_surplus) const;
+  Task<Challenges> make_challenges(std::span<const ChunkAddress> addresses, Provers provers);
+  // Appends the nodes of other failure domains that may have been holders with more bands.
+  void add_former_holders(Position target, std::vector<RecordPtr>& holders) const;
   // Asks as many holders as each challenge lacks proofs, or with `is_hedge` all.
   void send_requests(Challenges& challenges, const std::string& nonce, bool is_hedge,
-                     TaskScope& calls);
+                     Provers provers, TaskScope& calls);
   Task<> request_proofs(RecordPtr holder, wire::ProveHoldingsRequest request,
                         Challenges& challenges);
   // Counts the valid ones among the unchecked proofs. Fails if the chunk cannot be read.
@@ -80,6 +92,7 @@ class HoldingVerifier {
   replication::ReplicationContext context_;
   replication::ChunkAccess& access_;
   replication::SourceTracker& peers_;
+  const replication::SectionTracker& section_;
   std::multiset<ChunkAddress> locked_addresses_;
   std::set<NodeId> slow_holders_;  // Their last request has caused a hedge.
   // The last listing of a section that the table does not have.

@@ -24,6 +24,10 @@ static_assert(kRetakeBandBelow < kRetakeStandbyBelow && kRetakeStandbyBelow < kR
               kReclaimFrom < kRefuseQuotesFrom);
 
 constexpr size_t kNeighborSampleSize = 9;
+// While few peers have space, a node releases bands only if their mean is this share of its
+// capacity, and lowers its bands at most by this factor.
+constexpr double kMinSpareShare = 0.25;
+constexpr size_t kMaxReleaseFactor = 8;
 // Copies are often provable one attempt later, when their new holders have fetched them.
 constexpr size_t kToleratedAttemptCount = 2;
 
@@ -68,10 +72,21 @@ bool SpaceManager::has_spare_space() const {
 
 bool SpaceManager::has_member_space() const {
   // A node that lacks the space for its own bands would only pass the chunks on.
-  if (state_.get_values().released_position_count > 0 && is_nearly_full()) return false;
+  // Soon after a release, it has not yet fetched what it inherits from other full nodes.
+  const bool has_just_released =
+      release_time_ && context_.get_time() - *release_time_ < replication::kRepairDeadline;
+  if (state_.get_values().released_position_count > 0 && (is_nearly_full() || has_just_released))
+    return false;
   return failed_attempt_count_ <= kToleratedAttemptCount &&
          get_fullness(get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby})) <
              kSpareSpaceBelow;
+}
+
+uint64_t SpaceManager::count_spare_bytes() const {
+  if (!has_spare_space()) return 0;
+  const StoreUsage usage = get_owed_usage();
+  return static_cast<uint64_t>((kSpareSpaceBelow - get_fullness(usage)) *
+                               static_cast<double>(usage.capacity_bytes));
 }
 
 StoreUsage SpaceManager::get_owed_usage() const {
@@ -124,19 +139,23 @@ Task<bool> SpaceManager::reduce_usage() {
   // Copies in place of absent nodes count only once they leave no room, since those often return.
   StoreUsage usage =
       get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby, kSubstituteMember});
-  if (had_no_room) usage.stored_bytes += section_.get_index().get_byte_count(kSubstituteMember);
+  if (had_no_room) {
+    usage.stored_bytes += section_.get_index().get_byte_count(kSubstituteMember) +
+                          reconciler_.count_missing_member_bytes();
+  }
   // Whatever keeps the node from making room, its groups must be complete within kRepairDeadline.
   const size_t overdue_count =
       failed_attempt_count_ - std::min(failed_attempt_count_, kToleratedAttemptCount);
   if (get_fullness(usage) < kReclaimDownTo && overdue_count == 0) co_return false;
-  if (!co_await have_neighbors_spare_space(had_no_room)) {
+  const size_t releasable_count = co_await count_releasable_bands(had_no_room);
+  if (releasable_count == 0) {
     failed_attempt_count_ = std::min(failed_attempt_count_, kToleratedAttemptCount + 1);
     co_return false;
   }
   spdlog::warn("releasing a position: {} are stored, {} are required, and the capacity is {}",
                format_size(store_.get_usage().stored_bytes), format_size(usage.stored_bytes),
                format_size(usage.capacity_bytes));
-  release_bands(std::max<size_t>(overdue_count, 1));
+  release_bands(std::clamp<size_t>(overdue_count, 1, releasable_count));
   co_return true;
 }
 
@@ -153,7 +172,10 @@ Task<Result<>> SpaceManager::delete_optional_copies() {
         co_return {};
       set_standby_enabled(false);
     }
-    co_await reclaimer_.delete_chunks(role, target_bytes);
+    co_await reclaimer_.delete_chunks(role, target_bytes, Provers::kHolders);
+    if (role <= kSurplus && state_.get_values().released_position_count > 0 &&
+        get_fullness(store_.get_usage()) >= 1)
+      co_await reclaimer_.delete_chunks(role, target_bytes, Provers::kHoldersAndSurplus);
   }
   co_return co_await section_.update_index();
 }
@@ -161,6 +183,7 @@ Task<Result<>> SpaceManager::delete_optional_copies() {
 void SpaceManager::release_bands(size_t count) {
   bands_.set_kept_band_count(bands_.count_kept_bands() -
                              std::min(count, bands_.count_kept_bands()));
+  release_time_ = context_.get_time();
   release_capacity_bytes_ = store_.get_usage().capacity_bytes;
   if (std::exchange(has_retaken_bands_, false))
     retake_time_ = context_.get_time() + retake_delay_.take_delay();
@@ -195,12 +218,12 @@ void SpaceManager::set_standby_enabled(bool is_enabled) {
   reconciler_.set_standby_enabled(is_enabled);
 }
 
-Task<bool> SpaceManager::have_neighbors_spare_space(bool is_urgent) {
+Task<size_t> SpaceManager::count_releasable_bands(bool is_urgent) {
   const placement::SectionView& view = *section_.get_view();
   std::vector<RecordPtr> peers;
   for (const placement::SectionNode& node : view.nodes) {
     // The repair of an awaited node's chunks is deferred, so the peers report its space as free.
-    if (node.presence == placement::Presence::kAwaited) co_return false;
+    if (node.presence == placement::Presence::kAwaited) co_return 0;
     if (node.record && !node.is_suspended && node.id_prefix != view.own_id_prefix)
       peers.push_back(node.record);
   }
@@ -208,7 +231,7 @@ Task<bool> SpaceManager::have_neighbors_spare_space(bool is_urgent) {
   const NetworkParameters& parameters = context_.get_parameters();
   if (rank_nodes(peers, view.own_id_prefix, parameters.group_size, parameters.failure_domain)
           .size() < parameters.group_size)
-    co_return false;
+    co_return 0;
   std::vector<RecordPtr> sample;
   std::ranges::sample(peers, std::back_inserter(sample), kNeighborSampleSize, context_.random);
   std::vector<Task<Result<Reply<wire::GetRepairStatusResponse>>>> calls;
@@ -217,12 +240,24 @@ Task<bool> SpaceManager::have_neighbors_spare_space(bool is_urgent) {
     calls.push_back(
         call_rpc(context_.transport, get_destination(*peer), wire::GetRepairStatusRequest()));
   }
-  const size_t spare_count = std::ranges::count_if(
-      co_await gather(context_.loop, std::move(calls)), [&](const auto& reply) {
-        return reply &&
-               (reply->body.has_spare_space() || (is_urgent && reply->body.has_member_space()));
-      });
-  co_return 3 * spare_count >= sample.size();
+  size_t spare_count = 0;
+  double spare_bytes = 0;
+  for (const auto& reply : co_await gather(context_.loop, std::move(calls))) {
+    if (!reply) continue;
+    if (reply->body.has_spare_space() || (is_urgent && reply->body.has_member_space()))
+      ++spare_count;
+    spare_bytes += static_cast<double>(reply->body.spare_bytes());
+  }
+  const size_t kept_count = bands_.count_kept_bands();
+  if (3 * spare_count >= sample.size()) co_return kept_count;
+  // A few large disks help only if all full nodes release bands together, which moves most of their
+  // copies. The least number of bands bounds what a false spare_bytes can attract.
+  const double min_spare_bytes =
+      kMinSpareShare * static_cast<double>(store_.get_usage().capacity_bytes * sample.size());
+  if (!is_urgent || spare_bytes < min_spare_bytes) co_return 0;
+  const size_t min_count =
+      1 + (kept_count + state_.get_values().released_position_count - 1) / kMaxReleaseFactor;
+  co_return kept_count - std::min(kept_count, min_count);
 }
 
 }  // namespace larkspur::retention

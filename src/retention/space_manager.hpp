@@ -23,6 +23,7 @@ class SpaceManager {
   // See GetRepairStatusResponse.
   bool has_spare_space() const;
   bool has_member_space() const;
+  uint64_t count_spare_bytes() const;
   // Returns the usage with only the owed bytes: those of the own share.
   StoreUsage get_owed_usage() const;
 
@@ -37,8 +38,9 @@ class SpaceManager {
   void release_bands(size_t count);
   void retake_released_ranges();
   void set_standby_enabled(bool is_enabled);
-  // With `is_urgent`, the space of their standby copies counts too.
-  Task<bool> have_neighbors_spare_space(bool is_urgent);
+  // Returns for how many of the own bands the peers have space. With `is_urgent`, that of their
+  // standby copies counts too.
+  Task<size_t> count_releasable_bands(bool is_urgent);
 
   replication::ReplicationContext context_;
   ChunkStore& store_;
@@ -52,6 +54,7 @@ class SpaceManager {
   bool has_retaken_bands_ = false;
   Backoff retake_delay_{1h, 7 * 24h};
   TimePoint retake_time_;
+  std::optional<TimePoint> release_time_;
   uint64_t release_capacity_bytes_ = 0;
   Condition nearly_full_;
   TaskScope tasks_;

@@ -20,7 +20,7 @@ bool SpaceReclaimer::has_usable_view() const {
          (!membership.get_own_record()->has_positions() || membership.has_complete_view());
 }
 
-Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes) {
+Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes, Provers provers) {
   std::vector<AddressRange> slots = section_.get_index().list_slots(role);
   if (slots.empty()) co_return;
   // Chunks that cannot be proved must not be the first of every attempt.
@@ -44,16 +44,17 @@ Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes
         addresses.end() - std::min<ptrdiff_t>(std::ssize(addresses), kMaxProvedAddressCount);
     std::vector<ChunkAddress> batch(first, addresses.end());
     addresses.erase(first, addresses.end());
-    failure_count =
-        co_await delete_batch(std::move(batch), role, target_bytes) ? 0 : failure_count + 1;
+    failure_count = co_await delete_batch(std::move(batch), role, target_bytes, provers)
+                        ? 0
+                        : failure_count + 1;
   }
 }
 
 Task<bool> SpaceReclaimer::delete_batch(std::vector<ChunkAddress> addresses, placement::Role role,
-                                        uint64_t target_bytes) {
+                                        uint64_t target_bytes, Provers provers) {
   const HoldingVerifier::Lock lock(verifier_, std::move(addresses));
   bool has_deleted = false;
-  for (const ChunkAddress& address : co_await verifier_.verify_holdings(lock)) {
+  for (const ChunkAddress& address : co_await verifier_.verify_holdings(lock, provers)) {
     if (store_.get_usage().stored_bytes <= target_bytes || lock.have_proofs_expired() ||
         !has_usable_view())
       break;

@@ -20,12 +20,12 @@ class SpaceReclaimer {
   // Returns false while the node is cut off, and after a pause until it has its peers again.
   bool has_usable_view() const;
   // Deletes copies in `role` until at most `target_bytes` are stored.
-  Task<> delete_chunks(placement::Role role, uint64_t target_bytes);
+  Task<> delete_chunks(placement::Role role, uint64_t target_bytes, Provers provers);
 
  private:
   // Returns whether it has deleted any of `addresses`.
   Task<bool> delete_batch(std::vector<ChunkAddress> addresses, placement::Role role,
-                          uint64_t target_bytes);
+                          uint64_t target_bytes, Provers provers);
 
   replication::ReplicationContext context_;
   ChunkStore& store_;

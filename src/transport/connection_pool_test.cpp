@@ -205,7 +205,7 @@ TEST_F(ConnectionPoolTest, ReportsOtherProtocolVersion) {
 TEST_F(ConnectionPoolTest, AgreesOnACommonProtocolVersionWithANewerPeer) {
   const Peer client = start_peer();
   auto task = start_call(client, raw_destination, kEcho);
-  const auto peer = accept_raw_peer(std::array<std::string_view, 2>{"larkspur/3", "larkspur/2"});
+  const auto peer = accept_raw_peer(std::array<std::string_view, 2>{"larkspur/4", "larkspur/3"});
   EXPECT_TRUE(wait_until([&] { return client->is_connected(*raw_destination.key); }));
 }
 
@@ -221,6 +221,25 @@ TEST_F(ConnectionPoolTest, ProbesAPeerOfProtocolVersion2WithAHandshake) {
   second_peer->send_frame(ResponseFrame{});
   EXPECT_THAT(finish_call(probe), succeeds());
   EXPECT_EQ(client->get_statistics().port_check_count, 0);
+}
+
+TEST_F(ConnectionPoolTest, EndsVersion2ConnectionsFromTheActivationTime) {
+  constexpr std::array<std::string_view, 1> kOldNames = {"larkspur/2"};
+  NetworkParameters parameters{.protocol_3_unix_time_s = 7'000'000'000};
+  const Peer client = start_peer();
+  client->follow_parameters(parameters);
+  auto task = start_call(client, raw_destination, kEcho);
+  const auto peer = accept_raw_peer(kOldNames);
+  peer->send_frame(ResponseFrame{});
+  EXPECT_THAT(finish_call(task), succeeds());
+
+  parameters.protocol_3_unix_time_s = 1;
+  task = start_call(client, raw_destination, kEcho);
+  peer->send_frame(ResponseFrame{});
+  EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kUnsupportedVersion, "larkspur/3;"));
+  task = start_call(client, raw_destination, kEcho);
+  const auto second_peer = accept_raw_peer(kOldNames);
+  EXPECT_THAT(finish_call(task), fails_with(ErrorCode::kUnsupportedVersion, "larkspur/3;"));
 }
 
 TEST_F(ConnectionPoolTest, FailsCallOnInvalidFrames) {

@@ -54,6 +54,13 @@ void configure_context(SSL_CTX* context) {
   SSL_CTX_set_cert_verify_callback(context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
 }
 
+std::string_view get_selected_protocol(const SSL* session) {
+  const unsigned char* protocol = nullptr;
+  unsigned int protocol_size = 0;
+  SSL_get0_alpn_selected(session, &protocol, &protocol_size);
+  return {reinterpret_cast<const char*>(protocol), protocol_size};
+}
+
 }  // namespace
 
 TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
@@ -84,16 +91,33 @@ SslPointer TlsContext::create_session(TlsRole role) const {
   } else {
     SSL_set_connect_state(session.get());
     SSL_set_tlsext_host_name(session.get(), server_name_.c_str());
-    SSL_set_alpn_protos(session.get(), get_unsigned_data(protocol_list_), protocol_list_.size());
+    const std::string_view protocols = get_protocol_list();
+    SSL_set_alpn_protos(session.get(), get_unsigned_data(protocols), protocols.size());
   }
   return session;
 }
 
+bool TlsContext::is_refused(std::string_view protocol_name) const {
+  if (protocol_name != kProtocolNames.back()) return false;
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now());
+  return current_parameters_->get_min_protocol_version(now) > kOldestProtocolVersion;
+}
+
+std::string_view TlsContext::get_protocol_list() const {
+  std::string_view list = protocol_list_;
+  if (!protocol_names_.empty() && is_refused(protocol_names_.back()))
+    list.remove_suffix(protocol_names_.back().size() + 1);
+  return list;
+}
+
+Result<> TlsContext::check_version(const SSL* session) const {
+  if (is_refused(get_selected_protocol(session))) return make_version_error();
+  return {};
+}
+
 Result<PublicKey> TlsContext::get_peer_key(const SSL* session) const {
-  const unsigned char* protocol = nullptr;
-  unsigned int protocol_size = 0;
-  SSL_get0_alpn_selected(session, &protocol, &protocol_size);
-  const std::string_view selected(reinterpret_cast<const char*>(protocol), protocol_size);
+  RETURN_IF_ERROR(check_version(session));
+  const std::string_view selected = get_selected_protocol(session);
   // A listener of any version selects a protocol or sends an alert.
   if (selected.empty() && SSL_is_server(session) == 0) {
     return make_error(ErrorCode::kWrongPeer,
@@ -148,7 +172,7 @@ int TlsContext::check_server_name(SSL* session, int* alert, void* self) {
 int TlsContext::select_protocol(SSL*, const unsigned char** selected, unsigned char* selected_size,
                                 const unsigned char* offered, unsigned int offered_size,
                                 void* self) {
-  const std::string& supported = static_cast<TlsContext*>(self)->protocol_list_;
+  const std::string_view supported = static_cast<TlsContext*>(self)->get_protocol_list();
   const int status =
       SSL_select_next_proto(const_cast<unsigned char**>(selected), selected_size,
                             get_unsigned_data(supported), supported.size(), offered, offered_size);
@@ -156,9 +180,11 @@ int TlsContext::select_protocol(SSL*, const unsigned char** selected, unsigned c
 }
 
 std::unexpected<Error> TlsContext::make_version_error() const {
+  std::vector<std::string> names = protocol_names_;
+  std::erase_if(names, [this](const std::string& name) { return is_refused(name); });
   return make_error(ErrorCode::kUnsupportedVersion,
                     "the peer does not support protocol version {}; upgrade the older side",
-                    fmt::join(protocol_names_, " or "));
+                    fmt::join(names, " or "));
 }
 
 }  // namespace larkspur::transport

@@ -31,6 +31,11 @@ class TlsContext {
   TlsContext(const TlsContext&) = delete;
   TlsContext& operator=(const TlsContext&) = delete;
 
+  // See TlsTransport::follow_parameters.
+  void follow_parameters(const NetworkParameters& parameters) { current_parameters_ = &parameters; }
+  // Fails with kUnsupportedVersion if the network no longer allows the version of `session`.
+  Result<> check_version(const SSL* session) const;
+
   SslPointer create_session(TlsRole role) const;
   // Checks a session whose handshake has finished, and returns the peer's key.
   Result<PublicKey> get_peer_key(const SSL* session) const;
@@ -42,9 +47,13 @@ class TlsContext {
   static int select_protocol(SSL* session, const unsigned char** selected,
                              unsigned char* selected_size, const unsigned char* offered,
                              unsigned int offered_size, void* self);
+  bool is_refused(std::string_view protocol_name) const;
+  // Returns protocol_list_ without a refused name.
+  std::string_view get_protocol_list() const;
   std::unexpected<Error> make_version_error() const;
 
   NetworkParameters parameters_;
+  const NetworkParameters* current_parameters_ = &parameters_;
   // The network id in the form of a host name.
   std::string network_name_;
   // That name below a label with the parameters that must be equal.

@@ -41,6 +41,7 @@ uint32_t TlsStream::get_connection_id() const {
 }
 
 Result<size_t> TlsStream::receive() {
+  RETURN_IF_ERROR(context_.check_version(session_.get()));
   auto& buffer = buffers_.received_ciphertext;
   const auto size = platform::receive_bytes(descriptor_, buffer);
   if (!size && size.error() == std::errc::operation_would_block) return 0;

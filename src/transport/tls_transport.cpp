@@ -86,6 +86,10 @@ class SocketTransport final : public TlsTransport {
     context_.download_limiter.set_rate(download_rate);
   }
 
+  void follow_parameters(const NetworkParameters& parameters) override {
+    context_.tls.follow_parameters(parameters);
+  }
+
   TransportStatistics get_statistics() const override { return context_.statistics; }
 
   std::optional<Endpoint> get_listen_endpoint() const override {

@@ -194,8 +194,17 @@ void Checker::check_transfer(const Transfer& transfer) {
   const auto section =
       AddressRange::from_prefix(transfer.address.get_prefix(), initial_section_depth_);
   if (transfer.is_transit && section.contains(receiver->identity.id.get_prefix())) return;
-  if (truth_.is_outranked(*receiver, transfer.address, fleet_.get_parameters().get_copy_count(),
-                          transfer.time)) {
+  const NetworkParameters& parameters = fleet_.get_parameters();
+  const auto is_night_member = [&] {
+    return transfer.is_repair &&
+           !truth_.is_outranked(*receiver, transfer.address, parameters.group_size, transfer.time,
+                                /*ignores_part_time_nodes=*/true) &&
+           !truth_.is_outranked(*receiver, transfer.address, 2 * parameters.get_copy_count(),
+                                transfer.time);
+  };
+  if (truth_.is_outranked(*receiver, transfer.address, parameters.get_copy_count(),
+                          transfer.time) &&
+      !is_night_member()) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));
     add_violation(Check::kRecipients,
                   fmt::format("chunk {} went by {} to {}, which is neither member nor standby",
@@ -296,7 +305,7 @@ std::optional<std::string> Checker::find_unconverged_node() const {
     return fmt::format("{} is {} and has the state {} with {} active positions at {}: {}",
                        node.get_name(), node.is_dialable() ? "dialable" : "undialable",
                        get_state_name(status.record->state),
-                       std::popcount(status.record->active_mask), status.record->endpoint.to_text(),
+                       status.record->active_mask.count_bands(), status.record->endpoint.to_text(),
                        status.state_reason);
   }
   return std::nullopt;

@@ -37,13 +37,14 @@ NodeList GroundTruth::get_holders(const ChunkAddress& address) const {
 }
 
 bool GroundTruth::is_outranked(const NodeMachine& node, const ChunkAddress& address, size_t count,
-                               TimePoint time) const {
+                               TimePoint time, bool ignores_part_time_nodes) const {
   const NetworkParameters& parameters = fleet_.get_parameters();
-  const uint64_t mask = make_position_mask(node.options.replication.position_count);
+  const BandMask mask = make_position_mask(node.options.replication.position_count);
   const Bands bands{mask, 0, node.last_parent_time > time - kViewDelay ? mask : 0,
                     parameters.section_depth};
   const Ranking nearest = rank_active(address.get_prefix(), count, [&](const NodeMachine& other) {
-    return &other != &node && other.stable_since <= time - kViewDelay;
+    return &other != &node && other.stable_since <= time - kViewDelay &&
+           !(ignores_part_time_nodes && other.is_part_time);
   });
   return nearest.size() == count &&
          nearest.back().first < compute_distance(node.identity.id.get_prefix(), bands,

@@ -32,7 +32,7 @@ class GroundTruth {
   // they have been stable since kViewDelay before `time`. No correct view then ranks `node` within
   // `count`.
   bool is_outranked(const NodeMachine& node, const ChunkAddress& address, size_t count,
-                    TimePoint time) const;
+                    TimePoint time, bool ignores_part_time_nodes = false) const;
   // Returns whether a member or standby could serve `read`, and has been stable since kViewDelay
   // before it.
   bool has_stable_holder(const Outcome<Payload>& read) const;

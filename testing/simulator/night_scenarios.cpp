@@ -127,6 +127,7 @@ class Nights {
       NodeMachine* node = switch_times_.extract(switch_times_.begin()).mapped();
       if (!node->is_running() && std::ranges::count(joiners_, node) == 0)
         start_times_[node->host.index] = {node, now};
+      node->is_part_time = true;
       node->is_running() ? node->cut_power() : node->start_process();
       churn_ = {node->is_running() ? "return" : "departure", now};
     }

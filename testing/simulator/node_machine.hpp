@@ -68,8 +68,9 @@ class NodeMachine final : public TransferObserver {
 
   sim::Host& host;
   const NodeIdentity& identity;
-  NodeOptions& options;   // Read by start_process.
-  bool has_relay_access;  // A scenario that blocks the node's relays clears it.
+  NodeOptions& options;       // Read by start_process.
+  bool has_relay_access;      // A scenario that blocks the node's relays clears it.
+  bool is_part_time = false;  // A scenario that has switched it off for hours sets it.
   // Maintained by GroundTruth: since when the node is responsive, with a working disk and the
   // positions of `stable_bands`.
   TimePoint stable_since;

@@ -1,8 +1,38 @@
 #include "testing/simulator/repair_bound.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <ranges>
 
 namespace larkspur::simulator {
+namespace {
+
+void log_progress(std::span<const MissingReplica> missing) {
+  std::map<size_t, std::pair<size_t, const MissingReplica*>> counts;  // By host, with an example.
+  size_t total_count = 0;
+  for (const MissingReplica& replica : missing) {
+    if (replica.receiver->has_replica(replica.address)) continue;
+    auto& entry = counts[replica.receiver->host.index];
+    entry = {entry.first + 1, &replica};
+    ++total_count;
+  }
+  if (counts.empty()) return;
+  const auto [count, example] = std::ranges::max(counts | std::views::values);
+  const NodeMachine& node = *example->receiver;
+  std::string uplinks;
+  for (const NodeMachine* source : example->sources)
+    uplinks += fmt::format(" {:.0f}{}", source->host.link.up_bytes_per_second / 125e3,
+                           source->is_dialable() ? "" : " (relayed)");
+  spdlog::warn(
+      "{} nodes lack {} replicas; {} host {} with {} bands and {:.0f} Mbit/s lacks {}, one from "
+      "uplinks of{}",
+      counts.size(), total_count, node.is_dialable() ? "dialable" : "relayed", node.host.index,
+      node.options.replication.position_count, node.host.link.down_bytes_per_second / 125e3, count,
+      uplinks);
+}
+
+}  // namespace
 
 double get_transfer_s(const NodeMachine* sender) {
   return kMaxChunkSize / sender->host.link.up_bytes_per_second;
@@ -40,6 +70,7 @@ double measure_repair_s(Simulation& simulation, std::span<const MissingReplica> 
   const TimePoint start_time = simulation.world.get_time();
   auto next = missing.begin();
   const auto is_repaired = [&] {
+    if ((simulation.world.get_time() - start_time) % 30s == 0s) log_progress({next, missing.end()});
     while (next != missing.end() && next->receiver->has_replica(next->address)) ++next;
     return next == missing.end();
   };

@@ -1,4 +1,4 @@
-// The storm with a year of footage stored, in the section that it hits hardest.
+// The storm with years of footage stored, in the section that it hits hardest.
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -20,11 +20,17 @@ constexpr size_t kDialableCount = 20'000;
 constexpr size_t kDroppedNodeCount = 1'500;
 // The sections are compared on a grid of 2^20 addresses each.
 constexpr int kSampleBitCount = 20;
+// A cell is the addresses that differ only in so many low bits.
+constexpr int kCellShift = 42;
 
 struct Storm {
   Duration duration = 10min;
   bool spares_relayed_nodes = false;
   double year_count = 1;  // Of stored footage.
+  // The bounds are compared for so many sections: those that lose the greatest share of their
+  // bands.
+  size_t compared_section_count = 1 << kSectionDepth;
+  bool is_at_night = false;  // 30% of the nodes are off, and their chunks have been refilled.
 };
 
 // Sections share no chunk, so one of them runs as a whole network of depth 0.
@@ -33,6 +39,8 @@ class Section {
   void add_node(NodeMachine& node, bool is_dropped) {
     NodeRecord record{.id = node.identity.id};
     record.active_mask = make_position_mask(node.options.replication.position_count);
+    band_count_ += record.active_mask.count_bands();
+    if (is_dropped) dropped_band_count_ += record.active_mask.count_bands();
     records_.push_back(std::make_shared<const NodeRecord>(std::move(record)));
     nodes_by_id_[node.identity.id.get_prefix()] = {&node,
                                                    is_dropped ? dropped_nodes.size() : kNoFailure};
@@ -72,6 +80,30 @@ class Section {
     return missing;
   }
 
+  // Returns for each cell whether an address in it may lose more holders than it has standbys.
+  std::vector<bool> find_affected_cells(const NetworkParameters& parameters) const {
+    const auto view = placement::make_listed_view(records_, parameters);
+    placement::SlotRanking ranking(view);
+    const size_t copy_count = parameters.get_copy_count();
+    std::vector<bool> are_affected(Position{1} << (64 - kCellShift));
+    for (Position cell = 0; cell < are_affected.size(); ++cell) {
+      const auto holders =
+          ranking.rank_holders(cell << kCellShift, placement::Scope::kPresent, 2 * copy_count);
+      const auto is_near = [&](const auto& holder) {
+        return (holder.position >> kCellShift ^ cell) <=
+               (holders[copy_count - 1].position >> kCellShift ^ cell);
+      };
+      const size_t dropped_count = std::ranges::count_if(holders, [&](const auto& holder) {
+        return is_near(holder) && nodes_by_id_.at(holder.node->id_prefix).second != kNoFailure;
+      });
+      are_affected[cell] =
+          is_near(holders.back()) || dropped_count > copy_count - parameters.group_size;
+    }
+    return are_affected;
+  }
+
+  double get_dropped_share() const { return dropped_band_count_ / band_count_; }
+
   NodeList surviving_nodes;
   NodeList dropped_nodes;
 
@@ -80,14 +112,21 @@ class Section {
   static constexpr size_t kRankedNodeCount = 24;  // A group of them always survives.
 
   std::vector<RecordPtr> records_;
+  double band_count_ = 0;
+  double dropped_band_count_ = 0;
   // Each with its index in dropped_nodes, or kNoFailure.
   boost::unordered_flat_map<uint64_t, std::pair<NodeMachine*, size_t>> nodes_by_id_;
 };
 
-// A disk of 0.5 to 8 TB gives 4 to 64 positions, but a node takes at most one per Mbit/s of uplink.
-uint32_t draw_position_count(Random& random, const sim::Link& link) {
-  return std::min(4U << random.generate_below(5),
-                  static_cast<uint32_t>(link.up_bytes_per_second / 125e3));
+// A disk of 0.5 to 16 TiB gives 8 to 256 positions, if the node's links allow them. With the
+// weights of protocol version 2, a node has 4 to 64, and only its uplink limits them.
+size_t draw_position_count(Random& random, const sim::Link& link,
+                           const NetworkParameters& parameters) {
+  const auto uplink_count = static_cast<size_t>(link.up_bytes_per_second / kUploadRatePerPosition);
+  if (parameters.max_position_count == kVersion2PositionCount)
+    return std::min(4UZ << random.generate_below(5), uplink_count);
+  return std::min({8UZ << random.generate_below(6), uplink_count,
+                   static_cast<size_t>(link.down_bytes_per_second / kDownloadRatePerPosition)});
 }
 
 // Gives the nodes their links and weights, and returns them in the order of their failures.
@@ -98,10 +137,11 @@ NodeList draw_nodes(Simulation& simulation, const Storm& storm) {
   for (NodeMachine* node : nodes) {
     node->host.link = draw_test_bed_link(simulation.get_random());
     if (nodes.size() > kDialableCount) {
-      node->options.replication.position_count =
-          draw_position_count(simulation.get_random(), node->host.link);
+      node->options.replication.position_count = draw_position_count(
+          simulation.get_random(), node->host.link, simulation.get_parameters());
     }
   }
+  if (storm.is_at_night) nodes.resize(nodes.size() * 7 / 10);
   return nodes;
 }
 
@@ -121,6 +161,8 @@ Section draw_worst_section(Simulation& simulation, const Storm& storm) {
     sections[node->identity.id.get_prefix() >> (64 - kSectionDepth)].add_node(
         *node, index++ < kDroppedNodeCount);
   }
+  std::ranges::sort(sections, std::greater(), &Section::get_dropped_share);
+  sections.resize(storm.compared_section_count);
   std::vector<ChunkAddress> samples(1 << kSampleBitCount);
   for (uint64_t index = 0; index < samples.size(); ++index) {
     const Position position =
@@ -141,12 +183,14 @@ std::vector<MissingReplica> preload_affected_chunks(Simulation& simulation, cons
                                                     double chunk_count) {
   constexpr size_t kMaxBatchSize = 1 << 21;
   std::vector<MissingReplica> missing;
+  const std::vector<bool> affected_cells = section.find_affected_cells(simulation.get_parameters());
   for (auto count = static_cast<size_t>(chunk_count) >> kSectionDepth; count > 0;) {
-    std::vector<std::pair<ChunkAddress, uint64_t>> contents(std::min(count, kMaxBatchSize));
-    count -= contents.size();
-    for (auto& [address, content_id] : contents) {
-      content_id = simulation.create_content_id();
-      address = compute_chunk_address(make_chunk(content_id).get_bytes());
+    std::vector<std::pair<ChunkAddress, uint64_t>> contents;
+    for (; count > 0 && contents.size() < kMaxBatchSize; --count) {
+      const uint64_t content_id = simulation.create_content_id();
+      const ChunkAddress address = compute_chunk_address(make_chunk(content_id).get_bytes());
+      if (affected_cells[address.get_prefix() >> kCellShift])
+        contents.emplace_back(address, content_id);
     }
     std::ranges::sort(contents, {}, [](const auto& content) { return content.first.get_prefix(); });
     std::vector<ChunkAddress> addresses(contents.size());
@@ -205,10 +249,11 @@ void run_storm(Simulation& simulation, const Storm& storm) {
       preload_affected_chunks(simulation, section, storm.year_count * kChunkCount);
   const double bound_s = compute_bound_s(simulation, missing);
   const Duration interval = storm.duration / std::ssize(section.dropped_nodes);
-  spdlog::info("{} replicas will be missing; the bound is {:.0f} s", missing.size(), bound_s);
+  spdlog::warn("{} replicas will be missing; the bound is {:.0f} s", missing.size(), bound_s);
   Json& figures = simulation.figures;
   figures["section_node_count"] = nodes.size();
   figures["dropped_node_count"] = section.dropped_nodes.size();
+  figures["dropped_band_share"] = section.get_dropped_share();
   figures["bound_s"] = bound_s;
   figures["remaining_bound_s"] =
       compute_remaining_bound_s(simulation, missing, section.dropped_nodes.size(), interval);
@@ -238,6 +283,21 @@ void use_all_nodes(FleetOptions& options, Random& /*random*/) {
   options.world.parameters.standby_refill_delay = 24h;
 }
 
+template <size_t ExtraStandbyCount, size_t SlotCount = 0>
+void use_new_network(FleetOptions& options, Random& random) {
+  NetworkParameters& parameters = options.world.parameters =
+      NetworkParameters::make_for_new_network();
+  parameters.failure_domain = FailureDomain::kNode;
+  parameters.extra_standby_count = ExtraStandbyCount;
+  if (SlotCount != 0) parameters.slot_count = SlotCount;
+  use_all_nodes(options, random);
+}
+
+template <bool IsAtNight>
+void run_year_five(Simulation& simulation) {
+  run_storm(simulation, {.year_count = 5, .compared_section_count = 8, .is_at_night = IsAtNight});
+}
+
 void use_dialable_nodes(FleetOptions& options, Random& random) {
   use_all_nodes(options, random);
   options.undialable_count = 0;
@@ -265,6 +325,16 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"year-two-nat", "year-one-nat with twice the footage",
      [](Simulation& simulation) { run_storm(simulation, {.year_count = 2}); }, kDialableCount,
      kDialableCount, use_all_nodes},
+    {"year-five",
+     "year-one-nat on a new network with five years of footage, disks up to 16 TiB and an extra "
+     "standby",
+     run_year_five<false>, kDialableCount, kDialableCount, use_new_network<1>},
+    {"year-five-upgraded", "the same with the 1,024 slots of an older network",
+     run_year_five<false>, kDialableCount, kDialableCount, use_new_network<1, kVersion2SlotCount>},
+    {"year-five-night", "year-five while 30% of the nodes are off, so that 1,500 of 21,000 drop",
+     run_year_five<true>, kDialableCount, kDialableCount, use_new_network<1>},
+    {"year-five-night-nine", "the same with nine copies", run_year_five<true>, kDialableCount,
+     kDialableCount, use_new_network<2>},
 });
 
 }  // namespace

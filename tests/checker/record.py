@@ -35,6 +35,7 @@ class Parameters:
     price_ceiling: int
     failure_domain: str
     allows_relayed_nodes: bool = False
+    extra_standby_count: int = 0
 
     @property
     def majority(self) -> int:
@@ -42,7 +43,7 @@ class Parameters:
 
     @property
     def copy_count(self) -> int:
-        return self.group_size + self.standby_count
+        return self.group_size + self.standby_count + self.extra_standby_count
 
 
 class Record:
@@ -130,5 +131,6 @@ def _read_parameters(path: Path) -> Parameters:
         layout=Layout(
             network["parameters"].get("section_depth", 0), network["parameters"].get("slot_count")
         ),
+        extra_standby_count=network["parameters"].get("extra_standby_count", 0),
         **{name: network["parameters"][name] for name in names},
     )

@@ -48,8 +48,8 @@ TEST(FormatVectors, Ranking) {
       NodeRecord record{.id = decode_id<NodeId>(node.at("id")),
                         .slot_count = network.at("slot_count")};
       record.endpoint = make_endpoint(node.at("address"), 7400);
-      record.set_bands({.active_mask = node.at("active_mask"),
-                        .parent_mask = node.at("parent_mask"),
+      record.set_bands({.active_mask = node.at("active_mask").get<uint64_t>(),
+                        .parent_mask = node.at("parent_mask").get<uint64_t>(),
                         .section_depth = network.at("section_depth")});
       records.push_back(std::make_shared<NodeRecord>(record));
     }

@@ -35,7 +35,7 @@ Task<Result<Message>> RouterProcess::handle_request(IncomingRequest& request) {
 
 void RouterProcess::handle_change() {
   const RecordPtr record = router.get_own_record();
-  const uint64_t mask = make_position_mask(process.context.get_parameters().position_count);
+  const BandMask mask = make_position_mask(process.context.get_parameters().position_count);
   if (record->state == NodeState::kSyncing) {
     if (record->syncing_mask == 0) {
       router.publish_positions(NodeState::kSyncing,

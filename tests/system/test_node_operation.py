@@ -63,7 +63,7 @@ def test_pages_describe_the_node(devnet, link):
     url = nodes[0]["status_url"]
     status = fetch_node_page(url, "/status")
     assert (status["node_id"], status["state"]) == (nodes[0]["node_id"], "active")
-    assert [len(bytes.fromhex(position)) for position in status["positions"]] == [32] * 1024
+    assert [len(bytes.fromhex(position)) for position in status["positions"]] == [32] * 4096
     peers = {peer["node_id"]: peer["endpoint"] for peer in fetch_node_page(url, "/peers")["peers"]}
     assert peers.items() >= {(node["node_id"], node["endpoint"]) for node in nodes[1:]}
     addresses = list_stored_addresses(url)

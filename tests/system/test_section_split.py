@@ -15,7 +15,7 @@ NODE_COUNT = int(os.environ.get("SPLIT_NODE_COUNT", 16))
 def has_moved(node):
     status = fetch_node_page(node["status_url"], "/status")
     sections = {int(text[0], 16) >> 3 for text in (status["node_id"], *status["positions"])}
-    return len(sections) == 1 and len(status["positions"]) == 1024 and not status["is_handing_off"]
+    return len(sections) == 1 and len(status["positions"]) == 4096 and not status["is_handing_off"]
 
 
 def test_split_keeps_every_chunk_readable_and_on_its_group(tmp_path):

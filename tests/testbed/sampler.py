@@ -111,7 +111,7 @@ class Sampler:
 
     def _record_start(self, node: Node) -> bool:
         try:
-            node_id = node.can_answer and node.fetch_json("/status")["node_id"]
+            node_id = node.can_answer and node.fetch_json("/status?omit=positions")["node_id"]
             if not node_id:
                 return False
             addresses = node.list_chunks()
@@ -163,7 +163,7 @@ def _read_status(service: Service) -> dict[str, Any]:
         sample["error"] = "paused"
     elif isinstance(service, Node) and service.is_running:
         try:
-            status = service.fetch_json("/status")
+            status = service.fetch_json("/status?omit=positions")
             sample |= {key: status.get(key) for key in STATUS_KEYS}
             sample["position_count"] = status["position_count"]
         except REQUEST_ERRORS as error:

@@ -265,7 +265,7 @@ class Node(Service):
     def revoke(self) -> None:
         """The node loses its path to the ledger first, so it cannot learn of that there."""
         self._context.firewall.block_ledger(self.plan.listen.address)
-        node_id = self.fetch_json("/status")["node_id"]
+        node_id = self.fetch_json("/status?omit=positions")["node_id"]
         command = self._context.paths.ledger_commands.revoke_node(node_id)
         run_until_success(self._context.recorder, command)
 

@@ -26,7 +26,7 @@ def load_tls_context(path: Path) -> ssl.SSLContext:
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
     context.load_cert_chain(path)
-    context.set_alpn_protocols(["larkspur/2"])
+    context.set_alpn_protocols(["larkspur/3", "larkspur/2"])
     return context
 
 

@@ -63,7 +63,7 @@ Result<> restore_identity(const std::filesystem::path& node_directory) {
 
 Result<Devnet> Devnet::open_or_create(const std::filesystem::path& directory,
                                       const std::vector<std::string>& assignments) {
-  NetworkParameters parameters;
+  auto parameters = NetworkParameters::make_for_new_network();
   for (const std::string& assignment : assignments)
     RETURN_IF_ERROR(parameters.apply_assignment(assignment));
   RETURN_IF_ERROR(ensure_directory(directory));
@@ -315,7 +315,7 @@ Json Devnet::get_node_status(size_t index) const {
   const std::string status_url = "http://" + get_status_endpoint(index).to_text();
   Json status = Json::object();
   if (pid) {
-    const auto body = http::fetch_url(status_url + "/status", 3s);
+    const auto body = http::fetch_url(status_url + "/status?omit=positions", 3s);
     if (body && Json::accept(*body)) status = Json::parse(*body);
   }
   // The id is saved so that a node that is down still has one.

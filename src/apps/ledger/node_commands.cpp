@@ -18,7 +18,7 @@ struct InviteOptions {
   int64_t use_count = 1;
   Duration lifetime = accounting::kDefaultInvitationLifetime;
   std::string note;
-  uint32_t position_limit = kMaxPositionCount;
+  uint32_t position_limit = kNoPositionLimit;
 };
 
 struct NodeOptions {
@@ -159,8 +159,9 @@ void add_invite_command(CommandLine& command_line) {
   add_duration_option(command, "--expires-in", options.lifetime,
                       "The lifetime of the tokens (default: 30d)");
   command
-      .add_option("--positions", options.position_limit,
-                  "The most positions of each of these nodes (default: 64)")
+      .add_option(
+          "--positions", options.position_limit,
+          "The most positions of each of these nodes (default: 64, which stands for no limit)")
       ->check(CLI::Range(1, kMaxPositionCount));
   command.add_option("--note", options.note, "A text that `invitations` shows");
 }

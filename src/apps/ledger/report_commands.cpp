@@ -6,6 +6,8 @@
 #include "apps/ledger/capacity_forecast.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/formatting.hpp"
+#include "apps/ledger/repair_forecast.hpp"
+#include "core/units.hpp"
 #include "ledger/accounting/registration_limits.hpp"
 
 namespace larkspur::ledger_app {
@@ -28,6 +30,20 @@ std::string advise_on_depth(const wire::Census& census, int section_depth) {
   return fmt::format("raise: larkspur-ledger publish --param section_depth={}", section_depth + 1);
 }
 
+std::string advise_on_capacity(const CapacityForecast& forecast,
+                               const NetworkParameters& parameters) {
+  if (forecast.missing_capacity_bytes == 0) return "keep";
+  std::string advice =
+      fmt::format("add {} within {:.0f} days: larkspur-ledger invite",
+                  format_size(forecast.missing_capacity_bytes), forecast.days_until_price_cap);
+  if (parameters.max_position_count < kMaxPositionCount) {
+    advice +=
+        fmt::format("; to fill large disks: larkspur-ledger publish --param max_position_count={}",
+                    kMaxPositionCount);
+  }
+  return advice;
+}
+
 Json describe_status(const wire::GetLedgerStatusResponse& response, const NetworkConfig& network) {
   const wire::BooksStatus& books = response.books();
   const wire::Census& census = response.census();
@@ -35,6 +51,7 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
     return response.has_census() ? Json(value) : Json();
   };
   const auto forecast = forecast_capacity(books, census, network.parameters);
+  const auto repair = forecast_repair(books, census, network.parameters);
   const std::vector histogram(census.copy_histogram().begin(), census.copy_histogram().end());
   const auto count_below = [&](size_t copy_count) {
     const auto counts = std::span(histogram).first(std::min(copy_count, histogram.size()));
@@ -50,6 +67,11 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"days_until_full", forecast ? Json(forecast->days_until_full) : Json()},
       {"days_until_price_cap", forecast ? Json(forecast->days_until_price_cap) : Json()},
       {"missing_capacity_bytes", forecast ? Json(forecast->missing_capacity_bytes) : Json()},
+      {"capacity_advice",
+       forecast ? Json(advise_on_capacity(*forecast, network.parameters)) : Json()},
+      {"storm_repair_s", repair ? Json(repair->storm_repair_s) : Json()},
+      {"days_until_slow_repair", repair ? Json(repair->days_until_slow_repair) : Json()},
+      {"repair_advice", repair ? Json(repair->advice) : Json()},
       {"census_unix_time_s", get_if_counted(census.unix_time_s())},
       {"copy_histogram", get_if_counted(histogram)},
       {"at_risk_share",
@@ -62,6 +84,7 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"missing_share", compute_ratio(books.missing_count(), books.sampled_chunk_count())},
       {"network_sequence", network.sequence},
       {"outdated_node_count", get_if_counted(census.outdated_node_count())},
+      {"version_2_node_count", get_if_counted(census.version_2_node_count())},
       {"section_depth", network.parameters.section_depth},
       {"largest_section_node_count", get_if_counted(census.largest_section_node_count())},
       {"splitting_node_count", get_if_counted(census.splitting_node_count())},

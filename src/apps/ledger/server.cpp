@@ -100,6 +100,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
     created = create_transport();
   }
   ASSIGN_OR_RETURN(const auto transport, std::move(created));
+  transport->follow_parameters(network.parameters);
   SystemRandom random;
   const SignatureScheme& signatures = get_ed25519_scheme();
   RecordVerifier records({signatures, network}, network.parameters, kRecordCacheSize);

@@ -43,7 +43,7 @@ Result<std::vector<HostPort>> parse_endpoints(const std::vector<std::string>& te
 }
 
 Result<CommandOutput> run_init(const AdminOptions& admin, const InitOptions& options) {
-  NetworkConfig network;
+  NetworkConfig network{.parameters = NetworkParameters::make_for_new_network()};
   ASSIGN_OR_RETURN(network.ledger_endpoints, parse_endpoints(options.ledger_endpoints));
   ASSIGN_OR_RETURN(network.bootstrap_endpoints, parse_endpoints(options.bootstrap_endpoints));
   if (options.is_test_network) network.parameters.failure_domain = FailureDomain::kNode;
@@ -160,7 +160,8 @@ void add_network_options(CLI::App& command, NetworkOptions& options) {
       ->type_name("HOST:PORT");
   std::string description =
       "A network parameter, here with its default:\n  currency (none; for example EUR)";
-  const Json defaults = Json::parse(NetworkConfig().to_json())["parameters"];
+  const NetworkConfig network{.parameters = NetworkParameters::make_for_new_network()};
+  const Json defaults = Json::parse(network.to_json())["parameters"];
   for (const auto& parameter : defaults.items()) {
     description += fmt::format("\n  {}={}", parameter.key(), format_json(parameter.value()));
   }

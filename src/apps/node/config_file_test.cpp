@@ -37,7 +37,7 @@ TEST(ConfigFileTest, NamesTheCauseOfEachError) {
   EXPECT_THAT(get_error_message("capacity = 500"), HasSubstr("capacity: 500 bytes is less"));
   EXPECT_THAT(get_error_message("data_dir = 'a'\ndata-dir = 'b'"), HasSubstr("is set twice"));
   EXPECT_THAT(get_error_message("upload_limit = '0'"), HasSubstr("use off for no limit"));
-  EXPECT_THAT(get_error_message("positions = 65"), HasSubstr("from 1 to 64"));
+  EXPECT_THAT(get_error_message("positions = 257"), HasSubstr("from 1 to 256"));
   EXPECT_THAT(get_error_message("port_mapping = true\nadvertise = 'a:1'"), HasSubstr("excludes"));
   EXPECT_THAT(get_error_message("\xFF\xFE#"), HasSubstr("UTF-16"));
 }

@@ -16,7 +16,6 @@ inline constexpr std::string_view kStateDirectoryName = "state";
 // The node writes this one for the operator's commands.
 inline constexpr std::string_view kStatusUrlFileName = "status-url";
 // The measured rate in bytes per second, as text.
-inline constexpr std::string_view kUplinkFileName = "uplink";
 // `larkspur-node leave` writes one of the two words to this one, and the node polls it.
 inline constexpr std::string_view kIntentFileName = "intent";
 inline constexpr std::string_view kLeaveIntent = "leave";

@@ -45,8 +45,9 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
   ASSIGN_OR_RETURN(const NodeIdentity identity,
                    loop.run_task(host->ensure_registered(/*is_implicit=*/false)));
   RETURN_IF_ERROR(loop.run_task(host->check_registration()));
-  loop.run_task(host->ensure_uplink_known());
-  RETURN_IF_ERROR(host->find_uplink());
+  loop.run_task(host->ensure_links_known());
+  RETURN_IF_ERROR(host->find_link_rate(LinkDirection::kUp));
+  RETURN_IF_ERROR(host->find_link_rate(LinkDirection::kDown));
 
   RETURN_IF_ERROR(ensure_directory(config_file.parent_path(), kPublicDirectoryMode));
   ASSIGN_OR_RETURN(values["network"], copy_network_file(host->get_network(), config_file));
@@ -61,7 +62,7 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
                                  values["node_id"], config_file.string());
   if (was_registered && !config.invitation_token.empty())
     text += "\nThe invitation was not needed, and has no effect.";
-  if (config.position_count > identity.position_limit) {
+  if (config.position_count > count_allowed_bands(identity.position_limit)) {
     text += fmt::format("\nIts registration allows only {} positions.", identity.position_limit);
   }
   return CommandOutput{{{"node_id", values["node_id"]},

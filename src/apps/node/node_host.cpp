@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "apps/node/link_rate.hpp"
 #include "apps/node/position_count.hpp"
 #include "apps/node/state_version.hpp"
-#include "apps/node/uplink.hpp"
 #include "core/hash.hpp"
 #include "core/units.hpp"
 #include "protocol/invitation_token.hpp"
@@ -31,6 +31,11 @@ std::string compute_installation_id(const NodeConfig& config) {
              .to_bytes()
              .substr(0, Digest::kSize / 4) +
          compute_sha256({machine_id, host_name, path}).to_bytes().substr(Digest::kSize / 2);
+}
+
+// Of both the setting and the file with the measurement.
+std::string_view get_link_name(LinkDirection direction) {
+  return direction == LinkDirection::kUp ? "uplink" : "downlink";
 }
 
 }  // namespace
@@ -60,7 +65,9 @@ NodeHost::NodeHost(AsioLoop& loop, const NodeConfig& config, NetworkConfig netwo
       network_(std::move(network)),
       directory_(std::move(directory)),
       transport_(std::move(transport)),
-      ledger_(get_environment(), *transport_, network_) {}
+      ledger_(get_environment(), *transport_, network_) {
+  transport_->follow_parameters(network_.parameters);
+}
 
 Task<Result<>> NodeHost::load_state() {
   CO_RETURN_IF_ERROR(
@@ -97,7 +104,7 @@ Task<Result<NodeIdentity>> NodeHost::ensure_registered(bool is_implicit) {
                (config_.data_directory / kIdentityFileName).string());
   // A registered node never measures at a start: all nodes that restart together would share the
   // ledger's downlink, and release their positions.
-  co_await ensure_uplink_known();
+  co_await ensure_links_known();
   co_return identity;
 }
 
@@ -138,26 +145,33 @@ Task<Result<>> NodeHost::report_departure(bool has_returned) {
   co_return {};
 }
 
-Task<> NodeHost::ensure_uplink_known() {
+Task<> NodeHost::ensure_links_known() {
+  co_await ensure_link_known(LinkDirection::kUp);
+  co_await ensure_link_known(LinkDirection::kDown);
+}
+
+Task<> NodeHost::ensure_link_known(LinkDirection direction) {
   const bool is_test_network = network_.parameters.failure_domain == FailureDomain::kNode;
-  const auto uplink = find_uplink();
-  if (uplink &&
-      (uplink->has_value() || is_test_network || config_.position_count || config_.upload_limit))
+  const auto& limit =
+      direction == LinkDirection::kUp ? config_.upload_limit : config_.download_limit;
+  const auto known = find_link_rate(direction);
+  if (known && (known->has_value() || is_test_network || config_.position_count || limit))
     co_return;
+  const std::string_view link_name = get_link_name(direction);
   for (const HostPort& name : std::vector(network_.ledger_endpoints)) {
     const auto endpoints = co_await transport_->resolve_host(name);
     if (!endpoints) continue;
     const Endpoint endpoint = std::ranges::min(*endpoints);
-    const auto rate =
-        co_await measure_uplink(loop_, [&](size_t size) { return send_padding(endpoint, size); });
-    if (rate && write_file(config_.data_directory / kUplinkFileName, std::to_string(*rate),
-                           Overwrite::kYes)) {
-      spdlog::info("the uplink carries at least {} Mbit/s; the setting uplink overrides this",
+    const auto rate = co_await measure_link(
+        loop_, [&](size_t size) { return transfer_padding(endpoint, direction, size); });
+    if (rate &&
+        write_file(config_.data_directory / link_name, std::to_string(*rate), Overwrite::kYes)) {
+      spdlog::info("the {0} carries about {1} Mbit/s; the setting {0} overrides this", link_name,
                    *rate * 8 / 1'000'000);
       co_return;
     }
   }
-  spdlog::warn("cannot measure the uplink; set uplink if it is below 64Mbit");
+  spdlog::warn("cannot measure the {0}; set {0} to its rate", link_name);
 }
 
 Result<uint64_t> NodeHost::get_disk_size() const {
@@ -167,23 +181,33 @@ Result<uint64_t> NodeHost::get_disk_size() const {
   return size;
 }
 
-Result<std::optional<uint64_t>> NodeHost::find_uplink() const {
-  if (config_.uplink) return config_.uplink;
-  const auto saved = read_file(config_.data_directory / kUplinkFileName, kKiB);
+Result<std::optional<uint64_t>> NodeHost::find_link_rate(LinkDirection direction) const {
+  if (const auto& setting = direction == LinkDirection::kUp ? config_.uplink : config_.downlink)
+    return setting;
+  const auto saved = read_file(config_.data_directory / get_link_name(direction), kKiB);
   const Result<uint64_t> rate = saved ? parse_size(*saved) : std::unexpected(saved.error());
   if (rate) return *rate;
   if (rate.error().code == ErrorCode::kNotFound) return std::nullopt;
   return make_error(ErrorCode::kInvalidDataDirectory,
-                    "cannot read the measured uplink in '{}' ({}); set uplink, or run init again",
-                    config_.data_directory.string(), rate.error().message);
+                    "cannot read the measured {0} in '{1}' ({2}); set {0}, or run init again",
+                    get_link_name(direction), config_.data_directory.string(),
+                    rate.error().message);
 }
 
-Task<Result<>> NodeHost::send_padding(Endpoint ledger_endpoint, size_t byte_count) {
+Task<Result<>> NodeHost::transfer_padding(Endpoint ledger_endpoint, LinkDirection direction,
+                                          size_t byte_count) {
   wire::GetEarningsRequest request;
-  request.mutable_padding()->resize(byte_count);
-  CO_RETURN_IF_ERROR(co_await call_rpc(*transport_, {ledger_endpoint, network_.ledger_key}, request,
-                                       {.timeout = kPaddingTimeout, .use_fresh_connection = true}));
-  co_return {};
+  if (direction == LinkDirection::kUp) {
+    request.mutable_padding()->resize(byte_count);
+  } else {
+    request.set_response_padding_size(byte_count);
+  }
+  CO_ASSIGN_OR_RETURN(
+      const auto reply,
+      co_await call_rpc(*transport_, {ledger_endpoint, network_.ledger_key}, request,
+                        {.timeout = kPaddingTimeout, .use_fresh_connection = true}));
+  if (reply.body.padding().size() == request.response_padding_size()) co_return {};
+  co_return make_error(ErrorCode::kUnsupportedVersion, "the ledger ignores response_padding_size");
 }
 
 }  // namespace larkspur::node_app

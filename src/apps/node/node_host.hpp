@@ -13,6 +13,8 @@
 
 namespace larkspur::node_app {
 
+enum class LinkDirection { kUp, kDown };
+
 // What a node has before it is registered: its network file, its locked data directory and a
 // listening transport. Opening it finds configuration errors before the invitation is used.
 class NodeHost {
@@ -34,11 +36,11 @@ class NodeHost {
   Task<Result<Earnings>> fetch_earnings();
   Task<Result<>> report_departure(bool has_returned);
 
-  // Measures and saves the uplink, unless it is known or has no effect on the node's positions.
-  // It always replaces an unreadable measurement.
-  Task<> ensure_uplink_known();
-  // Returns the uplink setting, or else the saved measurement.
-  Result<std::optional<uint64_t>> find_uplink() const;
+  // Measures and saves the rate of each link, unless it is known or has no effect on the node's
+  // positions. It always replaces an unreadable measurement.
+  Task<> ensure_links_known();
+  // Returns the setting uplink or downlink, or else the saved measurement.
+  Result<std::optional<uint64_t>> find_link_rate(LinkDirection direction) const;
   Result<uint64_t> get_disk_size() const;
 
   Environment get_environment() { return {loop_, random_, get_ed25519_scheme()}; }
@@ -49,7 +51,9 @@ class NodeHost {
   TlsTransport& get_transport() { return *transport_; }
 
  private:
-  Task<Result<>> send_padding(Endpoint ledger_endpoint, size_t byte_count);
+  Task<> ensure_link_known(LinkDirection direction);
+  Task<Result<>> transfer_padding(Endpoint ledger_endpoint, LinkDirection direction,
+                                  size_t byte_count);
 
   AsioLoop& loop_;
   const NodeConfig& config_;

@@ -160,7 +160,8 @@ Task<Result<>> save_counters(TrafficMeter& traffic, HistoryRecorder& recorder) {
 Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
                           const NodeIdentity& identity,
                           const TransportDecorator& decorate_transport, StopSignal stop) {
-  CO_ASSIGN_OR_RETURN(config.uplink, host.find_uplink());
+  CO_ASSIGN_OR_RETURN(config.uplink, host.find_link_rate(LinkDirection::kUp));
+  CO_ASSIGN_OR_RETURN(config.downlink, host.find_link_rate(LinkDirection::kDown));
   const NetworkConfig& network = host.get_network();
   StateStore& state = host.get_state();
   TrafficMeter traffic(loop, config, state, make_traffic_hooks(host.get_transport()));

@@ -5,7 +5,7 @@
 namespace larkspur::node_app {
 
 size_t choose_position_count(const NodeConfig& config, const NetworkParameters& parameters,
-                             uint64_t disk_size, size_t position_limit) {
+                             uint64_t disk_size, uint32_t position_limit) {
   size_t count = parameters.position_count;
   if (parameters.failure_domain != FailureDomain::kNode) {
     count = std::min(*config.capacity_bytes, disk_size) / (kReferenceCapacity / count);
@@ -15,7 +15,15 @@ size_t choose_position_count(const NodeConfig& config, const NetworkParameters& 
                                     {config.monthly_traffic_limit, kMonthlyTrafficPerPosition}}) {
     if (limit) count = std::min(count, *limit / unit);
   }
-  return std::max<size_t>(1, std::min(config.position_count.value_or(count), position_limit));
+  // A network with the weights of protocol version 2 keeps them, so that an upgrade moves no data.
+  if (parameters.max_position_count > kVersion2PositionCount) {
+    for (const auto& rate : {config.download_limit, config.downlink}) {
+      if (rate) count = std::min(count, *rate / kDownloadRatePerPosition);
+    }
+  }
+  return std::max<size_t>(
+      1, std::min({config.position_count.value_or(count), count_allowed_bands(position_limit),
+                   parameters.max_position_count}));
 }
 
 }  // namespace larkspur::node_app

@@ -39,5 +39,14 @@ TEST(PositionCountTest, IgnoresCapacityOnTestNetwork) {
   EXPECT_EQ(count_positions({.capacity_bytes = kGiB}, kTestNetwork), 16);
 }
 
+TEST(PositionCount, FollowsLargeDisksAndTheDownlinkOnlyWithTheNewWeights) {
+  const auto network = NetworkParameters::make_for_new_network();
+  EXPECT_EQ(count_positions({.capacity_bytes = 2 * kTiB}, network), 32);
+  EXPECT_EQ(count_positions({.capacity_bytes = 20 * kTiB}, network), 256);
+  const NodeConfig config{.capacity_bytes = 16 * kTiB, .downlink = 10 * kDownloadRatePerPosition};
+  EXPECT_EQ(count_positions(config, network), 10);
+  EXPECT_EQ(count_positions(config), 64);
+}
+
 }  // namespace
 }  // namespace larkspur::node_app

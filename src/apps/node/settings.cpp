@@ -134,9 +134,12 @@ const std::vector<Setting>& list_settings() {
        "The upload rate of the internet connection, which limits the positions but no transfer "
        "(default: measured at the registration)",
        assign_member<&NodeConfig::uplink, parse_rate_limit>},
+      {"downlink", "RATE", "100Mbit",
+       "The same for its download rate (default: measured at the registration)",
+       assign_member<&NodeConfig::downlink, parse_rate_limit>},
       {"positions", "COUNT", "16",
-       "The node's share of the address space, from 1 to 64 (default: derived from the capacity, "
-       "the uplink and the limits)",
+       "The node's share of the address space, from 1 to 256 (default: derived from the capacity, "
+       "the links and the limits)",
        assign_member<&NodeConfig::position_count, parse_ordinal<kMaxPositionCount>>},
       {"node_id", "ID", "", "Refuse to start unless the data directory holds this identity",
        assign_member<&NodeConfig::node_id, parse_node_id>},

@@ -31,6 +31,7 @@ struct NodeConfig {
   std::optional<uint64_t> download_limit;
   size_t nat_entry_count = kDefaultNatEntryCount;
   std::optional<uint64_t> uplink;
+  std::optional<uint64_t> downlink;
   std::optional<uint64_t> monthly_traffic_limit;
   unsigned traffic_reset_day = 1;
   std::optional<size_t> position_count;

@@ -15,6 +15,16 @@ constexpr Duration kMaxEarningsAge = 15min;
 
 Page make_json_page(const Json& json) { return {"application/json", format_json(json) + "\n"}; }
 
+// Positions are padded to the length of an address, so that the two can be compared. They can take
+// megabytes, so a program that polls gives omit=positions.
+Json add_positions(Json json, const NodeRecord& record, const http::Request& request) {
+  if (http::find_parameter(request.query, "omit") == "positions") return json;
+  Json& positions = json["positions"] = Json::array();
+  for (const Position position : list_active_positions(record))
+    positions.push_back(fmt::format("{:016x}{}", position, std::string(48, '0')));
+  return json;
+}
+
 }  // namespace
 
 Task<Result<Page>> StatusPages::get_page(http::Request request) {
@@ -23,7 +33,9 @@ Task<Result<Page>> StatusPages::get_page(http::Request request) {
     CO_ASSIGN_OR_RETURN(const ProcessStatus process, co_await get_process_status(request));
     co_await sources_.departure.wait_for_report();
     const NodeStatus status = sources_.node.get_status();
-    if (request.path == "/status") co_return make_json_page(format_status(status, process));
+    if (request.path == "/status")
+      co_return make_json_page(
+          add_positions(format_status(status, process), *status.record, request));
     co_return Page{"text/plain; version=0.0.4", format_metrics(status, process)};
   }
   if (request.path == "/peers") co_return make_json_page(describe_peers());

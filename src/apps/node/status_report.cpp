@@ -29,9 +29,9 @@ std::vector<Figure> list_figures(const NodeStatus& status, const ProcessStatus& 
   return {
       {"uptime_seconds", kGauge, process.uptime / 1s, "Time since the process started"},
       {"position_count", kGauge,
-       std::popcount(status.record->active_mask | status.record->parent_mask),
+       (status.record->active_mask | status.record->parent_mask).count_bands(),
        "Active bands of positions"},
-      {"syncing_position_count", kGauge, std::popcount(status.record->syncing_mask),
+      {"syncing_position_count", kGauge, status.record->syncing_mask.count_bands(),
        "Bands that are catching up"},
       {"chunk_count", kGauge, status.usage.chunk_count, "Stored chunks"},
       {"stored_bytes", kGauge, status.usage.stored_bytes, "Size of the stored chunks"},
@@ -159,7 +159,6 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"is_log_replica", status.is_log_replica},
       {"is_fetching_stalled", status.replication.is_fetching_stalled},
       {"endpoint", record.endpoint.to_text()},
-      {"positions", Json::array()},
       {"port_mapping", process.port_mapping},
       {"earned_text", earnings ? format_amount(earnings->earned_amount, process.currency) : ""},
       {"price_text", format_amount(status.price, process.currency)},
@@ -181,11 +180,6 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
   for (const Finding& finding : assess_health(*reported)) {
     json["checks"].push_back(finding.to_json());
   }
-  // The positions are most of the document, which the steps above copy several times. They are
-  // padded to the length of an address, so that the two can be compared.
-  Json& positions = json["positions"];
-  for (const Position position : list_active_positions(record))
-    positions.push_back(fmt::format("{:016x}{}", position, std::string(48, '0')));
   return json;
 }
 

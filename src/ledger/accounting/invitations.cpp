@@ -51,7 +51,7 @@ Result<wire::CreateInvitationsResponse> create_invitations(
   wire::CreateInvitationsResponse response;
   response.set_expiry_unix_time_s(unix_time_s + request.lifetime_s());
   const int64_t position_limit =
-      request.position_limit() == 0 ? kMaxPositionCount : request.position_limit();
+      request.position_limit() == 0 ? kNoPositionLimit : request.position_limit();
   std::vector<sql::Row> rows;
   for (const std::string& id : request.ids()) {
     rows.push_back({id, request.use_count(), response.expiry_unix_time_s(), request.note(), 0,

@@ -14,7 +14,7 @@ struct Registration {
   NodeId id;
   PublicKey key;
   AccountId payout_account;
-  uint32_t position_limit = kMaxPositionCount;
+  uint32_t position_limit = kNoPositionLimit;
   std::string installation_id{};  // Empty if unknown. find_registrations does not read it.
   int64_t certificate_sequence = 0;
   uint64_t invitation_prefix = 0;  // The first 8 bytes of its invitation's id, or 0 if unknown.

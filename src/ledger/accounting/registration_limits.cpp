@@ -50,9 +50,9 @@ Result<uint32_t> check_registration_limits(Connection& connection, const Registr
   ASSIGN_OR_RETURN(
       const auto totals,
       connection.find_row(
-          fmt::format("SELECT COUNT(*), CAST(SUM(position_limit) AS BIGINT) FROM nodes "
-                      "WHERE payout_account = $1 AND {}",
-                      kNotRevokedCondition),
+          fmt::format("SELECT COUNT(*), CAST(SUM(CASE position_limit WHEN {} THEN {} ELSE "
+                      "position_limit END) AS BIGINT) FROM nodes WHERE payout_account = $1 AND {}",
+                      kNoPositionLimit, parameters.max_position_count, kNotRevokedCondition),
           {account}));
   const int64_t node_count = (*totals)[0].get_integer();
   const int64_t position_count = (*totals)[1].get_integer();
@@ -62,8 +62,11 @@ Result<uint32_t> check_registration_limits(Connection& connection, const Registr
                    connection.query_integer("SELECT position_limit FROM invitations WHERE id = $1",
                                             {invitation_id}));
   if (parameters.account_position_limit > 0) {
-    position_limit = std::min<int64_t>({position_limit, registration.position_limit,
+    position_limit = std::min<int64_t>({static_cast<int64_t>(count_allowed_bands(position_limit)),
+                                        registration.position_limit,
                                         parameters.account_position_limit - position_count});
+    if (position_limit == kNoPositionLimit && parameters.max_position_count > kNoPositionLimit)
+      --position_limit;
   }
   if (node_count < node_limit && position_limit > 0) return position_limit;
   return make_error(ErrorCode::kPermissionDenied,

@@ -32,7 +32,7 @@ def test_newer_state_files_ignored(directory, stack):
     network.nodes[4].stop()
 
     network_document = json.loads((state_directory / "network").read_bytes()[HEADER_SIZE:])
-    newer_network = json.dumps(network_document | {"format_version": 3}).encode()
+    newer_network = json.dumps(network_document | {"format_version": 4}).encode()
     cases = [
         ("history", encode_state_file(2, b"{}")),
         ("traffic", encode_state_file(2, struct.pack(">QQ", int(time.time()), 99 << 30))),

@@ -45,7 +45,7 @@ def test_account_key_sent_to_wrong_server(directory, stack):
     context.verify_mode = ssl.CERT_REQUIRED
     context._msg_callback = record_message
     if IS_CONTROL:
-        context.set_alpn_protocols(["larkspur/2"])
+        context.set_alpn_protocols(["larkspur/3"])
     listener = socket.create_server(("127.0.0.1", 3128))
     threading.Thread(target=run_proxy, args=(listener, context), daemon=True).start()
 

@@ -43,7 +43,7 @@ class UpdatingConnection:
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         libssl.SSL_set_fd(self.handle, self.socket.fileno())
         libssl.SSL_ctrl(self.handle, 55, ctypes.c_long(0), server_name.encode())
-        libssl.SSL_set_alpn_protos(self.handle, b"\x0alarkspur/2", 11)
+        libssl.SSL_set_alpn_protos(self.handle, b"\x0alarkspur/3", 11)
         if libssl.SSL_connect(self.handle) != 1:
             raise RuntimeError(f"the TLS handshake with {endpoint} failed")
 

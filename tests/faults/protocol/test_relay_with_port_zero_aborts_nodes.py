@@ -114,7 +114,7 @@ def test_relay_with_port_zero_aborts_nodes(directory, stack):
     create_context_from_seed(directory / "mock.pem", seed)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(directory / "mock.pem")
-    context.set_alpn_protocols(["larkspur/2"])
+    context.set_alpn_protocols(["larkspur/3"])
     listener = socket.create_server((MOCK_HOST, NODE_PORT))
     threading.Thread(target=accept_connections, args=(context, listener), daemon=True).start()
 

@@ -21,10 +21,9 @@ def get_word_after(name: str, distance: int = 1) -> str:
 class StatusHandler(http.server.BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         responses: dict[str, Any] = {
-            "/status": {
+            "/status?omit=positions": {
                 "node_id": get_word_after("--listen"),
                 "state_reason": str(time.time()),
-                "positions": [],
                 "position_count": 0,
             },
             "/peers": {"peers": [{"node_id": "ab", "endpoint": get_word_after("--advertise")}]},

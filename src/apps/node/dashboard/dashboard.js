@@ -224,7 +224,7 @@ async function fetchJson(path) {
 
 async function refreshPage() {
   try {
-    showStatus(await fetchJson("status?max_age=30"));
+    showStatus(await fetchJson("status?max_age=30&omit=positions"));
     ({ samples } = await fetchJson("history"));
     drawCharts();
   } catch (error) {

@@ -1,4 +1,4 @@
-#include "apps/node/uplink.hpp"
+#include "apps/node/link_rate.hpp"
 
 #include <gtest/gtest.h>
 
@@ -25,9 +25,18 @@ TEST(UplinkTest, MeasuresEveryRateThatAffectsTheBandCountWithin20Seconds) {
   for (const double megabit_rate : {1, 5, 20, 64}) {
     Uplink link{.rate = megabit_rate * 1e6 / 8};
     const auto rate = link.loop.run_task(
-        measure_uplink(link.loop, [&](size_t byte_count) { return link.send_bytes(byte_count); }));
+        measure_link(link.loop, [&](size_t byte_count) { return link.send_bytes(byte_count); }));
     EXPECT_NEAR(static_cast<double>(rate.value()) / link.rate, 0.9, 0.1) << megabit_rate;
     EXPECT_LT(link.loop.get_time().time_since_epoch(), 20s);
+  }
+}
+
+TEST(UplinkTest, SubtractsTheRoundTripsOnFastLinks) {
+  for (const double megabit_rate : {100, 256, 1000}) {
+    Uplink link{.rate = megabit_rate * 1e6 / 8};
+    const auto rate = link.loop.run_task(
+        measure_link(link.loop, [&](size_t byte_count) { return link.send_bytes(byte_count); }));
+    EXPECT_NEAR(static_cast<double>(rate.value()) / link.rate, 1, 0.06) << megabit_rate;
   }
 }
 
