@@ -15,7 +15,7 @@ bench-slots: release
 bench-storm-memory: release packages-test
 	$(PYTHON) tools/bench_storm_memory.py $(BENCH_OPTIONS)
 
-# Each seed takes 5 to 15 minutes and up to 4 GB. Example: make sim-year-one YEAR_ONE=year-one-nat
+# Each seed takes 5 to 30 minutes and up to 4 GB. Example: make sim-year-one YEAR_ONE=year-five
 YEAR_ONE ?= year-one
 sim-year-one: release
 	seq 10 | xargs -P 4 -n 1 env $(SIMULATOR) run $(YEAR_ONE) --json --log-level off --seed

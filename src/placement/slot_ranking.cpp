@@ -200,12 +200,32 @@ std::span<const SlotRanking::Holder> SlotRanking::list_candidates(Position targe
     layout.append_nearest(range, mask, positions);
     for (const BandPosition& nearest : positions) candidates->push_back({nearest.position, &node});
   };
-  for (const SectionNode& node : view_.nodes) {
+  // Most nodes have the same bands in every scope, so their positions are derived and sorted once.
+  std::vector<char> are_shared(view_.nodes.size());
+  for (size_t index = 0; index < view_.nodes.size(); ++index) {
+    const SectionNode& node = view_.nodes[index];
     const Bands bands = view_.get_bands(node, scope);
+    if (scope != Scope::kRemembered && bands == view_.get_bands(node, Scope::kRemembered)) {
+      are_shared[index] = 1;
+      continue;
+    }
     add_bands(node, bands.section_depth, bands.active_mask);
     add_bands(node, bands.section_depth - 1, bands.parent_mask);
   }
   std::ranges::sort(*candidates, {}, &Holder::position);
+  if (scope != Scope::kRemembered) {
+    const auto remembered = list_candidates(target, Scope::kRemembered);
+    const auto is_shared = [&](const Holder& holder) {
+      return are_shared[holder.node - view_.nodes.data()] != 0;
+    };
+    std::vector<Holder> shared;
+    shared.reserve(remembered.size());
+    std::ranges::copy_if(remembered, std::back_inserter(shared), is_shared);
+    const std::vector<Holder> specific =
+        std::exchange(*candidates, std::vector<Holder>(shared.size() + candidates->size()));
+    std::ranges::merge(shared, specific, candidates->begin(), {}, &Holder::position,
+                       &Holder::position);
+  }
   return *candidates;
 }
 

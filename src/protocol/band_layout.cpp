@@ -23,14 +23,18 @@ uint64_t get_suffix_mask(int prefix_length) { return ~uint64_t{0} >> prefix_leng
 // in the half that does not inherit the position of its parent.
 class BandTree {
  public:
-  explicit BandTree(const BandMask& mask) : mask_(mask), level_count_(static_cast<int>(std::bit_width(static_cast<unsigned>(mask.get_width() - 1)))) {
+  explicit BandTree(const BandMask& mask)
+      : mask_(mask),
+        level_count_(
+            static_cast<int>(std::bit_width(static_cast<unsigned>(mask.get_width() - 1)))) {
     for (const uint64_t word : mask.get_words()) folded_mask_ |= word;
   }
 
   int get_level_count() const { return level_count_; }
   // Returns whether a band equals `band` modulo 2^(level+1).
   bool has_subtree(int band, int level) const {
-    if (level < std::ssize(kBandMultiples)) return (folded_mask_ >> band & kBandMultiples[level]) != 0;
+    if (level < std::ssize(kBandMultiples))
+      return (folded_mask_ >> band & kBandMultiples[level]) != 0;
     while (band < kMaxPositionCount && !mask_.has_band(band)) band += 2 << level;
     return band < kMaxPositionCount;
   }
@@ -47,7 +51,8 @@ Position BandLayout::find_first_position(Position target) const {
   target ^= (target ^ id_prefix_) & ~get_suffix_mask(section_depth_);
   // A subtree inherits the position of its parent if it contains it, and otherwise derives one.
   Position position = derive_position(target, block_bit_count_);
-  for (int length = 0; (length = std::countl_zero(position ^ target)) < section_depth_ + block_bit_count_;) {
+  for (int length = 0;
+       (length = std::countl_zero(position ^ target)) < section_depth_ + block_bit_count_;) {
     position = derive_position(target, length + 1);
   }
   return position;
@@ -60,7 +65,8 @@ BandPosition BandLayout::find_nearest(Position target, const BandMask& mask) con
     const int other_band = nearest.band | 1 << level;
     const int prefix_length = section_depth_ + block_bit_count_ + level + 1;
     const uint64_t bit = uint64_t{1} << (64 - prefix_length);
-    const bool prefers_other_half = ((nearest.position ^ target) & bit) != 0 || !tree.has_subtree(nearest.band, level);
+    const bool prefers_other_half =
+        ((nearest.position ^ target) & bit) != 0 || !tree.has_subtree(nearest.band, level);
     if (prefers_other_half && tree.has_subtree(other_band, level)) {
       nearest = {derive_position(nearest.position ^ bit, prefix_length), other_band};
     }
@@ -68,7 +74,8 @@ BandPosition BandLayout::find_nearest(Position target, const BandMask& mask) con
   return nearest;
 }
 
-void BandLayout::append_nearest(AddressRange range, const BandMask& mask, std::vector<BandPosition>& positions) const {
+void BandLayout::append_nearest(AddressRange range, const BandMask& mask,
+                                std::vector<BandPosition>& positions) const {
   const BandTree tree(mask);
   const size_t first_index = positions.size();
   positions.push_back({find_first_position(range.first)});
@@ -78,9 +85,12 @@ void BandLayout::append_nearest(AddressRange range, const BandMask& mask, std::v
     const bool spans_both_halves = prefix_length > range.prefix_length;
     for (size_t index = first_index, end_index = positions.size(); index < end_index; ++index) {
       const auto [position, band] = positions[index];
-      const bool is_replaced = !tree.has_subtree(band, level) || (!spans_both_halves && ((position ^ range.first) & bit) != 0);
-      if ((!is_replaced && !spans_both_halves) || !tree.has_subtree(band | 1 << level, level)) continue;
-      (is_replaced ? positions[index] : positions.emplace_back()) = {derive_position(position ^ bit, prefix_length), band | 1 << level};
+      const bool is_replaced = !tree.has_subtree(band, level) ||
+                               (!spans_both_halves && ((position ^ range.first) & bit) != 0);
+      if ((!is_replaced && !spans_both_halves) || !tree.has_subtree(band | 1 << level, level))
+        continue;
+      (is_replaced ? positions[index] : positions.emplace_back()) = {
+          derive_position(position ^ bit, prefix_length), band | 1 << level};
     }
   }
 }

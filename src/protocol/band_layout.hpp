@@ -29,8 +29,10 @@ class BandLayout {
 
   // Returns the position of the bands in `mask`, which is not 0, that is nearest to `target`.
   BandPosition find_nearest(Position target, const BandMask& mask) const;
-  // Appends each position that find_nearest returns for an address of `range`, which lies in a block.
-  void append_nearest(AddressRange range, const BandMask& mask, std::vector<BandPosition>& positions) const;
+  // Appends each position that find_nearest returns for an address of `range`, which lies in a
+  // block.
+  void append_nearest(AddressRange range, const BandMask& mask,
+                      std::vector<BandPosition>& positions) const;
   // Returns the positions of the bands in `mask`, by block and then by band.
   std::vector<Position> list_positions(const BandMask& mask) const;
 

@@ -32,10 +32,13 @@ TEST(BandLayout, ListsTheNearestPositionsOfASlot) {
   SeededRandom random(1);
   for (int round = 0; round < 500; ++round) {
     const BandLayout layout(random(), 2, 64);
-    const BandMask mask = (*BandMask::decode(random(), random.generate_bytes(24)) & make_position_mask(round / 2)) | BandMask::from_band(round % 256);
+    const BandMask mask =
+        (*BandMask::decode(random(), random.generate_bytes(24)) & make_position_mask(round / 2)) |
+        BandMask::from_band(round % 256);
     const auto slot = AddressRange::from_prefix(random(), 8);
     std::set<Position> expected;
-    for (Position part = 0; part < 16; ++part) expected.insert(layout.find_nearest(slot.first | part << 52, mask).position);
+    for (Position part = 0; part < 16; ++part)
+      expected.insert(layout.find_nearest(slot.first | part << 52, mask).position);
     std::vector<BandPosition> positions;
     layout.append_nearest(slot, mask, positions);
     for (const BandPosition& nearest : positions) ASSERT_EQ(expected.erase(nearest.position), 1);

@@ -217,7 +217,8 @@ std::optional<uint64_t> Fetcher::select_source(const Need& need, bool avoids_rel
 }
 
 bool Fetcher::is_displaced_by_returning_peers(const Need& need) const {
-  if (context_.get_time() - need.queue_time > kMaxDetectionDelay) return false;
+  if (context_.get_time() - need.queue_time > kMaxDetectionDelay || !section_.is_view_outdated())
+    return false;
   const std::vector<RecordPtr> holders = context_.membership.rank_nearest(
       need.entry.address.get_prefix(), context_.get_parameters().get_copy_count(),
       PositionSet::kActiveAndSyncing);

@@ -33,6 +33,8 @@ class SectionTracker {
   // Tells the other holders of a chunk that was just stored that this node has it.
   void announce_address(const ChunkAddress& address);
   void add_stored_chunk(const ChunkEntry& entry) { index_.add_stored_chunk(entry); }
+  // Returns whether the table may have peers that the view still lacks.
+  bool is_view_outdated() const { return has_table_changed_ || view_ != history_.get_view(); }
 
  private:
   Task<> run_updates();

@@ -16,7 +16,8 @@ size_t choose_position_count(const NodeConfig& config, const NetworkParameters& 
     if (limit) count = std::min(count, *limit / unit);
   }
   // A network with the weights of protocol version 2 keeps them, so that an upgrade moves no data.
-  if (parameters.max_position_count > kVersion2PositionCount) {
+  if (parameters.max_position_count > kVersion2PositionCount &&
+      parameters.failure_domain != FailureDomain::kNode) {
     for (const auto& rate : {config.download_limit, config.downlink}) {
       if (rate) count = std::min(count, *rate / kDownloadRatePerPosition);
     }
