@@ -25,3 +25,8 @@ BASELINE_BIN := build/$(BASELINE_COMMIT)/build/release/bin
 $(BASELINE_BIN): COMMIT := $(BASELINE_COMMIT)
 bench-links: release packages-test $(BASELINE_BIN)
 	$(PYTHON) tools/compare_builds.py --programs $(BASELINE_BIN) build/release/bin $(BENCH_OPTIONS)
+
+.PHONY: test-mixed-uploads
+
+test-mixed-uploads: release packages-test $(BASELINE_BIN)
+	BASELINE_BIN=$(abspath $(BASELINE_BIN)) $(PYTHON) -m pytest tests/upgrade/mixed_uploads.py
