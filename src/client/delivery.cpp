@@ -35,6 +35,7 @@ constexpr Duration kReceiverTrialInterval = 10min;
 constexpr double kBusyShareGain = 1.0 / 32;
 // A node keeps an offer waiting for at most 2 s.
 constexpr Duration kAdmissionTimeout = 2500ms;
+constexpr size_t kMaxOfferCountPerRoute = 8;
 constexpr double kUnresponsiveCostFactor = 16;
 // A standby needs a copy anyway, but its own receipt does not count.
 constexpr double kStandbyCostFactor = 1.3;
@@ -242,11 +243,12 @@ class ChunkSender::Delivery {
 
   // Returns null if no node may coordinate now.
   Task<UploadScheduler::LeasePtr> acquire_coordinator(bool is_hedge, bool needs_slot) {
-    UploadScheduler::Request request{.address = view_.get_address(),
-                                     .byte_count = chunk_.get_size(),
-                                     .holders = list_coordinator_choices(),
-                                     .is_retry = is_hedge || job_.retry.get_retry_count() > 0,
-                                     .job_rank = job_.queue_entry.get_job_rank()};
+    UploadScheduler::Request request{
+        .address = view_.get_address(),
+        .byte_count = chunk_.get_size(),
+        .holders = list_coordinator_choices(),
+        .is_retry = is_hedge || was_credit_outdated_ || job_.retry.get_retry_count() > 0,
+        .job_rank = job_.queue_entry.get_job_rank()};
     if (request.holders.empty() || view_.is_saved()) co_return nullptr;
     if (!needs_slot || view_.has_receipt(request.holders.front().record->id))
       co_return sender_.scheduler_.overcommit_lease(request);
@@ -262,11 +264,32 @@ class ChunkSender::Delivery {
   }
 
   Task<Result<>> run_coordinator_route(bool is_hedge, bool needs_slot) {
-    const TimePoint queue_time = loop_.get_time();
-    const UploadScheduler::LeasePtr lease = co_await acquire_coordinator(is_hedge, needs_slot);
-    job_.queue_entry.leave_queue();
-    schedule_.is_waiting = false;
-    if (!lease) co_return {};
+    for (size_t offer_count = 1;; ++offer_count) {
+      const TimePoint queue_time = loop_.get_time();
+      schedule_.is_waiting = true;
+      const UploadScheduler::LeasePtr lease = co_await acquire_coordinator(is_hedge, needs_slot);
+      job_.queue_entry.leave_queue();
+      schedule_.is_waiting = false;
+      if (!lease) co_return {};
+      const TimePoint start_time = loop_.get_time();
+      const Result<> result = co_await use_coordinator(lease, is_hedge, queue_time);
+      const bool is_busy =
+          !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
+      // An immediate refusal shows only that the credit was outdated, so it fails no attempt.
+      was_credit_outdated_ =
+          is_busy && lease->has_credit() && needs_slot && !schedule_.is_handed_over &&
+          loop_.get_time() - start_time < kAdmissionTimeout / 2 + 3 * window_.estimate_path_rtt();
+      if (was_credit_outdated_ && offer_count < kMaxOfferCountPerRoute) {
+        used_ids_.erase(lease->get_record()->id);
+        continue;
+      }
+      if (is_busy) sender_.busy_share_ = std::lerp(sender_.busy_share_, 1.0, kBusyShareGain);
+      co_return result;
+    }
+  }
+
+  Task<Result<>> use_coordinator(UploadScheduler::LeasePtr lease, bool is_hedge,
+                                 TimePoint queue_time) {
     latest_lease_ = lease;
     const RecordPtr coordinator = lease->get_record();
     used_ids_.insert(coordinator->id);
@@ -275,12 +298,8 @@ class ChunkSender::Delivery {
     Result<> result;
     if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(*lease);
     const TimePoint handover_time = loop_.get_time();
-    const bool is_busy =
-        !result && result.error().is_answer && result.error().code == ErrorCode::kBusy;
-    // An immediate refusal shows only that the credit was outdated.
-    if (!is_busy || !lease->has_credit() || handover_time - start_time > kAdmissionTimeout / 2)
-      sender_.busy_share_ = std::lerp(sender_.busy_share_, is_busy ? 1.0 : 0.0, kBusyShareGain);
     if (result) {
+      sender_.busy_share_ = std::lerp(sender_.busy_share_, 0.0, kBusyShareGain);
       lease->record_handover();
       sender_.handover_time_ = handover_time;
       if (!is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize)
@@ -392,6 +411,7 @@ class ChunkSender::Delivery {
   RouteSchedule schedule_;
   std::set<NodeId> used_ids_;
   bool has_sent_ = false;
+  bool was_credit_outdated_ = false;
   // Of the latest offer to a coordinator.
   std::weak_ptr<UploadScheduler::Lease> latest_lease_;
   transfer::ProgressMonitor progress_;

@@ -152,6 +152,49 @@ TEST_F(DeliveryTest, AFastStandbyCoordinatesForSlowMembers) {
   }
 }
 
+// Refuses the first offers that rely on credit, as if other clients had spent it.
+class CreditRefusingTransport final : public ForwardingTransport {
+ public:
+  using ForwardingTransport::ForwardingTransport;
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (method == Rpc<wire::StoreChunkRequest>::kMethod &&
+        parse_message<wire::StoreChunkRequest>(request.body)->uses_credit() &&
+        ++offer_count_ <= 4) {
+      co_return std::unexpected(Error{.code = ErrorCode::kBusy, .is_answer = true});
+    }
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+ private:
+  int offer_count_ = 0;
+};
+
+TEST_F(DeliveryTest, OutdatedCreditFailsNoAttempt) {
+  cluster.add_nodes(8);
+  const auto process =
+      cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<CreditRefusingTransport>(context.transport);
+      });
+  const auto input = process->client.announce_input();
+  upload(*process, {"file"});
+  EXPECT_EQ(process->client.get_statistics().retry_count, 0);
+}
+
+TEST_F(DeliveryTest, AChunkOfAnOlderJobPassesTheBacklogOfANewerOne) {
+  cluster.add_nodes(8);
+  user.host.link = {5ms, 0, kMiB, kMiB, CongestionControl::kBbr};
+  const auto process = cluster.start_client(user);
+  auto newer_job = upload_file(user.host.loop, process->client, {"newer", 200}, variants,
+                               {.budget = std::make_shared<Budget>(Budget{.rank = 1})});
+  newer_job.start();
+  world.run_for(15s);
+  const TimePoint start_time = world.get_time();
+  upload(*process, {"older"});
+  EXPECT_LT((world.get_time() - start_time) / 1s, 20) << "the backlog takes 96 s";
+}
+
 // Makes every transfer fail once its payload has been sent.
 class CorruptingTransport final : public ForwardingTransport {
  public:
