@@ -1,0 +1,65 @@
+# Scheduling uploads by credit
+
+## Problem
+
+With Reno on the nodes, `link-300` saved at 49 to 83% of the link, and the rate fell to a sixth for 40 s at a time. Traces showed that the
+backlog of the weakest section held all slots of the client's link, while that section's fiber nodes refused chunks with idle uplinks.
+An earlier prototype with three times the leases, a pool of 96 MiB and fast outsiders had gained nothing.
+
+The simulator had hidden it, because its link scenarios have one section and fiber of up to 1 Gbit/s. The scenarios `put-*` have the
+test bed's four sections and links. They show the dips (to 79 of 300 Mbit/s) and tails of 20 s, though less deeply than real processes.
+They have no parity, process start or catalog, which are worth about 3 points.
+
+## Causes, and what replaced them
+
+| Cause | Change |
+|---|---|
+| A chunk took a slot before it had a coordinator | `UploadScheduler` gives both at once, from a queue per section |
+| A refusal took 2 s, and the client guessed each node's limit | Nodes advertise credit, and refuse at once |
+| A relayed holder had one connection to each sender. A fiber node sends each holder 0.27 chunks a second, and a flow needs 4 to 12 s for one, so copies queued and filled the pool. This is a calculation, and the likely reason why the prototype failed | The holder pulls further payloads over its own connections |
+| 17 of the pool's 39 MiB were kept for repair, which left uploads 16 | Only 3 MiB of an unused guarantee stay free |
+| Standbys started after the majority, which doubled a chunk's time in the pool | All copies start at once if the window has room; otherwise the majority's go first |
+| The peak rate, and so every limit, decayed in a stall | It decays only while the link is the bottleneck |
+| The flows were bounded at eight segments each. At 2% loss a flow holds seven, so the limit and the rate lowered each other | Up to three times the flows, if a queue is visible or fewer flows have moved less |
+| At 300 Mbit/s the input ends only 3.5 s before the last transfer starts, too late for the tail's blocks | The producer announces how many chunks remain |
+
+Several dial-backs per pair would have been the other fix for relayed holders. They need the connection pool, the relays and the frame
+format to know flow indexes. A ticket needs none of them, and a node of 0.3.0 rejects it in a way that the sender recognizes.
+
+## Simulated
+
+The slowest upload's share of its link, for seeds 1, 2, 3 and 4, on which the design was also tuned.
+
+| Scenario | Before | The first seven rows above | All changes |
+|---|---|---|---|
+| `put-300` | 73, 75, 71, 84 | 90, 92, 92 | 93, 94, 93, 93 |
+| `put-weak-section` | 68, 79, 73, 72 | 89, 90, 90 | 91, 92, 92, 91 |
+| `put-wireless` | 28, 29, 20, 22 | 88, 87, 86 | |
+| `put-satellite` | 62, 66, 59, 60 | 66 | 73, 68 |
+| `put-storm` | 80, 70, 79, 70 | 87 | |
+| `put-evening` | 70, failed, 69, 55 | 69 | 74, failed |
+| `put-100` | 93, 93, 92, 93 | | 92, 94 |
+
+Those seven were not measured apart. Single changes after them, in `put-weak-section`, seeds 1 and 2:
+
+| Change | Share | Kept |
+|---|---|---|
+| None | 88.7, 89.9 | |
+| Outsiders have almost no penalty | 87.7, 89.2 | no: they only used up the fiber nodes' credit |
+| Other copies get a window of 4 s of the uplink, not 7 | 87.9, 90.4 | no |
+| A coordinator has 64 further flows, not 16 | 88.6, 88.2 | 48: the tail's forwarding through fiber fell from 2.9 to 0.7 s at p90 |
+| The tail starts 4 s earlier | 88.7, 89.9 | no. The identical runs showed that the end of the input came too late |
+| The producer announces its size | 85.3, 92.0 | yes |
+| And immediate refusals do not count as overload | 90.8, 92.0 | yes |
+
+Memory for 60 more round trips took `put-satellite` from 66 to 72%.
+
+## Wrong guesses
+
+- **A refusal that is cheap for the link is not free.** It counted as overload, which switched the tail off, and as a failed attempt, whose backoff reached 2.5 s.
+- **Letting the flow bound rise with each record of the rate** tripled it on clean links with fair queueing, because the smoothed rate lags. It now compares whole rounds.
+- **Outsiders got chunks whose group lacked a majority**, again and again. They are candidates only while no member has the chunk.
+- **A forward to a dead node was abandoned only if an upload waited**, and with immediate refusals none waits. The test is now the credit.
+- **Lending all of repair's share** took one real node to 65 MiB in `link-evening`. A coordinator now holds at most 18 MiB.
+- **A pool class for standby copies**, limited by their throughput, did not fix `SlowMember.HasItsMemberCopiesWithinTenMinutes`: 660 s against 600. All 28 admitted copies share
+  the downlink and end together, so no signal comes in time. Refusing standby pushes while that class was full did not pass either. Both were removed.
