@@ -76,6 +76,12 @@ Task<> TreeWriter::finish_content() {
   co_await chunks_.wait_for_addresses();
 }
 
+Task<Result<Link>> TreeWriter::finish_manifest() {
+  if (has_manifest_) co_return co_await manifest_.finish();
+  CO_RETURN_IF_ERROR(co_await chunks_.wait_until_saved());
+  co_return Link();
+}
+
 Task<> TreeWriter::add_tail(FilePiece tail) {
   if (const uint32_t room = kMaxChunkSize - pack_.size; tail.size > room) {
     if (room >= kMinSplitSize) {
@@ -166,7 +172,7 @@ Task<> TreeWriter::restart_stripes() {
 Task<> TreeWriter::add_step(Task<Result<>> step) {
   if (++step_count_ - pack_.first_step_index >= kMaxPackAge) co_await close_pack();
   if (step_count_ - restart_step_index_ >= kStripeRestartInterval) co_await restart_stripes();
-  co_await steps_.add_step(std::move(step));
+  if (has_manifest_) co_await steps_.add_step(std::move(step));
 }
 
 }  // namespace larkspur

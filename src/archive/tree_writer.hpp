@@ -23,6 +23,9 @@ class TreeWriter {
 
   TreeWriter(const WriteContext& context, PieceReader read_pieces);
 
+  // Precedes the calls below. finish_manifest then only waits for the data, and its link is empty.
+  void omit_manifest() { has_manifest_ = false; }
+
   // Runs `task`, which makes the calls below, and ends at the first error of any chunk.
   Task<Result<Link>> run_task(Task<Result<Link>> task);
 
@@ -39,7 +42,7 @@ class TreeWriter {
   // Returns once all content is read and paid.
   Task<> finish_content();
   // Follows finish_content. Stores the root, and returns its link once every chunk is saved.
-  Task<Result<Link>> finish_manifest() { return manifest_.finish(); }
+  Task<Result<Link>> finish_manifest();
 
  private:
   // The pieces that one chunk will hold.
@@ -74,6 +77,7 @@ class TreeWriter {
   ChunkWriter chunks_;
   StripeWriter stripes_;
   ManifestWriter manifest_;
+  bool has_manifest_ = true;
   ChunkPlan pack_;  // Collects the tails of files.
   // The earlier run's record of the open stripe, and the unread chunks that have matched it.
   std::optional<SavedStripe> saved_stripe_;

@@ -137,15 +137,28 @@ Task<Result<Link>> add_stream(EventLoop& loop, TreeWriter& writer, Stream stream
   co_return co_await writer.finish_manifest();
 }
 
-}  // namespace
-
-Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot,
-                              std::optional<EarlierLayout> layout) {
+Task<Result<Link>> run_tree_writer(WriteContext context, const SourceSnapshot& snapshot,
+                                   std::optional<EarlierLayout> layout, bool has_manifest) {
   Semaphore read_slots(context.loop, kConcurrentReadCount);
   ReadLog log;
   TreeWriter writer(context, std::bind_front(read_pieces_in_turn, std::ref(context.loop),
                                              std::ref(read_slots), std::ref(log)));
+  if (!has_manifest) writer.omit_manifest();
   co_return co_await writer.run_task(add_tree(context.loop, writer, snapshot, layout, log));
+}
+
+}  // namespace
+
+Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot,
+                              std::optional<EarlierLayout> layout) {
+  return run_tree_writer(std::move(context), snapshot, std::move(layout), true);
+}
+
+Task<Result<>> write_tree_data(WriteContext context, const SourceSnapshot& snapshot,
+                               std::optional<EarlierLayout> layout) {
+  CO_RETURN_IF_ERROR(
+      co_await run_tree_writer(std::move(context), snapshot, std::move(layout), false));
+  co_return {};
 }
 
 Task<Result<Link>> write_stream(WriteContext context, std::shared_ptr<const File> input,

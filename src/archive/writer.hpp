@@ -28,6 +28,9 @@ struct WriteContext {
 // rest is saved.
 Task<Result<Link>> write_tree(WriteContext context, const SourceSnapshot& snapshot,
                               std::optional<EarlierLayout> layout = {});
+// As write_tree, but without the manifest.
+Task<Result<>> write_tree_data(WriteContext context, const SourceSnapshot& snapshot,
+                               std::optional<EarlierLayout> layout);
 
 // Stores `input` as a file with `name` and no modification time. Returns kSourceChanged, without
 // storing the root, if its size is not `expected_size`.

@@ -6,6 +6,11 @@ namespace {
 namespace fs = std::filesystem;
 using testing::ElementsAre;
 
+Task<PutOutcome> wait_for_reread(Job& job) {
+  while (job.sample_progress().phase != "rereading") co_await sleep_for(job.get_loop(), 0s);
+  co_return {};
+}
+
 class LocalCopyTest : public OffloadTest {
  protected:
   LocalCopyTest() {
@@ -84,17 +89,37 @@ TEST_F(LocalCopyTest, ResumesWithoutTheCardAndWithoutPayingTwice) {
 TEST_F(LocalCopyTest, InterruptedCopyHasNoFinalNameAndItsDamageIsReplaced) {
   write_clip(card / "z.mov", 3, 9 * kMiB);
   const auto job = laptop.account->create_job();
-  const auto wait_for_reread = [&]() -> Task<PutOutcome> {
-    while (job->sample_progress().phase != "rereading") co_await sleep_for(job->get_loop(), 0s);
-    co_return {};
-  };
   world.run_task(
-      race(job->get_loop(), laptop.account->put_sources(*job, options), wait_for_reread()));
+      race(job->get_loop(), laptop.account->put_sources(*job, options), wait_for_reread(*job)));
   world.run_for(1s);
   ASSERT_TRUE(is_absent(first));
   damage_file(fs::directory_iterator(first.parent_path())->path() / "copy/z.mov", 8 * kMiB);
   save_source(options);
   EXPECT_EQ(read_tree(first, false), read_tree(card));
+}
+
+TEST_F(LocalCopyTest, CopyThatFailedWaitsForItsCard) {
+  options.expected_identity = identify_card();
+  PutOptions first_options = options;
+  first_options.copy_directories.pop_back();
+  save_source(first_options);
+  remove_card();
+  fs::create_directory(second.parent_path());
+  const PutOutcome outcome = put_sources(laptop, options);
+  EXPECT_THAT(list_verified_flags(outcome), ElementsAre(true, false));
+  EXPECT_TRUE(outcome.sources[0].is_device_absent);
+}
+
+TEST_F(LocalCopyTest, CardThatIsSwappedDuringItsUploadCountsAsAbsent) {
+  const auto job = laptop.account->create_job();
+  auto task =
+      laptop.account->put_sources(*job, {.paths = {card}, .expected_identity = identify_card()});
+  task.start();
+  ASSERT_TRUE(world.run_until([&] { return job->sample_progress().phase == "saving"; }, 1min));
+  remove_card();
+  write_card("A001", 2);
+  ASSERT_TRUE(world.run_until([&] { return task.is_done(); }, 10min));
+  EXPECT_TRUE(task.await_resume().sources.at(0).is_device_absent);
 }
 
 TEST_F(LocalCopyTest, DamagedCopyIsReportedAndNeverUploaded) {

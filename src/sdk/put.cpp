@@ -75,9 +75,9 @@ class PutRun {
     if (!item.has_failed()) {
       if (const Result<> result = co_await finish_local_copies(job_, options_, item); !result)
         log_warning(item, result.error());
-    } else if (item.error->code == ErrorCode::kSourceUnreadable ||
-               item.error->code == ErrorCode::kSourceChanged) {
-      item.is_device_absent |= co_await is_source_absent(job_, item);
+    } else if (!item.is_device_absent) {
+      std::ignore = check_local_copies(item);
+      item.is_device_absent = co_await is_device_absent(job_, options_, item);
     }
   }
 

@@ -29,7 +29,7 @@ std::vector<LocalCopy> list_copies(const PutOptions& options, const CopiedSource
     }
     const std::string& name = options.name.empty() ? record.entries[0].metadata.name : options.name;
     copies.push_back({directory / name, false,
-                      Error{ErrorCode::kSourceUnreadable, "it needs the card, which is absent"}});
+                      Error{ErrorCode::kNotFound, "it needs the card, which is absent"}});
   }
   return copies;
 }
@@ -141,7 +141,7 @@ class SourceOpener {
                                        resolve_existing_prefix) == record.copy_paths.end()) {
           continue;
         }
-        const auto copied = std::make_shared<CopiedSource>(std::move(record));
+        auto copied = std::make_shared<CopiedSource>(std::move(record));
         copied->examine_copies();
         return copied;
       }
@@ -238,12 +238,27 @@ Result<> check_local_copies(SourceOutcome& item) {
   return {};
 }
 
-Task<bool> is_source_absent(Job& job, const SourceOutcome& item) {
-  if (item.copied_source)
-    co_return std::ranges::none_of(item.copied_source->get_record().copy_paths, is_reachable);
-  if (!item.source.snapshot || !item.source.snapshot->has_user_data()) co_return false;
-  const auto present = co_await SourceSnapshot::scan_tree(job.get_loop(), item.source.path);
-  co_return present ? !present->has_user_data() : !is_reachable(item.source.path);
+Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOutcome& item) {
+  if (std::ranges::any_of(item.copies, [](const LocalCopy& copy) {
+        return copy.error &&
+               (copy.error->code == ErrorCode::kNotFound || !is_reachable(copy.path.parent_path()));
+      })) {
+    co_return true;
+  }
+  if (item.error->code != ErrorCode::kSourceUnreadable &&
+      item.error->code != ErrorCode::kSourceChanged)
+    co_return false;
+  if (item.copied_source) {
+    co_return std::ranges::none_of(item.copies, &LocalCopy::is_verified) &&
+        std::ranges::any_of(item.copies, [](const LocalCopy& copy) { return !copy.error; });
+  }
+  if (!options.expected_identity) co_return false;
+  const auto present = co_await scan_source_tree(job, item.argument, options.excluded,
+                                                 MetadataPolicy::kOmit, options.selection);
+  if (!present) co_return !is_reachable(item.argument);
+  const auto identity = co_await identify_source(job.get_loop(), *present);
+  co_return !present->has_user_data() ||
+      (identity && !identity->matches(*options.expected_identity));
 }
 
 Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item) {

@@ -14,8 +14,8 @@ Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutc
 // Updates `item.copies`, and fails if one of them is incomplete or damaged.
 Result<> check_local_copies(SourceOutcome& item);
 
-// Returns whether the card or the copies that open_source has found were removed since.
-Task<bool> is_source_absent(Job& job, const SourceOutcome& item);
+// For an `item` that has failed; see SourceOutcome::is_device_absent.
+Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOutcome& item);
 
 // Ends the use of the copies in place of an absent card.
 Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item);

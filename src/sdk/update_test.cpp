@@ -7,6 +7,8 @@ namespace fs = std::filesystem;
 using testing::ElementsAre;
 using testing::Pair;
 
+Task<std::shared_ptr<void>> grant_turn() { co_return nullptr; }
+
 // The parameter says whether the directory is in a project.
 class UpdateTest : public OffloadTest, public testing::WithParamInterface<bool> {
  protected:
@@ -57,6 +59,12 @@ TEST_P(UpdateTest, DifferingFileIsListedBesideTheEarlierOneOnce) {
   }
 }
 
+TEST_P(UpdateTest, RememberedComparisonDoesNotHideAChange) {
+  for (int round = 0; round < 2; ++round) save_source(options);
+  damage_file(card / "CLIPS/clip.mov");
+  EXPECT_EQ(save_source(options).update->added_file_count, 1);
+}
+
 TEST_P(UpdateTest, NewTimeAloneAddsNothing) {
   save_source(options);
   fs::last_write_time(card / "CLIPS/clip.mov", fs::file_time_type::clock::now());
@@ -93,10 +101,10 @@ TEST_P(UpdateTest, UnselectedFilesMayChangeMeanwhile) {
   PathSelection selection;
   selection.add_path("CLIPS/clip.mov");
   options.selection = std::make_shared<PathSelection>(selection);
-  options.acquire_upload_turn = [&]() -> Task<std::shared_ptr<void>> {
+  options.acquire_upload_turn = [&] {
     write_clip(card / "CLIPS/growing.mov", 2, 2000);
     write_clip(card / "NEW/a.mov", 3);
-    co_return nullptr;
+    return grant_turn();
   };
   EXPECT_EQ(save_source(options).source.snapshot->get_omissions().size(), 1);
   EXPECT_EQ(fetch_tree(upload), expected);

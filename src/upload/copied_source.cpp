@@ -30,7 +30,7 @@ Result<Payload> CopiedSource::read_piece(const fs::path& root, size_t entry_inde
                    File::open(get_copy_path(root, entry), FileAccess::kReadRegular));
   PayloadBuffer buffer(std::min(kPieceSize, entry.size - offset));
   ASSIGN_OR_RETURN(const size_t size, file.read_at(offset, buffer.get_span()));
-  const Payload piece = std::move(buffer).to_payload();
+  Payload piece = std::move(buffer).to_payload();
   if (size == piece.get_size() &&
       mhl::compute_xxh3(piece.get_bytes()) == record_.checksums[entry_index][piece_index]) {
     return piece;
@@ -47,9 +47,12 @@ Result<Payload> CopiedSource::read_range(size_t entry_index, uint64_t offset, si
     return Payload::copy_from(std::string_view(chain->second).substr(offset, size));
   std::string reasons;
   for (const fs::path& root : record_.copy_paths) {
-    const Result<Payload> piece = read_piece(root, entry_index, offset / kPieceSize);
-    if (piece) return piece->get_slice(piece_offset, size);
-    record_failure(root, piece.error());
+    Result<Payload> piece;
+    const auto read = [&]() -> Result<> {
+      RETURN_IF_ERROR(piece = read_piece(root, entry_index, offset / kPieceSize));
+      return {};
+    };
+    if (access_copy(root, read)) return piece->get_slice(piece_offset, size);
     reasons += piece.error().message + "; ";
   }
   if (const auto piece = read_piece(record_.root, entry_index, offset / kPieceSize))
@@ -58,32 +61,37 @@ Result<Payload> CopiedSource::read_range(size_t entry_index, uint64_t offset, si
                     "{}connect an intact copy or the card, and repeat the command", reasons);
 }
 
-void CopiedSource::record_failure(const fs::path& root, const Error& error) {
-  const bool is_present = platform::get_status(root, platform::FollowLink::kYes).has_value();
-  const std::scoped_lock lock(mutex_);
-  std::optional<Error>& failure = failures_[root];
-  // A drive that is being removed returns other errors first.
-  if (!is_present) {
-    failure.reset();
-  } else if (!failure) {
-    failure = error;
+// A drive that is being removed returns any error, and may be back a moment later.
+bool CopiedSource::access_copy(const fs::path& root, const std::function<Result<>()>& access) {
+  const auto is_present = [&] { return platform::get_status(root, platform::FollowLink::kYes); };
+  std::optional<Error> damage;
+  if (access()) return true;
+  if (is_present()) {
+    const Result<> result = access();
+    if (result) return true;
+    if (is_present()) damage = result.error();
   }
+  const std::scoped_lock lock(mutex_);
+  if (std::optional<Error>& failure = failures_[root]; !failure) failure = damage;
+  return false;
+}
+
+Result<> CopiedSource::check_sizes(const fs::path& root) const {
+  for (size_t index = 0; index < record_.entries.size(); ++index) {
+    const SourceEntry& entry = record_.entries[index];
+    if (entry.metadata.type != EntryType::kFile || record_.chain_files.contains(index)) continue;
+    const fs::path path = get_copy_path(root, entry);
+    const auto status = platform::get_status(path, platform::FollowLink::kNo);
+    if (status && status->size == entry.size) continue;
+    return make_error(ErrorCode::kHashMismatch,
+                      "'{}' is absent, or has another size than on the card", path.string());
+  }
+  return {};
 }
 
 void CopiedSource::examine_copies() {
-  for (const fs::path& root : record_.copy_paths) {
-    for (size_t index = 0; index < record_.entries.size(); ++index) {
-      const SourceEntry& entry = record_.entries[index];
-      if (entry.metadata.type != EntryType::kFile || record_.chain_files.contains(index)) continue;
-      const fs::path path = get_copy_path(root, entry);
-      const auto status = platform::get_status(path, platform::FollowLink::kNo);
-      if (status && status->size == entry.size) continue;
-      record_failure(root, {ErrorCode::kHashMismatch,
-                            fmt::format("'{}' is absent, or has another size than on the card",
-                                        path.string())});
-      break;
-    }
-  }
+  for (const fs::path& root : record_.copy_paths)
+    access_copy(root, [&] { return check_sizes(root); });
 }
 
 void CopiedSource::update_status(LocalCopy& copy) const {
@@ -91,7 +99,10 @@ void CopiedSource::update_status(LocalCopy& copy) const {
   const auto failure = failures_.find(copy.path);
   if (failure == failures_.end()) return;
   copy.is_verified = false;
-  copy.error = failure->second;
+  // An unplugged drive fails its reads until the system has unmounted it.
+  const bool is_unplugged =
+      failure->second && failure->second->code == ErrorCode::kIoError && is_absent(copy.path);
+  copy.error = is_unplugged ? std::nullopt : failure->second;
 }
 
 // Cards of one camera may share a volume id, and many systems tell none. So a file must also begin

@@ -80,7 +80,7 @@ CopyTarget::CopyTarget(std::shared_ptr<const SourceRecord> record, fs::path path
 Result<std::shared_ptr<CopyTarget>> CopyTarget::open(std::shared_ptr<const SourceRecord> record,
                                                      const fs::path& path, bool trusts_cache) {
   ASSIGN_OR_RETURN(File directory, File::open(path.parent_path(), FileAccess::kDirectory));
-  const auto target =
+  auto target =
       std::make_shared<CopyTarget>(std::move(record), path, std::move(directory), trusts_cache);
   for (size_t index = 0; index < target->record_->entries.size(); ++index) {
     ASSIGN_OR_RETURN(target->states_.emplace_back(), target->examine_existing_entry(index));

@@ -1,16 +1,16 @@
 #pragma once
 
-#include <algorithm>
-#include <deque>
+#include <vector>
 
 #include "client/types.hpp"
 
 namespace larkspur {
 
-// The chunks that the earlier runs of one upload have saved, in 24 bytes each.
+// The chunks that the earlier runs of one upload have saved: a hash table with linear probing, of
+// 32 bytes per chunk.
 class EarlierChunks {
  public:
-  // The first 14 bytes of an address.
+  // The first bytes of an address. All zeros mark an empty slot.
   using Prefix = std::array<char, 14>;
 
   struct Chunk {
@@ -20,32 +20,35 @@ class EarlierChunks {
     Amount price;
   };
 
-  void add_chunk(std::string_view prefix, Amount price, bool is_recent) {
-    Chunk& chunk = chunks_.emplace_back(Prefix(), is_recent, false, price);
-    prefix.copy(chunk.prefix.data(), chunk.prefix.size());
-  }
+  // `max_count` bounds the calls of add_chunk.
+  explicit EarlierChunks(size_t max_count) : slots_(max_count + max_count / 3 + 1) {}
 
-  // Follows the last add_chunk. Of a chunk that was added twice, find_chunk returns the recent one.
-  void sort_chunks() {
-    std::ranges::sort(chunks_, {}, [](const Chunk& chunk) {
-      return std::pair(get_key(chunk.prefix.data()), !chunk.is_recent);
-    });
+  // Replaces an earlier chunk with that `address_prefix`.
+  void add_chunk(std::string_view address_prefix, Amount price, bool is_recent) {
+    const Prefix prefix = get_prefix(address_prefix);
+    find_slot(prefix) = {prefix, is_recent, false, price};
   }
 
   Chunk* find_chunk(const ChunkAddress& address) {
-    const auto key = get_key(address.get_view().data());
-    const auto found = std::ranges::lower_bound(
-        chunks_, key, {}, [](const Chunk& chunk) { return get_key(chunk.prefix.data()); });
-    return found != chunks_.end() && get_key(found->prefix.data()) == key ? &*found : nullptr;
+    Chunk& slot = find_slot(get_prefix(address.get_view()));
+    return slot.prefix == Prefix() ? nullptr : &slot;
   }
 
  private:
-  static std::pair<uint64_t, uint64_t> get_key(const char* prefix) {
-    return {decode_big_endian<uint64_t>(prefix),
-            decode_big_endian<uint64_t>(prefix + sizeof(Prefix) - sizeof(uint64_t))};
+  static Prefix get_prefix(std::string_view address) {
+    Prefix prefix{};
+    address.copy(prefix.data(), prefix.size());
+    return prefix;
   }
 
-  std::deque<Chunk> chunks_;
+  Chunk& find_slot(const Prefix& prefix) {
+    size_t index = decode_big_endian<uint64_t>(prefix.data()) % slots_.size();
+    while (slots_[index].prefix != prefix && slots_[index].prefix != Prefix())
+      index = (index + 1) % slots_.size();
+    return slots_[index];
+  }
+
+  std::vector<Chunk> slots_;
 };
 
 }  // namespace larkspur

@@ -33,7 +33,8 @@ bool is_unused_mount_point(const fs::path& path, const MountPointLog& mount_poin
 }
 
 // Creates at most the last component, so that no copy fills the disk below an absent drive.
-Result<> prepare_directory(const fs::path& directory, const MountPointLog& mount_points) {
+Result<> prepare_directory(const fs::path& directory, const Home& home) {
+  const MountPointLog mount_points(home.get_state_path().parent_path());
   for (const fs::path& path : {directory, directory.parent_path()}) {
     if (is_unused_mount_point(path, mount_points) || (path != directory && is_absent(path))) {
       return make_error(ErrorCode::kNotFound,
@@ -41,9 +42,7 @@ Result<> prepare_directory(const fs::path& directory, const MountPointLog& mount
                         directory.string(), path.string());
     }
   }
-  for (const fs::path& path : platform::list_mount_points()) {
-    if (contains_path(path, directory)) mount_points.add_path(path);
-  }
+  record_mount_points(home, directory);
   return ensure_directory(directory, 0777);
 }
 
@@ -158,9 +157,9 @@ class SourceCopier {
   }
 
   Task<Result<std::shared_ptr<CopyTarget>>> select_target(fs::path directory) {
-    const MountPointLog mount_points(job_.get_session().get_home().get_state_path().parent_path());
     CO_RETURN_IF_ERROR(co_await run_offloaded(
-        loop_, WorkKind::kBlockingIo, std::bind_front(prepare_directory, directory, mount_points)));
+        loop_, WorkKind::kBlockingIo,
+        std::bind_front(prepare_directory, directory, job_.get_session().get_home())));
     const Metadata root{.name = options_.name, .type = record_->entries[0].metadata.type};
     for (int number = 1;; ++number) {
       auto target = co_await open_target(directory / format_numbered_name(root, number));
@@ -244,9 +243,16 @@ class SourceCopier {
 fs::path resolve_existing_prefix(const fs::path& path) {
   if (const auto resolved = platform::resolve_path(path)) return *resolved;
   std::error_code ignored;
-  const fs::path absolute = (fs::absolute(path, ignored).lexically_normal() / "").parent_path();
+  fs::path absolute = (fs::absolute(path, ignored).lexically_normal() / "").parent_path();
   if (!absolute.has_relative_path()) return absolute;
   return resolve_existing_prefix(absolute.parent_path()) / absolute.filename();
+}
+
+void record_mount_points(const Home& home, const fs::path& directory) {
+  const MountPointLog mount_points(home.get_state_path().parent_path());
+  for (const fs::path& path : platform::list_mount_points()) {
+    if (contains_path(path, directory)) mount_points.add_path(path);
+  }
 }
 
 Task<Result<SourceRecord>> copy_source(Job& job, const SourceSnapshot& source,

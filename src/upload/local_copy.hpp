@@ -26,7 +26,10 @@ struct CopyOptions {
 // Returns the absolute `path`, without symbolic links in the part that exists.
 std::filesystem::path resolve_existing_prefix(const std::filesystem::path& path);
 
-// Copies `source`, which was scanned at its resolved path, and gives each copy of a directory an
+// Makes later copies to the resolved `directory` wait for the drive that it is on now. Blocks.
+void record_mount_points(const Home& home, const std::filesystem::path& directory);
+
+// Copies `source`, and gives each copy of a directory an
 // ASC MHL generation. Keeps `copies` current. Writes no file unless every copy can start, and then
 // succeeds if one does. Returns kNotFound if the drive of a directory is absent.
 Task<Result<SourceRecord>> copy_source(Job& job, const SourceSnapshot& source,

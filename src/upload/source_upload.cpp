@@ -150,21 +150,24 @@ class Upload {
     co_return {};
   }
 
-  // The first pass skips whatever the earlier runs seem to have saved, so that new data is sent at
-  // once. Its link counts only if that needs no confirmation by a second pass.
+  // A resumed upload first saves the data that the earlier runs seem to lack, so that it sends at
+  // once. Its link comes only from the second pass, which skips nothing that is in doubt.
   Task<Result<Link>> save_content(std::shared_ptr<UploadSummary> summary) {
-    StoredStripes stripes(*sink_, {});
     if (source_.snapshot) sink_->announce_size(source_.get_upload_size());
-    CO_ASSIGN_OR_RETURN(const Link link,
-                        co_await write_source("saving", *sink_, summary->saved_size, &stripes));
-    if (!source_.snapshot) co_return link;
-    const auto policy = stripes.plan_second_pass(source_.snapshot->get_findings());
-    if (!policy) co_return link;
-    CO_RETURN_IF_ERROR(co_await stripes.wait_for_records());
-    CO_RETURN_IF_ERROR(co_await open_sink(summary));
-    summary->saved_size = summary->chunk_count = 0;
-    StoredStripes confirmed_stripes(*sink_, *policy);
-    co_return co_await write_source("rereading", *sink_, summary->saved_size, &confirmed_stripes);
+    const bool is_resumed = source_.snapshot && sink_->get_log().has_earlier_stripes();
+    StoredStripes::Policy policy;
+    if (is_resumed) {
+      StoredStripes stripes(*sink_, policy);
+      CO_RETURN_IF_ERROR(co_await write_tree_data(
+          start_pass("saving", *sink_, summary->saved_size, &stripes), get_tree(), source_.layout));
+      CO_RETURN_IF_ERROR(co_await stripes.wait_for_records());
+      policy = stripes.plan_second_pass(source_.snapshot->get_findings());
+      CO_RETURN_IF_ERROR(co_await open_sink(summary));
+      summary->saved_size = summary->chunk_count = 0;
+    }
+    StoredStripes stripes(*sink_, policy);
+    co_return co_await write_source(is_resumed ? "confirming" : "saving", *sink_,
+                                    summary->saved_size, &stripes);
   }
 
   Task<Result<LinkPath>> save_and_list(UploadDestination& destination,
@@ -200,18 +203,22 @@ class Upload {
   }
 
   // Adds the bytes of the files to `completed_size` as `sink` stores them.
-  Task<Result<Link>> write_source(std::string phase, ChunkSink& sink, uint64_t& completed_size,
-                                  StripeLog* stripe_log = nullptr) {
+  WriteContext start_pass(std::string phase, ChunkSink& sink, uint64_t& completed_size,
+                          StripeLog* stripe_log = nullptr) {
     job_.get_progress().start_phase(std::move(phase), source_.get_upload_size());
     WriteContext context = make_write_context(sink);
     context.on_progress = [this, &completed_size](uint64_t byte_count) {
       completed_size += byte_count;
       job_.get_progress().add_completed(byte_count);
     };
-    if (source_.snapshot) {
-      context.stripe_log = stripe_log;
-      return write_tree(context, get_tree(), source_.layout);
-    }
+    if (source_.snapshot) context.stripe_log = stripe_log;
+    return context;
+  }
+
+  Task<Result<Link>> write_source(std::string phase, ChunkSink& sink, uint64_t& completed_size,
+                                  StripeLog* stripe_log = nullptr) {
+    const WriteContext context = start_pass(std::move(phase), sink, completed_size, stripe_log);
+    if (source_.snapshot) return write_tree(context, get_tree(), source_.layout);
     if (source_.stored_root) return rewrite_tree(context, job_.get_reader(), *source_.stored_root);
     if (!source_.command_line.empty())
       return write_command_output(context, source_.command_line, source_.name, source_.stream_size);

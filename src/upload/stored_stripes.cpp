@@ -112,17 +112,12 @@ Task<std::optional<SavedStripe>> StoredStripes::read_stripe(uint64_t plan_id) {
 }
 
 void StoredStripes::adopt_stripe() {
-  has_adopted_stripe_ = true;
   for (EarlierChunks::Chunk* chunk : chunks_) {
-    has_adopted_old_receipts_ |= !chunk->is_recent;
     sink_.count_chunk(chunk, chunk->price);
   }
 }
 
-std::optional<StoredStripes::Policy> StoredStripes::plan_second_pass(
-    const SourceFindings& source) const {
-  if (!has_adopted_stripe_ || (source.has_change_times && !has_adopted_old_receipts_))
-    return std::nullopt;
+StoredStripes::Policy StoredStripes::plan_second_pass(const SourceFindings& source) const {
   Policy policy{.requires_recent_receipts = true};
   // What this run has read needs only the checks of any other upload.
   if (!source.has_change_times)

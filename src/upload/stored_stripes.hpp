@@ -28,9 +28,8 @@ class StoredStripes final : public StripeLog {
   Task<std::optional<SavedStripe>> read_stripe(uint64_t plan_id) override;
   void adopt_stripe() override;
 
-  // Returns the policy of a second pass, if this one has adopted a stripe whose receipts are old,
-  // or whose files may have changed unnoticed.
-  std::optional<Policy> plan_second_pass(const SourceFindings& source) const;
+  // Returns the policy that refuses old receipts, and files that may have changed unnoticed.
+  Policy plan_second_pass(const SourceFindings& source) const;
   // Fails if a record of this pass has not replaced the earlier one.
   Task<Result<>> wait_for_records() const;
 
@@ -40,8 +39,6 @@ class StoredStripes final : public StripeLog {
   std::unordered_set<uint64_t> recorded_ids_;
   std::vector<SharedResult<void>> commits_;
   std::vector<EarlierChunks::Chunk*> chunks_;  // Of the last result of read_stripe.
-  bool has_adopted_stripe_ = false;
-  bool has_adopted_old_receipts_ = false;
 };
 
 }  // namespace larkspur

@@ -209,6 +209,24 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
   co_return LinkPath{*source.link, ""};
 }
 
+Task<Result<LinkPath>> UploadDestination::write_addition(const GraftPoint& point,
+                                                         const SavedSource& source,
+                                                         const Entry& root, uint64_t& added_size) {
+  if (source.is_verified)
+    co_return co_await point.label_entry(source.context, root, *source.is_verified);
+  if (!is_update()) co_return co_await point.add_entry(source.context, root);
+  // The files that the update has omitted must still be there.
+  if (source.is_partial && !point.get_stored_directory()) {
+    co_return make_error(ErrorCode::kBusy,
+                         "another command has just removed '{}'; the same command resumes",
+                         source.name);
+  }
+  CO_ASSIGN_OR_RETURN(const auto merge,
+                      co_await point.merge_entries(source.context, root, *stored_names_));
+  added_size = merge.added_size;
+  co_return merge.location;
+}
+
 Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource& source,
                                                                const Entry& root,
                                                                LinkPath& location) {
@@ -220,21 +238,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   }
   CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
   uint64_t added_size = source.size;
-  const auto write_project = [&]() -> Task<Result<LinkPath>> {
-    if (source.is_verified)
-      co_return co_await point.label_entry(source.context, root, *source.is_verified);
-    if (!is_update()) co_return co_await point.add_entry(source.context, root);
-    // The files that the update has omitted must still be there.
-    if (source.is_partial && !point.get_stored_directory()) {
-      co_return make_error(ErrorCode::kBusy,
-                           "another command has just removed '{}'; the same command resumes",
-                           source.name);
-    }
-    CO_ASSIGN_OR_RETURN(const auto merge,
-                        co_await point.merge_entries(source.context, root, *stored_names_));
-    added_size = merge.added_size;
-    co_return merge.location;
-  };
+  const auto write_project = [&] { return write_addition(point, source, root, added_size); };
   CO_ASSIGN_OR_RETURN(location, co_await write_project());
   // A link has only one entry, so it must not be that of another project with the same cards. The
   // chunks of such a link are already paid.

@@ -59,6 +59,9 @@ class UploadDestination {
   Task<Result<wire::UploadCharge>> collect_charge(const SavedSource& source) const;
   // Adds to the cost of `entry` the part of `charge` that no entry has yet, and returns that part.
   Amount add_charge(wire::CatalogEntry& entry, const wire::UploadCharge& charge) const;
+  // An update sets `added_size`.
+  Task<Result<LinkPath>> write_addition(const GraftPoint& point, const SavedSource& source,
+                                        const Entry& root, uint64_t& added_size);
   // Stores the project with `root` in it, and sets `location` to that of `root`.
   Task<Catalog::Change> compute_project_entry(const SavedSource& source, const Entry& root,
                                               LinkPath& location);

@@ -208,13 +208,16 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& ra
               {upload.unix_time_s, kMaxPauseDuration / 1s, id}));
       run->first_id = id;
       run->pause_count = *pause_count;
+      ASSIGN_OR_RETURN(
+          const auto saved_count,
+          database.query_integer("SELECT count(*) FROM upload_progress WHERE upload_id = ?", {id}));
+      log.earlier_chunks_ = std::make_shared<EarlierChunks>(*saved_count);
       RETURN_IF_ERROR(database.for_each_row(
           "SELECT address_prefix, price, pause_count FROM upload_progress WHERE upload_id = ?",
           {id}, [&](const Row& row) {
             log.earlier_chunks_->add_chunk(row.get_bytes(0), {row.get_integer(1)},
                                            row.get_integer(2) == pause_count);
           }));
-      log.earlier_chunks_->sort_chunks();
       RETURN_IF_ERROR(database.for_each_row(
           "SELECT plan_id FROM upload_stripes WHERE upload_id = ?", {id},
           [&](const Row& row) { log.earlier_plan_ids_.insert(row.get_integer(0)); }));

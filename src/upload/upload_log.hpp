@@ -46,6 +46,7 @@ class UploadLog {
 
   // See StripeLog.
   SharedResult<void> record_stripe(uint64_t plan_id, std::string bytes) const;
+  bool has_earlier_stripes() const { return !earlier_plan_ids_.empty(); }
   bool has_earlier_stripe(uint64_t plan_id) const { return earlier_plan_ids_.contains(plan_id); }
   // Returns no bytes for an absent record.
   Task<Result<std::string>> read_stripe(uint64_t plan_id) const;
@@ -73,7 +74,7 @@ class UploadLog {
 
   StateDatabase* state_;
   std::shared_ptr<const Run> run_;
-  std::shared_ptr<EarlierChunks> earlier_chunks_ = std::make_shared<EarlierChunks>();
+  std::shared_ptr<EarlierChunks> earlier_chunks_;
   std::unordered_set<uint64_t> earlier_plan_ids_;
 };
 
