@@ -19,3 +19,19 @@ Measured as the growth of `state.sqlite` for 474 chunks on 12 local nodes, one r
 
 The dictionary knows no message format, so it restores any statement exactly. It grows with the number of nodes, not
 of chunks. Rows of release 0.1.0 stay as they are.
+
+## 200 TB in 80 GB
+
+That allows 411 bytes per chunk, and the signatures alone were 576. So evidence had to go. The latest million chunks keep everything. Older ones keep what shows that they were saved and
+paid: the proof, and the receipts of a majority. Their quotes, which show only how the price came about, are dropped.
+
+| Option | Per chunk | Against it |
+|---|---|---|
+| A row per chunk, keyed by address | about 450, by calculation | Random insertion leaves pages a quarter empty |
+| Sorted files outside the database | about 330, by calculation | 750 files to search, and a move between two stores is not atomic |
+| **Blocks of 256 chunks in columns, and an index by address prefix** | 343 at 100,000 chunks, 340 at a million | Two of 200 million addresses share their 8 bytes with a probability of 0.1%, and one then has wrong receipts |
+
+Measured with `home_benchmark --receipts`, which repeats one real row. With 30,000 signers, their ids take about 6 bytes more. That extrapolates to 69 GB for 200 TB, with the recent rows.
+
+The objection to columns, that encoding a statement again may differ, is met by trying: a row that does not come back byte for byte is stored as it is. An upload archives two chunks for
+each one that it saves, so a home of 0.3.0 stops growing. Its file does not shrink.

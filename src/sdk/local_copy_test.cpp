@@ -122,6 +122,20 @@ TEST_F(LocalCopyTest, CardThatIsSwappedDuringItsUploadCountsAsAbsent) {
   EXPECT_TRUE(task.await_resume().sources.at(0).is_device_absent);
 }
 
+TEST_F(LocalCopyTest, CopiedCardIsListedEvenIfItsUploadCannotStart) {
+  const auto job = laptop.account->create_job({.max_total = Amount{1}});
+  const PutOutcome outcome = world.run_task(laptop.account->put_sources(*job, options));
+  EXPECT_EQ(get_outcome_name(outcome.result), "spending_limit");
+  EXPECT_TRUE(outcome.sources.at(0).is_copied());
+  EXPECT_EQ(list_uploads(laptop).unfinished.size(), 1);
+}
+
+TEST_F(LocalCopyTest, FileThatVanishesFromAnUnreadCopyIsReported) {
+  const PutOutcome outcome = put_with_action([&] { fs::remove(second / "notes.txt"); });
+  EXPECT_EQ(get_outcome_name(outcome.result), "hash_mismatch");
+  EXPECT_THAT(list_verified_flags(outcome), ElementsAre(true, false));
+}
+
 TEST_F(LocalCopyTest, DamagedCopyIsReportedAndNeverUploaded) {
   const PutOutcome outcome = put_with_action([&] {
     remove_card();

@@ -194,7 +194,7 @@ class PutRun {
     }
     if (destination.is_update())
       item.update = summarize_update(item.source, destination.get_stored_names());
-    CO_RETURN_IF_ERROR(check_local_copies(item));
+    CO_RETURN_IF_ERROR(co_await examine_local_copies(job_, item));
     if (item.argument == "-" && options_.command_line.empty() && !options_.stream_size &&
         !options_.is_dry_run && !is_regular_file(*options_.stream)) {
       job_.log_warning(

@@ -34,6 +34,11 @@ std::vector<LocalCopy> list_copies(const PutOptions& options, const CopiedSource
   return copies;
 }
 
+bool needs_card(const std::vector<LocalCopy>& copies) {
+  return std::ranges::none_of(copies, &LocalCopy::is_verified) ||
+         std::ranges::any_of(copies, [](const LocalCopy& copy) { return copy.error.has_value(); });
+}
+
 class SourceOpener {
  public:
   SourceOpener(Job& job, const PutOptions& options, SourceOutcome& item)
@@ -52,7 +57,7 @@ class SourceOpener {
         options_.expected_identity && !options_.expected_identity->fingerprint.empty();
     if (knows_card) {
       CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
-      if (copied && std::ranges::all_of(list_copies(options_, *copied), &LocalCopy::is_verified))
+      if (copied && !needs_card(list_copies(options_, *copied)))
         co_return resume_from_copies(copied);
     }
     const Result<> result = co_await scan_tree();
@@ -89,6 +94,8 @@ class SourceOpener {
     CO_RETURN_IF_ERROR(
         co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(write)));
     use_copies(copied);
+    // `ls` shows the upload from now on, also if it cannot start.
+    CO_RETURN_IF_ERROR(co_await begin_upload(job_, source_));
     co_return {};
   }
 
@@ -225,6 +232,15 @@ Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutc
     options.on_copied(item);
   }
   co_return {};
+}
+
+Task<Result<>> examine_local_copies(Job& job, SourceOutcome& item) {
+  if (!item.copied_source) co_return {};
+  co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, [copied = item.copied_source] {
+    copied->examine_copies();
+    return true;
+  });
+  co_return check_local_copies(item);
 }
 
 Result<> check_local_copies(SourceOutcome& item) {

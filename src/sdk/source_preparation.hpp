@@ -13,6 +13,8 @@ Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutc
 
 // Updates `item.copies`, and fails if one of them is incomplete or damaged.
 Result<> check_local_copies(SourceOutcome& item);
+// The same, after CopiedSource::examine_copies.
+Task<Result<>> examine_local_copies(Job& job, SourceOutcome& item);
 
 // For an `item` that has failed; see SourceOutcome::is_device_absent.
 Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOutcome& item);

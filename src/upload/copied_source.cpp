@@ -90,6 +90,10 @@ Result<> CopiedSource::check_sizes(const fs::path& root) const {
 }
 
 void CopiedSource::examine_copies() {
+  {
+    const std::scoped_lock lock(mutex_);
+    std::erase_if(failures_, [](const auto& failure) { return !failure.second; });
+  }
   for (const fs::path& root : record_.copy_paths)
     access_copy(root, [&] { return check_sizes(root); });
 }
@@ -97,8 +101,8 @@ void CopiedSource::examine_copies() {
 void CopiedSource::update_status(LocalCopy& copy) const {
   const std::scoped_lock lock(mutex_);
   const auto failure = failures_.find(copy.path);
+  copy.is_verified = failure == failures_.end() && !copy.error;
   if (failure == failures_.end()) return;
-  copy.is_verified = false;
   // An unplugged drive fails its reads until the system has unmounted it.
   const bool is_unplugged =
       failure->second && failure->second->code == ErrorCode::kIoError && is_absent(copy.path);
@@ -108,7 +112,9 @@ void CopiedSource::update_status(LocalCopy& copy) const {
 // Cards of one camera may share a volume id, and many systems tell none. So a file must also begin
 // as it did: a clip, which may have grown, or a smaller file with its earlier time.
 bool CopiedSource::is_card_present() const {
-  if (platform::get_volume_id(record_.root) != record_.identity.volume_id) return false;
+  const std::string volume_id = platform::get_volume_id(record_.root);
+  const std::string& recorded_id = record_.identity.volume_id;
+  if (!volume_id.empty() && !recorded_id.empty() && volume_id != recorded_id) return false;
   for (size_t index = 0; index < record_.entries.size(); ++index) {
     const SourceEntry& entry = record_.entries[index];
     const auto status = platform::get_status(entry.path, platform::FollowLink::kNo);

@@ -16,7 +16,7 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   const SourceRecord& get_record() const { return record_; }
   SourceSnapshot make_snapshot(PathPatterns excluded);
 
-  // Checks the sizes of the files of each copy. Blocks.
+  // Checks the sizes of the files of each copy, also of one that was absent. Blocks.
   void examine_copies();
   // Applies to `copy` what that check and the reads have found.
   void update_status(LocalCopy& copy) const;

@@ -34,7 +34,7 @@ bool is_unused_mount_point(const fs::path& path, const MountPointLog& mount_poin
 
 // Creates at most the last component, so that no copy fills the disk below an absent drive.
 Result<> prepare_directory(const fs::path& directory, const Home& home) {
-  const MountPointLog mount_points(home.get_state_path().parent_path());
+  const MountPointLog mount_points(home.get_directory());
   for (const fs::path& path : {directory, directory.parent_path()}) {
     if (is_unused_mount_point(path, mount_points) || (path != directory && is_absent(path))) {
       return make_error(ErrorCode::kNotFound,
@@ -249,7 +249,7 @@ fs::path resolve_existing_prefix(const fs::path& path) {
 }
 
 void record_mount_points(const Home& home, const fs::path& directory) {
-  const MountPointLog mount_points(home.get_state_path().parent_path());
+  const MountPointLog mount_points(home.get_directory());
   for (const fs::path& path : platform::list_mount_points()) {
     if (contains_path(path, directory)) mount_points.add_path(path);
   }

@@ -165,7 +165,7 @@ Result<SourceRecord> decode_source_record(std::string_view bytes) {
 
 SourceRecordStore::SourceRecordStore(const Home& home, const fs::path& root, std::string_view name,
                                      const std::vector<std::string>& excluded)
-    : directory_(home.get_state_path().replace_filename("copies")) {
+    : directory_(home.get_directory() / "copies") {
   std::string key = root.string().append(1, '\0').append(name);
   for (const std::string& pattern : std::set(excluded.begin(), excluded.end()))
     key.append(1, '\0').append(pattern);

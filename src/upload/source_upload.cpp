@@ -98,7 +98,7 @@ class Upload {
                                     bool is_verified, std::shared_ptr<UploadSummary> summary) {
     CO_ASSIGN_OR_RETURN(const Entry copy, co_await job_.get_reader().open_entry(location));
     CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
-    CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload());
+    CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload(job_, source_));
     SavingSink sink(job_, variants_, std::move(log), std::move(summary));
     const SavedSource saved{.link = Link{copy.record},
                             .name = source_.name,
@@ -117,19 +117,6 @@ class Upload {
     return source_.additions ? *source_.additions : *source_.snapshot;
   }
 
-  Task<Result<UploadLog>> begin_upload() {
-    return UploadLog::begin_upload(job_.get_state(), job_.get_random(),
-                                   {.source = source_.path,
-                                    .name = source_.name,
-                                    .unix_time_s = to_unix_seconds(job_.get_loop().get_unix_time()),
-                                    .size = source_.get_size(),
-                                    .options = source_.options,
-                                    .card_id = source_.card_id,
-                                    .charge_key = job_.get_options().charge_key},
-                                   source_.snapshot && source_.snapshot->get_entry_count() == 1 &&
-                                       source_.snapshot->get_file_count() == 1);
-  }
-
   Result<std::optional<LockFile>> lock_source() const {
     if (source_.path == "-") return std::nullopt;
     const Home& home = job_.get_session().get_home();
@@ -145,7 +132,7 @@ class Upload {
 
   Task<Result<>> open_sink(std::shared_ptr<UploadSummary> summary) {
     sink_.reset();
-    CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload());
+    CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload(job_, source_));
     sink_.emplace(job_, variants_, std::move(log), std::move(summary), source_.on_input_ended);
     co_return {};
   }
@@ -258,6 +245,19 @@ class Upload {
 };
 
 }  // namespace
+
+Task<Result<UploadLog>> begin_upload(Job& job, const Source& source) {
+  return UploadLog::begin_upload(job.get_state(), job.get_random(),
+                                 {.source = source.path,
+                                  .name = source.name,
+                                  .unix_time_s = to_unix_seconds(job.get_loop().get_unix_time()),
+                                  .size = source.get_size(),
+                                  .options = source.options,
+                                  .card_id = source.card_id,
+                                  .charge_key = job.get_options().charge_key},
+                                 source.snapshot && source.snapshot->get_entry_count() == 1 &&
+                                     source.snapshot->get_file_count() == 1);
+}
 
 Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,
                                              const UploadDestination& destination) {

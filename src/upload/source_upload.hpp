@@ -38,6 +38,9 @@ struct UploadEstimate {
   CostEstimate cost{};  // Of the unpaid chunks.
 };
 
+// Records the upload of `source` as unfinished.
+Task<Result<UploadLog>> begin_upload(Job& job, const Source& source);
+
 // Reads `source`, and pays nothing.
 Task<Result<UploadEstimate>> estimate_upload(Job& job, const Source& source,
                                              const UploadDestination& destination);

@@ -61,6 +61,7 @@ void report_update(const UpdateSummary& update, CommandOutput& output) {
 
 void report_copies(const SourceOutcome& outcome, CommandOutput& output) {
   if (outcome.read_unix_time_s) output.json["read_at"] = format_utc_time(*outcome.read_unix_time_s);
+  if (outcome.has_other_card) output.json["has_other_card"] = true;
   for (const LocalCopy& copy : outcome.copies) {
     Json& item = output.json["copies"].emplace_back();
     set_name_member(item, "path", copy.path.string());
