@@ -1,6 +1,6 @@
 #include "archive/earlier_layout.hpp"
 
-#include "archive/range_reader.hpp"
+#include "archive/same_content.hpp"
 #include "archive/system_files.hpp"
 #include "core/async.hpp"
 
@@ -64,12 +64,9 @@ Task<Result<Payload>> LayoutCursor::read_content(const TreeEntry& file) {
       layout_.reader->get_loop(), WorkKind::kBlockingIo,
       std::bind_front(read_if_unchanged, source_.get_root() / file.path, file.entry));
   if (local) co_return *local;
-  std::string bytes;
-  for (RangeReader range(*layout_.reader, file.entry, 0, file.entry.get_totals().size);;) {
-    CO_ASSIGN_OR_RETURN(const Payload part, co_await range.read_next(1));
-    if (part.get_size() == 0) co_return Payload::copy_from(bytes);
-    bytes += part.get_bytes();
-  }
+  CO_ASSIGN_OR_RETURN(const std::string bytes,
+                      co_await read_stored_file(*layout_.reader, file.entry));
+  co_return Payload::copy_from(bytes);
 }
 
 Task<Result<std::optional<SourceEntry>>> LayoutCursor::read_before(

@@ -148,13 +148,13 @@ Task<Result<>> GraftPoint::restore_blocks() const {
 }
 
 Task<Result<GraftPoint::Merge>> GraftPoint::merge_entries(WriteContext context, Entry additions,
-                                                          StoredNames& names) const {
+                                                          MergeContext merge_context) const {
   Merge merge{{{additions.record}, path_prefix_}, additions.get_totals().size};
   if (!path_prefix_.empty()) merge.location.path.pop_back();
   const Metadata& metadata = directories_.back().metadata;
   ChangedEntry changed{stored_directory_.value_or(additions)};
   if (stored_directory_) {
-    CO_RETURN_IF_ERROR(co_await merge_directory(*reader_, changed, additions, names));
+    CO_RETURN_IF_ERROR(co_await merge_directory(*reader_, changed, additions, merge_context));
     merge.added_size = changed.added_size;
     if (changed.children.empty()) {
       CO_RETURN_IF_ERROR(co_await restore_blocks());

@@ -28,7 +28,7 @@ class GraftPoint {
   };
   // Applies merge_directory to the directory. A new directory gets the metadata of `additions`.
   Task<Result<Merge>> merge_entries(WriteContext context, Entry additions,
-                                    StoredNames& names) const;
+                                    MergeContext merge_context) const;
 
   // Returns nullopt if the tree does not have the directory yet.
   const std::optional<Entry>& get_stored_directory() const { return stored_directory_; }

@@ -1,5 +1,6 @@
 #include "archive/same_content.hpp"
 
+#include "archive/range_reader.hpp"
 #include "archive/system_files.hpp"
 
 namespace larkspur {
@@ -86,6 +87,15 @@ Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry rig
     if (first.metadata.type != EntryType::kFile || has_same_slices(first, second)) continue;
     CO_ASSIGN_OR_RETURN(const bool is_same, co_await has_same_bytes(reader, first, second));
     if (!is_same) co_return false;
+  }
+}
+
+Task<Result<std::string>> read_stored_file(ArchiveReader& reader, Entry file) {
+  std::string bytes;
+  for (RangeReader range(reader, file, 0, file.get_totals().size);;) {
+    CO_ASSIGN_OR_RETURN(const Payload part, co_await range.read_next(1));
+    if (part.get_size() == 0) co_return bytes;
+    bytes += part.get_bytes();
   }
 }
 

@@ -10,4 +10,7 @@ namespace larkspur {
 // does not share, so a lost one is an error.
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right);
 
+// For a `file` that fits in memory.
+Task<Result<std::string>> read_stored_file(ArchiveReader& reader, Entry file);
+
 }  // namespace larkspur

@@ -43,12 +43,13 @@ uint64_t combine_hashes(std::initializer_list<uint64_t> values) {
       {reinterpret_cast<const char*>(values.begin()), values.size() * sizeof(uint64_t)});
 }
 
-// Omits the inode number, which FAT and exFAT assign anew when an inode leaves the cache.
+// Omits the inode number, which FAT and exFAT assign anew when an inode leaves the cache, and the
+// mode, which there depends on the mount.
 uint64_t compute_fingerprint(const std::string& relative_path, const platform::FileStatus& status) {
-  return std::hash<std::string>()(fmt::format(
-      "{} {} {} {} {} {} {} {}", std::to_underlying(status.type), status.mode, status.size,
-      status.modification_time.seconds, status.modification_time.nanoseconds,
-      status.change_time.seconds, status.change_time.nanoseconds, relative_path));
+  return std::hash<std::string>()(
+      fmt::format("{} {} {} {} {} {} {}", std::to_underlying(status.type), status.size,
+                  status.modification_time.seconds, status.modification_time.nanoseconds,
+                  status.change_time.seconds, status.change_time.nanoseconds, relative_path));
 }
 
 std::unexpected<Error> make_changed_error(const SourceEntry& entry) {

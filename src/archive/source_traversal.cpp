@@ -289,7 +289,7 @@ SystemResult<> SourceTraversal::enter_directory(SourceEntry& entry, uint64_t fil
 // their place. An entry that is left out here but not omitted has a fingerprint of its own.
 uint64_t SourceTraversal::compute_directory_fingerprint(const SourceEntry& entry,
                                                         const Directory& directory) const {
-  std::string text = fmt::format("{} {}", entry.metadata.mode, entry.relative_path);
+  std::string text = entry.relative_path;
   for (const std::string& name : directory.remaining_names) {
     const std::string path = directory.relative_prefix + name;
     if (may_be_system_metadata(name) || excluded_.matches(path, true) || !is_selected(path))

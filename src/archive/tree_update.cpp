@@ -124,7 +124,7 @@ class AbsenceSearch {
 // Adds `entry` to `directory` as `name`, or finds it there. Returns false if that name has other
 // content.
 Task<Result<bool>> merge_entry(ArchiveReader& reader, ChangedEntry& directory, const Entry& entry,
-                               std::string name, StoredNames& names, std::string path) {
+                               std::string name, const MergeContext& context, std::string path) {
   const auto [position, is_new] = directory.children.try_emplace(name);
   ChangedEntry& child = position->second;
   if (is_new) {
@@ -140,12 +140,21 @@ Task<Result<bool>> merge_entry(ArchiveReader& reader, ChangedEntry& directory, c
   bool is_merged = may_be_equal(child.entry, entry.metadata, entry.get_totals().size);
   if (is_merged && entry.metadata.type == EntryType::kDirectory) {
     const uint64_t earlier_size = child.added_size;
-    CO_RETURN_IF_ERROR(co_await merge_directory(reader, child, entry, names, path + "/"));
+    CO_RETURN_IF_ERROR(co_await merge_directory(reader, child, entry, context, path + "/"));
     directory.added_size += child.added_size - earlier_size;
   } else if (is_merged) {
     const Result<bool> is_same = co_await has_same_content(reader, child.entry, entry);
     if (!is_same && !is_missing_chunk(is_same.error().code)) co_return is_same;
     is_merged = is_same.value_or(false);
+  } else if (entry.metadata.type == EntryType::kFile &&
+             child.entry.metadata.type == EntryType::kFile && name == entry.metadata.name) {
+    const Result<bool> is_extension = co_await context.is_extension(path, child.entry, entry);
+    if (!is_extension && !is_missing_chunk(is_extension.error().code)) co_return is_extension;
+    if (is_extension.value_or(false)) {
+      directory.added_size += entry.get_totals().size - child.entry.get_totals().size;
+      child.entry = entry;
+      co_return true;
+    }
   }
   if (is_new && child.children.empty()) directory.children.erase(position);
   co_return is_merged;
@@ -197,7 +206,9 @@ Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry 
 }
 
 Task<Result<>> merge_directory(ArchiveReader& reader, ChangedEntry& directory,
-                               const Entry& additions, StoredNames& names, std::string prefix) {
+                               const Entry& additions, const MergeContext& context,
+                               std::string prefix) {
+  StoredNames& names = context.names;
   // These get their numbers last, so that they take the name of no other addition.
   std::vector<Entry> conflicts;
   for (DirectoryCursor cursor(reader, additions);;) {
@@ -206,7 +217,7 @@ Task<Result<>> merge_directory(ArchiveReader& reader, ChangedEntry& directory,
     const std::string& name = entry->metadata.name;
     names.erase(prefix + name);
     CO_ASSIGN_OR_RETURN(const bool is_merged, co_await merge_entry(reader, directory, *entry, name,
-                                                                   names, prefix + name));
+                                                                   context, prefix + name));
     if (!is_merged) conflicts.push_back(*std::move(entry));
   }
   for (const Entry& entry : conflicts) {
@@ -219,7 +230,7 @@ Task<Result<>> merge_directory(ArchiveReader& reader, ChangedEntry& directory,
                              "'{}' exists, and is too long for a number to be added", path);
       }
       CO_ASSIGN_OR_RETURN(is_merged,
-                          co_await merge_entry(reader, directory, entry, name, names, path));
+                          co_await merge_entry(reader, directory, entry, name, context, path));
     }
   }
   co_return {};

@@ -6,7 +6,7 @@
 #include "archive/reader.hpp"
 #include "archive/source.hpp"
 
-// Adding to a stored directory those entries of a source that it lacks. Nothing is replaced: an
+// Adding to a stored directory those entries of a source that it lacks. No content is lost: an
 // entry whose name has other content becomes "NAME (2)", and is found there again.
 namespace larkspur {
 
@@ -46,10 +46,16 @@ struct ChangedEntry {
   uint64_t added_size = 0;
 };
 
-// Adds to `directory` those entries below the stored directory `additions` that it lacks, and sets
-// their `names`.
+struct MergeContext {
+  StoredNames& names;  // Gets those of the added entries.
+  // Returns whether the file `added` at `path` has all that `stored` has, and so replaces it.
+  std::function<Task<Result<bool>>(std::string path, Entry stored, Entry added)> is_extension;
+};
+
+// Adds to `directory` those entries below the stored directory `additions` that it lacks.
 Task<Result<>> merge_directory(ArchiveReader& reader, ChangedEntry& directory,
-                               const Entry& additions, StoredNames& names, std::string prefix = "");
+                               const Entry& additions, const MergeContext& context,
+                               std::string prefix = "");
 
 Task<Result<>> write_changed_entry(ArchiveReader& reader, ManifestWriter& manifest,
                                    const ChangedEntry& changed, size_t depth);

@@ -125,6 +125,10 @@ Result<History> read_history(const fs::path& root) {
   return history;
 }
 
+bool is_chain_path(const std::string& path) {
+  return ("/" + path).ends_with(fmt::format("/{}/{}", kHistoryDirectoryName, kChainFileName));
+}
+
 bool extends_chain(std::string_view chain, std::string_view earlier_chain) {
   const auto generations = parse_chain(kChainFileName, chain);
   const auto earlier_generations = parse_chain(kChainFileName, earlier_chain);

@@ -37,6 +37,8 @@ bool has_list_name(std::string_view name);
 // and if there is no chain file. Follows no symbolic link. Blocks.
 Result<History> read_history(const std::filesystem::path& root);
 
+// `path` is relative, with '/' as its separator.
+bool is_chain_path(const std::string& path);
 // Returns whether both are chain files, and `chain` names every generation of `earlier_chain`.
 bool extends_chain(std::string_view chain, std::string_view earlier_chain);
 

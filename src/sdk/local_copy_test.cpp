@@ -136,6 +136,22 @@ TEST_F(LocalCopyTest, FileThatVanishesFromAnUnreadCopyIsReported) {
   EXPECT_THAT(list_verified_flags(outcome), ElementsAre(true, false));
 }
 
+TEST_F(LocalCopyTest, ChangeThatAnotherCommandHasSeenDeniesTheVerdict) {
+  crash_during(options, "saving");
+  write_clip(card / "CLIPS/later.mov", 3);
+  save_source({.paths = {card}, .is_dry_run = true});
+  remove_card();
+  EXPECT_EQ(put_sources(laptop, options).sources.at(0).erase_check, CheckResult::kFailed);
+}
+
+TEST_F(LocalCopyTest, UpdateExtendsTheStoredHistory) {
+  for (int round = 0; round < 2; ++round) {
+    save_source({.paths = {card}, .copy_directories = {first.parent_path()}});
+    save_source({.paths = {first}, .name = "Day03", .should_verify = true, .is_update = true});
+  }
+  EXPECT_EQ(fetch_tree("Day03"), read_tree(first));
+}
+
 TEST_F(LocalCopyTest, DamagedCopyIsReportedAndNeverUploaded) {
   const PutOutcome outcome = put_with_action([&] {
     remove_card();

@@ -228,8 +228,7 @@ class PutRun {
 
   Task<CheckOutcome> check_original(SourceOutcome& item) {
     CO_RETURN_IF_ERROR(check_local_copies(item));
-    co_return co_await item.copied_source->check_original(job_, options_.excluded,
-                                                          options_.selection, item.has_other_card);
+    co_return co_await item.copied_source->check_original(job_, item.has_other_card);
   }
 
   // A copy that differs from its source stays in the project, because it may be the last that a

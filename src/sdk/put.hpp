@@ -79,7 +79,9 @@ struct SourceOutcome {
   bool has_other_card = false;  // At the time of the verdict, which does not cover that card.
 
   bool is_copied() const {
-    return copied_source && std::ranges::all_of(copies, &LocalCopy::is_verified);
+    return copied_source && std::ranges::none_of(copies, [](const LocalCopy& copy) {
+             return copy.error.has_value();
+           });
   }
   bool has_failed() const { return error.has_value(); }
 };

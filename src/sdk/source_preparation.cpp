@@ -13,7 +13,11 @@ bool is_reachable(const fs::path& path) {
 }
 
 SourceRecordStore open_store(Job& job, const PutOptions& options, const fs::path& root) {
-  return {job.get_session().get_home(), root, options.name, options.excluded};
+  std::vector<std::string> owner = options.excluded;
+  std::ranges::sort(owner);
+  // A new queued job must read the card, whatever an earlier one has recorded.
+  owner.insert(owner.begin(), {job.get_options().charge_key, options.name});
+  return {job.get_session().get_home(), root, owner};
 }
 
 // Returns the state of the copy in each directory of `options`.
@@ -57,7 +61,9 @@ class SourceOpener {
         options_.expected_identity && !options_.expected_identity->fingerprint.empty();
     if (knows_card) {
       CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
-      if (copied && !needs_card(list_copies(options_, *copied)))
+      if (copied && !needs_card(list_copies(options_, *copied)) &&
+          !open_store(job_, options_, copied->get_record().root)
+               .is_marked_changed(copied->get_record()))
         co_return resume_from_copies(copied);
     }
     const Result<> result = co_await scan_tree();
@@ -87,6 +93,8 @@ class SourceOpener {
       item_.is_device_absent = record.error().code == ErrorCode::kNotFound;
       co_return std::unexpected(record.error());
     }
+    record->excluded = options_.excluded;
+    record->has_selection = options_.selection != nullptr;
     const auto copied = std::make_shared<CopiedSource>(*std::move(record));
     auto write = [store = open_store(job_, options_, source_.path), copied] {
       return store.write_record(copied->get_record());
@@ -119,9 +127,10 @@ class SourceOpener {
     const SourceRecord& record = copied->get_record();
     item_.is_device_absent = std::ranges::none_of(record.copy_paths, is_reachable);
     if (item_.is_device_absent) {
-      return make_error(ErrorCode::kSourceUnreadable,
-                        "both the card of '{}' and its copy '{}' are absent; connect either one",
-                        record.root.string(), record.copy_paths.front().string());
+      return make_error(
+          ErrorCode::kSourceUnreadable,
+          "the upload of '{}' needs its copy '{}', which is absent; connect that drive",
+          record.root.string(), record.copy_paths.front().string());
     }
     item_.is_resumed_from_copies = true;
     use_copies(copied);
@@ -184,6 +193,8 @@ class SourceOpener {
       item_.is_device_absent = !is_reachable(item_.argument);
       co_return result;
     }
+    CO_RETURN_IF_ERROR(co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(),
+                                                     source_.path));
     if (options_.expected_identity) CO_RETURN_IF_ERROR(co_await check_identity());
     const bool makes_copies = !options_.copy_directories.empty();
     CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));

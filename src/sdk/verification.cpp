@@ -117,6 +117,8 @@ Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
   observer.on_resolved();
   CO_ASSIGN_OR_RETURN(SourceSnapshot source,
                       co_await scan_source_tree(job, options.source_path, options.excluded));
+  CO_RETURN_IF_ERROR(
+      co_await examine_copied_cards(job.get_loop(), get_home(), source.get_resolved_root()));
   EraseVerdict verdict(job, catalog, location, source,
                        {.trusts_cache = options.trusts_cache,
                         .on_probed = observer.on_probed,

@@ -128,26 +128,54 @@ bool CopiedSource::is_card_present() const {
   return false;
 }
 
-Task<CheckOutcome> CopiedSource::check_original(Job& job, std::vector<std::string> excluded,
-                                                std::shared_ptr<const PathSelection> selection,
-                                                bool& has_other_card) {
-  if (!record_.mhl_result) co_return classify_source_error(record_.mhl_result);
-  const auto present = co_await scan_source_tree(job, record_.root.string(), std::move(excluded),
-                                                 MetadataPolicy::kOmit, std::move(selection));
-  // This follows the scan, which fails if the card is removed meanwhile.
-  const bool is_same_card =
-      co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
-                             std::bind_front(&CopiedSource::is_card_present, shared_from_this()));
-  has_other_card = !is_same_card && (present ? present->has_user_data() : !is_absent(record_.root));
-  if (!is_same_card) co_return CheckOutcome::make_passed();
-  if (!present) co_return std::unexpected(present.error());
-  bool is_unchanged = present->get_entry_count() == record_.entries.size();
+Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
+  std::shared_ptr<PathSelection> selection;
+  if (record_.has_selection) {
+    selection = std::make_shared<PathSelection>();
+    for (const SourceEntry& entry : record_.entries) selection->add_path(entry.relative_path);
+  }
+  const auto check_presence = std::bind_front(&CopiedSource::is_card_present, shared_from_this());
+  const bool was_present = co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence);
+  const auto present = co_await SourceSnapshot::scan_tree(
+      loop, record_.root, PathPatterns(record_.excluded), home.get_directory(), kMaxSourceDepth,
+      MetadataPolicy::kOmit, selection);
+  if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
+    co_return present ? present->has_user_data() : !is_absent(record_.root);
+  if (!was_present)
+    co_return make_error(ErrorCode::kBusy, "'{}' was mounted during its check",
+                         record_.root.string());
+  // An unreadable entry is a change too.
+  bool is_unchanged = present && present->get_entry_count() == record_.entries.size();
   for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
     is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
-  if (is_unchanged) co_return CheckOutcome::make_passed();
+  if (is_unchanged) co_return false;
+  auto mark = [store = SourceRecordStore(home, record_.root), self = shared_from_this()] {
+    return store.mark_changed(self->record_);
+  };
+  CO_RETURN_IF_ERROR(co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(mark)));
+  co_return false;
+}
+
+Task<CheckOutcome> CopiedSource::check_original(Job& job, bool& has_other_card) {
+  if (!record_.mhl_result) co_return classify_source_error(record_.mhl_result);
+  const Home& home = job.get_session().get_home();
+  CO_ASSIGN_OR_RETURN(has_other_card, co_await examine_card(job.get_loop(), home));
+  if (!SourceRecordStore(home, record_.root).is_marked_changed(record_))
+    co_return CheckOutcome::make_passed();
   co_return CheckOutcome::from_finding(make_error(
-      ErrorCode::kSourceChanged, "'{}' has changed since it was copied; repeat the command",
+      ErrorCode::kSourceChanged, "'{}' has changed since it was copied; save that card again",
       record_.root.string()));
+}
+
+Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, fs::path root) {
+  auto records =
+      co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                             std::bind_front(&SourceRecordStore::list_all_unfinished_records,
+                                             SourceRecordStore(home, root)));
+  for (SourceRecord& record : records)
+    CO_RETURN_IF_ERROR(
+        co_await std::make_shared<CopiedSource>(std::move(record))->examine_card(loop, home));
+  co_return {};
 }
 
 }  // namespace larkspur

@@ -21,11 +21,11 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   // Applies to `copy` what that check and the reads have found.
   void update_status(LocalCopy& copy) const;
 
-  // Fails if the card contradicts its MHL lists, or is at its path and has changed. Sets
-  // `has_other_card` if something else is there.
-  Task<CheckOutcome> check_original(Job& job, std::vector<std::string> excluded,
-                                    std::shared_ptr<const PathSelection> selection,
-                                    bool& has_other_card);
+  // Marks the record in `home` if the card is at its path and has changed. Returns whether
+  // something else is there.
+  Task<Result<bool>> examine_card(EventLoop& loop, Home home);
+  // Fails if the card contradicts its MHL lists, or has been seen changed, now or earlier.
+  Task<CheckOutcome> check_original(Job& job, bool& has_other_card);
 
  private:
   Result<Payload> read_range(size_t entry_index, uint64_t offset, size_t size);
@@ -41,5 +41,9 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   // By the path of the copy. Nullopt if that path was absent.
   std::map<std::filesystem::path, std::optional<Error>> failures_;
 };
+
+// Applies CopiedSource::examine_card to the unfinished uploads from the resolved path `root`, so
+// that removing a changed card does not make it safe to erase.
+Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, std::filesystem::path root);
 
 }  // namespace larkspur

@@ -2,6 +2,7 @@
 
 #include "archive/output_name.hpp"
 #include "core/hash.hpp"
+#include "core/unicode.hpp"
 #include "core/units.hpp"
 
 namespace larkspur {
@@ -31,6 +32,12 @@ Result<bool> has_same_sample(const SourceEntry& file, const fs::path& copy_path)
   RETURN_IF_ERROR(read_source_range(file, offset, expected));
   RETURN_IF_ERROR(read_source_range(copy, offset, actual));
   return expected == actual;
+}
+
+// It lacks the name of the copy, which may get another number before it is complete.
+std::string get_staging_name(const SourceIdentity& identity) {
+  return fmt::format("{}{:.16}", kPartialPrefix,
+                     compute_sha256({identity.fingerprint, identity.volume_id}).to_hex());
 }
 
 platform::Timestamp get_timestamp(const SourceEntry& entry) {
@@ -71,10 +78,14 @@ CopyTarget::CopyTarget(std::shared_ptr<const SourceRecord> record, fs::path path
     : record_(std::move(record)),
       path_(std::move(path)),
       directory_(std::move(directory)),
-      checker_(trusts_cache) {
-  const auto& [volume_id, fingerprint] = record_->identity;
-  const Digest id = compute_sha256({fingerprint, volume_id, "/", path_.filename().string()});
-  staging_name_ = fmt::format("{}{:.16}", kPartialPrefix, id.to_hex());
+      staging_name_(get_staging_name(record_->identity)),
+      checker_(trusts_cache) {}
+
+Result<> discard_partial_copy(const fs::path& directory, const SourceIdentity& identity) {
+  const fs::path path = directory / get_staging_name(identity);
+  if (is_absent(path)) return {};
+  RETURN_IF_ERROR(LockFile::acquire(path / "lock"));
+  return describe_failure(platform::remove_tree(path), "delete", path);
 }
 
 Result<std::shared_ptr<CopyTarget>> CopyTarget::open(std::shared_ptr<const SourceRecord> record,
@@ -157,6 +168,32 @@ Result<> CopyTarget::prepare_staging() {
     return make_error(ErrorCode::kBusy, "another command is writing '{}'", path_.string());
   if (!lock) return std::unexpected(lock.error());
   lock_.emplace(*std::move(lock));
+  Result<> result = check_names();
+  if (!result && result.error().code == ErrorCode::kInvalidArgument) remove_staging();
+  return result;
+}
+
+Result<> CopyTarget::check_names() const {
+  const fs::path staging_path = get_full_path(staging_name_);
+  const bool ignores_case = !is_absent(staging_path / "LOCK");
+  std::optional<NameLimits> limits;
+  std::set<std::string> folded_paths;
+  for (const SourceEntry& entry : record_->entries) {
+    const std::string& name = entry.metadata.name;
+    if (entry.depth == 0) continue;
+    if (!limits && !is_portable_name(name)) {
+      ASSIGN_OR_RETURN(const File staging, File::open(staging_path, FileAccess::kDirectory));
+      ASSIGN_OR_RETURN(limits, probe_name_limits(staging));
+    }
+    const bool is_repeated =
+        ignores_case && !folded_paths.insert(fold_case(entry.relative_path)).second;
+    if (!is_repeated && (!limits || get_output_name(name, *limits) == name)) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the drive of '{}' cannot store the name '{}'{}; use another drive, or --exclude it",
+        path_.string(), entry.relative_path,
+        is_repeated ? " beside one in another letter case" : "");
+  }
   return {};
 }
 

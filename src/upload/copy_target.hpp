@@ -69,6 +69,7 @@ class CopyTarget {
   std::filesystem::path get_full_path(const std::string& name) const;
 
   Result<EntryState> examine_existing_entry(size_t index) const;
+  Result<> check_names() const;
   Result<> create_entry(const SourceEntry& entry);
   Result<File> open_staged_entry(const SourceEntry& entry, FileAccess access) const;
   Result<> finish_entry(const SourceEntry& entry, File file) const;
@@ -86,6 +87,10 @@ class CopyTarget {
   std::optional<File> open_file_;
   RangeChecker checker_;
 };
+
+// Removes the staging directory of that card, unless a command is using it. Blocks.
+Result<> discard_partial_copy(const std::filesystem::path& directory,
+                              const SourceIdentity& identity);
 
 // Returns the error for the existing `path`, which `reason` shows to be no copy of the source.
 std::unexpected<Error> make_foreign_copy_error(const std::filesystem::path& path,

@@ -19,12 +19,6 @@ bool contains_path(const fs::path& directory, const fs::path& path) {
   return !relative.empty() && *relative.begin() != "..";
 }
 
-bool is_chain_file(const SourceEntry& entry) {
-  return entry.metadata.type == EntryType::kFile &&
-         ("/" + entry.relative_path)
-             .ends_with(fmt::format("/{}/{}", mhl::kHistoryDirectoryName, mhl::kChainFileName));
-}
-
 bool is_unused_mount_point(const fs::path& path, const MountPointLog& mount_points) {
   if (!platform::is_designated_mount_point(path) && !mount_points.contains(path)) return false;
   std::error_code ignored;
@@ -62,11 +56,9 @@ class SourceCopier {
       copies.push_back({directory / options_.name});
     CO_RETURN_IF_ERROR(check_paths(copies));
     CO_RETURN_IF_ERROR(co_await list_entries());
-    std::vector<RunningCopy> running;
-    for (LocalCopy& copy : copies) {
-      CO_ASSIGN_OR_RETURN(auto target, co_await select_target(copy.path.parent_path()));
-      copy.path = running.emplace_back(std::move(target)).target->get_path();
-    }
+    CO_ASSIGN_OR_RETURN(std::vector<RunningCopy> running, co_await select_targets());
+    for (size_t index = 0; index < copies.size(); ++index)
+      copies[index].path = running[index].target->get_path();
     // A card whose history is damaged is copied all the same.
     const Result<> lists = record_->mhl_result = co_await hasher_.read_lists();
     CO_RETURN_IF_ERROR(co_await run_attempts(running));
@@ -116,7 +108,7 @@ class SourceCopier {
       if (!entry) co_return {};
       const size_t index = record_->entries.size();
       CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
-      if (is_chain_file(*entry)) {
+      if (entry->metadata.type == EntryType::kFile && mhl::is_chain_path(entry->relative_path)) {
         CO_ASSIGN_OR_RETURN(
             record_->chain_files[index],
             co_await run_offloaded(loop_, WorkKind::kBlockingIo,
@@ -156,15 +148,26 @@ class SourceCopier {
     co_return target;
   }
 
-  Task<Result<std::shared_ptr<CopyTarget>>> select_target(fs::path directory) {
-    CO_RETURN_IF_ERROR(co_await run_offloaded(
-        loop_, WorkKind::kBlockingIo,
-        std::bind_front(prepare_directory, directory, job_.get_session().get_home())));
+  Task<Result<std::vector<RunningCopy>>> open_targets(std::string name) {
+    std::vector<RunningCopy> copies;
+    for (const fs::path& directory : options_.directories) {
+      CO_ASSIGN_OR_RETURN(copies.emplace_back().target, co_await open_target(directory / name));
+    }
+    co_return copies;
+  }
+
+  // All copies get the same name.
+  Task<Result<std::vector<RunningCopy>>> select_targets() {
+    for (const fs::path& directory : options_.directories) {
+      CO_RETURN_IF_ERROR(co_await run_offloaded(
+          loop_, WorkKind::kBlockingIo,
+          std::bind_front(prepare_directory, directory, job_.get_session().get_home())));
+    }
     const Metadata root{.name = options_.name, .type = record_->entries[0].metadata.type};
     for (int number = 1;; ++number) {
-      auto target = co_await open_target(directory / format_numbered_name(root, number));
-      if (target || !options_.adds_number || target.error().code != ErrorCode::kAlreadyExists)
-        co_return target;
+      auto copies = co_await open_targets(format_numbered_name(root, number));
+      if (copies || !options_.adds_number || copies.error().code != ErrorCode::kAlreadyExists)
+        co_return copies;
     }
   }
 

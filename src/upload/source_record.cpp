@@ -124,6 +124,8 @@ std::string encode_source_record(const SourceRecord& record) {
     item.mutable_checksums()->Add(record.checksums[index].begin(), record.checksums[index].end());
     if (record.chain_files.contains(index)) item.set_content(record.chain_files.at(index));
   }
+  message.mutable_excluded()->Assign(record.excluded.begin(), record.excluded.end());
+  message.set_has_selection(record.has_selection);
   encode_findings(record.findings, message);
   if (record.mhl_counts) {
     message.set_mhl_verified_count(record.mhl_counts->verified_count);
@@ -152,6 +154,8 @@ Result<SourceRecord> decode_source_record(std::string_view bytes) {
   SourceRecord record{
       message.root(), {message.volume_id(), message.fingerprint()}, message.read_unix_time_s()};
   RETURN_IF_ERROR(decode_entries(message, record));
+  record.excluded = {message.excluded().begin(), message.excluded().end()};
+  record.has_selection = message.has_selection();
   ASSIGN_OR_RETURN(record.findings, decode_findings(message));
   if (message.has_mhl_verified_count())
     record.mhl_counts = {message.mhl_verified_count(), message.mhl_size_only_count()};
@@ -163,13 +167,38 @@ Result<SourceRecord> decode_source_record(std::string_view bytes) {
   return record;
 }
 
-SourceRecordStore::SourceRecordStore(const Home& home, const fs::path& root, std::string_view name,
-                                     const std::vector<std::string>& excluded)
-    : directory_(home.get_directory() / "copies") {
-  std::string key = root.string().append(1, '\0').append(name);
-  for (const std::string& pattern : std::set(excluded.begin(), excluded.end()))
-    key.append(1, '\0').append(pattern);
-  prefix_ = fmt::format("{:.16}-", compute_sha256({key}).to_hex());
+SourceRecordStore::SourceRecordStore(const Home& home, const fs::path& root,
+                                     const std::vector<std::string>& owner)
+    : directory_(home.get_directory() / "copies"),
+      root_prefix_(fmt::format("{:.16}-", compute_sha256({root.string()}).to_hex())) {
+  std::string key;
+  for (const std::string& word : owner) key.append(word).append(1, '\0');
+  prefix_ = fmt::format("{}{:.16}-", root_prefix_, compute_sha256({key}).to_hex());
+}
+
+fs::path SourceRecordStore::get_marker_path(const SourceRecord& record) const {
+  uint64_t hash = 0;
+  for (const SourceEntry& entry : record.entries) hash += entry.fingerprint;
+  return directory_ /
+         fmt::format("{}{:.16}-{:016x}.changed", root_prefix_, record.identity.fingerprint, hash);
+}
+
+Result<> SourceRecordStore::mark_changed(const SourceRecord& record) const {
+  return write_file(get_marker_path(record), "", Overwrite::kYes);
+}
+
+bool SourceRecordStore::is_marked_changed(const SourceRecord& record) const {
+  return !is_absent(get_marker_path(record));
+}
+
+// A record that cannot be read gives no verdict either.
+std::vector<SourceRecord> SourceRecordStore::list_all_unfinished_records() const {
+  std::vector<SourceRecord> records;
+  for (const std::string& name : list_names()) {
+    if (!name.starts_with(root_prefix_) || !name.ends_with(kUnfinishedSuffix)) continue;
+    if (auto record = read_record(directory_ / name)) records.push_back(*std::move(record));
+  }
+  return records;
 }
 
 fs::path SourceRecordStore::get_path(const SourceIdentity& identity,
@@ -193,6 +222,7 @@ Result<> SourceRecordStore::write_record(const SourceRecord& record) const {
   RETURN_IF_ERROR(ensure_directory(directory_));
   RETURN_IF_ERROR(write_file(get_path(record.identity, kUnfinishedSuffix),
                              compute_sha256({body}).to_bytes() + body, Overwrite::kYes));
+  std::ignore = platform::remove_tree(get_marker_path(record));
   ASSIGN_OR_RETURN(const auto unfinished, list_unfinished_records());
   for (const SourceRecord& other : unfinished) {
     if (other.identity != record.identity && other.copy_paths == record.copy_paths)

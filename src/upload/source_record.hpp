@@ -16,6 +16,8 @@ struct SourceRecord {
   std::vector<std::vector<uint64_t>> checksums{};
   // By the index of their entries. Each copy's own generation changes these files there.
   std::map<size_t, std::string> chain_files{};
+  std::vector<std::string> excluded{};
+  bool has_selection = false;  // The scan has skipped all paths but `entries`.
   SourceFindings findings{};
   // Of the check of the card against its own MHL lists.
   std::optional<mhl::MatchCounts> mhl_counts{};
@@ -30,12 +32,12 @@ std::string encode_source_record(const SourceRecord& record);
 // Returns kCorruptData unless `bytes` are a well-formed tree.
 Result<SourceRecord> decode_source_record(std::string_view bytes);
 
-// The home's records of the cards that were copied from one path with the same options. The methods
-// block.
+// The home's records of the cards that were copied from the path `root`. The methods block.
 class SourceRecordStore {
  public:
-  SourceRecordStore(const Home& home, const std::filesystem::path& root, std::string_view name,
-                    const std::vector<std::string>& excluded);
+  // A record belongs to the commands with the same `owner` words.
+  SourceRecordStore(const Home& home, const std::filesystem::path& root,
+                    const std::vector<std::string>& owner = {});
 
   // Finishes the records whose copies `record` has extended or replaced.
   Result<> write_record(const SourceRecord& record) const;
@@ -45,11 +47,19 @@ class SourceRecordStore {
   // The latest is first.
   Result<std::vector<SourceRecord>> list_unfinished_records() const;
 
+  // These three concern the records of all owners.
+  std::vector<SourceRecord> list_all_unfinished_records() const;
+  // Remembers that the card no longer equals `record`, until write_record finds it so again.
+  Result<> mark_changed(const SourceRecord& record) const;
+  bool is_marked_changed(const SourceRecord& record) const;
+
  private:
   std::filesystem::path get_path(const SourceIdentity& identity, std::string_view suffix) const;
+  std::filesystem::path get_marker_path(const SourceRecord& record) const;
   std::vector<std::string> list_names() const;
 
   std::filesystem::path directory_;
+  std::string root_prefix_;
   std::string prefix_;
 };
 

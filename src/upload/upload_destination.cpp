@@ -2,6 +2,7 @@
 
 #include "archive/same_content.hpp"
 #include "core/unicode.hpp"
+#include "mhl/history.hpp"
 
 namespace larkspur {
 namespace {
@@ -59,6 +60,17 @@ Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
     if (is_same && *is_same) co_return link;
   }
   co_return std::nullopt;
+}
+
+// An ASC MHL history has only one chain file, which grows with each generation.
+Task<Result<bool>> is_longer_chain(ArchiveReader& reader, std::string path, Entry stored,
+                                   Entry added) {
+  if (!mhl::is_chain_path(path) ||
+      std::max(stored.get_totals().size, added.get_totals().size) > kPieceSize)
+    co_return false;
+  CO_ASSIGN_OR_RETURN(const std::string earlier_chain, co_await read_stored_file(reader, stored));
+  CO_ASSIGN_OR_RETURN(const std::string chain, co_await read_stored_file(reader, added));
+  co_return mhl::extends_chain(chain, earlier_chain);
 }
 
 }  // namespace
@@ -221,8 +233,11 @@ Task<Result<LinkPath>> UploadDestination::write_addition(const GraftPoint& point
                          "another command has just removed '{}'; the same command resumes",
                          source.name);
   }
-  CO_ASSIGN_OR_RETURN(const auto merge,
-                      co_await point.merge_entries(source.context, root, *stored_names_));
+  CO_ASSIGN_OR_RETURN(
+      const auto merge,
+      co_await point.merge_entries(
+          source.context, root,
+          {*stored_names_, std::bind_front(is_longer_chain, std::ref(job_.get_reader()))}));
   added_size = merge.added_size;
   co_return merge.location;
 }

@@ -135,3 +135,14 @@ def test_failing_drive_stops_neither_the_other_copy_nor_the_upload(client, tmp_p
         assert outcome.exit_status != 0 and "can be removed" not in outcome.stderr
         output = client.run_command("put", card, *options)
         assert list_verified_flags(output) == [True, True] and output["paid_chunk_count"] == 0
+
+
+@requires_images
+@pytest.mark.parametrize("paths", [("take 1:2.mov",), ("d/a.mov", "D/b.mov")])
+def test_names_that_the_drive_cannot_store_are_refused(client, tmp_path, paths):
+    card = write_clips(tmp_path / "A001", *paths)
+    with mount_image(tmp_path / "drive", "exfat") as drive:
+        outcome = client.try_command("put", card, "--copy-to", drive.mount_point)
+        assert outcome.get_error_code() == "invalid_argument"
+        assert paths[0].split("/")[0] in outcome.output["error"]["message"]
+        assert not list(drive.mount_point.iterdir())

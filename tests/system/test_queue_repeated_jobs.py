@@ -36,7 +36,6 @@ def copy_card(client, card, copy_directory):
     return job_id
 
 
-@pytest.mark.known_bug("a new job adopts the record of an earlier one")
 @pytest.mark.skipif(not can_mount_image(), reason="mounting an image needs FUSE and a loop device")
 def test_new_job_reads_a_card_whose_sizes_and_times_are_unchanged(client, tmp_path):
     with mount_image(tmp_path / "reader", "exfat") as drive, run_client_daemon(client):
@@ -57,7 +56,6 @@ def test_new_job_reads_a_card_whose_sizes_and_times_are_unchanged(client, tmp_pa
         assert_no_bug(not is_equal, f"the upload equals the card: {is_equal}")
 
 
-@pytest.mark.known_bug("a new job adopts the record of an earlier one")
 def test_new_job_rereads_an_existing_copy(client, card, tmp_path):
     arguments = (card, "--copy-to", tmp_path / "first", "--copy-to", tmp_path / "second")
     with run_client_daemon(client):
@@ -68,7 +66,6 @@ def test_new_job_rereads_an_existing_copy(client, card, tmp_path):
     assert_no_bug(wrong_claim in job["copies"], f"copies: {job['copies']}")
 
 
-@pytest.mark.known_bug("the jobs of one card share a record")
 def test_copied_job_needs_no_card_after_a_second_job(client, card, tmp_path):
     job_ids = [copy_card(client, card, tmp_path / name) for name in ("first", "second")]
     card.rename(tmp_path / "removed")
@@ -77,7 +74,6 @@ def test_copied_job_needs_no_card_after_a_second_job(client, card, tmp_path):
     assert_no_bug(states != ["saved", "saved"], f"states: {states}")
 
 
-@pytest.mark.known_bug("a record does not remember that its card has changed")
 def test_removing_a_changed_card_does_not_make_it_safe_to_erase(client, card, tmp_path):
     job_id = copy_card(client, card, tmp_path / "ssd")
     write_random_file(card / "CLIPS/new.mov")

@@ -13,4 +13,5 @@ Nothing records that a run has seen the card differ from it.
 
 **Tests:** `tests/system/test_queue_repeated_jobs.py`.
 
-**Open:** Not fixed.
+**Fix:** A record belongs to the queued job that wrote it. `put`, `verify --source`, `queue add` and each verdict compare the card at their path with all unfinished records
+of that path, and mark a changed one in the home. Only a new read of the card removes the mark.
