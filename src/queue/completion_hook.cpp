@@ -3,12 +3,15 @@
 #include <spdlog/spdlog.h>
 
 #include "platform/child_process.hpp"
+#include "upload/copy_target.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kCommandTimeout = 10min;
+// The run of a cancelled job may still be stopping.
+constexpr int kDiscardAttemptCount = 10;
 
 Task<Result<>> run_command(EventLoop& loop, const std::string& command, const QueuedJob& job) {
   const std::vector<std::string> variables = {
@@ -32,12 +35,24 @@ Task<Result<>> run_command(EventLoop& loop, const std::string& command, const Qu
                        status->is_signal ? "signal" : "status", status->number);
 }
 
+Task<> discard_partial_copies(EventLoop& loop, const QueuedJob& job) {
+  for (const std::string& directory : job.options().copy_directories()) {
+    const auto discard = std::bind_front(discard_partial_copy, directory,
+                                         SourceIdentity{job.volume_id(), job.fingerprint()});
+    for (int attempt = 0; attempt < kDiscardAttemptCount; ++attempt) {
+      if (co_await run_offloaded(loop, WorkKind::kBlockingIo, discard)) break;
+      co_await sleep_for(loop, kPollInterval);
+    }
+  }
+}
+
 }  // namespace
 
 Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command) {
   while (true) {
     const auto jobs = co_await store.call_offloaded(loop, &QueueStore::list_unannounced_jobs);
     for (const QueuedJob& job : jobs.value_or(std::vector<QueuedJob>())) {
+      if (job.state() == QueuedJob::CANCELLED) co_await discard_partial_copies(loop, job);
       const Result<> result =
           command.empty() ? Result<>() : co_await run_command(loop, command, job);
       if (!result) spdlog::warn("--on-complete for job {}: {}", job.id(), result.error().message);

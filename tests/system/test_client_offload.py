@@ -11,6 +11,7 @@ from harness.drive_image import can_mount_image, mount_image
 from harness.footage import MIB, describe_tree, write_card, write_clips, write_random_file
 from harness.fuse_drive import can_mount_drive, mount_drive
 from harness.programs import wait_until
+from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 requires_images = pytest.mark.skipif(not can_mount_image(), reason="needs loop devices")
 
@@ -146,3 +147,15 @@ def test_names_that_the_drive_cannot_store_are_refused(client, tmp_path, paths):
         assert outcome.get_error_code() == "invalid_argument"
         assert paths[0].split("/")[0] in outcome.output["error"]["message"]
         assert not list(drive.mount_point.iterdir())
+
+
+@requires_images
+def test_cancelled_job_leaves_no_partial_copy(client, tmp_path):
+    card = write_clips(tmp_path / "A001", "a.mov", size=33 * MIB)
+    ssd = tmp_path / "ssd"
+    with mount_image(tmp_path / "drive", "ext4") as drive, run_client_daemon(client):
+        job_id = add_job(client, card, "--copy-to", ssd, "--copy-to", drive.mount_point)
+        assert wait_for_state(client, job_id, "waiting")["error"]["code"] == "disk_full"
+        assert list(ssd.iterdir())
+        client.run_command("queue", "cancel", job_id)
+        wait_until(lambda: not list(ssd.iterdir()), 30, "the staging directory is removed")
