@@ -33,6 +33,8 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
     CO_RETURN_IF_ERROR(check_self_contained(snapshot));
   CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
   CO_RETURN_IF_ERROR(co_await examine_copied_cards(loop, home, snapshot.get_resolved_root()));
+  for (const std::string& directory : options.copy_directories())
+    record_mount_points(home, resolve_existing_prefix(directory));
   QueuedJob job;
   job.set_source(snapshot.get_resolved_root().string());
   job.set_volume_id(identity.volume_id);

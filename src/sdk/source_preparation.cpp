@@ -116,7 +116,7 @@ class SourceOpener {
 
   void use_copies(const std::shared_ptr<CopiedSource>& copied) {
     set_snapshot(copied->make_snapshot(PathPatterns(options_.excluded)));
-    source_.card_id = copied->get_record().identity.fingerprint;
+    source_.card_id = copied->get_record().identity.fingerprint + job_.get_options().charge_key;
     item_.copied_source = copied;
     item_.read_unix_time_s = copied->get_record().read_unix_time_s;
     item_.evidence.mhl_counts = copied->get_record().mhl_counts;

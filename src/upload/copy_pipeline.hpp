@@ -9,6 +9,7 @@ namespace larkspur {
 struct RunningCopy {
   std::shared_ptr<CopyTarget> target;
   Result<> result{};  // A copy that has failed takes no further part.
+  int number = 1;     // In its name.
 };
 
 // Reads the card once, and writes it to all `copies` concurrently. Sets the checksums of `record`,

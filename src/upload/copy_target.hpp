@@ -54,6 +54,7 @@ class CopyTarget {
   Result<> check_range(const EntryRange& range);
   // Returns kHashMismatch if check_range has deleted a file since prepare_staging.
   Result<> commit_entries();
+  void release_staging() { lock_.reset(); }
 
  private:
   enum class EntryState : uint8_t {

@@ -13,6 +13,8 @@ namespace fs = std::filesystem;
 
 // The second attempt replaces the files of an earlier run that a power loss has damaged.
 constexpr int kMaxAttemptCount = 2;
+// Each of these reads the card twice.
+constexpr int kMaxNumberingCount = 10;
 
 bool contains_path(const fs::path& directory, const fs::path& path) {
   const fs::path relative = path.lexically_relative(directory);
@@ -28,6 +30,9 @@ bool is_unused_mount_point(const fs::path& path, const MountPointLog& mount_poin
 
 // Creates at most the last component, so that no copy fills the disk below an absent drive.
 Result<> prepare_directory(const fs::path& directory, const Home& home) {
+  record_mount_points(home, directory);
+  // The handle stays on the drive, should that be unmounted after the check.
+  const Result<File> parent = File::open(directory.parent_path(), FileAccess::kDirectory);
   const MountPointLog mount_points(home.get_directory());
   for (const fs::path& path : {directory, directory.parent_path()}) {
     if (is_unused_mount_point(path, mount_points) || (path != directory && is_absent(path))) {
@@ -36,8 +41,13 @@ Result<> prepare_directory(const fs::path& directory, const Home& home) {
                         directory.string(), path.string());
     }
   }
-  record_mount_points(home, directory);
-  return ensure_directory(directory, 0777);
+  if (!is_absent(directory)) return {};
+  if (!parent) return std::unexpected(parent.error());
+  const auto result =
+      platform::create_child_directory(parent->get_handle(), directory.filename().string(), 0777);
+  if (!result && result.error() != std::errc::file_exists)
+    return make_file_error(result.error(), "create", directory);
+  return parent->sync();
 }
 
 class SourceCopier {
@@ -68,6 +78,7 @@ class SourceCopier {
 
     for (size_t index = 0; index < copies.size(); ++index) {
       LocalCopy& copy = copies[index];
+      copy.path = running[index].target->get_path();
       Result<> result = running[index].result;
       if (result && lists && is_directory()) result = co_await write_generation(copy.path);
       copy.is_verified = result.has_value();
@@ -138,44 +149,72 @@ class SourceCopier {
     }
   }
 
+  Task<Result<>> check_drive(const fs::path& directory) {
+    return run_offloaded(
+        loop_, WorkKind::kBlockingIo,
+        std::bind_front(prepare_directory, directory, job_.get_session().get_home()));
+  }
+
   Task<Result<std::shared_ptr<CopyTarget>>> open_target(fs::path path) {
     CO_ASSIGN_OR_RETURN(
         auto target, co_await run_offloaded(
                          loop_, WorkKind::kBlockingIo,
                          std::bind_front(CopyTarget::open, record_, path, options_.trusts_cache)));
+    // The target must not have opened the bare mount point.
+    CO_RETURN_IF_ERROR(co_await check_drive(path.parent_path()));
     if (!options_.is_update && is_directory() && !is_absent(path))
       CO_RETURN_IF_ERROR(co_await check_no_foreign_files(path));
     co_return target;
   }
 
-  Task<Result<std::vector<RunningCopy>>> open_targets(std::string name) {
+  std::string format_name(int number) const {
+    return format_numbered_name({.name = options_.name, .type = record_->entries[0].metadata.type},
+                                number);
+  }
+
+  Task<Result<std::vector<RunningCopy>>> open_targets(int number) {
     std::vector<RunningCopy> copies;
     for (const fs::path& directory : options_.directories) {
-      CO_ASSIGN_OR_RETURN(copies.emplace_back().target, co_await open_target(directory / name));
+      CO_ASSIGN_OR_RETURN(copies.emplace_back().target,
+                          co_await open_target(directory / format_name(number)));
+      copies.back().number = number;
     }
     co_return copies;
   }
 
   // All copies get the same name.
   Task<Result<std::vector<RunningCopy>>> select_targets() {
-    for (const fs::path& directory : options_.directories) {
-      CO_RETURN_IF_ERROR(co_await run_offloaded(
-          loop_, WorkKind::kBlockingIo,
-          std::bind_front(prepare_directory, directory, job_.get_session().get_home())));
-    }
-    const Metadata root{.name = options_.name, .type = record_->entries[0].metadata.type};
+    for (const fs::path& directory : options_.directories)
+      CO_RETURN_IF_ERROR(co_await check_drive(directory));
     for (int number = 1;; ++number) {
-      auto copies = co_await open_targets(format_numbered_name(root, number));
+      auto copies = co_await open_targets(number);
       if (copies || !options_.adds_number || copies.error().code != ErrorCode::kAlreadyExists)
         co_return copies;
     }
+  }
+
+  // Only the reread or the commit may show that the name of `copy` has another card.
+  Task<bool> prepare_retry(RunningCopy& copy, int attempt) {
+    while (options_.adds_number && copy.result.error().code == ErrorCode::kAlreadyExists &&
+           attempt < kMaxNumberingCount) {
+      auto target =
+          co_await open_target(copy.target->get_path().parent_path() / format_name(++copy.number));
+      if (target) {
+        // The earlier target has the lock of their common staging directory.
+        copy.target->release_staging();
+        copy.target = *std::move(target);
+        co_return true;
+      }
+      copy.result = std::unexpected(target.error());
+    }
+    co_return copy.result.error().code == ErrorCode::kHashMismatch&& attempt + 1 < kMaxAttemptCount;
   }
 
   Task<Result<>> run_attempts(std::vector<RunningCopy>& copies) {
     std::vector<RunningCopy*> pending;
     pending.reserve(copies.size());
     for (RunningCopy& copy : copies) pending.push_back(&copy);
-    for (int attempt = 0; attempt < kMaxAttemptCount && !pending.empty(); ++attempt) {
+    for (int attempt = 0; !pending.empty(); ++attempt) {
       for (RunningCopy* copy : pending) {
         copy->result =
             co_await run_offloaded(loop_, WorkKind::kBlockingIo,
@@ -190,9 +229,9 @@ class SourceCopier {
         CO_RETURN_IF_ERROR(pending.front()->result);
         co_return make_changed_error(record_->entries[0]);
       }
-      std::erase_if(pending, [](const RunningCopy* copy) {
-        return copy->result || copy->result.error().code != ErrorCode::kHashMismatch;
-      });
+      for (RunningCopy* copy : std::exchange(pending, {})) {
+        if (!copy->result && co_await prepare_retry(*copy, attempt)) pending.push_back(copy);
+      }
     }
     co_return {};
   }

@@ -15,7 +15,7 @@ struct Source {
   std::shared_ptr<const File> stream{};
   wire::UploadOptions options{};         // Stored with the upload until it is finished.
   platform::CommandLine command_line{};  // If not empty, its output replaces `stream`.
-  // Tells apart the copied cards of one path and size, whose uploads may overlap.
+  // Tells apart the copied cards of one path and size, and their jobs, whose uploads may overlap.
   std::string card_id{};
   std::optional<EarlierLayout> layout{};
   // Of an update: the part of `snapshot` that the destination lacks.

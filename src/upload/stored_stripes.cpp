@@ -112,6 +112,7 @@ Task<std::optional<SavedStripe>> StoredStripes::read_stripe(uint64_t plan_id) {
 }
 
 void StoredStripes::adopt_stripe() {
+  sink_.skip_chunks(chunks_.size());
   for (EarlierChunks::Chunk* chunk : chunks_) {
     sink_.count_chunk(chunk, chunk->price);
   }

@@ -32,6 +32,10 @@ class SavingSink final : public ChunkSink {
 
   // Says that chunks for `byte_count` bytes of files will follow.
   void announce_size(uint64_t byte_count);
+  // Says that this many of those chunks will not come.
+  void skip_chunks(uint64_t count) {
+    remaining_chunk_count_ -= std::min(count, remaining_chunk_count_);
+  }
   Task<Semaphore::Permit> reserve_chunk() override;
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
                                            ReferenceCallback on_paid) override;
