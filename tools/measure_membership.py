@@ -6,7 +6,7 @@ import statistics
 from collections import defaultdict
 from pathlib import Path
 
-IDLE_START_S, JOIN_START_S, JOIN_END_S = 240, 300, 400
+IDLE_START_S, JOIN_START_S, JOIN_END_S = 180, 240, 320
 # A sample starts up to this long after its scheduled time.
 SAMPLE_DELAY_S = 2
 

@@ -270,16 +270,25 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
     detector.record_message(view_.get_time());
   const bool was_suspect = detector.is_suspect();
   const Action action = detector.finish_probe(probe, outcome, get_evidence(record));
+  if (!result) {
+    spdlog::debug("the probe of {} failed at load level {}, action {}: {}",
+                  record->endpoint.to_text(), std::to_underlying(classify_load(*record)),
+                  std::to_underlying(action), result.error().message);
+  }
   if (was_suspect != detector.is_suspect()) selected_table_version_.reset();
   if (detector.is_checking() &&
       (outcome == ProbeOutcome::kRefused || outcome == ProbeOutcome::kDropped)) {
     view_.undialable_peers.record_failure(record);
   }
+  // A closed port can have only one dialling monitor, whose report has already taken kReportDelay.
+  const bool confirms_report = outcome == ProbeOutcome::kDropped && detector.is_suspect() &&
+                               view_.health.get_contact_time() > probe.start.now &&
+                               gossip_.count_reports(id_prefix, 0) > 0;
   if (action == Action::kKeep) {
     record_probe_duration(*record, options, view_.get_time() - probe.start.now);
     gossip_.refute_reports(id_prefix);
     schedule_next_check(*record, detector, probe.start.now);
-  } else if (action != Action::kNone && view_.table.is_sibling(*record)) {
+  } else if ((action != Action::kNone || confirms_report) && view_.table.is_sibling(*record)) {
     gossip_.report_failure(*target);
   }
   if (action == Action::kEvict)

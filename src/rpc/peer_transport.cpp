@@ -207,8 +207,12 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
                       !is_connected(relay.key));
   });
   Attempts attempts{deadline, dial_back};
+  // One stopped relay would otherwise fail the probe of a running node.
+  const Duration max_hedge_delay = call.method == Rpc<wire::PingRequest>::kMethod
+                                       ? call.options.timeout / 2
+                                       : kMaxRelayedCallTimeout;
   const Duration hedge_delay =
-      is_congested() ? kMaxRelayedCallTimeout
+      is_congested() ? max_hedge_delay
                      : delivery_duration_.get_timeout(kMinRelayHedgeDelay, kMaxRelayHedgeDelay);
   if (dial_back != nullptr || !call.is_transfer()) {
     co_return co_await run_attempts(call, relays, hedge_delay, attempts);

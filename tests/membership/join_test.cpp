@@ -219,6 +219,11 @@ TEST(GrowthTest, SyncingJoinersDoNotHideTheActiveNodes) {
   RouterNetwork network({.parameters = {.section_depth = 2}});
   for (int index = 0; index < 30; ++index) network.start_new_member();
   ASSERT_TRUE(network.wait_until_converged(10s));
+  const auto is_in_lower_half = [](const Member& member) {
+    return member.identity.id.get_prefix() >> 63 == 0;
+  };
+  ASSERT_NEAR(std::ranges::count_if(network.members, is_in_lower_half), 15, 8)
+      << "with this seed, a half has too few active nodes for one set of holders";
   for (int index = 0; index < 300; ++index) {
     network.start_new_member().running->activates_positions = false;
   }

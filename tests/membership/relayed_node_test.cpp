@@ -227,6 +227,15 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndANew
   EXPECT_KNOWN_BUG(get_record(member)->is_relayed());
 }
 
+TEST_F(RelayedNodeTest, NodeThatInheritsOpenNatMappingsBecomesRelayedOnceTheyExpire) {
+  start_network(34);
+  Member& member = network.add_member(sim::Firewall::kStatefulNat);
+  for (const Member& other : network.members)
+    member.host.nat_mapping_times[sim::get_v4_bits(other.host.address)] = world.get_time();
+  network.start_member(member);
+  EXPECT_TRUE(world.run_until([&] { return get_record(member)->is_relayed(); }, 4min, 1s));
+}
+
 TEST_F(RelayedNodeTest, RevokedRelaysAreReplacedAndNoLongerCalled) {
   RevokingLedger ledger(world);
   start_network(14);
