@@ -74,7 +74,8 @@ bool has_peer_closed(Socket socket);
 size_t count_unacknowledged_bytes(Socket socket);
 // Returns whether the peer's kernel has no room for a further segment.
 bool is_peer_window_closed(Socket socket);
-// Returns how many segments, SYNs included, were sent again, or 0 on a system that runs no nodes.
+// Returns how many segments, SYNs included, were sent again. Returns 0 where the round trip alone
+// can cause that, and on a system that runs no nodes.
 uint32_t count_retransmissions(Socket socket);
 // Returns how long a socket that was just accepted has waited in the kernel's queue, or 0 where the
 // system does not tell.

@@ -166,7 +166,7 @@ Task<Result<bool>> ConnectionPool::check_port(const Destination& destination, Du
   statistics.received_bytes += probe.response.size();
   if (probe.response == exchange->response) {
     connection->confirm_port_check();
-    context_.nat_table.record_success(context_.loop.get_time());
+    context_.nat_table.record_success();
     co_return true;
   }
   // A prompt failure is cheap to repeat, and the handshake's error names the cause.

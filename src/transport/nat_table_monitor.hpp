@@ -18,7 +18,7 @@ class NatTableMonitor {
 
   // Records an established connection. Returns whether the table is full.
   bool record_handshake(const Dial& dial, TimePoint now) {
-    record_success(now);
+    record_success();
     if (dial.start_time < detection_time_) return false;
     // A lossy link drops a ClientHello as often as a SYN.
     const int change =
@@ -27,17 +27,16 @@ class NatTableMonitor {
     return loss_score_ >= kMinFailureCount * kLossWeight && record_detection(now);
   }
 
-  // Records a dial that no host has answered, although open connections received bytes meanwhile.
-  // Dead peers cause that too, so it shows a full table only if no dial at all succeeds.
-  bool record_timeout(TimePoint now) {
-    return ++timeout_count_ >= kMinFailureCount && now - success_time_ >= kMinBlockedDuration &&
+  // Records a dial that no host has answered. Dead peers and outages cause that too, so it shows a
+  // full table only if no dial at all succeeds, and open connections keep receiving bytes.
+  bool record_timeout(TimePoint now, bool has_received_bytes = true) {
+    if (timeout_count_ == 0) first_timeout_time_ = now;
+    timeout_count_ = has_received_bytes ? timeout_count_ + 1 : 0;
+    return timeout_count_ >= kMinFailureCount && now - first_timeout_time_ >= kMinBlockedDuration &&
            record_detection(now);
   }
 
-  void record_success(TimePoint now) {
-    success_time_ = now;
-    timeout_count_ = 0;
-  }
+  void record_success() { timeout_count_ = 0; }
 
  private:
   static constexpr int kMinFailureCount = 16;
@@ -48,12 +47,12 @@ class NatTableMonitor {
 
   bool record_detection(TimePoint now) {
     *this = {};
-    detection_time_ = success_time_ = now;
+    detection_time_ = now;
     return true;
   }
 
   TimePoint detection_time_;
-  TimePoint success_time_;
+  TimePoint first_timeout_time_;
   int loss_score_ = 0;
   int timeout_count_ = 0;
 };

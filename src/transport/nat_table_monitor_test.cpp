@@ -31,10 +31,18 @@ TEST(NatTableMonitorTest, TellsAFullTableFromDeadPeers) {
   NatTableMonitor monitor;
   TimePoint now;
   for (; now < TimePoint(10min); now += 100ms) {
-    if (now.time_since_epoch() % 15s == 0s) monitor.record_success(now);
+    if (now.time_since_epoch() % 15s == 0s) monitor.record_success();
     ASSERT_FALSE(monitor.record_timeout(now));
   }
   EXPECT_TRUE(monitor.record_timeout(now + 1min));
+}
+
+TEST(NatTableMonitorTest, TellsAFullTableFromAnOutage) {
+  NatTableMonitor monitor;
+  for (TimePoint now; now < TimePoint(2min); now += 100ms) {
+    // The first and the last dials overlap the time when the link works.
+    ASSERT_FALSE(monitor.record_timeout(now, now < TimePoint(10s) || now > TimePoint(110s)));
+  }
 }
 
 class NatBackoffTest : public TransportTest {

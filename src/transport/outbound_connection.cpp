@@ -26,8 +26,9 @@ void OutboundConnection::start_dial(std::optional<IpAddress> source_address) {
   const Duration timeout = context.limits.handshake_timeout;
   timer_.schedule(
       timeout, [this, &context, timeout, received_bytes = context.statistics.received_bytes] {
-        if (!has_tcp_connection() && context.statistics.received_bytes > received_bytes &&
-            context.nat_table.record_timeout(context.loop.get_time())) {
+        if (!has_tcp_connection() &&
+            context.nat_table.record_timeout(context.loop.get_time(),
+                                             context.statistics.received_bytes > received_bytes)) {
           context.on_nat_table_full();
         }
         close(describe_timeout(timeout));

@@ -96,7 +96,12 @@ bool is_peer_window_closed(Socket socket) {
   return info.tcpi_snd_wnd < info.tcpi_snd_mss;
 }
 
-uint32_t count_retransmissions(Socket socket) { return get_tcp_info(socket).tcpi_total_retrans; }
+uint32_t count_retransmissions(Socket socket) {
+  // The first timeout is 1 s, so on a longer path every SYN is sent again although none was lost.
+  constexpr uint32_t kMaxRoundTripMicroseconds = 800'000;
+  const tcp_info info = get_tcp_info(socket);
+  return info.tcpi_rtt < kMaxRoundTripMicroseconds ? info.tcpi_total_retrans : 0;
+}
 
 uint32_t get_accept_delay_ms(Socket socket) {
   // Until the first send, this counts from the end of the TCP handshake.

@@ -1,0 +1,14 @@
+# Simulated membership tests that failed on other seeds
+
+**Found by:** changes of the trace, and `LARKSPUR_SEED_OFFSET` from 100 to 600.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `KilledRelayedNodeIsEvicted*` | By reading: a monitor that had just checked the peer postponed its next check by 8 s, despite two reports | A confirmed failure is checked at once |
+| `NodeThatAloneHasWidened*` | The end of the grace period was noticed only at the next refresh, up to 75 s later | Each answer of a subject retries a deferred widening |
+| `SiblingTakesOverAShrunkSection*` | The lookup for an emptied bucket found other dead nodes, and the next came a minute later | It repeats after 8 s |
+| The same, later | One node kept a wide table that lacked the other half, whose nodes had narrowed theirs before calling it | If all subjects have narrower tables, the node lists its range again |
+| `UndialableNodeThatNeverWithdraws*` | About one node of a section has a single dialling monitor, so the second report took another 19 s | One dropped probe confirms an existing report |
+| `LateAnswerTest.StoppedPeers*` | Under overload a ping tried only one relay, the stopped one. Its target was reported, disputed that, and so made the section count as saturated: the stopped node stayed for 3 more minutes | A ping tries a second relay after half of its timeout |
+| `SyncingJoinersDoNotHide*` | The seed gave one half 6 active nodes, under one set of holders, and a half of 128 nodes always has a table of its own | None. The test states its precondition |
+| `*WhileDialsOfLivePeersTimeOut` | With pauses of 6 s, the last evictions come 58 s or more after the stop | **None** |
