@@ -30,8 +30,8 @@ Json History::to_json() const {
                        {"stored_bytes", sample.stored_bytes},
                        {"sent_bytes", sample.sent_bytes},
                        {"received_bytes", sample.received_bytes},
-                       {"earned_amount", sample.earned_amount},
-                       {"downtime_s", sample.downtime_s}});
+                       {"earned_amount", sample.earned_amount}});
+    if (sample.downtime_s != 0) samples.back()["downtime_s"] = sample.downtime_s;
   }
   return {{"samples", std::move(samples)}};
 }

@@ -187,7 +187,7 @@ function drawChart(id, seriesList, formatValue, getUnit) {
 function splitAtOutages(visibleSamples) {
   const periods = [];
   visibleSamples.forEach((sample, index) => {
-    const getIncrease = (key) => sample[key] - visibleSamples[index - 1][key];
+    const getIncrease = (key) => (sample[key] ?? 0) - (visibleSamples[index - 1][key] ?? 0);
     if (index === 0 || getIncrease("downtime_s") > Math.max(getIncrease("unix_time_s") / 2, MAX_CLOCK_ERROR_S)) {
       periods.push([]);
     }
