@@ -152,6 +152,24 @@ TEST_F(DeliveryTest, AFastStandbyCoordinatesForSlowMembers) {
   }
 }
 
+TEST_F(DeliveryTest, AFastNodeForwardsTheChunksOfOthersUnlessItIsMetered) {
+  NodeHost& fast = cluster.register_node();
+  fast.options.uplink_bytes_per_second = 100 * kMiB;
+  for (int index = 0; index < 19; ++index)
+    cluster.register_node({.up_bytes_per_second = kMiB}).options.uplink_bytes_per_second = kMiB;
+  for (const bool is_metered : {false, true}) {
+    fast.options.is_metered = is_metered;
+    fast.kill_node();
+    cluster.start_nodes();
+    const size_t stored_count = fast.get_replicas().size();
+    measure_upload({is_metered ? "metered" : "unmetered", 30});
+    world.run_for(30s);
+    const size_t received_count =
+        fast.get_node()->get_status().transport.received_payload_bytes / kMaxChunkSize;
+    EXPECT_EQ(received_count > fast.get_replicas().size() - stored_count + 1, !is_metered);
+  }
+}
+
 // Refuses the first offers that rely on credit, as if other clients had spent it.
 class CreditRefusingTransport final : public ForwardingTransport {
  public:

@@ -49,7 +49,7 @@ Task<wire::CollectReceiptsResponse> Distribution::collect_receipts(Duration time
   wire::CollectReceiptsResponse response;
   response.mutable_attestations()->Add(attestations_.begin(), attestations_.end());
   response.set_is_pending(!is_collected_);
-  response.set_send_rate_kib_per_s(context_.forward_links.get_send_rate() / kKiB);
+  context_.advertise_credit(response);
   co_return response;
 }
 

@@ -12,7 +12,9 @@ TEST_F(NodeTest, AHolderForwardsFromItsDiskOnRequest) {
   ASSERT_TRUE(call_node(*holders[2], store_request, payload));
   wire::CollectReceiptsRequest request;
   request.set_wait_ms(1000);
-  EXPECT_GE(call_node(*holders[2], request).value().body.attestations_size(), 2);
+  const wire::CollectReceiptsResponse response = call_node(*holders[2], request).value().body;
+  EXPECT_GE(response.attestations_size(), 2);
+  EXPECT_GE(response.credit_kib(), 1024);
 }
 
 TEST_F(NodeTest, ACoordinatorAdmitsItsCreditAndThenRefusesAtOnce) {

@@ -17,8 +17,8 @@ struct Node::Components {
         replicator(router.get_context(), router, chunk_store, state_store, server,
                    options.replication),
         forward_links(network_context.loop, options.uplink_bytes_per_second),
-        context{router.get_context(), identity,   router,       replicator,
-                chunk_store,          statistics, forward_links},
+        context{router.get_context(), identity,   router,        replicator,
+                chunk_store,          statistics, forward_links, options.is_metered},
         inspection_service(
             router.get_context(), router, replicator.get_store(), state_store,
             [this] { return replicator.get_price(); }, options.uplink_bytes_per_second, server),

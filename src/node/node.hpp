@@ -18,6 +18,9 @@ struct NodeOptions {
   RouterOptions routing;
   ReplicatorOptions replication;
   uint64_t uplink_bytes_per_second = 0;  // As configured or measured; 0 if unknown.
+  // The volunteer has limited the traffic, so the node does not attract chunks that it does not
+  // hold.
+  bool is_metered = false;
   NetworkUpdateHandler on_network_update{};
 };
 

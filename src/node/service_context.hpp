@@ -17,6 +17,7 @@ struct ServiceContext : NetworkContext {
   const ChunkStore& store;
   ChunkServiceStatistics& statistics;
   ForwardLinks& forward_links;
+  bool is_metered = false;  // See NodeOptions.
 
   // Succeeds if this node may coordinate a chunk of whose group it is no member.
   Result<> check_section_coordination(const ChunkAddress& address) const {
@@ -39,6 +40,7 @@ struct ServiceContext : NetworkContext {
   // Sets the fields by which a client chooses its coordinators.
   void advertise_credit(auto& message) const {
     message.set_credit_kib(static_cast<uint32_t>(replicator.get_upload_credit() / kKiB));
+    if (is_metered) return;
     message.set_send_rate_kib_per_s(static_cast<uint32_t>(forward_links.get_send_rate() / kKiB));
   }
 
