@@ -59,7 +59,7 @@ Memory for 60 more round trips took `put-satellite` from 66 to 72%.
 - **A refusal that is cheap for the link is not free.** It counted as overload, which switched the tail off, and as a failed attempt, whose backoff reached 2.5 s.
 - **Letting the flow bound rise with each record of the rate** tripled it on clean links with fair queueing, because the smoothed rate lags. It now compares whole rounds.
 - **Outsiders got chunks whose group lacked a majority**, again and again. They are candidates only while no member has the chunk.
-- **A forward to a dead node was abandoned only if an upload waited**, and with immediate refusals none waits. The test is now the credit.
+- **A forward to a dead node was abandoned only if an upload waited**, and with immediate refusals none waits. For a silent receiver the test is now the credit. For all receivers, it abandoned copies that nobody waited for.
 - **Lending all of repair's share** took one real node to 65 MiB in `link-evening`. A coordinator now holds at most 18 MiB.
 - **A pool class for standby copies**, limited by their throughput, did not fix `SlowMember.HasItsMemberCopiesWithinTenMinutes`: 660 s against 600. All 28 admitted copies share
   the downlink and end together, so no signal comes in time. Refusing standby pushes while that class was full did not pass either. Both were removed.

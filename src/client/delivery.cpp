@@ -335,7 +335,12 @@ class ChunkSender::Delivery {
     options.request.set_is_urgent(is_urgent);
     if (is_urgent && !options.receiver->is_relayed()) {
       options.try_acquire_flow = [this] {
-        return window_.estimate_link_duration() < kOneFlowDuration
+        // The free slots belong to the chunks that are still being quoted or paid.
+        const size_t chunk_count =
+            window_.get_transfer_count() + sender_.queued_chunks_.get_used_count();
+        return (sender_.queued_chunks_.get_used_count() == 0 ||
+                chunk_count < window_.get_limit()) &&
+                       window_.estimate_link_duration() < kOneFlowDuration
                    ? window_.try_acquire_extra_flow()
                    : nullptr;
       };

@@ -54,9 +54,10 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::send_copy(Copy copy,
       // Repair costs a slow receiver more than the rest of its transfer does, so a forward is
       // abandoned only to free the pool for another upload, and only if it has not begun or the
       // uplink could carry that upload.
-      const bool delays_upload = copy.has_majority() &&
-                                 context_.replicator.get_upload_credit() < kMaxChunkSize &&
-                                 (is_silent || !links.is_uplink_busy());
+      const bool delays_upload =
+          copy.has_majority() &&
+          (is_silent ? context_.replicator.get_upload_credit() < kMaxChunkSize
+                     : context_.replicator.has_waiting_upload() && !links.is_uplink_busy());
       if (delays_upload || (copy.is_delegated && !overdue_slot)) {
         links.record_abandonment(receiver_id);
         response = make_error(ErrorCode::kTimeout, "the forward was overdue");

@@ -231,6 +231,10 @@ void Replicator::set_send_rate(uint64_t bytes_per_second) {
   components_->pool.set_send_rate(bytes_per_second);
 }
 
+bool Replicator::has_waiting_upload() const {
+  return components_->pool.has_waiter(PayloadClass::kCoordinatorWrite);
+}
+
 uint64_t Replicator::get_upload_credit() const {
   return components_->pool.count_free_bytes(PayloadClass::kCoordinatorWrite);
 }

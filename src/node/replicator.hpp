@@ -83,6 +83,8 @@ class Replicator {
 
   // Returns how many bytes of write_chunk with a listener the uplink and the pool have room for.
   uint64_t get_upload_credit() const;
+  // Returns whether such a write waits for a share of the pool.
+  bool has_waiting_upload() const;
   // Replaces ReplicationOptions::position_count.
   void set_position_count(size_t position_count);
   // See PayloadPool::set_send_rate.

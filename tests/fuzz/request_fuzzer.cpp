@@ -63,9 +63,11 @@ std::vector<std::string> generate_seeds() {
     samples.push_back(MessageInput{.method = method}.to_bytes());
   }
   std::ranges::copy(construct_requests(tapped), std::back_inserter(samples));
-  // A node accepts these only from its relay, for a RequestDialBack or a RequestPunch.
+  // A node accepts these only from its relay, for a RequestDialBack or a RequestPunch, or with the
+  // random id of its own running forward.
   std::map<MethodId, bool> has_seed = {{Rpc<wire::DialBackRequest>::kMethod, true},
-                                       {Rpc<wire::PunchRequest>::kMethod, true}};
+                                       {Rpc<wire::PunchRequest>::kMethod, true},
+                                       {Rpc<wire::PullPayloadRequest>::kMethod, true}};
   for (const std::string& sample : samples) {
     MessageInput input = *MessageInput::from_bytes(sample);
     for (input.selector = 0; input.selector < 128; ++input.selector) {

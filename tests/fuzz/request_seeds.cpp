@@ -43,6 +43,11 @@ void add_chunk_requests(Samples& samples, TappedCluster& tapped) {
   forward.set_receiver_id(tapped.cluster.nodes[2].identity.id.to_bytes());
   add_request(samples, forward);
 
+  wire::StoreChunkRequest pulled_store = store;
+  pulled_store.mutable_ticket()->set_sender_id(forward.receiver_id());
+  pulled_store.mutable_ticket()->set_payload_size(1);
+  add_request(samples, pulled_store);
+
   wire::ConfirmChunkRequest confirmation;
   confirmation.set_address(store.address());
   for (const std::string& sample : tapped.tap.responses.at(kStoreMethod)) {
