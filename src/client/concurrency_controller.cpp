@@ -1,6 +1,7 @@
 #include "client/concurrency_controller.hpp"
 
 #include <cmath>
+#include <utility>
 
 #include "protocol/types.hpp"
 

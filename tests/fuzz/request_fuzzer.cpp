@@ -3,6 +3,7 @@
 
 #include "fuzz_target.hpp"
 #include "request_seeds.hpp"
+#include "rpc/chunk_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
 #include "rpc/punch_rpc.hpp"
 #include "tapped_cluster.hpp"
