@@ -58,8 +58,38 @@ Memory for 60 more round trips took `put-satellite` from 66 to 72%.
 
 - **A refusal that is cheap for the link is not free.** It counted as overload, which switched the tail off, and as a failed attempt, whose backoff reached 2.5 s.
 - **Letting the flow bound rise with each record of the rate** tripled it on clean links with fair queueing, because the smoothed rate lags. It now compares whole rounds.
-- **Outsiders got chunks whose group lacked a majority**, again and again. They are candidates only while no member has the chunk.
+- **Outsiders got chunks whose group lacked a majority**, again and again. Excluding them once a member has given a receipt was not enough: in `partitions` one
+  `put` sent 2.4 times its size. Members that may not attest store a chunk without a receipt, which a simulated test reproduces. Outsiders are now candidates only until the first handover.
 - **A forward to a dead node was abandoned only if an upload waited**, and with immediate refusals none waits. For a silent receiver the test is now the credit. For all receivers, it abandoned copies that nobody waited for.
 - **Lending all of repair's share** took one real node to 65 MiB in `link-evening`. A coordinator now holds at most 18 MiB.
 - **A pool class for standby copies**, limited by their throughput, did not fix `SlowMember.HasItsMemberCopiesWithinTenMinutes`: 660 s against 600. All 28 admitted copies share
   the downlink and end together, so no signal comes in time. Refusing standby pushes while that class was full did not pass either. Both were removed.
+- **The receipts' response had no credit** in all runs above, by an oversight, so the client assumed 2 MiB there. Seeds 11 to 14 below have it.
+
+## Seeds that were not tuned on
+
+Simulated, seeds 11 to 14 or 11 and 12; the slowest upload of each run.
+
+| Scenario | Result | What bounds it | Would QUIC with BBR lift that? |
+|---|---|---|---|
+| `put-300`; `put-100` | 92 to 93%; 93 to 94% | headers, and 3 s of start and tail | by a point: `put-300-bbr` has 94% |
+| `put-wireless` | 89 to 92% | a flow needs 12 s for a chunk | by the tail's seconds |
+| `put-storm` | 87, 85% | | it has BBR |
+| `put-weak-section` | 92, 92, 87, **77%** | The nodes' memory. At 77%, the two fiber nodes used 13 and 21% of their uplinks: 18 MiB, held for about 12 s until the slowest copy ends, are 1.5 chunks a second. Most slower nodes were 50 to 78% busy | yes, by a shorter hold. So would sending the last copies from disk |
+| `put-satellite` | 71 to 74% | About 10 s of round trips before the link is full, and a tail of 15 s. 85% leaves 6 s for both | the tail, but not the start |
+| `put-evening` | 64, failed, 63, 69% | A paid chunk whose group loses its majority waits 20 to 35 s for evictions, and nodes fail until 5 s before the link's work ends. In the failed run a section took itself for a minority, as it did before | no |
+| `put-short` | medians 6.2 to 6.8 s; slowest 9.9 | 2.9 s of link, 1 s of start, and the slowest flows of two hops | partly |
+| `put-slow`, behind 500 ms | 120 ms at p95 | not examined | unknown |
+| `overload`; `overload-churn` | 87 to 89%; **63%** of the peak | Under churn, dialable nodes send 4.9 copies per chunk, repair included. Seeds 1 and 2 had 69 and 74% on earlier code | no |
+
+Two runs of seed 1 were stopped early. `put-gigabit` held about 57% after 12 s: a chunk takes over 5 s, and the client's 384 MiB allow 3.2. BBR lifts that: `gigabit` held 95%.
+`ten-gigabit-put-nat --nodes 1500`, with BBR everywhere, sent 8.9 Gbit/s in its middle.
+
+## Real processes
+
+An early version, without the last row of causes and the corrections above: one run each, six at once on 32 cores, not read back.
+`link-weak-section` reached 81%, `link-100` 89%, `link-wireless` 83 to 86% (40 to 65% before, on a shared machine), `link-evening` 68 and 74%, and `link-short`
+took 7.6 s at the median and 7.9 at most. `link-satellite` had 70%, and one upload unfinished after 145 s. No run stalled: the weak section's link carried 284 Mbit/s in the middle.
+Sixteen initial flows with a target delay of 45 ms gave 83, 89 and 82 to 86%, and were not kept.
+
+The CPU cost of blocks was not lowered. A tail that is 3 s shorter lost nothing in `put-100`, and up to 3 points in `put-weak-section`.

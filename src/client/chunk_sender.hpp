@@ -32,6 +32,8 @@ class ChunkSender {
     void record_saved_chunk();
     // Passes that share of the lead to the next entry of the chunk, if one comes within seconds.
     void keep_lead_for_retry();
+    void record_handover() { was_handed_over_ = true; }
+    bool was_handed_over() const { return was_handed_over_; }
     // Counts how often each coordinator has failed this chunk, other than by being busy.
     int& get_failure_count(const NodeId& id) { return failure_counts_[id]; }
 
@@ -44,6 +46,7 @@ class ChunkSender {
     size_t job_rank_;
     std::optional<Semaphore::Permit> failed_lead_;
     bool has_failed_ = false;
+    bool was_handed_over_ = false;
     std::map<NodeId, int> failure_counts_;
   };
 

@@ -257,8 +257,10 @@ class ChunkSender::Delivery {
              std::ranges::none_of(
                  holders, [&](const Candidate& holder) { return holder.record->id == node.id; });
     };
-    // If members have the chunk, the group lacks a majority and not a fast uplink.
-    if (!view_.list_receipts().empty()) request.may_use_outsider = nullptr;
+    // The holders may have the chunk, also without giving receipts. They then read no payload, but
+    // an outsider does.
+    if (job_.queue_entry.was_handed_over() || !view_.list_receipts().empty())
+      request.may_use_outsider = nullptr;
     auto lease = co_await sender_.scheduler_.acquire_lease(std::move(request));
     co_return sender_.try_admit_transfer(job_) && !view_.is_saved() ? lease : nullptr;
   }
@@ -301,6 +303,7 @@ class ChunkSender::Delivery {
     if (result) {
       sender_.busy_share_ = std::lerp(sender_.busy_share_, 0.0, kBusyShareGain);
       lease->record_handover();
+      job_.queue_entry.record_handover();
       sender_.handover_time_ = handover_time;
       if (!is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize)
         sender_.transfer_durations_.add_sample(handover_time - start_time, handover_time);

@@ -265,6 +265,27 @@ class StaleNonceTransport final : public ForwardingTransport {
   }
 };
 
+TEST_F(DeliveryTest, AChunkWhoseHoldersGiveNoReceiptsGoesToOneOutsider) {
+  const TestFile file{"file"};
+  cluster.add_nodes(14);
+  const auto holders =
+      cluster.rank_holders(compute_chunk_address(file.make_payload(0).get_bytes()));
+  for (NodeHost& node : cluster.nodes) {
+    const uint64_t rate = std::ranges::count(holders, &node) > 0 ? kMiB : 100 * kMiB;
+    node.options.uplink_bytes_per_second = rate;
+    node.kill_node();
+  }
+  cluster.start_nodes();
+  const auto process =
+      cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<StaleNonceTransport>(context.transport);
+      });
+  ASSERT_TRUE(world.run_task(process->client.estimate_cost(1000)));  // Meets the fast nodes.
+  const auto input = process->client.announce_input();
+  ASSERT_FALSE(try_upload(*process, file));
+  EXPECT_EQ(process->context.transport.get_statistics().sent_payload_bytes / kMaxChunkSize, 1);
+}
+
 TEST_F(DeliveryTest, ReceiptsForAnotherNonceDoNotSaveAChunk) {
   cluster.add_nodes(5);
   measure_upload({"file"});
