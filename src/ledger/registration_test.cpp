@@ -87,6 +87,24 @@ TEST_F(PublicRegistrationTest, LimitsRegistrationsPerSubnetAndMinute) {
   EXPECT_THAT(register_new_node(token), succeeds());
 }
 
+TEST_F(RegistrationTest, AccountPositionLimitIssuesNoUnlimitedCertificate) {
+  wire::CreateInvitationsRequest invitation;
+  invitation.add_ids(accounting::compute_invitation_id("token"));
+  invitation.set_use_count(9);
+  invitation.set_lifetime_s(60);
+  ASSERT_THAT(call(administrator, invitation), succeeds());
+  world.get_config().parameters.max_position_count = kMaxPositionCount;
+  world.get_config().parameters.account_position_limit = 300;
+  for (const auto& [requested_count, allowed_count] : {std::pair{200, 200}, {64, 63}, {256, 37}}) {
+    wire::RegisterNodeRequest request;
+    request.set_invitation_token("token");
+    request.set_payout_account(payer.to_bytes());
+    request.set_position_count(requested_count);
+    const auto response = call(world.generate_key_pair().public_key, request).value();
+    EXPECT_EQ(count_allowed_bands(verify_certificate(codec, response.certificate())->position_limit), allowed_count);
+  }
+}
+
 TEST_F(RegistrationTest, PayoutAccountAndInvitationLimitNodesAndPositions) {
   wire::CreateInvitationsRequest invitation;
   invitation.add_ids(accounting::compute_invitation_id("token"));

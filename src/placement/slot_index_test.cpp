@@ -146,6 +146,36 @@ TEST_F(LargeSlotTest, RejectsASnapshotOfOtherParameters) {
   EXPECT_FALSE(decode_snapshot(encode_snapshot(index.take_snapshot()), section.parameters));
 }
 
+TEST_F(LargeSlotTest, RejectsASnapshotFromBeforeAnExtraStandby) {
+  update_index(index);
+  ++section.parameters.extra_standby_count;
+  EXPECT_FALSE(decode_snapshot(encode_snapshot(index.take_snapshot()), section.parameters));
+}
+
+TEST_F(LargeSlotTest, EqualsANewIndexWithPartTimeNodesAndExtraStandbys) {
+  section.records.resize(40);
+  section.update_view(kMaxAbsence);
+  section.update_view(kMaxAbsence);
+  store_chunks(1500, 4);
+  update_index(index);
+  for (int step = 0; step < 120 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    if (step % 40 == 0) {
+      const std::vector<RecordPtr> records = section.records;
+      section.parameters.extra_standby_count = step / 40;
+      section.records.resize(records.size() / 2);
+      section.update_view();
+      section.records = records;
+      section.update_view(kMinPartTimeAbsence);
+      ASSERT_GT(std::ranges::count(get_view()->nodes, true, &SectionNode::is_part_time), 10);
+    }
+    section.change_random_node();
+    index.restore_snapshot(decode_snapshot(encode_snapshot(index.take_snapshot()), section.parameters).value_or(index.take_snapshot()));
+    update_index(index);
+    expect_equal_to_new_index(index);
+  }
+}
+
 TEST_F(LargeSlotTest, EqualsANewIndexAfterAnyChangesFailuresFalseHintsAndRestarts) {
   Random& random = section.random;
   section.records.resize(60);

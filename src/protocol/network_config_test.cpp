@@ -48,6 +48,22 @@ class PublishedFileTest : public testing::Test {
   NetworkConfig initial = make_config();
 };
 
+TEST_F(PublishedFileTest, NewRankingRefusesOlderProgramsWhateverTheClockSays) {
+  EXPECT_THAT(initial.to_json(), testing::Not(HasSubstr("extra_standby_count")));
+  EXPECT_EQ(initial.parameters.get_min_protocol_version(UnixTime(2000s)), 2);
+  NetworkConfig changed = initial;
+  changed.parameters.extra_standby_count = 1;
+  EXPECT_THAT(get_refusal(initial, changed.sign_successor(scheme, key_pair)), HasSubstr("protocol_3_unix_time_s is 0"));
+  changed.parameters.protocol_3_unix_time_s = 1000;
+  const NetworkConfig first = initial.verify_update(changed.sign_successor(scheme, key_pair), scheme).value();
+  EXPECT_EQ(first.parameters.get_copy_count(), 8);
+  EXPECT_EQ(first.parameters.get_min_protocol_version(UnixTime()), 3);
+  EXPECT_THAT(first.to_json(), HasSubstr("\"format_version\": 3"));
+  changed = first;
+  changed.parameters = initial.parameters;
+  EXPECT_THAT(get_refusal(first, changed.sign_successor(scheme, key_pair)), HasSubstr("cannot change"));
+}
+
 TEST_F(PublishedFileTest, OnlyNewerFileOfSameLedgerIsAdopted) {
   const std::string text = initial.sign_successor(scheme, key_pair);
   const NetworkConfig first =

@@ -47,6 +47,15 @@ sim::Link draw_test_bed_link(Random& random) {
   return add_path_conditions(random, make_link(up_rate, draw_between(random, min_down, max_down)));
 }
 
+size_t draw_position_count(Random& random, const sim::Link& link,
+                           const NetworkParameters& parameters) {
+  const auto uplink_count = static_cast<size_t>(link.up_bytes_per_second / kUploadRatePerPosition);
+  if (parameters.max_position_count == kVersion2PositionCount)
+    return std::min(4UZ << random.generate_below(5), uplink_count);
+  return std::min({8UZ << random.generate_below(6), uplink_count,
+                   static_cast<size_t>(link.down_bytes_per_second / kDownloadRatePerPosition)});
+}
+
 sim::Link draw_client_link(Random& random) {
   constexpr std::array kRates = {20.0, 100.0, 1000.0};
   const double rate = kRates.at(random.generate_below(kRates.size()));

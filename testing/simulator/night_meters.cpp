@@ -34,7 +34,7 @@ Duration MissingReplicaTracker::compute_bound() {
   Duration bound{};
   for (const auto& [address, member] : missing_replicas_) {
     Duration& duration = durations[member->host.index];
-    duration += scale_.get_fetch_duration(address, member->host.link);
+    duration += scale_.get_fetch_duration(address, *member);
     bound = std::max(bound, duration);
   }
   return bound;

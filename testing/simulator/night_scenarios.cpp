@@ -35,10 +35,18 @@ class Nights {
     double off_share = 0.3;
     double fullness = 0.45;
     bool measures_goodput = false;  // On the last two days.
+    bool is_year_five = false;  // The mean node has 2.4 TB, and weights follow disks and links.
   };
 
   Nights(Simulation& simulation, Options options) : simulation_(simulation), options_(options) {
-    for (NodeMachine& node : simulation.nodes) prepare_node(node);
+    if (options.is_year_five) scale_->preloaded_chunk_weight = 3300;
+    double band_count = 0;
+    for (NodeMachine& node : simulation.nodes) {
+      prepare_node(node);
+      band_count += static_cast<double>(node.options.replication.position_count);
+    }
+    scale_->mean_band_count = band_count / static_cast<double>(node_count_);
+    for (NodeMachine& node : simulation.nodes) set_capacity(node);
     simulation.start_network(1min);
     simulation.run_for(5min);
     const auto node_count = static_cast<double>(simulation.nodes.size());
@@ -97,12 +105,17 @@ class Nights {
     return byte_count / kMaxChunkSize;
   }
 
+  void set_capacity(NodeMachine& node) const {
+    const size_t share_bytes = kChunkCountPerNode * simulation_.get_parameters().get_copy_count() * kMaxChunkSize;
+    const double weight = static_cast<double>(node.options.replication.position_count) / scale_->mean_band_count;
+    node.host.disk.capacity_bytes = static_cast<uint64_t>(weight * static_cast<double>(share_bytes) / options_.fullness);
+  }
+
   void prepare_node(NodeMachine& node) {
     node.host.link = draw_test_bed_link(simulation_.get_random());
-    const size_t share_bytes =
-        kChunkCountPerNode * simulation_.get_parameters().get_copy_count() * kMaxChunkSize;
-    node.host.disk.capacity_bytes =
-        static_cast<uint64_t>(static_cast<double>(share_bytes) / options_.fullness);
+    if (options_.is_year_five) {
+      node.options.replication.position_count = draw_position_count(simulation_.get_random(), node.host.link, simulation_.get_parameters());
+    }
     if (options_.measures_goodput) {
       node.host.link.congestion_control = sim::CongestionControl::kCubic;
       node.host.link.has_fair_queueing = false;
@@ -165,6 +178,8 @@ class Nights {
     node.cut_power();
     NodeMachine& joiner = *simulation_.add_nodes(1).front();
     prepare_node(joiner);
+    set_capacity(joiner);
+    joiner.is_part_time = true;  // Night members do not count on it while it syncs.
     joiner.start_process();
     joiners_.push_back(&joiner);
     std::erase_if(switch_times_, [&](const auto& entry) { return entry.second == &node; });
@@ -237,6 +252,8 @@ void check_days(Simulation& simulation, const Json& days, Amount max_price) {
       simulation.expect_that(share >= 0.85, "goodput is at least 85% at every hour");
   }
   for (size_t day = 0; day < days.size(); ++day) {
+    simulation.expect_that(day < 2 || days[day].value("return_repair_s", 0) <= kRepairTimeout / 1s,
+                           "from the third day on, all groups are complete within 10 minutes of a return");
     const double repair_s = days[day].value("departure_repair_s", 0);
     if (repair_s <= to_seconds(kRepairTimeout)) continue;
     check_repair_time(simulation, repair_s - to_seconds(kStepDuration),
@@ -311,7 +328,17 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      "five days with 30% of the nodes off each night, at year one's ratio of bytes to links",
      run_nights<5, true>, 86, 86},
     {"nights-long", "the same for 14 days, without the hourly upload", run_two_weeks, 86, 86},
-    {"nights-short", "the same for two days on 14 nodes", run_nights<2>, 14, 14,
+    {"nights-year-five", "four such days with the stores and weights of year five, and eight copies",
+     [](Simulation& simulation) {
+       const Json days = run_days(simulation, {.day_count = 4, .fullness = 0.35, .is_year_five = true});
+       check_days(simulation, days, simulation.get_parameters().price_floor);
+     },
+     86, 86,
+     [](FleetOptions& options, Random& /*random*/) {
+       options.world.parameters.extra_standby_count = 1;
+       options.world.parameters.max_position_count = kMaxPositionCount;
+     }},
+    {"nights-short", "nights for two days on 14 nodes", run_nights<2>, 14, 14,
      use_dialable_nodes},
     {"nights-most", "three days with 90% of the nodes off each night",
      [](Simulation& simulation) {

@@ -12,10 +12,9 @@
 namespace larkspur::simulator {
 namespace {
 
-// At year one a node stores 700,000 chunks, and a day adds 0.3% to them.
-constexpr double kPreloadedChunkWeight = 1000;
+// A day adds 2,000 chunks to a node.
 constexpr double kUploadedChunkWeight = 250;
-// All nodes repair at once, so none receives more than the mean uplink sends.
+// All nodes repair at once, so one of the mean weight receives at most what the mean uplink sends.
 constexpr double kMeanUplinkBytesPerSecond = 14e6;
 constexpr Duration kTimeSlice = 30s;
 
@@ -33,11 +32,11 @@ std::optional<wire::FetchChunkRequest> parse_fetch(MethodId method, const std::s
 // of the real chunks.
 class ScaledRepairTransport final : public ForwardingTransport {
  public:
-  ScaledRepairTransport(NetworkContext context, const sim::Link& link,
+  ScaledRepairTransport(NetworkContext context, const NodeMachine& node,
                         std::shared_ptr<const RepairScale> scale)
       : ForwardingTransport(context.transport),
         context_(context),
-        link_(link),
+        node_(node),
         scale_(std::move(scale)) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
@@ -64,7 +63,7 @@ class ScaledRepairTransport final : public ForwardingTransport {
     EventLoop& loop = context_.loop;
     if (scale_->unscaled_addresses.contains(address)) co_return co_await forward_call(call);
     const Duration& remainder =
-        remainders_.try_emplace(address, scale_->get_fetch_duration(address, link_)).first->second;
+        remainders_.try_emplace(address, scale_->get_fetch_duration(address, node_)).first->second;
     // A call at the very end of a slice is a refused one that tries its next relay.
     if (remainder > 0s && loop.get_time() != slice_end_time_) {
       if (loop.get_time() > slice_end_time_) slice_end_time_ = loop.get_time() + kTimeSlice;
@@ -92,7 +91,7 @@ class ScaledRepairTransport final : public ForwardingTransport {
   }
 
   NetworkContext context_;
-  sim::Link link_;
+  const NodeMachine& node_;
   std::shared_ptr<const RepairScale> scale_;
   std::map<ChunkAddress, Duration> remainders_;  // The link time that each chunk still needs.
   std::set<std::tuple<uint32_t, Duration, ChunkAddress>> waiting_fetches_;
@@ -102,18 +101,19 @@ class ScaledRepairTransport final : public ForwardingTransport {
 }  // namespace
 
 double RepairScale::get_weight(const ChunkAddress& address) const {
-  return preloaded_addresses.contains(address) ? kPreloadedChunkWeight : kUploadedChunkWeight;
+  return preloaded_addresses.contains(address) ? preloaded_chunk_weight : kUploadedChunkWeight;
 }
 
-Duration RepairScale::get_fetch_duration(const ChunkAddress& address, const sim::Link& link) const {
+Duration RepairScale::get_fetch_duration(const ChunkAddress& address, const NodeMachine& node) const {
+  const double weight = static_cast<double>(node.options.replication.position_count) / mean_band_count;
   return from_seconds(get_weight(address) * kMaxChunkSize /
-                      std::min(link.down_bytes_per_second, kMeanUplinkBytesPerSecond));
+                      std::min(node.host.link.down_bytes_per_second, weight * kMeanUplinkBytesPerSecond));
 }
 
 void scale_repair(NodeMachine& node, std::shared_ptr<const RepairScale> scale) {
-  node.wrap_transport([link = node.host.link, scale = std::move(scale)](NetworkContext context,
+  node.wrap_transport([&node, scale = std::move(scale)](NetworkContext context,
                                                                         const NodeIdentity&) {
-    return std::make_unique<ScaledRepairTransport>(context, link, scale);
+    return std::make_unique<ScaledRepairTransport>(context, node, scale);
   });
 }
 

@@ -118,17 +118,6 @@ class Section {
   boost::unordered_flat_map<uint64_t, std::pair<NodeMachine*, size_t>> nodes_by_id_;
 };
 
-// A disk of 0.5 to 16 TiB gives 8 to 256 positions, if the node's links allow them. With the
-// weights of protocol version 2, a node has 4 to 64, and only its uplink limits them.
-size_t draw_position_count(Random& random, const sim::Link& link,
-                           const NetworkParameters& parameters) {
-  const auto uplink_count = static_cast<size_t>(link.up_bytes_per_second / kUploadRatePerPosition);
-  if (parameters.max_position_count == kVersion2PositionCount)
-    return std::min(4UZ << random.generate_below(5), uplink_count);
-  return std::min({8UZ << random.generate_below(6), uplink_count,
-                   static_cast<size_t>(link.down_bytes_per_second / kDownloadRatePerPosition)});
-}
-
 // Gives the nodes their links and weights, and returns them in the order of their failures.
 NodeList draw_nodes(Simulation& simulation, const Storm& storm) {
   NodeList nodes = simulation.list_nodes(&NodeMachine::is_reachable);
