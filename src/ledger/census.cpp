@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "core/utf8.hpp"
+#include "ledger/accounting/node_versions.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/chunk_health.hpp"
@@ -44,6 +45,10 @@ struct Answers {
 
 int count_bands(const NodeRecord& record) {
   return (record.active_mask | record.syncing_mask).count_bands();
+}
+
+bool is_release_before_protocol_3(std::string_view version) {
+  return version.starts_with("0.1.") || version.starts_with("0.2.") || version.starts_with("0.3.");
 }
 
 void add_to_section(wire::SectionCensus& section, int64_t band_count, uint64_t uplink_rate) {
@@ -282,7 +287,7 @@ Task<Result<wire::Census>> Census::run_census() {
   // Logged writes fail without a majority of the replicas, and the next run repeats them.
   std::ignore = co_await record_returned_nodes(departed_ids);
   summarize_bands(*snapshot_, answers);
-  count_older_nodes(answers.upgraded_ids, answers.census);
+  CO_RETURN_IF_ERROR(co_await count_older_nodes(answers.upgraded_ids, answers.census));
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));
   const size_t confirmed_count =
       (co_await confirm_stored_payments(context_, snapshot_)).value_or(0);
@@ -313,16 +318,24 @@ Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
   co_return {};
 }
 
-void Census::count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census) {
+// The books also know the nodes that have been off since before this process started.
+Task<Result<>> Census::count_older_nodes(const std::set<NodeId>& upgraded_ids,
+                                         wire::Census& census) {
+  CO_ASSIGN_OR_RETURN(
+      const auto versions,
+      co_await context_.read_books(accounting::list_node_versions,
+                                   context_.get_unix_seconds() - kKnownNodeLifetime / 1s));
   std::map<AddressRange, std::pair<double, double>> band_counts;  // The older ones, and all.
-  for (auto& [id, node] : known_nodes_) {
-    node.is_upgraded |= upgraded_ids.contains(id);
-    const int band_count = count_bands(*node.record);
-    if (band_count == 0) continue;
+  for (const auto& [id, version] : versions) {
+    const auto known = known_nodes_.find(id);
+    const int band_count = known != known_nodes_.end()
+                               ? count_bands(*known->second.record)
+                               : static_cast<int>(context_.get_parameters().position_count);
+    if (band_count == 0 || registry_.is_revoked(id)) continue;
     auto& [older_count, total_count] = band_counts[AddressRange::from_prefix(
         id.get_prefix(), context_.get_parameters().section_depth)];
     total_count += band_count;
-    if (node.is_upgraded) continue;
+    if (upgraded_ids.contains(id) || !is_release_before_protocol_3(version)) continue;
     older_count += band_count;
     census.set_version_2_node_count(census.version_2_node_count() + 1);
   }
@@ -330,6 +343,7 @@ void Census::count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Censu
     census.set_max_version_2_band_share(
         std::max(census.max_version_2_band_share(), counts.first / counts.second));
   }
+  co_return {};
 }
 
 void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {

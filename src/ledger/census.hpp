@@ -40,7 +40,6 @@ class Census {
   struct KnownNode {
     RecordPtr record;
     std::optional<TimePoint> failure_time = {};
-    bool is_upgraded = false;  // It speaks kProtocolVersion.
   };
 
   // Applies the failure times of the books to the known nodes, once per process.
@@ -53,7 +52,7 @@ class Census {
   // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
   Task<Result<>> exchange_certificates(NodeMap nodes);
   // `upgraded_ids` are those of the snapshot that speak kProtocolVersion.
-  void count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census);
+  Task<Result<>> count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census);
   void store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices);
 
   const Context& context_;

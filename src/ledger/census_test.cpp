@@ -90,6 +90,22 @@ TEST_F(LivenessTest, NodesThatFailedCensusStayDeadAfterRestart) {
   EXPECT_EQ(count_live_nodes(), 3);
 }
 
+TEST_F(LivenessTest, AbsentOlderNodesBlockTheNewRankingAfterARestartWithoutCache) {
+  world.run_for(20min);
+  ledger_options.peer_cache.clear();
+  start_ledger();
+  world.run_for(30s);
+  const auto publish_with_absent_version = [&](std::string version) {
+    change_books(&sql::Connection::execute, "UPDATE nodes SET version = $1 WHERE state = 'offline'",
+                 sql::Row{std::move(version)});
+    wire::PublishNetworkRequest request;
+    request.add_assignments("extra_standby_count=1");
+    return call(administrator, request, {.timeout = 1min});
+  };
+  EXPECT_THAT(publish_with_absent_version("0.3.0"), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(publish_with_absent_version("0.4.0"), succeeds());
+}
+
 TEST_F(LivenessTest, NodeThatReturnedGetsNewGracePeriod) {
   world.run_for(20min);
   EXPECT_EQ(count_live_nodes(), 3);

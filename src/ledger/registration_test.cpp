@@ -101,7 +101,9 @@ TEST_F(RegistrationTest, AccountPositionLimitIssuesNoUnlimitedCertificate) {
     request.set_payout_account(payer.to_bytes());
     request.set_position_count(requested_count);
     const auto response = call(world.generate_key_pair().public_key, request).value();
-    EXPECT_EQ(count_allowed_bands(verify_certificate(codec, response.certificate())->position_limit), allowed_count);
+    EXPECT_EQ(
+        count_allowed_bands(verify_certificate(codec, response.certificate())->position_limit),
+        allowed_count);
   }
 }
 

@@ -170,7 +170,9 @@ TEST_F(LargeSlotTest, EqualsANewIndexWithPartTimeNodesAndExtraStandbys) {
       ASSERT_GT(std::ranges::count(get_view()->nodes, true, &SectionNode::is_part_time), 10);
     }
     section.change_random_node();
-    index.restore_snapshot(decode_snapshot(encode_snapshot(index.take_snapshot()), section.parameters).value_or(index.take_snapshot()));
+    index.restore_snapshot(
+        decode_snapshot(encode_snapshot(index.take_snapshot()), section.parameters)
+            .value_or(index.take_snapshot()));
     update_index(index);
     expect_equal_to_new_index(index);
   }

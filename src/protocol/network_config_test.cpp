@@ -53,15 +53,18 @@ TEST_F(PublishedFileTest, NewRankingRefusesOlderProgramsWhateverTheClockSays) {
   EXPECT_EQ(initial.parameters.get_min_protocol_version(UnixTime(2000s)), 2);
   NetworkConfig changed = initial;
   changed.parameters.extra_standby_count = 1;
-  EXPECT_THAT(get_refusal(initial, changed.sign_successor(scheme, key_pair)), HasSubstr("protocol_3_unix_time_s is 0"));
+  EXPECT_THAT(changed.parameters.validate().error().message,
+              HasSubstr("protocol_3_unix_time_s is 0"));
   changed.parameters.protocol_3_unix_time_s = 1000;
-  const NetworkConfig first = initial.verify_update(changed.sign_successor(scheme, key_pair), scheme).value();
-  EXPECT_EQ(first.parameters.get_copy_count(), 8);
+  const NetworkConfig first =
+      initial.verify_update(changed.sign_successor(scheme, key_pair), scheme).value();
+  EXPECT_EQ(first.parameters.get_copy_count(), initial.parameters.get_copy_count() + 1);
   EXPECT_EQ(first.parameters.get_min_protocol_version(UnixTime()), 3);
   EXPECT_THAT(first.to_json(), HasSubstr("\"format_version\": 3"));
   changed = first;
   changed.parameters = initial.parameters;
-  EXPECT_THAT(get_refusal(first, changed.sign_successor(scheme, key_pair)), HasSubstr("cannot change"));
+  EXPECT_THAT(get_refusal(first, changed.sign_successor(scheme, key_pair)),
+              HasSubstr("cannot change"));
 }
 
 TEST_F(PublishedFileTest, OnlyNewerFileOfSameLedgerIsAdopted) {

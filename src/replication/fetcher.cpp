@@ -109,10 +109,11 @@ bool Fetcher::is_stalled() const {
          context_.get_time() - first_failure_time_ >= kTransferIdleTimeout;
 }
 
-bool Fetcher::has_overdue_member_copy() const {
+bool Fetcher::has_overdue_member_copy(bool excludes_forwards) const {
   const TimePoint limit_time = context_.get_time() - kForwardingDelay;
   return queue_.has_need([&](const Need& need) {
-    return need.get_urgency() == Urgency::kRepair && need.queue_time <= limit_time;
+    return need.get_urgency() == Urgency::kRepair && need.queue_time <= limit_time &&
+           (!excludes_forwards || need.forward_deadline <= limit_time);
   });
 }
 

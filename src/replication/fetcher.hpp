@@ -43,7 +43,8 @@ class Fetcher {
   // Returns whether all recent transfers have failed. Unlike is_failing, it is only reported.
   bool is_stalled() const;
   // Returns whether a chunk of which this node is a member has waited for longer than a forward.
-  bool has_overdue_member_copy() const;
+  // With `excludes_forwards`, one that is still left to its forward does not count.
+  bool has_overdue_member_copy(bool excludes_forwards) const;
 
  private:
   struct Transfer {

@@ -57,10 +57,12 @@ TEST(Night, JoinerActivatesNoBandThatWouldLeaveAGroupIncomplete) {
   for (size_t index = 9; index < 14; ++index) network.nodes[index].kill_node();
   ASSERT_TRUE(network.wait_until_repaired(5min));
   size_t missing_count = 0;
-  EXPECT_TRUE(network.world.run_until([&] {
+  EXPECT_TRUE(network.world.run_until(
+      [&] {
         missing_count += network.count_missing_member_replicas();
         return joiner.is_active();
-      }, 1h, 5s));
+      },
+      1h, 5s));
   EXPECT_EQ(missing_count, 0);
 }
 

@@ -22,7 +22,9 @@ class Reconciler {
   void reopen_lists() { lists_.reopen_lists({}); }
   // See Fetcher::is_failing.
   bool can_fetch() const { return !fetcher_.is_failing(); }
-  bool has_overdue_member_copy() const { return fetcher_.has_overdue_member_copy(); }
+  bool has_overdue_member_copy(bool excludes_forwards = false) const {
+    return fetcher_.has_overdue_member_copy(excludes_forwards);
+  }
   // Returns the size of the queued member copies that a majority of a group has listed.
   uint64_t count_missing_member_bytes() const;
 

@@ -35,6 +35,8 @@ RepairService::RepairService(ReplicationContext context, ChunkStore& store, Chun
       hinted_handoff_(hinted_handoff),
       query_slots_(context.loop, kMaxRunningQueryCount) {
   access.set_arrival_check([this](const ChunkAddress& address) {
+    // If the sender's link is the slow one, repair soon has the member copies from other holders.
+    if (!reconciler_.has_overdue_member_copy(/*excludes_forwards=*/true)) return Result<>();
     const Result<> result = check_holder(address, /*is_fresh_upload=*/true);
     return !result && result.error().code == ErrorCode::kBusy ? result : Result<>();
   });

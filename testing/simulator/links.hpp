@@ -20,6 +20,7 @@ sim::Link draw_client_link(Random& random);
 
 // A disk of 0.5 to 16 TiB gives 8 to 256 positions, if the node's links allow them. With the
 // weights of protocol version 2, a node has 4 to 64, and only its uplink limits them.
-size_t draw_position_count(Random& random, const sim::Link& link, const NetworkParameters& parameters);
+size_t draw_position_count(Random& random, const sim::Link& link,
+                           const NetworkParameters& parameters);
 
 }  // namespace larkspur::simulator

@@ -35,7 +35,7 @@ class Nights {
     double off_share = 0.3;
     double fullness = 0.45;
     bool measures_goodput = false;  // On the last two days.
-    bool is_year_five = false;  // The mean node has 2.4 TB, and weights follow disks and links.
+    bool is_year_five = false;      // The mean node has 2.4 TB, and weights follow disks and links.
   };
 
   Nights(Simulation& simulation, Options options) : simulation_(simulation), options_(options) {
@@ -106,15 +106,19 @@ class Nights {
   }
 
   void set_capacity(NodeMachine& node) const {
-    const size_t share_bytes = kChunkCountPerNode * simulation_.get_parameters().get_copy_count() * kMaxChunkSize;
-    const double weight = static_cast<double>(node.options.replication.position_count) / scale_->mean_band_count;
-    node.host.disk.capacity_bytes = static_cast<uint64_t>(weight * static_cast<double>(share_bytes) / options_.fullness);
+    const size_t share_bytes =
+        kChunkCountPerNode * simulation_.get_parameters().get_copy_count() * kMaxChunkSize;
+    const double weight =
+        static_cast<double>(node.options.replication.position_count) / scale_->mean_band_count;
+    node.host.disk.capacity_bytes =
+        static_cast<uint64_t>(weight * static_cast<double>(share_bytes) / options_.fullness);
   }
 
   void prepare_node(NodeMachine& node) {
     node.host.link = draw_test_bed_link(simulation_.get_random());
     if (options_.is_year_five) {
-      node.options.replication.position_count = draw_position_count(simulation_.get_random(), node.host.link, simulation_.get_parameters());
+      node.options.replication.position_count = draw_position_count(
+          simulation_.get_random(), node.host.link, simulation_.get_parameters());
     }
     if (options_.measures_goodput) {
       node.host.link.congestion_control = sim::CongestionControl::kCubic;
@@ -252,8 +256,9 @@ void check_days(Simulation& simulation, const Json& days, Amount max_price) {
       simulation.expect_that(share >= 0.85, "goodput is at least 85% at every hour");
   }
   for (size_t day = 0; day < days.size(); ++day) {
-    simulation.expect_that(day < 2 || days[day].value("return_repair_s", 0) <= kRepairTimeout / 1s,
-                           "from the third day on, all groups are complete within 10 minutes of a return");
+    simulation.expect_that(
+        day < 2 || days[day].value("return_repair_s", 0) <= kRepairTimeout / 1s,
+        "from the third day on, all groups are complete within 10 minutes of a return");
     const double repair_s = days[day].value("departure_repair_s", 0);
     if (repair_s <= to_seconds(kRepairTimeout)) continue;
     check_repair_time(simulation, repair_s - to_seconds(kStepDuration),
@@ -328,9 +333,11 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      "five days with 30% of the nodes off each night, at year one's ratio of bytes to links",
      run_nights<5, true>, 86, 86},
     {"nights-long", "the same for 14 days, without the hourly upload", run_two_weeks, 86, 86},
-    {"nights-year-five", "four such days with the stores and weights of year five, and eight copies",
+    {"nights-year-five",
+     "four such days with the stores and weights of year five, and eight copies",
      [](Simulation& simulation) {
-       const Json days = run_days(simulation, {.day_count = 4, .fullness = 0.35, .is_year_five = true});
+       const Json days =
+           run_days(simulation, {.day_count = 4, .fullness = 0.35, .is_year_five = true});
        check_days(simulation, days, simulation.get_parameters().price_floor);
      },
      86, 86,
@@ -338,8 +345,7 @@ constexpr auto kScenarios = std::to_array<Scenario>({
        options.world.parameters.extra_standby_count = 1;
        options.world.parameters.max_position_count = kMaxPositionCount;
      }},
-    {"nights-short", "nights for two days on 14 nodes", run_nights<2>, 14, 14,
-     use_dialable_nodes},
+    {"nights-short", "nights for two days on 14 nodes", run_nights<2>, 14, 14, use_dialable_nodes},
     {"nights-most", "three days with 90% of the nodes off each night",
      [](Simulation& simulation) {
        run_degraded_nights(simulation, {.day_count = 3, .off_share = 0.9});

@@ -104,17 +104,20 @@ double RepairScale::get_weight(const ChunkAddress& address) const {
   return preloaded_addresses.contains(address) ? preloaded_chunk_weight : kUploadedChunkWeight;
 }
 
-Duration RepairScale::get_fetch_duration(const ChunkAddress& address, const NodeMachine& node) const {
-  const double weight = static_cast<double>(node.options.replication.position_count) / mean_band_count;
-  return from_seconds(get_weight(address) * kMaxChunkSize /
-                      std::min(node.host.link.down_bytes_per_second, weight * kMeanUplinkBytesPerSecond));
+Duration RepairScale::get_fetch_duration(const ChunkAddress& address,
+                                         const NodeMachine& node) const {
+  const double weight =
+      static_cast<double>(node.options.replication.position_count) / mean_band_count;
+  return from_seconds(
+      get_weight(address) * kMaxChunkSize /
+      std::min(node.host.link.down_bytes_per_second, weight * kMeanUplinkBytesPerSecond));
 }
 
 void scale_repair(NodeMachine& node, std::shared_ptr<const RepairScale> scale) {
-  node.wrap_transport([&node, scale = std::move(scale)](NetworkContext context,
-                                                                        const NodeIdentity&) {
-    return std::make_unique<ScaledRepairTransport>(context, node, scale);
-  });
+  node.wrap_transport(
+      [&node, scale = std::move(scale)](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<ScaledRepairTransport>(context, node, scale);
+      });
 }
 
 }  // namespace larkspur::simulator

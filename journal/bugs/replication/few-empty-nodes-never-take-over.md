@@ -1,4 +1,4 @@
-# Full members keep their ranks while a few peers are almost empty (open)
+# Full members keep their ranks while a few peers are almost empty
 
 **Found by:** an independent tester (a model), core.
 
@@ -15,6 +15,17 @@ elsewhere the bands follow the capacity and the uplink.
 | One band at a time and without the [cascade](band-release-cascades.md), down to 1, 4 or 8 bands | 1,343, 1,383, 1,207 |
 
 Nine tenths of a released band go to other full nodes. Those cannot store it, so nobody gets five proofs or deletes anything, and each release makes more groups incomplete.
-A fix needs a ranking that skips full nodes, which changes the protocol, or deletions with fewer than five proofs. Until then, add nodes until a third have space.
+The conclusion that a fix needs another ranking, or fewer than five proofs, was wrong.
 
-**Tests:** `BandReleaseAmongFullNodes.UsesTwoEmptyNodes` is an expected failure.
+**Fix:** Five proofs are still needed, but a node without room that has released bands also accepts those of surplus copies on active nodes. The lock keeps five copies, whoever has them.
+If the sampled peers' mean spare space is a quarter of its capacity, it releases bands down to an eighth.
+
+| Each row adds | Missing member copies |
+|---|---|
+| The proofs of surplus copies, and that rule | not complete after 10 minutes; `DoesNotCascade` fails, since nodes that have just deleted report space |
+| A node reports no space for 10 minutes after a release, and counts the member copies that it lacks as required | 968 after 150 s, **0 after 240 s**, with 3 or 4 bands each |
+
+**Cost:** 5,419 transfers for 600 chunks, and groups are less complete meanwhile than without it. With real stores that takes days, so it is a last resort for nodes without any room.
+One peer's false `spare_bytes` can start it among such nodes.
+
+**Tests:** `BandReleaseAmongFullNodes.UsesTwoEmptyNodes`.
