@@ -29,6 +29,8 @@ Simulated, 48 nodes, seed 1, year one; minutes at most. A dash means that no sam
 | After a return | 75; the links need 71 | 3 | - | 3 | 2 | - |
 | Copies per chunk (before: 9.43 on day 5) | 9.15 | 9.38 | 9.42 | 9.44 | 9.45 | 9.47 |
 
+`nights-year-five --nodes 48` ran only its first day: 62 minutes after a departure and 45 after a return, where the busiest link needed up to 71 and 142.
+
 ## The day of a replacement
 
 On day 9 of that run a departure still seemed to take 66 minutes, where the links needed 8. It had been 128. The meter blames the last departure, but a joiner

@@ -35,6 +35,8 @@ I expected the slots to set the maximum. It is the largest nodes' fetches. So th
 
 Each sent 1.01 times the missing bytes, 2 to 3% of them through relays. In seed 2 the section repaired a steady 2,300 chunks a second, a third of its uplinks, and all nodes finished together.
 
+With 1,024 slots (`year-five-upgraded`, seed 1, later code) it takes 225 s. The last node has 10 bands, and its downlink is full throughout.
+
 **Not run to the end:** seeds 5 to 10 (seed 5 has 907,608 missing replicas), and `year-five-night`. A seed took 14 to 40 CPU-minutes.
 To shorten them, the worst section is sought only among the 8 that lose the most weight.
 
