@@ -130,9 +130,14 @@ void Gossip::handle_admission(const NodeRecord& peer) {
 
 void Gossip::resend_reports(const RecordPtr& receiver, const std::set<uint64_t>* subjects) {
   resend_withdrawals(receiver, subjects);
+  // A sibling has reached these since, and would take an old report for a new one.
+  std::set<uint64_t> returning;
+  for (const RecordPtr& peer : view_.evicted_peers.list_returning_peers(view_.get_time()))
+    returning.insert(peer->id.get_prefix());
   wire::GossipRequest request;
   for (const Report& report : reports_) {
     if (report.accuses(report.subject_id_prefix, view_.get_time()) &&
+        !returning.contains(report.subject_id_prefix) &&
         (subjects == nullptr || subjects->contains(report.subject_id_prefix))) {
       *request.add_failure_reports() = report.envelope;
       const RecordPtr subject = view_.find_peer(report.subject_id_prefix);

@@ -10,5 +10,7 @@
 | The same, later | One node kept a wide table that lacked the other half, whose nodes had narrowed theirs before calling it | If all subjects have narrower tables, the node lists its range again |
 | `UndialableNodeThatNeverWithdraws*` | About one node of a section has a single dialling monitor, so the second report took another 19 s | One dropped probe confirms an existing report |
 | `LateAnswerTest.StoppedPeers*` | Under overload a ping tried only one relay, the stopped one. Its target was reported, disputed that, and so made the section count as saturated: the stopped node stayed for 3 more minutes | A ping tries a second relay after half of its timeout |
+| `ReportsOfAPartition*` | A node resent a third report about a peer to a sibling that had just readmitted it. Two other guesses changed nothing or little: discrediting reports at each readmission, and ignoring new ones about an evicted peer | No report about a returning peer is resent: 4 failures in 40 seeds became none |
+| `TimersOfNodesThatStartTogether*`, `synchronized-start` | Both compare a peak of bytes with the mean, which fell with the handshakes. The peaks were chance, and the ledger's census | The first counts requests, and the second skips the census |
 | `SyncingJoinersDoNotHide*` | The seed gave one half 6 active nodes, under one set of holders, and a half of 128 nodes always has a table of its own | None. The test states its precondition |
 | `*WhileDialsOfLivePeersTimeOut` | With pauses of 6 s, the last evictions come 58 s or more after the stop | **None** |

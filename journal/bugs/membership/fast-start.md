@@ -19,4 +19,8 @@ Those cost two handshakes for each pair of nodes, which is by design. Pacing can
 and the limit was set to 15. A second reader restored the 5 minutes, so the scenario is an expected failure.
 It has no storm, and neither schedule has run again on real machines.
 
+**With [kept connections](../../decisions/kept-connections.md)** a pair costs one handshake. The median join takes 30 s and the last 451 s, with no eviction, and the mean core works for 418 s (seed 1).
+The slow cores are still saturated, now by requests: at the peak about 2,700 a second against 320 handshakes. Gossip, pings and relaying each have a quarter to a third of them.
+Batching gossip for 2 s near overload came after that run.
+
 **Tests:** `larkspur-sim run fast-start` and `fast-restart` (seed 1, no eviction). `tests/scenarios/test_open_bugs.py` has the first. CI runs neither.
