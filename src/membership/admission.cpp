@@ -37,7 +37,8 @@ bool Admission::nominate_candidate(RecordPtr record, Source source) {
   }
   const uint64_t id_prefix = record->id.get_prefix();
   const TimePoint dial_time = now + draw_dial_delay(*record, source);
-  const auto [entry, is_new] = candidates_.try_emplace(id_prefix, record, dial_time, nomination_count_++);
+  const auto [entry, is_new] =
+      candidates_.try_emplace(id_prefix, record, dial_time, nomination_count_++);
   Candidate& candidate = entry->second;
   // Repeated hearsay must not shorten the random delay.
   const bool is_newer = record->sequence > candidate.record->sequence;

@@ -1,5 +1,7 @@
 #include "membership/monitor.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <ranges>
 
 #include "core/coverage_probe.hpp"

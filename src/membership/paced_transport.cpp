@@ -20,10 +20,13 @@ PacedTransport::PacedTransport(EventLoop& loop, Transport& inner, const LocalHea
 
 Task<Result<CallResult>> PacedTransport::call(Destination destination, MethodId method,
                                               Message request, CallOptions options) {
-  const auto is_relay_connected = [this](const RelayAddress& relay) { return is_connected(relay.key); };
+  const auto is_relay_connected = [this](const RelayAddress& relay) {
+    return is_connected(relay.key);
+  };
   if (!health_.is_near_overload()) {
     pacer_.reset();
-  } else if (destination.key && !is_connected(*destination.key) && std::ranges::none_of(destination.route.relays, is_relay_connected)) {
+  } else if (destination.key && !is_connected(*destination.key) &&
+             std::ranges::none_of(destination.route.relays, is_relay_connected)) {
     return call_with_dial(std::move(destination), method, std::move(request), options);
   }
   return ForwardingTransport::call(std::move(destination), method, std::move(request), options);

@@ -59,6 +59,16 @@ std::unexpected<Error> make_timeout_error(const auto& call, bool is_dial, bool i
   return error;
 }
 
+void handle_unanswered_call(ConnectionTable& connections, const PublicKey& key, uint8_t flow_index,
+                            TimePoint start_time, bool is_acknowledged,
+                            const Result<CallResult>& result) {
+  if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
+    connections.record_silence(key, start_time);
+  } else {
+    connections.close_connection(key, flow_index);
+  }
+}
+
 bool may_reuse_connection(const Endpoint& endpoint, const Destination& destination,
                           const CallOptions& options) {
   return (endpoint == destination.endpoint || !destination.may_dial) &&

@@ -30,7 +30,8 @@ TEST_F(AdmissionTest, WaitForDialsIgnoresALaterNomination) {
   RouterNetwork::power_off(network.members[1]);
   network.members[2].running.reset();
   Observer observer(world, network.add_member());
-  for (const RecordPtr& record : records) ASSERT_TRUE(observer.admission.nominate_candidate(record, kListing));
+  for (const RecordPtr& record : records)
+    ASSERT_TRUE(observer.admission.nominate_candidate(record, kListing));
   Task<> wait = observer.admission.wait_for_dials(records);
   wait.start();
   world.run_for(10s);
