@@ -104,6 +104,7 @@ void divide_limits(TransportLimits& limits, size_t share_count) {
   const auto divide = [&](size_t& limit) { limit = std::max<size_t>(limit / share_count, 1); };
   divide(limits.max_outbound_connection_count);
   divide(limits.max_concurrent_dial_count);
+  divide(limits.max_punched_connection_count);
   if (limits.max_dial_count_per_window) divide(*limits.max_dial_count_per_window);
 }
 

@@ -16,6 +16,6 @@ That explains the measured share, by calculation. With 256 connections among 7,5
 The budget allows at most 33 dials a second, which is 28% of 118 chunks a second. So at least half must be relayed, unless the read is slower or
 `--nat-entries` higher. The large run was not repeated.
 
-**Fix:** None in the code. `docs/design/membership.md` now names this use of relays.
+**Fix:** None at first. Transfers now [dial beyond the budget](../../decisions/hole-punching.md).
 
 **Tests:** `RelayedReadTest.ALargeReadPrefersDialableHolders`.

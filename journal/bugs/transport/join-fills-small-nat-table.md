@@ -1,4 +1,4 @@
-# A join with default settings fills a NAT table of 512 entries (open)
+# A join with default settings fills a NAT table of 512 entries
 
 **Found by:** a review of the project's records (a model).
 
@@ -6,7 +6,13 @@
 
 **Cause:** A joiner dials every sibling, and `nat_entries` is 4,000 by default. A router does not tell its table's size.
 
-**Fix:** None. With a default of 512, every join in a large section would take about 150 s, where 120 s is the bound.
+**Fix:** `NatTableMonitor` notices a full table, and the node then uses 1,000 entries, and half as many at each further detection, for a day.
+Failed dials are no sign by themselves, since they are most dials after a mass failure, when a node needs its budget most. The sign is a dial that succeeds
+after the kernel has sent its SYN again, while ClientHellos are not lost. The kernel's counter is used instead of the dial's duration, because
+one pause of the process would make all concurrent dials look late. Kept connections can fill a table for good, so 45 s in which every dial
+times out, while open connections work, count too. The table is still full for a moment.
+
+**Rejected:** With a default of 512, every join in a large section would take about 150 s, where 120 s is the bound.
 
 **Attempt:** A closed connection frees its entry within 10 s, so a joiner that keeps fewer connections open, or dials at a rate between the two,
 might have fitted. One run of `make bench-section` with an upload of 1 MiB, on saturated cores, where even the default's joins took 214 and 275 s:
@@ -21,4 +27,4 @@ might have fitted. One run of `make bench-section` with an upload of 1 MiB, on s
 None was kept. The last two would pass the unit test, but still fill the table and delay every join. The siblings' dials to a dialable joiner also
 take entries, and it does not pace those.
 
-**Tests:** `ListenerTest.DialsWithDefaultLimitsFitIntoASmallNatTable` shows the dials, and `make bench-section` the failures.
+**Tests:** `NatBackoffTest.*` and `NatTableMonitorTest.*`. `make bench-section` counts the failures.

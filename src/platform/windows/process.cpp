@@ -55,7 +55,7 @@ size_t count_usable_cores() {
   GetProcessAffinityMask(GetCurrentProcess(), &process_mask, &system_mask);
   // The mask is empty if the process spans several processor groups.
   return process_mask == 0 ? GetActiveProcessorCount(ALL_PROCESSOR_GROUPS)
-                           : process_mask.count_bands();
+                           : std::popcount(process_mask);
 }
 
 // Unlike APPDATA, this is not copied to a server at each logout.
