@@ -26,4 +26,24 @@ Only the last was built; the others fail on a case, not on a number.
 - **A resumed copy keeps staged files by their size alone.** The reread decides, and a second attempt replaces what differs. So there is no journal and no sync per file.
 - **`DIR` is created only if its parent exists,** and not on a known mount point. Otherwise an unplugged drive fills the system disk.
 
+## Speed
+
+`tools/bench_copy.py` with 4 files of 256 MiB, on two loop devices limited to 300 MB/s, alternately on 4 cores of a loaded machine. The devices allow 7.2 s.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `cp -a`, `sync`, and both uncached reads at once | 14.4 s | 12.8 s | 18.9 s |
+| `put --copy-to`, until the card can be removed | 8.2 s | 8.7 s | 12.8 s |
+
+Small files, and more than one copy, were not timed.
+
+## What the first version got wrong
+
+An independent tester (a model) and the daemon's seeded test found these, besides [the trust in an earlier record](../bugs/erase-verdict/jobs-trust-an-earlier-record.md):
+
+- The staging directory was named for the copy's final name. A waiting job whose number changed left a hidden copy of the card behind.
+- Checking for the drive and then creating `DIR` by path was a race, in which the copy landed below the mount point. `DIR` is now created through a handle that precedes the check.
+- A card's fingerprint had its modes, which on exFAT come from the mount options. A remounted card counted as changed.
+- exfat-fuse answers an invalid name with ENOENT, which looked like an absent drive, and it merged `d/` with `D/`. Names are now checked first.
+
 **Tests:** `src/sdk/local_copy_test.cpp`, `tests/system/test_client_offload.py`.

@@ -50,6 +50,8 @@ has earlier versions of files. An empty `.Trashes` that appears after the upload
 Their bytes come from the card if size and time are unchanged, and otherwise from the upload. All other files are read from the source, so changed footage is still saved.
 The chunks and the link are then those of 0.3.0, whatever has happened to the metadata since. A directory that has grown keeps the old metadata too, and pays 4 chunks for one more small file.
 
+With the programs of 0.3.0, the 61 frames above cost 92 chunks. After a change of `.DS_Store`, the new `put --verify` paid for none and gave the same link.
+
 At most four trees are examined, chosen by name and size from the catalog and the directory of `--into`. A card that 0.3.0 saved in *another* project directory is not found,
 nor one from which a file was deleted. Those pay for the shifted packs once.
 
