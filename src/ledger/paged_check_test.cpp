@@ -43,12 +43,39 @@ TEST_F(PagedCheckTest, ChecksStateOfFirstPageWhilePaymentsContinue) {
   EXPECT_GT(get_totals().payment_count(), 80);
 }
 
+TEST_F(PagedCheckTest, FindsBalanceThatBecomesWrongAfterFirstPage) {
+  const auto copy = snapshot_database(*database);
+  const auto raise_balances = [&] {
+    EXPECT_THAT(copy->run_transaction(sql::Access::kWrite,
+                                      [](sql::Connection& connection) {
+                                        return connection.execute(
+                                            "UPDATE accounts SET balance = balance + 1");
+                                      }),
+                succeeds());
+  };
+  EXPECT_FALSE(check_in_pages(*copy, raise_balances).problems().empty());
+}
+
+TEST_F(PagedCheckTest, PagesBeforeRestoreDoNotVouchForRestoredCopy) {
+  const auto served = snapshot_database(*database);
+  auto backup = copy_database(*database);
+  ASSERT_THAT(backup->run_transaction(sql::Access::kWrite,
+                                      [](sql::Connection& connection) {
+                                        return connection.execute(
+                                            "UPDATE journal SET amount = 1 WHERE id = 1");
+                                      }),
+              succeeds());
+  const auto restore_once = [&] {
+    if (backup) overwrite_database(*served, *std::exchange(backup, nullptr));
+  };
+  EXPECT_FALSE(check_in_pages(*served, restore_once).problems().empty());
+}
+
 TEST_F(PagedCheckTest, FindsViolationOfEachRule) {
   for (const char* statement : {
            "UPDATE accounts SET balance = balance + 1 WHERE account = 'system:escrow'",
            "UPDATE accounts SET spent_earnings = 1 WHERE account = 'system:escrow'",
-           "UPDATE payments SET price = price + CASE journal_id WHEN 2 THEN 1 WHEN 3 THEN -1 ELSE "
-           "0 END",
+           "UPDATE payments SET price = price + 5 - 2 * journal_id WHERE journal_id IN (2, 3)",
            "UPDATE payments SET journal_id = 3 WHERE journal_id = 2",
            "DELETE FROM payments WHERE address = (SELECT address FROM payments ORDER BY 1 DESC "
            "LIMIT 1)",

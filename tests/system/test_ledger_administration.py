@@ -221,9 +221,27 @@ def test_updated_backup_has_later_changes_and_network_file(network, tmp_path):
     report = network.run_command("check", "--database", f"sqlite:{backup}/ledger.sqlite")
     assert (report["deposits"], report["is_balanced"]) == (120, True)
 
+    assert network.try_command("backup", "--update", network.ledger_directory).exit_status == 2
+    key = (backup / "admin.key").read_bytes()
+    (network.ledger_directory / "admin.key").write_bytes(bytes(64))
+    assert network.try_command("backup", "--update", backup).get_error_code() == "corrupt_data"
+    assert (backup / "admin.key").read_bytes() == key
+
     (tmp_path / "other").mkdir()
     assert network.try_command("backup", "--update", tmp_path / "other").exit_status != 0
     assert not list((tmp_path / "other").iterdir())
+
+
+@pytest.mark.parametrize("name", ["account_keys", "journal_debits"])
+def test_check_finds_damaged_page_of_any_table_or_index(network, name):
+    network.start_ledgers()
+    network.stop_ledgers()
+    path = network.ledger_directory / "ledger.sqlite"
+    [(page_number,)] = execute_sql(path, "SELECT rootpage FROM sqlite_schema WHERE name = ?", name)
+    with path.open("r+b") as file:
+        file.seek((page_number - 1) * 4096)
+        file.write(bytes(4096))
+    assert network.try_command("check", "--offline").get_error_code() == "corrupt_data"
 
 
 def test_check_resumes_from_its_progress_file(network, tmp_path):
@@ -247,15 +265,18 @@ def test_check_resumes_from_its_progress_file(network, tmp_path):
     assert progress.read_text() == "notes"
 
 
-def test_resumed_at_risk_reports_each_chunk_once(network, tmp_path):
+def test_resumed_at_risk_reports_outage_during_the_scan(network, tmp_path):
     network.start_ledgers()
     network.add_nodes(NODE_COUNT)
     chunk_count = put_new_file(network.create_client("client", BALANCE))[1]["paid_chunk_count"]
-    command = ("at-risk", "--min-copies", 16, "--max-duration", "0.005s")
+    command = ("at-risk", "--max-duration", "0.005s")
     outcomes = []
 
     def is_complete():
         outcomes.append(network.try_command(*command, "--progress-file", tmp_path / "progress"))
+        if outcomes[-1].output["checked_chunk_count"] > 0:
+            for node in network.nodes[:-2]:
+                node.kill()
         return outcomes[-1].exit_status != 75
 
     wait_until(is_complete, 120, "the scan ends")

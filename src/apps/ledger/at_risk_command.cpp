@@ -55,7 +55,8 @@ struct RiskReport {
   int64_t checked_chunk_count = 0;
   bool is_complete = false;
   bool is_outage_complete = false;
-  std::unordered_set<Position> outage_prefixes;  // Of the chunks that the first pass has added.
+  std::unordered_set<Position> added_prefixes;  // Of the chunks that a later pass can repeat.
+  bool is_resumable = false;
   RangeQueue ranges;
 
   void add_page(const wire::ListAtRiskResponse& page, bool is_outage_only) {
@@ -63,8 +64,8 @@ struct RiskReport {
     for (const wire::ChunkAtRisk& chunk : page.items()) {
       const Position prefix =
           ChunkAddress::from_bytes(chunk.address()).value_or(ChunkAddress()).get_prefix();
-      if (outage_prefixes.contains(prefix)) continue;
-      if (is_outage_only) outage_prefixes.insert(prefix);
+      if (added_prefixes.contains(prefix)) continue;
+      if (is_outage_only || is_resumable) added_prefixes.insert(prefix);
       total.add_chunk(chunk);
       payers[chunk.payer()].add_chunk(chunk);
       if (chunk.is_unsent() || chunks.size() == kMaxListedChunkCount) continue;
@@ -80,39 +81,56 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PayerRisk, chunk_count, missing_count, unsent
                                    undetermined_count, fewest_copy_count, first_unix_time_s,
                                    last_unix_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiskReport, total, payers, chunks, checked_chunk_count,
-                                   is_outage_complete, outage_prefixes, ranges)
+                                   is_outage_complete, added_prefixes, ranges)
 
-// Takes one page from each range in turn, so that a scan that ends early has covered all sections.
-// The first pass covers only outages.
-Result<> scan_payments(AdminClient& client, uint32_t min_copy_count, ResumableScan& scan,
-                       RiskReport& report) {
-  while (!report.is_complete && scan.has_time_left()) {
-    const bool awaits_census = report.ranges.empty() && !report.is_outage_complete;
-    if (report.ranges.empty()) {
-      for (uint32_t index = 0; index < kRangeCount; ++index) report.ranges.emplace_back(index, "");
-    }
-    const bool is_outage_only = !report.is_outage_complete;
-    std::vector<wire::ListAtRiskRequest> requests(
-        awaits_census ? 1 : std::min(report.ranges.size(), kConcurrency));
-    for (size_t index = 0; index < requests.size(); ++index) {
-      requests[index].set_first_byte(report.ranges[index].first);
-      requests[index].set_after_address(decode_hex(report.ranges[index].second).value_or(""));
-      requests[index].set_min_copy_count(min_copy_count);
-      requests[index].set_is_outage_only(is_outage_only);
-      requests[index].set_awaits_census(awaits_census);
-    }
-    for (const auto& response : client.call_concurrently(requests)) {
-      ASSIGN_OR_RETURN(const wire::ListAtRiskResponse page, response);
-      report.add_page(page, is_outage_only);
-      if (!page.last_address().empty())
-        report.ranges.emplace_back(report.ranges.front().first, encode_hex(page.last_address()));
-      report.ranges.pop_front();
-    }
-    (is_outage_only ? report.is_outage_complete : report.is_complete) = report.ranges.empty();
-    if (!report.is_complete)
-      RETURN_IF_ERROR(scan.save_state_if_due([&] { return nlohmann::json(report); }));
+// Takes one page from each of the next ranges, so that a pass that ends early has covered all
+// sections. Without any range left, it starts a pass.
+Result<> scan_pages(AdminClient& client, uint32_t min_copy_count, bool is_outage_only,
+                    RiskReport& report) {
+  const bool awaits_census = report.ranges.empty() && is_outage_only;
+  if (report.ranges.empty()) {
+    for (uint32_t index = 0; index < kRangeCount; ++index) report.ranges.emplace_back(index, "");
   }
-  return report.is_complete ? scan.remove_state() : scan.save_state(nlohmann::json(report));
+  std::vector<wire::ListAtRiskRequest> requests(
+      awaits_census ? 1 : std::min(report.ranges.size(), kConcurrency));
+  for (size_t index = 0; index < requests.size(); ++index) {
+    requests[index].set_first_byte(report.ranges[index].first);
+    requests[index].set_after_address(decode_hex(report.ranges[index].second).value_or(""));
+    requests[index].set_min_copy_count(min_copy_count);
+    requests[index].set_is_outage_only(is_outage_only);
+    requests[index].set_awaits_census(awaits_census);
+  }
+  for (const auto& response : client.call_concurrently(requests)) {
+    ASSIGN_OR_RETURN(const wire::ListAtRiskResponse page, response);
+    report.add_page(page, is_outage_only);
+    if (!page.last_address().empty())
+      report.ranges.emplace_back(report.ranges.front().first, encode_hex(page.last_address()));
+    report.ranges.pop_front();
+  }
+  return {};
+}
+
+Result<RiskReport> scan_payments(AdminClient& client, uint32_t min_copy_count,
+                                 ResumableScan& scan) {
+  ASSIGN_OR_RETURN(const nlohmann::json state, scan.load_state());
+  RiskReport report = state.is_null() ? RiskReport() : state.get<RiskReport>();
+  report.is_resumable = scan.has_progress_file();
+  while (!report.is_complete && scan.has_time_left()) {
+    RETURN_IF_ERROR(scan.save_state_if_due([&] { return nlohmann::json(report); }));
+    const bool is_outage_only = !report.is_outage_complete;
+    RETURN_IF_ERROR(scan_pages(client, min_copy_count, is_outage_only, report));
+    (is_outage_only ? report.is_outage_complete : report.is_complete) = report.ranges.empty();
+  }
+  if (!report.is_complete) {
+    RETURN_IF_ERROR(scan.save_state(nlohmann::json(report)));
+    report.is_outage_complete &= state.is_null();
+    return report;
+  }
+  // Nodes may have failed since the earlier runs.
+  for (bool has_ranges = !state.is_null(); has_ranges; has_ranges = !report.ranges.empty())
+    RETURN_IF_ERROR(scan_pages(client, min_copy_count, true, report));
+  RETURN_IF_ERROR(scan.remove_state());
+  return report;
 }
 
 Result<Json> describe_payers(AdminClient& client, const RiskReport& report) {
@@ -142,9 +160,7 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
       options.min_copy_count.value_or(client->get_network().parameters.group_size);
   ResumableScan scan(options.scan, fmt::format("at-risk {} {}", client->get_network().id.to_hex(),
                                                min_copy_count));
-  ASSIGN_OR_RETURN(const nlohmann::json state, scan.load_state());
-  RiskReport report = state.is_null() ? RiskReport() : state.get<RiskReport>();
-  RETURN_IF_ERROR(scan_payments(*client, min_copy_count, scan, report));
+  ASSIGN_OR_RETURN(const RiskReport report, scan_payments(*client, min_copy_count, scan));
   if (report.total.undetermined_count > 0) {
     spdlog::warn(
         "{} chunks that were paid under release 0.1.0 have no copy, and are either lost or were "

@@ -181,6 +181,10 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
   RETURN_IF_ERROR(backup.read_ledger_key(network));
+  if (std::error_code ignored;
+      fs::equivalent(fs::absolute(directory.get_network_file()).parent_path(),
+                     fs::absolute(backup.get_network_file()).parent_path(), ignored))
+    return make_error(ErrorCode::kInvalidArgument, "the backup is the ledger's own directory");
   ASSIGN_OR_RETURN(const auto destination, open_existing_books(backup, "", CreateBooks::kNo));
   int64_t entry_count = 0;
   const auto update_from = [&](sql::Connection& reader) {

@@ -1,5 +1,7 @@
 #include "apps/ledger/ledger_directory.hpp"
 
+#include <nlohmann/json.hpp>
+
 #include "apps/cli/key_file.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
@@ -90,6 +92,16 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
     if (!needs_replacement || is_absent(destination.path_ / name)) continue;
     RETURN_IF_ERROR(
         rename_sibling(name, destination.path_ / fmt::format("{}.damaged", name), Overwrite::kYes));
+  }
+  if (overwrite == Overwrite::kYes) {
+    const auto profiles = read_file(get_bank_profile_file(), kMaxFileSize);
+    if ((!is_absent(path_ / kAdminKeyName) && !read_admin_key()) || !read_admin_public_key() ||
+        (profiles && !nlohmann::json::accept(*profiles))) {
+      return make_error(ErrorCode::kCorruptData,
+                        "{}, {} or the bank profiles in '{}' are damaged; copy them from '{}'",
+                        kAdminKeyName, kAdminPublicKeyName, path_.string(),
+                        destination.path_.string());
+    }
   }
   const std::string peer_cache_name = get_peer_cache_file().filename();
   const std::string profile_name = get_bank_profile_file().filename();

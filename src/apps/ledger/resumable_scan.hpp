@@ -23,6 +23,7 @@ class ResumableScan {
 
   // Returns null without a saved state. Refuses a file that another scan or program has written.
   Result<Json> load_state() const;
+  bool has_progress_file() const { return !path_.empty(); }
   bool has_time_left() const { return Clock::now() < deadline_; }
   // Calls save_state if the last save is a while ago.
   Result<> save_state_if_due(const std::function<Json()>& make_state);

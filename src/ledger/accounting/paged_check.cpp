@@ -39,7 +39,7 @@ struct GlobalSums {
 };
 
 // Its residual has the stored totals, and the violations of the rules that need no scan.
-Result<wire::CheckCursor> start_check(Connection& connection) {
+Result<wire::CheckCursor> read_totals(Connection& connection) {
   wire::CheckCursor cursor;
   ASSIGN_OR_RETURN(*cursor.mutable_totals(), get_totals(connection));
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
@@ -69,7 +69,16 @@ Result<wire::CheckCursor> start_check(Connection& connection) {
   return cursor;
 }
 
-Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t last_id) {
+// Changes with each restore, so that the pages of one copy do not vouch for another.
+Result<uint64_t> get_copy_id(Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  return version < kLogFormatVersion ? 0
+                                     : connection.query_integer("SELECT copy_id FROM log_state");
+}
+
+// With `trusts_payments`, the sum includes the payments that the entries state.
+Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t last_id,
+                             bool trusts_payments = false) {
   GlobalSums totals;
   std::unordered_map<std::string, AccountSums> accounts;
   uint64_t sum = 0;
@@ -82,7 +91,9 @@ Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t l
     credited.balance += amount;
     ++totals.entry_count;
     totals.chunk_count += row[5].get_integer();
-    if (kind == "payment") sum -= amount * compute_entry_weight(row[0].get_integer());
+    if (trusts_payments) totals.payment_count += row[5].get_integer();
+    if (kind == "payment" && !trusts_payments)
+      sum -= amount * compute_entry_weight(row[0].get_integer());
     if (kind == "payout") debited.earnings -= amount;
     if (kind == "earnings") credited.earnings += amount;
     if (kind == "earnings" && row[6].get_integer() == 0) totals.earned_amount += amount;
@@ -122,6 +133,28 @@ Result<uint64_t> sum_payments(Connection& connection, uint64_t range_index, int 
   return sum + totals.apply_weights();
 }
 
+Result<wire::CheckBooksResponse> finish_check(Connection& connection,
+                                              const wire::CheckCursor& cursor) {
+  wire::CheckBooksResponse response;
+  *response.mutable_totals() = cursor.totals();
+  ASSIGN_OR_RETURN(const auto tables, list_tables(connection));
+  for (const std::string_view table : tables) {
+    // It has no index, and the pages have read it.
+    if (table == "payments") continue;
+    ASSIGN_OR_RETURN(const std::string damage, connection.find_damage(table));
+    if (!damage.empty())
+      response.add_problems(fmt::format("table {} is damaged: {}", table, damage));
+  }
+  if (!response.problems().empty()) return response;
+
+  ASSIGN_OR_RETURN(const wire::CheckCursor current, read_totals(connection));
+  ASSIGN_OR_RETURN(const uint64_t new_sum, sum_entries(connection, cursor.last_journal_id(),
+                                                       current.last_journal_id(), true));
+  ASSIGN_OR_RETURN(const uint64_t copy_id, get_copy_id(connection));
+  if (cursor.residual() + current.residual() - new_sum != copy_id) return check_books(connection);
+  return response;
+}
+
 }  // namespace
 
 Result<wire::CheckBooksResponse> check_page(Connection& connection,
@@ -130,7 +163,10 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
   wire::CheckBooksResponse response;
   wire::CheckCursor& cursor = *response.mutable_cursor() = request.cursor();
   if (!request.has_cursor()) {
-    ASSIGN_OR_RETURN(cursor, start_check(connection));
+    ASSIGN_OR_RETURN(cursor, read_totals(connection));
+    // The last page adds the totals that are stored then.
+    ASSIGN_OR_RETURN(const uint64_t copy_id, get_copy_id(connection));
+    cursor.set_residual(copy_id);
   }
   *response.mutable_totals() = cursor.totals();
 
@@ -150,7 +186,8 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
   // The bound keeps a damaged payment_count from causing countless empty pages.
   constexpr int kMaxPrefixLength = 16;
   const int prefix_length = std::min<int>(
-      std::bit_width<uint64_t>(cursor.totals().payment_count() / page_size), kMaxPrefixLength);
+      static_cast<int>(std::bit_width<uint64_t>(cursor.totals().payment_count() / page_size)),
+      kMaxPrefixLength);
   const auto has_payments_left = [&] { return cursor.checked_range_count() >> prefix_length == 0; };
   if (has_payments_left()) {
     ASSIGN_OR_RETURN(const uint64_t sum, sum_payments(connection, cursor.checked_range_count(),
@@ -161,9 +198,7 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
 
   if (has_payments_left() || cursor.checked_journal_id() < cursor.last_journal_id())
     return response;
-  if (cursor.residual() != 0) return check_books(connection);
-  response.clear_cursor();
-  return response;
+  return finish_check(connection, cursor);
 }
 
 }  // namespace larkspur::accounting

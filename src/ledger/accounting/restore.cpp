@@ -1,5 +1,6 @@
 #include "ledger/accounting/restore.hpp"
 
+#include "core/random.hpp"
 #include "core/unicode.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/checkpoints.hpp"
@@ -78,6 +79,7 @@ Result<> copy_books(Connection& source, Connection& destination) {
 Result<> mark_copy(Connection& destination) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(destination));
   if (version >= kLogFormatVersion) {
+    RETURN_IF_ERROR(destination.execute("UPDATE log_state SET copy_id = $1", {SystemRandom()()}));
     ASSIGN_OR_RETURN(const auto position, get_log_position(destination));
     if (position.term > 0) return {};
   }

@@ -296,6 +296,7 @@ constexpr std::array kVersion4Tables = {
       gap_unix_time_s BIGINT NOT NULL DEFAULT 0,
       is_forced BIGINT NOT NULL DEFAULT 0,
       has_diverged BIGINT NOT NULL DEFAULT 0,
+      copy_id BIGINT NOT NULL DEFAULT 0,
       needs_snapshot BIGINT NOT NULL,
       needs_witness_import BIGINT NOT NULL)",
           false},

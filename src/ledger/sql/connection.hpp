@@ -85,6 +85,9 @@ class Connection {
                                 const RowVisitor& visit) = 0;
 
   virtual Result<bool> has_table(std::string_view name) = 0;
+  // Reads every page of an SQLite table and its indexes. Returns the first damage, or an empty
+  // text.
+  virtual Result<std::string> find_damage(std::string_view /*table*/) { return ""; }
   // Returns the clause of CREATE TABLE that stores the rows in the primary key's index, if any.
   virtual std::string_view get_clustering_clause() const = 0;
   // Returns a value that changes with each restart or failover of the database server, if any.

@@ -62,6 +62,18 @@ class SqliteConnection final : public Connection {
     return row.has_value();
   }
 
+  Result<std::string> find_damage(std::string_view table) override {
+    // After it has reported damage, the statement may fail.
+    std::string message;
+    const Result<> result =
+        for_each_row(fmt::format("PRAGMA quick_check({})", table), {}, [&](const Row& row) {
+          if (message.empty() && row[0].get_text() != "ok") message = row[0].get_text();
+          return Result<>();
+        });
+    if (message.empty()) RETURN_IF_ERROR(result);
+    return message;
+  }
+
   std::string_view get_clustering_clause() const override { return "WITHOUT ROWID"; }
 
   std::string make_hex_expression(std::string_view value, ColumnType /*type*/) const override {
