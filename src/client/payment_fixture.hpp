@@ -92,7 +92,7 @@ class PaymentTest : public ClusterTest {
 
   void expect_one_payment_per_chunk(const Chunks& chunks, Amount spent_amount) {
     EXPECT_EQ(spent_amount, sum_prices(chunks));
-    EXPECT_TRUE(sim::check_books(cluster.get_database()));
+    EXPECT_TRUE(sim::check_accounts(cluster.get_database()));
   }
 
   // Kills the client every `run_duration` and restarts a node with each run, until it finishes.

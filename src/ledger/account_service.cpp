@@ -9,8 +9,8 @@ namespace {
 
 Task<Result<std::string>> read_account_name(const Context& context,
                                             const IncomingRequest& incoming) {
-  CO_ASSIGN_OR_RETURN(const auto caller,
-                      co_await context.read_books(accounting::resolve_caller, incoming.peer_key));
+  CO_ASSIGN_OR_RETURN(const auto caller, co_await context.read_database(accounting::resolve_caller,
+                                                                        incoming.peer_key));
   co_return caller.account.to_text();
 }
 
@@ -27,13 +27,13 @@ AccountService::AccountService(const Context& context, RpcServer& server)
 Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
     const wire::OpenAccountRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto owner,
-                      co_await context_.read_books(accounting::resolve_owner, incoming.peer_key,
-                                                   request.is_rotated_key()));
+                      co_await context_.read_database(accounting::resolve_owner, incoming.peer_key,
+                                                      request.is_rotated_key()));
   const std::string name = owner.account.to_text();
   CO_ASSIGN_OR_RETURN(const auto account,
-                      co_await context_.read_books(accounting::find_account, name));
+                      co_await context_.read_database(accounting::find_account, name));
   CO_ASSIGN_OR_RETURN(const auto state,
-                      co_await context_.read_books(accounting::get_restore_state));
+                      co_await context_.read_database(accounting::get_restore_state));
   wire::OpenAccountResponse response;
   response.set_is_restore_pending(state != accounting::RestoreState::kNone);
   if (account) {
@@ -41,7 +41,7 @@ Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
     response.set_is_frozen(account->is_frozen);
   } else {
     CO_RETURN_IF_ERROR(new_accounts_.admit_request(incoming.peer_endpoint.address));
-    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::create_account, name));
+    CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::create_account, name));
   }
   co_return response;
 }
@@ -49,20 +49,20 @@ Task<Result<wire::OpenAccountResponse>> AccountService::open_account(
 Task<Result<wire::ListHistoryResponse>> AccountService::list_history(
     const wire::ListHistoryRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
-  co_return co_await context_.read_books(accounting::list_history, name, request);
+  co_return co_await context_.read_database(accounting::list_history, name, request);
 }
 
 Task<Result<wire::PutEntryResponse>> AccountService::put_entry(const wire::PutEntryRequest& request,
                                                                IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
-  co_return co_await context_.write_books(accounting::put_entry, name, request,
-                                          context_.get_parameters().price_floor);
+  co_return co_await context_.write_database(accounting::put_entry, name, request,
+                                             context_.get_parameters().price_floor);
 }
 
 Task<Result<wire::ListEntriesResponse>> AccountService::list_entries(
     const wire::ListEntriesRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const std::string name, co_await read_account_name(context_, incoming));
-  co_return co_await context_.read_books(accounting::list_entries, name, request);
+  co_return co_await context_.read_database(accounting::list_entries, name, request);
 }
 
 }  // namespace larkspur::ledger

@@ -17,9 +17,9 @@ class AccountTest : public LedgerTest {
   }
 
   std::string check_after(std::string_view damage, std::string_view repair) {
-    change_books(&sql::Connection::execute, damage, sql::Row());
-    const auto result = sim::check_books(*database);
-    change_books(&sql::Connection::execute, repair, sql::Row());
+    change_database(&sql::Connection::execute, damage, sql::Row());
+    const auto result = sim::check_accounts(*database);
+    change_database(&sql::Connection::execute, repair, sql::Row());
     return result ? "" : result.error().message;
   }
 };
@@ -124,16 +124,16 @@ TEST_F(AccountTest, CheckFindsEachKindOfDamage) {
               testing::AllOf(HasSubstr("total of payout p"), HasSubstr("count of payouts")));
 }
 
-TEST_F(AccountTest, RefusesBooksOfAnotherNetworkOrVersion) {
+TEST_F(AccountTest, RefusesDatabaseOfAnotherNetworkOrVersion) {
   const auto verify = [&](const NetworkId& id) {
     return database->run_transaction(sql::Access::kRead, [&](sql::Connection& connection) {
-      return accounting::verify_books(connection, id);
+      return accounting::verify_database(connection, id);
     });
   };
   EXPECT_THAT(verify({}), fails_with(ErrorCode::kInvalidDataDirectory));
-  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
+  change_database(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
   EXPECT_THAT(verify(world.get_config().id), fails_with(ErrorCode::kUnsupportedVersion));
-  EXPECT_THAT(open_books(sql::create_test_database(), {}, CreateBooks::kNo),
+  EXPECT_THAT(open_ledger_database(sql::create_test_database(), {}, CreateDatabase::kNo),
               fails_with(ErrorCode::kNotInitialized));
 }
 

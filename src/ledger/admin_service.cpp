@@ -31,8 +31,8 @@ Task<Result<>> deliver_certificate(NodeRegistry& registry, Census& census, NodeI
 
 // Returns an empty text unless the node is a log replica.
 Task<Result<std::string>> find_replica_address(const Context& context, NodeId id) {
-  CO_ASSIGN_OR_RETURN(const auto nodes,
-                      co_await context.read_books(accounting::find_registrations, std::vector{id}));
+  CO_ASSIGN_OR_RETURN(const auto nodes, co_await context.read_database(
+                                            accounting::find_registrations, std::vector{id}));
   const ledger_log::WriterStatus log = context.log.get_writer().get_status();
   for (const ledger_log::ReplicaStatus& member : log.replicas) {
     if (!nodes.empty() && member.replica.key == nodes.front().key)
@@ -57,9 +57,9 @@ template <typename Request, auto function>
 Task<Result<ResponseOf<Request>>> AdminService::serve_read(const Request& request,
                                                            IncomingRequest& /*incoming*/) {
   if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
-    return context_.read_books(function, request);
+    return context_.read_database(function, request);
   } else {
-    return context_.read_books(function, request, context_.get_parameters().currency);
+    return context_.read_database(function, request, context_.get_parameters().currency);
   }
 }
 
@@ -67,9 +67,9 @@ template <typename Request, auto function>
 Task<Result<ResponseOf<Request>>> AdminService::serve_write(const Request& request,
                                                             IncomingRequest& /*incoming*/) {
   if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
-    return context_.write_books(function, request);
+    return context_.write_database(function, request);
   } else {
-    return context_.write_books(function, request, context_.get_unix_seconds());
+    return context_.write_database(function, request, context_.get_unix_seconds());
   }
 }
 
@@ -93,7 +93,7 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
               &Self::serve_write<wire::TransferRequest, accounting::record_transfer>,
               &Self::serve_write<wire::LabelAccountRequest, accounting::label_account>,
               &Self::set_payout_account, &Self::list_at_risk, &Self::revoke_node,
-              &Self::run_recovery, &Self::finish_restore, &Self::check_books, &Self::get_status);
+              &Self::run_recovery, &Self::finish_restore, &Self::check_accounts, &Self::get_status);
 }
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
@@ -111,8 +111,8 @@ Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
   if (!request.is_forced()) {
     CO_ASSIGN_OR_RETURN(revocation_count, co_await last_copies_.check_node(id));
   }
-  CO_ASSIGN_OR_RETURN(
-      auto response, co_await context_.write_books(revoke_checked_node, request, revocation_count));
+  CO_ASSIGN_OR_RETURN(auto response, co_await context_.write_database(revoke_checked_node, request,
+                                                                      revocation_count));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
   response.set_replica_address(replica_address);
   co_return response;
@@ -122,8 +122,8 @@ Task<Result<wire::SetPayoutAccountResponse>> AdminService::set_payout_account(
     const wire::SetPayoutAccountRequest& request, IncomingRequest& /*incoming*/) {
   CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
   CO_ASSIGN_OR_RETURN(auto response,
-                      co_await context_.write_books(accounting::set_payout_account, request,
-                                                    context_.get_unix_seconds()));
+                      co_await context_.write_database(accounting::set_payout_account, request,
+                                                       context_.get_unix_seconds()));
   const Result<> delivery = co_await run_with_timeout(context_.loop, kDeliveryTimeout,
                                                       deliver_certificate(registry_, census_, id));
   response.set_is_stored_on_node(delivery.has_value());
@@ -139,16 +139,16 @@ Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
     const wire::FinishRestoreRequest& request, IncomingRequest& /*incoming*/) {
   // A transaction of its own, which a refusal does not roll back.
   CO_RETURN_IF_ERROR(
-      co_await context_.write_books(accounting::expect_payout, request.last_payout_reference()));
-  co_return co_await context_.write_books(accounting::finish_restore, request,
-                                          context_.get_unix_seconds());
+      co_await context_.write_database(accounting::expect_payout, request.last_payout_reference()));
+  co_return co_await context_.write_database(accounting::finish_restore, request,
+                                             context_.get_unix_seconds());
 }
 
-Task<Result<wire::CheckBooksResponse>> AdminService::check_books(
+Task<Result<wire::CheckBooksResponse>> AdminService::check_accounts(
     const wire::CheckBooksRequest& request, IncomingRequest& /*incoming*/) {
   return context_.log.get_queue().scan([request](sql::Connection& connection) {
     return request.is_paged() ? accounting::check_page(connection, request)
-                              : accounting::check_books(connection);
+                              : accounting::check_accounts(connection);
   });
 }
 
@@ -162,7 +162,7 @@ Task<Result<wire::GetLedgerStatusResponse>> AdminService::get_status(
   }
   CO_ASSIGN_OR_RETURN(
       *response.mutable_books(),
-      co_await context_.read_books(accounting::get_status, context_.get_unix_seconds()));
+      co_await context_.read_database(accounting::get_status, context_.get_unix_seconds()));
   *response.mutable_log() = get_log_status(context_.log.get_writer());
   co_return response;
 }

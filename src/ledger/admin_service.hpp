@@ -15,8 +15,8 @@ class AdminService {
                PaymentRecovery& recovery);
 
  private:
-  // Each passes the request to `function` of the books, with the currency and the time if it
-  // takes them.
+  // Each passes the request to `function` of the ledger tables, with the currency and the time if
+  // it takes them.
   template <typename Request, auto function>
   Task<Result<ResponseOf<Request>>> serve_read(const Request& request, IncomingRequest& incoming);
   template <typename Request, auto function>
@@ -30,8 +30,8 @@ class AdminService {
       const wire::RecoverPaymentsRequest& request, IncomingRequest& incoming);
   Task<Result<wire::FinishRestoreResponse>> finish_restore(
       const wire::FinishRestoreRequest& request, IncomingRequest& incoming);
-  Task<Result<wire::CheckBooksResponse>> check_books(const wire::CheckBooksRequest& request,
-                                                     IncomingRequest& incoming);
+  Task<Result<wire::CheckBooksResponse>> check_accounts(const wire::CheckBooksRequest& request,
+                                                        IncomingRequest& incoming);
   Task<Result<wire::GetLedgerStatusResponse>> get_status(
       const wire::GetLedgerStatusRequest& request, IncomingRequest& incoming);
   Task<Result<wire::ListAtRiskResponse>> list_at_risk(const wire::ListAtRiskRequest& request,

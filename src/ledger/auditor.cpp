@@ -57,7 +57,7 @@ Task<> Auditor::run_audits() {
 
 Task<Duration> Auditor::compute_interval() {
   if (interval_) co_return *interval_;
-  const auto node_count = co_await context_.read_books(accounting::count_nodes);
+  const auto node_count = co_await context_.read_database(accounting::count_nodes);
   const int64_t sample_count =
       std::max(kSamplesPerNode * node_count.value_or(0), kMinSamplesPerEpoch);
   co_return std::max(context_.get_parameters().epoch_duration / sample_count, kMinInterval);
@@ -65,7 +65,7 @@ Task<Duration> Auditor::compute_interval() {
 
 Task<> Auditor::audit_sample() {
   const auto payments =
-      co_await context_.read_books(accounting::sample_payments, context_.random());
+      co_await context_.read_database(accounting::sample_payments, context_.random());
   if (!payments) co_return;
   const Duration min_age = std::min(kMinPaymentAge, context_.get_parameters().epoch_duration);
   for (const accounting::StoredPayment& payment : *payments) {
@@ -106,7 +106,7 @@ Task<Result<>> Auditor::audit_payment(accounting::StoredPayment payment) {
   CO_RETURN_IF_ERROR(co_await context_.write_expiring(accounting::record_audit, report));
   for (const NodeId& id : report.passed_nodes) {
     if (!sanctions.has_open_suspension(id)) continue;
-    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::review_suspension, id));
+    CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::review_suspension, id));
   }
   co_return {};
 }
@@ -119,9 +119,9 @@ Duration Auditor::compute_repeat_delay(Duration age) const {
 
 Task<> Auditor::repeat_challenges() {
   while (true) {
-    const auto due =
-        co_await context_.read_books(accounting::list_due_challenges, context_.get_unix_seconds(),
-                                     grace_period_, kMaxConcurrentSampleCount);
+    const auto due = co_await context_.read_database(accounting::list_due_challenges,
+                                                     context_.get_unix_seconds(), grace_period_,
+                                                     kMaxConcurrentSampleCount);
     TaskScope repetitions(context_.loop);
     for (const auto& challenge : due.value_or(std::vector<accounting::OpenChallenge>())) {
       repetitions.spawn(repeat_challenge(challenge));
@@ -137,7 +137,7 @@ Task<> Auditor::expire_suspensions() {
     co_await sleep_for(context_.loop, compute_repeat_delay(grace_period_));
     if (registry_.get_sanctions().list_suspended(context_.get_parameters().section_depth).empty())
       continue;
-    std::ignore = co_await context_.write_books(
+    std::ignore = co_await context_.write_database(
         accounting::reinstate_absent_nodes,
         context_.get_unix_seconds() - kExpiryFactor * grace_period_ / 1s);
   }
@@ -155,7 +155,7 @@ Task<> Auditor::repeat_challenge(accounting::OpenChallenge challenge) {
   const Duration age = (now_s - challenge.start_unix_time_s) * 1s;
   if (repetition == Repetition::kSettled ||
       (!is_conclusive && age > kExpiryFactor * grace_period_)) {
-    std::ignore = co_await context_.write_books(accounting::close_challenge, challenge);
+    std::ignore = co_await context_.write_database(accounting::close_challenge, challenge);
     co_return;
   }
 
@@ -175,8 +175,8 @@ Task<> Auditor::repeat_challenge(accounting::OpenChallenge challenge) {
       is_conclusive && std::ranges::none_of(*holders, [&](const Holder& holder) {
         return is_splitting(*holder.record, parameters);
       });
-  std::ignore =
-      co_await context_.write_books(accounting::update_challenge, challenge, updated, may_suspend);
+  std::ignore = co_await context_.write_database(accounting::update_challenge, challenge, updated,
+                                                 may_suspend);
 }
 
 Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChallenge& challenge,

@@ -26,8 +26,8 @@ TEST_F(BackupUpdateTest, UpdatedBackupNeedsNoLog) {
     start_ledger();
     ASSERT_THAT(call(payer, make_batch(3)), succeeds());
     ASSERT_THAT(deposit(payer, 1, fmt::format("day {}", day)), succeeds());
-    change_books(&sql::Connection::execute, "UPDATE nodes SET last_seen_unix_time_s = $1",
-                 sql::Row{day});
+    change_database(&sql::Connection::execute, "UPDATE nodes SET last_seen_unix_time_s = $1",
+                    sql::Row{day});
     ASSERT_THAT(update_backup(*database, *backup), succeeds());
   }
   serve_without_nodes(backup);
@@ -55,7 +55,7 @@ TEST_F(BackupUpdateTest, RefusesDatabaseThatIsOlderThanBackup) {
 TEST_F(BackupUpdateTest, RefusesLogWithExpiredPayments) {
   ASSERT_THAT(call(payer, make_batch(1)), succeeds());
   ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
-  change_books(&sql::Connection::execute, "DELETE FROM log_entries WHERE kind = 2", sql::Row());
+  change_database(&sql::Connection::execute, "DELETE FROM log_entries WHERE kind = 2", sql::Row());
   EXPECT_THAT(update_backup(*database, *backup), fails_with(ErrorCode::kInvalidArgument));
 }
 

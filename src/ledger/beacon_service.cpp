@@ -48,7 +48,7 @@ Task<Result<wire::GetBeaconResponse>> BeaconService::sign_beacon(
 
 Task<Result<Density>> BeaconService::measure_density() {
   CO_ASSIGN_OR_RETURN(const uint64_t registered_count,
-                      co_await context_.read_books(accounting::count_nodes));
+                      co_await context_.read_database(accounting::count_nodes));
   if (registered_count < kMinPlausibilityNodeCount) co_return Density();
 
   const size_t group_size = context_.get_parameters().group_size;

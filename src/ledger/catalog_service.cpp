@@ -71,8 +71,8 @@ Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
   const Amount floor = context_.get_parameters().price_floor;
   auto transaction =
       request.values().empty()
-          ? context_.read_books(accounting::sync_catalog, incoming.peer_key, request, floor)
-          : context_.write_books(accounting::sync_catalog, incoming.peer_key, request, floor);
+          ? context_.read_database(accounting::sync_catalog, incoming.peer_key, request, floor)
+          : context_.write_database(accounting::sync_catalog, incoming.peer_key, request, floor);
   CO_ASSIGN_OR_RETURN(accounting::CatalogSync sync, co_await transaction);
   if (sync.first_record) *sync.response.mutable_proof() = sign_proof(context_, *sync.first_record);
   sync.response.set_is_lease_refused(!has_lease);
@@ -86,7 +86,7 @@ Task<Result<wire::RotateKeyResponse>> CatalogService::rotate_key(
                                                  new_key, request.acceptance()));
   CO_ASSIGN_OR_RETURN(const auto account, parse_id<PublicKey>(acceptance.account(), "account"));
   CO_ASSIGN_OR_RETURN(const OwnedRecord record,
-                      co_await context_.write_books(
+                      co_await context_.write_database(
                           accounting::rotate_catalog_key, incoming.peer_key, AccountId{account},
                           new_key, request.catalog_value(), context_.get_parameters().price_floor));
   wire::RotateKeyResponse response;
@@ -107,7 +107,8 @@ Task<Result<>> recover_catalog_records(const Context& context,
   }
   proofs.erase(catalog_proofs, proofs.end());
   if (records.empty()) co_return {};
-  co_return co_await context.write_books(accounting::recover_catalog_records, std::move(records));
+  co_return co_await context.write_database(accounting::recover_catalog_records,
+                                            std::move(records));
 }
 
 }  // namespace larkspur::ledger

@@ -20,8 +20,8 @@ class CatalogService {
   const Context& context_;
 };
 
-// Records in the books the catalog records and key rotations that `proofs` state, and removes those
-// proofs, so that only the proofs of payments remain.
+// Records in the ledger tables the catalog records and key rotations that `proofs` state, and
+// removes those proofs, so that only the proofs of payments remain.
 Task<Result<>> recover_catalog_records(const Context& context,
                                        google::protobuf::RepeatedPtrField<wire::Signed>& proofs);
 

@@ -35,7 +35,7 @@ class CatchUpTest : public NetworkTest {
   }
 };
 
-TEST_F(CatchUpTest, IntactBooksAreNotTakenForOldOnes) {
+TEST_F(CatchUpTest, IntactDatabaseIsNotTakenForOldOne) {
   for (int index = 0; index < 3; ++index) {
     upload_file(fmt::format("clip {}", index), 5);
     serve_database(snapshot_database(*database));
@@ -122,7 +122,7 @@ TEST_F(CatchUpTest, RunningLedgerReplaysLostDepositReversalAndTransfer) {
   EXPECT_FALSE(is_restore_pending());
 }
 
-TEST_F(CatchUpTest, SecondRunningCopyDoesNotAnswerFromItsOwnBooks) {
+TEST_F(CatchUpTest, SecondRunningCopyDoesNotAnswerFromItsOwnDatabase) {
   sim::Host& host = world.add_host();
   sim::Process process(world, host, world.get_ledger_key_pair().public_key);
   const Ledger copy(process.context, world.get_ledger_key_pair(), snapshot_database(*database));
@@ -164,7 +164,7 @@ TEST_F(CatchUpTest, BackupFromBeforeExpiredPaymentsGetsThemFromNodes) {
     EXPECT_EQ(get_debit(), 800 - 7);
     EXPECT_EQ(get_balance(payer), kBalance + 2);
     EXPECT_TRUE(is_restore_pending());
-    EXPECT_THAT(sim::check_books(*database), succeeds());
+    EXPECT_THAT(sim::check_accounts(*database), succeeds());
   }
 }
 
@@ -224,9 +224,9 @@ TEST_F(CatchUpTest, StalledNodeDoesNotDelayReconcile) {
 
 TEST_F(CatchUpTest, RunningLedgerRestoresLostRevocationsAndRegistrations) {
   ASSERT_EQ(revoke_node(nodes[0].id).value().sequence(), 1);
-  change_books(&sql::Connection::execute, "DELETE FROM sanctions", sql::Row());
-  change_books(&sql::Connection::execute, "DELETE FROM nodes WHERE node_id = $1",
-               sql::Row{hosts[0].identity.id});
+  change_database(&sql::Connection::execute, "DELETE FROM sanctions", sql::Row());
+  change_database(&sql::Connection::execute, "DELETE FROM nodes WHERE node_id = $1",
+                  sql::Row{hosts[0].identity.id});
   ASSERT_THAT(call(administrator, wire::RecoverPaymentsRequest(), kLongCall), succeeds());
   EXPECT_EQ(revoke_node(nodes[1].id).value().sequence(), 2);
   EXPECT_EQ(get_status().books().registered_node_count(), hosts.size() + nodes.size());

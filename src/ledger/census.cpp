@@ -181,7 +181,7 @@ Task<> Census::save_probe(NodeId id, bool has_answered) {
 Task<Result<>> Census::load_failure_times() {
   if (has_loaded_failure_times_) co_return {};
   CO_ASSIGN_OR_RETURN(const auto times,
-                      co_await context_.read_books(accounting::list_failure_times));
+                      co_await context_.read_database(accounting::list_failure_times));
   for (const auto& [id, unix_time_s] : times) {
     const auto found = known_nodes_.find(id);
     if (found == known_nodes_.end()) continue;
@@ -200,7 +200,7 @@ Task<> Census::run_periodically() {
   }
   TimePoint activity_time;
   for (int64_t last_activity = 0;;) {
-    const int64_t activity = (co_await context_.read_books(measure_activity)).value_or(0);
+    const int64_t activity = (co_await context_.read_database(measure_activity)).value_or(0);
     if (std::exchange(last_activity, activity) != activity)
       activity_time = context_.loop.get_time();
     const bool is_idle =
@@ -248,10 +248,10 @@ Task<Result<wire::Census>> Census::run_census() {
   CO_RETURN_IF_ERROR(co_await load_failure_times());
   Answers answers;
   CO_ASSIGN_OR_RETURN(answers.upgrading_ids,
-                      co_await context_.read_books(accounting::list_upgrading_nodes));
+                      co_await context_.read_database(accounting::list_upgrading_nodes));
   // Read before the contacts, since only a record from after a departure shows a return.
   CO_ASSIGN_OR_RETURN(const auto departed_ids,
-                      co_await context_.read_books(accounting::list_departed_nodes));
+                      co_await context_.read_database(accounting::list_departed_nodes));
   const auto inspect = [&](RecordPtr record) {
     return inspect_node(context_, network_files_, std::move(record), answers);
   };
@@ -302,14 +302,14 @@ Task<Result<>> Census::record_returned_nodes(std::vector<NodeId> departed_ids) {
   for (const NodeId& id : departed_ids) {
     const RecordPtr record = snapshot_->find_record(id);
     if (!record || !record->has_positions()) continue;
-    CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::record_departure, id, false));
+    CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::record_departure, id, false));
   }
   co_return {};
 }
 
 Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
   CO_ASSIGN_OR_RETURN(const auto ids,
-                      co_await context_.read_books(accounting::list_recertified_nodes));
+                      co_await context_.read_database(accounting::list_recertified_nodes));
   for (const NodeId& id : ids) {
     if (RecordPtr record = snapshot_->find_record(id)) nodes[id] = std::move(record);
   }

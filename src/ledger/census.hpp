@@ -42,14 +42,14 @@ class Census {
     std::optional<TimePoint> failure_time = {};
   };
 
-  // Applies the failure times of the books to the known nodes, once per process.
+  // Applies the failure times of the ledger tables to the known nodes, once per process.
   Task<Result<>> load_failure_times();
   Task<> save_probe(NodeId id, bool has_answered);
   Task<> run_requested();
   Task<Result<wire::Census>> run_census();
   // Ends the departure of those of `departed_ids` that have positions in the snapshot.
   Task<Result<>> record_returned_nodes(std::vector<NodeId> departed_ids);
-  // Covers `nodes`, and those of the snapshot whose certificate sequence in the books is not 0.
+  // Covers `nodes`, and those of the snapshot whose certificate sequence in the database is not 0.
   Task<Result<>> exchange_certificates(NodeMap nodes);
   // `upgraded_ids` are those of the snapshot that speak kProtocolVersion.
   Task<Result<>> count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census);

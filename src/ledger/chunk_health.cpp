@@ -81,9 +81,9 @@ Task<Result<size_t>> confirm_stored_payments(const Context& context, SnapshotPtr
   const CopySearch search{.max_node_count = context.get_parameters().group_size};
   size_t confirmed_count = 0;
   for (UnconfirmedPayment cursor;;) {
-    CO_ASSIGN_OR_RETURN(
-        const auto page,
-        co_await context.read_books(accounting::list_unconfirmed, cursor, kConfirmationPageSize));
+    CO_ASSIGN_OR_RETURN(const auto page,
+                        co_await context.read_database(accounting::list_unconfirmed, cursor,
+                                                       kConfirmationPageSize));
     const auto counts = co_await count_copies(context, snapshot, list_addresses(page), search);
     std::vector<UnconfirmedPayment> batch;
     for (size_t index = 0; index < page.size(); ++index) {
@@ -102,7 +102,7 @@ Task<Result<>> sample_copy_counts(const Context& context, SnapshotPtr snapshot,
                                   wire::Census& census) {
   const size_t full_count = context.get_parameters().get_copy_count();
   CO_ASSIGN_OR_RETURN(const auto sample,
-                      co_await context.read_books(draw_sample, context.random()));
+                      co_await context.read_database(draw_sample, context.random()));
   const auto counts =
       co_await count_copies(context, std::move(snapshot), list_addresses(sample), {full_count});
   std::vector<int64_t> histogram(full_count + 1);
@@ -130,8 +130,8 @@ Task<Result<wire::ListAtRiskResponse>> list_chunks_at_risk(const Context& contex
     };
     ranges = co_await run_offloaded(context.loop, WorkKind::kCompute, std::move(find));
   }
-  CO_ASSIGN_OR_RETURN(const auto page, co_await context.read_books(read_page, std::move(ranges),
-                                                                   request.after_address()));
+  CO_ASSIGN_OR_RETURN(const auto page, co_await context.read_database(read_page, std::move(ranges),
+                                                                      request.after_address()));
   const auto counts = co_await count_copies(context, std::move(snapshot), list_addresses(page),
                                             {request.min_copy_count()});
   wire::ListAtRiskResponse response;

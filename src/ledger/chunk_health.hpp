@@ -4,7 +4,7 @@
 #include "ledger/node_snapshot.hpp"
 #include "wire/admin.pb.h"
 
-// Compares the payments in the books with the copies on the nodes of a snapshot.
+// Compares the payments in the ledger tables with the copies on the nodes of a snapshot.
 namespace larkspur::ledger {
 
 // Confirms the unconfirmed payments whose chunks have a copy, and returns their number.

@@ -18,11 +18,11 @@ struct Context : NetworkContext {
   // none may be a view. The ledger signs only what a logged write has returned, which is never
   // lost.
   template <typename Function, typename... Arguments>
-  auto read_books(Function function, Arguments... arguments) const {
+  auto read_database(Function function, Arguments... arguments) const {
     return log.get_queue().read(bind_arguments(function, std::move(arguments)...));
   }
   template <typename Function, typename... Arguments>
-  auto write_books(Function function, Arguments... arguments) const {
+  auto write_database(Function function, Arguments... arguments) const {
     return log.write(ledger_log::EntryKind::kPermanent,
                      bind_arguments(function, std::move(arguments)...));
   }

@@ -18,12 +18,12 @@ class EpochTest : public LedgerTest {
       node.id = ids.emplace_back(world.get_random().generate_id<NodeId>());
       node.payout_account = {world.get_random().generate_id<PublicKey>()};
     }
-    change_books(accounting::recover_registrations, registrations, 0);
-    change_books(accounting::add_epoch_weights, ids, Amount{300});
+    change_database(accounting::recover_registrations, registrations, 0);
+    change_database(accounting::add_epoch_weights, ids, Amount{300});
     const accounting::Payment payment{
         .price = {kNodeCount * kShare * accounting::kEscrowReleaseDivisor}, .payer = {payer}};
     EXPECT_THAT(deposit(payer, payment.price.value, "escrow"), succeeds());
-    change_books(accounting::recover_payments, std::vector{payment});
+    change_database(accounting::recover_payments, std::vector{payment});
     last_id = std::ranges::max(registrations, {}, &accounting::Registration::payout_account).id;
     world.run_for(50s);
     for (int step = 0; step < 1000 && count_paid_nodes() == 0; ++step) world.run_for(20ms);
@@ -57,16 +57,16 @@ TEST_F(EpochTest, RestoredLedgerResumesSettlement) {
 }
 
 TEST_F(EpochTest, AuditDuringSettlementCountsInNextEpoch) {
-  change_books(accounting::add_epoch_weights, std::vector{last_id}, Amount{5000});
+  change_database(accounting::add_epoch_weights, std::vector{last_id}, Amount{5000});
   world.run_for(10s);
   EXPECT_EQ(query_integer("SELECT CAST(SUM(weight) AS BIGINT) FROM epoch_weights"), 5000);
 }
 
 TEST_F(EpochTest, NodeThatMovesToSettledAccountIsPaidOnce) {
-  change_books(&sql::Connection::execute,
-               "UPDATE nodes SET payout_account = (SELECT MIN(payout_account) FROM nodes) WHERE "
-               "node_id = $1",
-               sql::Row{last_id});
+  change_database(&sql::Connection::execute,
+                  "UPDATE nodes SET payout_account = (SELECT MIN(payout_account) FROM nodes) WHERE "
+                  "node_id = $1",
+                  sql::Row{last_id});
 }
 
 }  // namespace

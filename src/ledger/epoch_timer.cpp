@@ -14,25 +14,27 @@ constexpr Duration kSettlementPageInterval = 50ms;
 
 // Returns the time until the next call.
 Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& publisher,
-                                     WitnessImport& witnesses) {
+                                     CheckpointImport& checkpoint_import) {
   CO_RETURN_IF_ERROR(co_await publisher.wait_until_current());
   const Duration duration = context.get_parameters().epoch_duration;
   CO_ASSIGN_OR_RETURN(const int64_t start_time,
-                      co_await context.read_books(accounting::get_epoch_start_time));
+                      co_await context.read_database(accounting::get_epoch_start_time));
   if (start_time > context.get_unix_seconds()) {
-    CO_RETURN_IF_ERROR(
-        co_await context.write_books(accounting::clamp_epoch_starts, context.get_unix_seconds()));
+    CO_RETURN_IF_ERROR(co_await context.write_database(accounting::clamp_epoch_starts,
+                                                       context.get_unix_seconds()));
     co_return 1s;
   }
   const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
-  CO_ASSIGN_OR_RETURN(bool is_settling, co_await context.read_books(accounting::is_settling_epoch));
+  CO_ASSIGN_OR_RETURN(bool is_settling,
+                      co_await context.read_database(accounting::is_settling_epoch));
   if (remaining > 0s && !is_settling) co_return std::min(remaining, kMaxSleepDuration);
-  // Old books must be recognized before they get new earnings, which no earlier payout covers.
-  CO_RETURN_IF_ERROR(co_await witnesses.wait_until_imported(kRetryDelay));
-  CO_RETURN_IF_ERROR(co_await context.write_books(accounting::close_epoch_if_due, duration,
-                                                  context.get_unix_seconds()));
+  // Old ledger tables must be recognized before they get new earnings, which no earlier payout
+  // covers.
+  CO_RETURN_IF_ERROR(co_await checkpoint_import.wait_until_imported(kRetryDelay));
+  CO_RETURN_IF_ERROR(co_await context.write_database(accounting::close_epoch_if_due, duration,
+                                                     context.get_unix_seconds()));
   const bool has_closed = !is_settling;
-  CO_ASSIGN_OR_RETURN(is_settling, co_await context.read_books(accounting::is_settling_epoch));
+  CO_ASSIGN_OR_RETURN(is_settling, co_await context.read_database(accounting::is_settling_epoch));
   if (is_settling || !has_closed) co_return kSettlementPageInterval;
   // A process whose clock is ahead of another one's would otherwise find every epoch due at once.
   co_return duration - 1s;
@@ -40,9 +42,10 @@ Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& p
 
 }  // namespace
 
-Task<> run_epochs(const Context& context, NetworkPublisher& publisher, WitnessImport& witnesses) {
+Task<> run_epochs(const Context& context, NetworkPublisher& publisher,
+                  CheckpointImport& checkpoint_import) {
   while (true) {
-    const auto delay = co_await advance_epoch(context, publisher, witnesses);
+    const auto delay = co_await advance_epoch(context, publisher, checkpoint_import);
     co_await sleep_for(context.loop, delay.value_or(kRetryDelay));
   }
 }

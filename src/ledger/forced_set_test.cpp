@@ -23,10 +23,11 @@ class ForcedSetTest : public NetworkTest {
     }
     first_network = world.get_config();
     upload_file("first", 10);
-    change_books(accounting::record_audit,
-                 accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
-    change_books(accounting::close_epoch_if_due, 0s,
-                 to_unix_seconds(ledger_host.loop.get_unix_time()));
+    change_database(
+        accounting::record_audit,
+        accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
+    change_database(accounting::close_epoch_if_due, 0s,
+                    to_unix_seconds(ledger_host.loop.get_unix_time()));
     get_status();
     backup = copy_database(*database);
 

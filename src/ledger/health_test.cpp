@@ -123,8 +123,8 @@ TEST_F(HealthTest, OnlyItsPayerCanReportChunkAsSaved) {
 
 TEST_F(HealthTest, PaymentOfVersion1IsUndeterminedUntilCopyIsSeen) {
   ASSERT_THAT(call(payer, make_batch(10)), succeeds());
-  change_books(&sql::Connection::execute, "DELETE FROM unconfirmed_payments", sql::Row());
-  change_books(accounting::mark_payments_undetermined);
+  change_database(&sql::Connection::execute, "DELETE FROM unconfirmed_payments", sql::Row());
+  change_database(accounting::mark_payments_undetermined);
   const auto census = get_status().census();
   EXPECT_EQ(census.undetermined_count(), 10);
   EXPECT_EQ(census.unsent_count() + census.copy_histogram(0), 0);
@@ -148,7 +148,7 @@ TEST_F(HealthTest, IndexOfSuspendedNodeOrFailedDiskIsNoCopy) {
   };
   ASSERT_TRUE(
       world.run_until([&] { return std::ranges::count_if(hosts, has_all_chunks) == 6; }, 5min, 1s));
-  change_books(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
+  change_database(accounting::append_sanction, hosts[1].identity.id, wire::SANCTION_KIND_SUSPENDED);
   world.run_for(6s);
   EXPECT_THAT(get_status().census().copy_histogram(),
               ElementsAre(0, 0, 0, 0, 0, 2 * kChunkCount, 0, 0));

@@ -48,8 +48,8 @@ AddressRange get_possible_range(const NodeSnapshot& others, const NodeId& id, in
 Task<Result<>> check_paid_chunks(const Context& context, SnapshotPtr others, AddressRange range) {
   for (std::string after_address;;) {
     CO_ASSIGN_OR_RETURN(const auto payments,
-                        co_await context.read_books(accounting::list_payments, range, after_address,
-                                                    kPaymentPageSize));
+                        co_await context.read_database(accounting::list_payments, range,
+                                                       after_address, kPaymentPageSize));
     if (payments.empty()) co_return {};
     after_address = payments.back().address.to_bytes();
     std::vector<ChunkAddress> addresses;
@@ -67,9 +67,9 @@ Task<Result<>> check_paid_chunks(const Context& context, SnapshotPtr others, Add
 }  // namespace
 
 Task<Result<int64_t>> LastCopyCheck::check_node(NodeId id) {
-  CO_RETURN_IF_ERROR(co_await context_.read_books(accounting::resolve_node, id.to_bytes()));
+  CO_RETURN_IF_ERROR(co_await context_.read_database(accounting::resolve_node, id.to_bytes()));
   CO_ASSIGN_OR_RETURN(const int64_t revocation_count,
-                      co_await context_.read_books(accounting::count_revocations));
+                      co_await context_.read_database(accounting::count_revocations));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
   const TimePoint now = context_.loop.get_time();
   if (!check_ || check_->id != id || check_->revocation_count != revocation_count ||

@@ -39,28 +39,30 @@ Task<Result<Message>> refuse_caller() {
 
 }  // namespace
 
-Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
-                                             CreateBooks create) {
+Result<std::shared_ptr<Database>> open_ledger_database(const std::string& url,
+                                                       const NetworkId& network_id,
+                                                       CreateDatabase create) {
   if (url.starts_with(sql::kSqliteScheme)) {
     const std::string path = url.substr(sql::kSqliteScheme.size());
     if (is_absent(path) && !is_absent(path + kPartialCopySuffix))
       RETURN_IF_ERROR(accounting::check_format_version(accounting::kIncompleteCopyVersion));
   }
-  ASSIGN_OR_RETURN(auto database,
-                   Database::from_url(url, create == CreateBooks::kReadOnly ? sql::Access::kRead
-                                                                            : sql::Access::kWrite));
-  const bool may_create = create == CreateBooks::kIfMissing;
-  const auto prepare_books = [&](sql::Connection& connection) -> Result<> {
-    ASSIGN_OR_RETURN(const bool has_books, accounting::has_books(connection));
-    if (may_create && !has_books) return accounting::create_books(connection, network_id);
-    return accounting::verify_books(connection, network_id);
+  ASSIGN_OR_RETURN(auto database, Database::from_url(url, create == CreateDatabase::kReadOnly
+                                                              ? sql::Access::kRead
+                                                              : sql::Access::kWrite));
+  const bool may_create = create == CreateDatabase::kIfMissing;
+  const auto prepare_database = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const bool has_ledger_tables, accounting::has_ledger_tables(connection));
+    if (may_create && !has_ledger_tables)
+      return accounting::initialize_database(connection, network_id);
+    return accounting::verify_database(connection, network_id);
   };
   RETURN_IF_ERROR(database->run_transaction(may_create ? sql::Access::kWrite : sql::Access::kRead,
-                                            prepare_books));
+                                            prepare_database));
   return database;
 }
 
-Result<> upgrade_books(Database& database) {
+Result<> upgrade_database(Database& database) {
   int64_t version = 0;
   const auto read_version = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(version, accounting::get_format_version(connection));
@@ -68,9 +70,9 @@ Result<> upgrade_books(Database& database) {
   };
   RETURN_IF_ERROR(database.run_transaction(sql::Access::kRead, read_version));
   if (version == accounting::kFormatVersion) return {};
-  spdlog::info("converting the books from format version {} to {}", version,
+  spdlog::info("converting the database from format version {} to {}", version,
                accounting::kFormatVersion);
-  return database.run_transaction(sql::Access::kWrite, accounting::upgrade_books,
+  return database.run_transaction(sql::Access::kWrite, accounting::upgrade_database,
                                   sql::kScanTimeout);
 }
 
@@ -102,16 +104,16 @@ struct Ledger::Components final : RequestHandler {
     if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
       spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
     }
-    background.spawn(witnesses.import_witnesses());
-    background.spawn(recovery.follow_books());
-    background.spawn(publisher.follow_books());
+    background.spawn(checkpoint_import.import_checkpoints());
+    background.spawn(recovery.follow_database());
+    background.spawn(publisher.follow_database());
     background.spawn(census.run_periodically());
     background.spawn(auditor.repeat_challenges());
     background.spawn(auditor.expire_suspensions());
     background.spawn(registry.follow_revocations());
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());
-    background.spawn(ledger::run_epochs(context, publisher, witnesses));
+    background.spawn(ledger::run_epochs(context, publisher, checkpoint_import));
     context.transport.set_handler(this);
   }
 
@@ -141,10 +143,11 @@ struct Ledger::Components final : RequestHandler {
   ledger::BeaconService beacons{context, server};
   NetworkFileExchange network_files;
   ledger::Census census;
-  ledger::WitnessImport witnesses{context, census};
-  ledger::NetworkPublisher publisher{context, server, network_files, census, witnesses};
-  ledger::PaymentRecovery recovery{context, registry, census, witnesses, network_files, publisher};
-  ledger::RequestGate gate{context, publisher, witnesses, recovery, server};
+  ledger::CheckpointImport checkpoint_import{context, census};
+  ledger::NetworkPublisher publisher{context, server, network_files, census, checkpoint_import};
+  ledger::PaymentRecovery recovery{context,           registry,      census,
+                                   checkpoint_import, network_files, publisher};
+  ledger::RequestGate gate{context, publisher, checkpoint_import, recovery, server};
   ledger::RequestAdmission admission{context, gate};
   ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};

@@ -16,16 +16,17 @@ using Database = sql::Database;
 // Follows the name of an SQLite file that a backup or restore is still writing.
 inline constexpr const char* kPartialCopySuffix = ".partial";
 
-enum class CreateBooks { kNo, kIfMissing, kReadOnly };
+enum class CreateDatabase { kNo, kIfMissing, kReadOnly };
 
-// Opens the books at `url`, which is "sqlite:PATH", "sqlite::memory:" or "postgresql://...". Fails
-// with kUnavailable while the database does. Blocks.
-Result<std::shared_ptr<Database>> open_books(const std::string& url, const NetworkId& network_id,
-                                             CreateBooks create = CreateBooks::kIfMissing);
+// Opens the ledger tables at `url`, which is "sqlite:PATH", "sqlite::memory:" or
+// "postgresql://...". Fails with kUnavailable while the database does. Blocks.
+Result<std::shared_ptr<Database>> open_ledger_database(
+    const std::string& url, const NetworkId& network_id,
+    CreateDatabase create = CreateDatabase::kIfMissing);
 
-// Converts the books of an earlier release, in one transaction. A Ledger needs the current format,
-// and running processes of the earlier release stop writing. Blocks.
-Result<> upgrade_books(Database& database);
+// Converts the ledger tables of an earlier release, in one transaction. A Ledger needs the current
+// format, and running processes of the earlier release stop writing. Blocks.
+Result<> upgrade_database(Database& database);
 
 struct LedgerOptions {
   // The only caller that may send administrative requests.

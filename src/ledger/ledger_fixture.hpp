@@ -27,7 +27,8 @@ MATCHER(succeeds, "") {
 
 // Returns what restoring a backup of `source` gives.
 inline std::shared_ptr<Database> copy_database(
-    Database& source, decltype(&accounting::copy_books) copy_rows = accounting::copy_books) {
+    Database& source,
+    decltype(&accounting::copy_and_mark_tables) copy_rows = accounting::copy_and_mark_tables) {
   auto copy = *Database::from_url(sql::create_test_database());
   const auto copy_from = [&](sql::Connection& reader) {
     return copy->run_transaction(
@@ -55,7 +56,7 @@ inline void overwrite_database(Database& database, Database& snapshot) {
 }
 
 // A ledger with log replicas, and five registered nodes that do not run: the tests sign their
-// quotes. Every test ends with balanced books.
+// quotes. Every test ends with balanced ledger tables.
 class LedgerTest : public testing::Test {
  protected:
   static constexpr int64_t kBalance = 1'000'000;
@@ -70,7 +71,7 @@ class LedgerTest : public testing::Test {
     payer = create_payer(kBalance);
   }
 
-  void TearDown() override { EXPECT_THAT(sim::check_books(*database), succeeds()); }
+  void TearDown() override { EXPECT_THAT(sim::check_accounts(*database), succeeds()); }
 
   void start_ledger() {
     ledger.reset();
@@ -87,9 +88,9 @@ class LedgerTest : public testing::Test {
     return std::move(reply.body);
   }
 
-  // Runs `function` on the books directly.
+  // Runs `function` on the ledger tables directly.
   template <typename Function, typename... Arguments>
-  void change_books(Function function, const Arguments&... arguments) {
+  void change_database(Function function, const Arguments&... arguments) {
     const auto body = [&](sql::Connection& connection) -> Result<> {
       RETURN_IF_ERROR(std::invoke(function, connection, arguments...));
       return {};
@@ -99,7 +100,7 @@ class LedgerTest : public testing::Test {
 
   int64_t query_integer(std::string_view query) {
     Result<int64_t> value = 0;
-    change_books(
+    change_database(
         [&](sql::Connection& connection) { return value = connection.query_integer(query); });
     return value.value_or(-1);
   }
@@ -222,7 +223,7 @@ class LedgerTest : public testing::Test {
   StatementCodec codec = ledger_process.context.get_codec();
   PublicKey administrator = world.generate_key_pair().public_key;
   std::shared_ptr<Database> database =
-      open_books(sql::create_test_database(), world.get_config().id).value();
+      open_ledger_database(sql::create_test_database(), world.get_config().id).value();
   LedgerOptions ledger_options{.administrator_key = administrator,
                                .initial_replicas = replicas.get_addresses()};
   std::optional<Ledger> ledger;

@@ -50,11 +50,11 @@ class LostLogTest : public NetworkTest, public testing::WithParamInterface<uint6
   }
 
   void close_epoch(size_t index) {
-    change_books(
+    change_database(
         accounting::record_audit,
         accounting::AuditReport{.price = {kPrice}, .passed_nodes = {hosts[index].identity.id}});
-    change_books(accounting::close_epoch_if_due, 0s,
-                 to_unix_seconds(ledger_host.loop.get_unix_time()));
+    change_database(accounting::close_epoch_if_due, 0s,
+                    to_unix_seconds(ledger_host.loop.get_unix_time()));
   }
 
   void record_payout() {

@@ -7,16 +7,16 @@ namespace {
 
 using accounting::TransferKind;
 
-// Serves books of format version 1, directly or as a restored copy.
+// Serves ledger tables of format version 1, directly or as a restored copy.
 class MigrationTest : public LedgerTest, public testing::WithParamInterface<bool> {
  protected:
   MigrationTest() {
     erase_log();
     database = *Database::from_url(sql::create_test_database());
-    change_books([&](sql::Connection& connection) { return write_version_1(connection); });
+    change_database([&](sql::Connection& connection) { return write_version_1(connection); });
     if (GetParam()) database = copy_database(*database);
-    EXPECT_THAT(upgrade_books(*database), succeeds());
-    EXPECT_THAT(upgrade_books(*database), succeeds());
+    EXPECT_THAT(upgrade_database(*database), succeeds());
+    EXPECT_THAT(upgrade_database(*database), succeeds());
     start_ledger();
     if (GetParam()) serve_without_nodes(database);
   }
@@ -64,7 +64,7 @@ TEST_P(MigrationTest, KnowsEarlierReferencesAndReversesOneThatWasCreditedTwice) 
 }
 
 TEST_P(MigrationTest, MarksPaymentsUndetermined) {
-  change_books([](sql::Connection& connection) {
+  change_database([](sql::Connection& connection) {
     auto journal_id = connection.query_integer("SELECT journal_id FROM unconfirmed_payments");
     EXPECT_EQ(journal_id.value_or(0), accounting::kUndeterminedJournalId);
     return journal_id;
@@ -73,18 +73,19 @@ TEST_P(MigrationTest, MarksPaymentsUndetermined) {
 
 INSTANTIATE_TEST_SUITE_P(, MigrationTest, testing::Bool());
 
-TEST_F(LedgerTest, MigratedBooksWaitForTheirNodes) {
+TEST_F(LedgerTest, MigratedDatabaseWaitsForItsNodes) {
   erase_log();
   database = *Database::from_url(sql::create_test_database());
-  change_books(accounting::create_tables, 2);
-  change_books(accounting::insert_books_row, world.get_config().id, 2);
+  change_database(accounting::create_tables, 2);
+  change_database(accounting::insert_state_row, world.get_config().id, 2);
   for (const std::string_view account :
        {accounting::kDepositsAccount, accounting::kEscrowAccount, accounting::kPayoutsAccount})
-    change_books(accounting::create_account, account);
-  change_books(&sql::Connection::execute,
-               "INSERT INTO nodes VALUES ($1, $2, '', '', 1, $2, 64, 'offline', '0.2.0', 1, 0, 0)",
-               sql::Row{nodes[0].id, nodes[0].key_pair.public_key});
-  ASSERT_THAT(upgrade_books(*database), succeeds());
+    change_database(accounting::create_account, account);
+  change_database(
+      &sql::Connection::execute,
+      "INSERT INTO nodes VALUES ($1, $2, '', '', 1, $2, 64, 'offline', '0.2.0', 1, 0, 0)",
+      sql::Row{nodes[0].id, nodes[0].key_pair.public_key});
+  ASSERT_THAT(upgrade_database(*database), succeeds());
   start_ledger();
   EXPECT_THAT(call(payer, wire::OpenAccountRequest()), fails_with(ErrorCode::kUnavailable));
 }
@@ -100,12 +101,12 @@ TEST_F(LedgerTest, MigrationFindsSpentEarningsInJournal) {
       {2, TransferKind::kTransfer, name, other, {400}, "gift"},
       {3, TransferKind::kDeposit, std::string(accounting::kDepositsAccount), name, {9000}, "bank"},
       {4, TransferKind::kEarnings, escrow, name, {30}, "recovered"}};
-  change_books(accounting::create_tables, 2);
-  change_books(accounting::insert_books_row, world.get_config().id, 2);
-  change_books(accounting::create_account, accounting::kPayoutsAccount);
-  change_books(accounting::post_transfers, transfers);
-  EXPECT_THAT(sim::check_books(*database), succeeds());
-  ASSERT_THAT(upgrade_books(*database), succeeds());
+  change_database(accounting::create_tables, 2);
+  change_database(accounting::insert_state_row, world.get_config().id, 2);
+  change_database(accounting::create_account, accounting::kPayoutsAccount);
+  change_database(accounting::post_transfers, transfers);
+  EXPECT_THAT(sim::check_accounts(*database), succeeds());
+  ASSERT_THAT(upgrade_database(*database), succeeds());
   start_ledger();
   EXPECT_EQ(call(administrator, wire::PreviewPayoutRequest()).value().items().at(0).amount(), 130);
 }

@@ -30,7 +30,7 @@ struct ModelAccount {
 };
 
 // Applies random operations under random faults, and compares each balance and payout with a model
-// that shares no code with the books. Account i gets the earnings of node i.
+// that shares no code with the ledger tables. Account i gets the earnings of node i.
 class ModelTest : public TwoCopiesTest, public testing::WithParamInterface<uint64_t> {
  protected:
   ModelTest() : TwoCopiesTest(GetParam()) {
@@ -121,10 +121,10 @@ class ModelTest : public TwoCopiesTest, public testing::WithParamInterface<uint6
   void close_epoch(size_t index) {
     LedgerHost& writer = heal_faults();
     database = writer.database;
-    change_books(accounting::record_audit,
-                 accounting::AuditReport{.price = {kPrice}, .passed_nodes = {nodes[index].id}});
-    change_books(accounting::close_epoch_if_due, 0s,
-                 to_unix_seconds(ledger_host.loop.get_unix_time()));
+    change_database(accounting::record_audit,
+                    accounting::AuditReport{.price = {kPrice}, .passed_nodes = {nodes[index].id}});
+    change_database(accounting::close_epoch_if_due, 0s,
+                    to_unix_seconds(ledger_host.loop.get_unix_time()));
     // Any write logs those changes.
     ASSERT_THAT(world.run_task(send_request(writer, administrator, deposits.front())), succeeds());
     const int64_t amount = (escrow + 999) / 1000;

@@ -16,8 +16,8 @@ class NetworkTest : public LedgerTest {
                                    .failure_domain = FailureDomain::kNode,
                                    .epoch_duration = epoch_duration}}) {
     // No restore waits for the nodes of LedgerTest, which never run.
-    change_books(&sql::Connection::execute, "UPDATE nodes SET registration_unix_time_s = 0",
-                 sql::Row());
+    change_database(&sql::Connection::execute, "UPDATE nodes SET registration_unix_time_s = 0",
+                    sql::Row());
     EXPECT_EQ(get_balance(user.account_key.public_key), 0);
     EXPECT_THAT(deposit(user.account_key.public_key, kBalance, "user"), succeeds());
   }

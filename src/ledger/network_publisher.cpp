@@ -52,15 +52,15 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
 
 NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
                                    NetworkFileExchange& files, Census& census,
-                                   WitnessImport& witnesses)
-    : context_(context), files_(files), census_(census), witnesses_(witnesses) {
+                                   CheckpointImport& checkpoint_import)
+    : context_(context), files_(files), census_(census), checkpoint_import_(checkpoint_import) {
   files.serve_requests(server);
   server.add_method(this, &NetworkPublisher::publish_network);
 }
 
-Task<> NetworkPublisher::follow_books() {
+Task<> NetworkPublisher::follow_database() {
   while (true) {
-    std::ignore = co_await synchronize_with_books();
+    std::ignore = co_await synchronize_with_database();
     std::ignore = co_await publish_forced_set();
     co_await sleep_for(context_.loop, kPollInterval);
   }
@@ -70,7 +70,7 @@ Task<Result<ledger_log::Term>> NetworkPublisher::wait_until_current() {
   CO_ASSIGN_OR_RETURN(const auto term, co_await context_.log.wait_until_recovered());
   if (term == synchronized_term_) co_return term;
   // A file that this process cannot adopt must not stop it from serving.
-  const Result<> result = co_await synchronize_with_books();
+  const Result<> result = co_await synchronize_with_database();
   if (!result && is_temporary(result.error().code)) co_return std::unexpected(result.error());
   synchronized_term_ = term;
   co_return term;
@@ -79,7 +79,7 @@ Task<Result<ledger_log::Term>> NetworkPublisher::wait_until_current() {
 Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
     const wire::PublishNetworkRequest& request, IncomingRequest& /*incoming*/) {
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(request));
-  CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+  CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   const auto changed = apply_request(context_.network, request, context_.get_unix_seconds());
   if (!changed) co_return make_error(ErrorCode::kInvalidArgument, "{}", changed.error().message);
 
@@ -103,7 +103,7 @@ Task<Result<>> NetworkPublisher::publish_forced_set() {
   };
   if (is_published()) co_return {};
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(wire::PublishNetworkRequest()));
-  CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+  CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   if (is_published()) co_return {};
   ForcedSet set{log.forced_term};
   for (const ledger_log::ReplicaStatus& member : log.replicas)
@@ -117,24 +117,24 @@ Task<Result<std::string>> NetworkPublisher::publish_successor(NetworkConfig chan
   std::string file = changed.sign_successor(context_.signatures, context_.key_pair);
   CO_RETURN_IF_ERROR(context_.network.verify_update(file, context_.signatures));
   CO_RETURN_IF_ERROR(
-      co_await context_.write_books(accounting::store_network_file, changed.sequence + 1, file));
-  CO_RETURN_IF_ERROR(co_await synchronize_with_books());
+      co_await context_.write_database(accounting::store_network_file, changed.sequence + 1, file));
+  CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   co_return file;
 }
 
-Task<Result<>> NetworkPublisher::synchronize_with_books() {
+Task<Result<>> NetworkPublisher::synchronize_with_database() {
   const NetworkConfig& network = context_.network;
-  CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.read_books(accounting::find_network_file,
-                                                                      network.sequence));
+  CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.read_database(
+                                             accounting::find_network_file, network.sequence));
   if (stored.value_or("") == network.signed_json) co_return {};
   if (stored) {
     // Only a write confirms that the log has the file.
-    CO_ASSIGN_OR_RETURN(const auto logged, co_await context_.write_books(
+    CO_ASSIGN_OR_RETURN(const auto logged, co_await context_.write_database(
                                                accounting::find_network_file, network.sequence));
     co_return logged ? files_.adopt_file(*logged) : Result<>();
   }
-  co_return co_await context_.write_books(accounting::store_network_file, network.sequence,
-                                          network.signed_json);
+  co_return co_await context_.write_database(accounting::store_network_file, network.sequence,
+                                             network.signed_json);
 }
 
 Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkRequest& request) {
@@ -146,17 +146,18 @@ Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkReq
       co_await run_with_timeout(context_.loop, kNodeTimeout, fetch_from_nodes());
   if (fetched || has_host_answered) co_return {};
   CO_ASSIGN_OR_RETURN(const auto state,
-                      co_await context_.read_books(accounting::get_restore_state));
+                      co_await context_.read_database(accounting::get_restore_state));
   if (state != accounting::RestoreState::kRestored) {
     // The upgrade from release 0.1.0 publishes section_depth before any node starts.
     CO_ASSIGN_OR_RETURN(const bool is_upgrading,
-                        co_await context_.read_books(accounting::has_assumed_witnesses));
+                        co_await context_.read_database(accounting::has_assumed_checkpoints));
     if (is_upgrading) co_return {};
-    co_return co_await witnesses_.wait_until_imported(0s);
+    co_return co_await checkpoint_import_.wait_until_imported(0s);
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the restored books may lack a network file, and no node has answered; name "
-                       "a running one with --bootstrap");
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "the restored database may lack a network file, and no node has answered; name "
+      "a running one with --bootstrap");
 }
 
 Task<Result<>> NetworkPublisher::fetch_from_nodes() {
@@ -195,7 +196,7 @@ Task<Result<>> NetworkPublisher::check_split(int new_depth) {
   const Result<wire::Census> counted = co_await census_.get_fresh_result();
   // An upgrade from release 0.1.0 sets the first depth while the nodes are stopped.
   CO_ASSIGN_OR_RETURN(const bool has_seen_node,
-                      co_await context_.read_books(accounting::has_seen_node));
+                      co_await context_.read_database(accounting::has_seen_node));
   if (depth == 0 && !has_seen_node && !counted &&
       counted.error().code == ErrorCode::kNetworkUnreachable)
     co_return {};

@@ -1,19 +1,19 @@
 #pragma once
 
 #include "ledger/census.hpp"
-#include "ledger/witness_import.hpp"
+#include "ledger/checkpoint_import.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
 
-// Signs network files, and shares them with the other ledger processes through the books.
+// Signs network files, and shares them with the other ledger processes through the ledger tables.
 class NetworkPublisher {
  public:
   NetworkPublisher(const Context& context, RpcServer& server, NetworkFileExchange& files,
-                   Census& census, WitnessImport& witnesses);
+                   Census& census, CheckpointImport& checkpoint_import);
 
   // Runs forever.
-  Task<> follow_books();
+  Task<> follow_database();
   // Like ReplicatedDatabase::wait_until_recovered, but also adopts the network file of the replayed
   // log.
   Task<Result<ledger_log::Term>> wait_until_current();
@@ -25,10 +25,11 @@ class NetworkPublisher {
       const wire::PublishNetworkRequest& request, IncomingRequest& incoming);
   // Signs, logs and adopts `changed`, and returns its text.
   Task<Result<std::string>> publish_successor(NetworkConfig changed);
-  // Leaves the newer file in both this process and the books.
-  Task<Result<>> synchronize_with_books();
-  // Old books may lack a file, whose sequence number must not be used again. Fails if they may be
-  // old and no node has answered. `request` may name the only bootstrap nodes that still run.
+  // Leaves the newer file in both this process and the ledger tables.
+  Task<Result<>> synchronize_with_database();
+  // Old ledger tables may lack a file, whose sequence number must not be used again. Fails if they
+  // may be old and no node has answered. `request` may name the only bootstrap nodes that still
+  // run.
   Task<Result<>> fetch_newest_file(const wire::PublishNetworkRequest& request);
   Task<Result<>> fetch_from_nodes();
   Task<Result<>> check_split(int new_depth);
@@ -38,7 +39,7 @@ class NetworkPublisher {
   const Context& context_;
   NetworkFileExchange& files_;
   Census& census_;
-  WitnessImport& witnesses_;
+  CheckpointImport& checkpoint_import_;
   ledger_log::Term synchronized_term_ = 0;
 };
 

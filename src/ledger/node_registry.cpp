@@ -50,7 +50,7 @@ Task<Result<SignerMap>> NodeRegistry::find_signers(std::vector<NodeId> ids) {
   if (!uncached_ids.empty()) {
     CO_ASSIGN_OR_RETURN(
         const auto registrations,
-        co_await context_.read_books(accounting::find_registrations, std::move(uncached_ids)));
+        co_await context_.read_database(accounting::find_registrations, std::move(uncached_ids)));
     for (const accounting::Registration& node : registrations) signers_[node.id] = node;
   }
   const NetworkParameters& parameters = context_.get_parameters();
@@ -73,8 +73,8 @@ Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) 
   ids.reserve(records.size());
   for (const RecordPtr& record : records) ids.push_back(record->id);
   // Not from `signers_`, which outlives the rows that a database loses.
-  CO_ASSIGN_OR_RETURN(auto known,
-                      co_await context_.read_books(accounting::find_registrations, std::move(ids)));
+  CO_ASSIGN_OR_RETURN(
+      auto known, co_await context_.read_database(accounting::find_registrations, std::move(ids)));
   std::ranges::sort(known, {}, &accounting::Registration::id);
   std::vector<accounting::Registration> unknown;
   for (const RecordPtr& record : records) {
@@ -83,14 +83,14 @@ Task<Result<>> NodeRegistry::adopt_certificates(std::vector<RecordPtr> records) 
     CO_ASSIGN_OR_RETURN(unknown.emplace_back(), verify_registration(context_, certificate));
   }
   if (unknown.empty()) co_return {};
-  co_return co_await context_.write_books(accounting::recover_registrations, std::move(unknown),
-                                          context_.get_unix_seconds());
+  co_return co_await context_.write_database(accounting::recover_registrations, std::move(unknown),
+                                             context_.get_unix_seconds());
 }
 
 Task<Result<>> NodeRegistry::exchange_certificate(RecordPtr node) {
   CO_ASSIGN_OR_RETURN(
       const auto registrations,
-      co_await context_.write_books(accounting::find_registrations, std::vector{node->id}));
+      co_await context_.write_database(accounting::find_registrations, std::vector{node->id}));
   if (registrations.empty()) {
     co_return make_error(ErrorCode::kNotFound, "node {} is not registered", node->id.to_hex());
   }
@@ -104,7 +104,7 @@ Task<Result<>> NodeRegistry::exchange_certificate(RecordPtr node) {
   if (!reply.body.has_certificate()) co_return {};
   CO_ASSIGN_OR_RETURN(const auto stored, verify_registration(context_, reply.body.certificate()));
   if (stored.certificate_sequence <= recorded.certificate_sequence) co_return {};
-  co_return co_await context_.write_books(accounting::recover_payout_account, stored);
+  co_return co_await context_.write_database(accounting::recover_payout_account, stored);
 }
 
 Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
@@ -121,7 +121,7 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
     }
     if (revocations.empty()) break;
     CO_RETURN_IF_ERROR(
-        co_await context_.write_books(accounting::recover_sanctions, std::move(revocations)));
+        co_await context_.write_database(accounting::recover_sanctions, std::move(revocations)));
     CO_RETURN_IF_ERROR(co_await load_revocations());
   } while (revocations_.size() > request.after_sequence());
   co_return {};
@@ -130,18 +130,18 @@ Task<Result<>> NodeRegistry::adopt_revocations(RecordPtr node) {
 Task<Result<>> NodeRegistry::load_revocations() {
   const size_t known_count = revocations_.size();
   CO_ASSIGN_OR_RETURN(auto entries,
-                      co_await context_.read_books(accounting::list_sanctions,
-                                                   std::max<size_t>(known_count, 1) - 1));
+                      co_await context_.read_database(accounting::list_sanctions,
+                                                      std::max<size_t>(known_count, 1) - 1));
   // The database has lost entries that this process has signed.
   if (entries.empty() && known_count > 0) {
     for (const wire::Signed& envelope : revocations_) {
       CO_ASSIGN_OR_RETURN(entries.emplace_back(), parse_message<wire::Revocation>(envelope.body()));
     }
-    co_return co_await context_.write_books(accounting::recover_sanctions, std::move(entries));
+    co_return co_await context_.write_database(accounting::recover_sanctions, std::move(entries));
   }
   if (entries.empty() || entries.back().sequence() == known_count) co_return {};
   CO_ASSIGN_OR_RETURN(entries,
-                      co_await context_.write_books(accounting::list_sanctions, known_count));
+                      co_await context_.write_database(accounting::list_sanctions, known_count));
   for (const wire::Revocation& entry : entries) {
     // A concurrent call may have added some of them.
     if (!sanctions_.apply(entry)) continue;
@@ -179,11 +179,11 @@ Task<Result<wire::RegisterNodeResponse>> NodeRegistry::register_node(
       installation_id};
   registration.is_implicit = request.is_implicit();
   if (request.position_count() > 0) registration.position_limit = request.position_count();
-  CO_ASSIGN_OR_RETURN(
-      registration,
-      co_await context_.write_books(accounting::register_node, registration,
-                                    accounting::compute_invitation_id(request.invitation_token()),
-                                    context_.get_parameters(), context_.get_unix_seconds()));
+  CO_ASSIGN_OR_RETURN(registration,
+                      co_await context_.write_database(
+                          accounting::register_node, registration,
+                          accounting::compute_invitation_id(request.invitation_token()),
+                          context_.get_parameters(), context_.get_unix_seconds()));
   wire::RegisterNodeResponse response;
   *response.mutable_certificate() = sign_certificate(registration);
   co_return response;
@@ -204,7 +204,7 @@ wire::Signed NodeRegistry::sign_certificate(const accounting::Registration& regi
 Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
     const wire::GetEarningsRequest& request, IncomingRequest& incoming) {
   const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
-  CO_ASSIGN_OR_RETURN(auto response, co_await context_.read_books(accounting::get_earnings, id));
+  CO_ASSIGN_OR_RETURN(auto response, co_await context_.read_database(accounting::get_earnings, id));
   response.set_is_revoked(is_revoked(id));
   constexpr uint32_t kMaxPaddingSize = 500 * kKiB;
   if (!is_revoked(id) && !response.payout_account().empty())
@@ -216,7 +216,7 @@ Task<Result<wire::ReportDepartureResponse>> NodeRegistry::report_departure(
     const wire::ReportDepartureRequest& request, IncomingRequest& incoming) {
   const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
   CO_RETURN_IF_ERROR(
-      co_await context_.write_books(accounting::record_departure, id, !request.has_returned()));
+      co_await context_.write_database(accounting::record_departure, id, !request.has_returned()));
   co_return wire::ReportDepartureResponse();
 }
 

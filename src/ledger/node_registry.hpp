@@ -29,14 +29,16 @@ class NodeRegistry {
   }
   const SanctionList& get_sanctions() const { return sanctions_; }
 
-  // Registers those of `records` whose certificates the books lack, as they can after a restore.
+  // Registers those of `records` whose certificates the ledger tables lack, as they can after a
+  // restore.
   Task<Result<>> adopt_certificates(std::vector<RecordPtr> records);
 
-  // Leaves `node` and the books with the newer of their two certificates. The node's copy lets a
-  // changed payout account outlive a restore.
+  // Leaves `node` and the ledger tables with the newer of their two certificates. The node's copy
+  // lets a changed payout account outlive a restore.
   Task<Result<>> exchange_certificate(RecordPtr node);
 
-  // Records the revocations that `node` knows and the books lack, as they can after a restore.
+  // Records the revocations that `node` knows and the ledger tables lack, as they can after a
+  // restore.
   Task<Result<>> adopt_revocations(RecordPtr node);
 
   Task<Result<>> load_revocations();

@@ -10,9 +10,10 @@ class PagedCheckTest : public LedgerTest {
  protected:
   PagedCheckTest() {
     for (int index = 0; index < 12; ++index) EXPECT_THAT(call(payer, make_batch(4)), succeeds());
-    change_books(accounting::add_epoch_weights, std::vector{nodes[0].id, nodes[1].id}, Amount{1});
-    change_books(accounting::close_epoch_if_due, 0s,
-                 to_unix_seconds(ledger_host.loop.get_unix_time()));
+    change_database(accounting::add_epoch_weights, std::vector{nodes[0].id, nodes[1].id},
+                    Amount{1});
+    change_database(accounting::close_epoch_if_due, 0s,
+                    to_unix_seconds(ledger_host.loop.get_unix_time()));
     wire::RecordPayoutRequest request;
     request.set_reference("january");
     EXPECT_GT(call(administrator, request).value().payout().total_amount(), 0);

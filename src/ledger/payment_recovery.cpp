@@ -76,7 +76,7 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
                                                     request, kPageOptions));
   CO_RETURN_IF_ERROR(co_await recover_catalog_records(context, *reply.body.mutable_proofs()));
   CO_ASSIGN_OR_RETURN(const auto page,
-                      co_await context.read_books(remove_known_proofs, reply.body));
+                      co_await context.read_database(remove_known_proofs, reply.body));
   if (page.proofs().empty()) co_return reply.body.last_address();
   auto verify = [codec = ProofCodec(context.get_codec(), context.key_pair), page] {
     return verify_proofs(codec, page);
@@ -99,12 +99,12 @@ using accounting::RestoreState;
 using accounting::ScanState;
 
 PaymentRecovery::PaymentRecovery(const Context& context, NodeRegistry& registry,
-                                 const Census& census, WitnessImport& witnesses,
+                                 const Census& census, CheckpointImport& checkpoint_import,
                                  NetworkFileExchange& network_files, NetworkPublisher& publisher)
     : context_(context),
       registry_(registry),
       census_(census),
-      witnesses_(witnesses),
+      checkpoint_import_(checkpoint_import),
       network_files_(network_files),
       publisher_(publisher),
       attempt_requested_(context.loop),
@@ -112,20 +112,20 @@ PaymentRecovery::PaymentRecovery(const Context& context, NodeRegistry& registry,
       scan_ended_(context.loop),
       scans_(context.loop) {}
 
-Task<> PaymentRecovery::follow_books() {
+Task<> PaymentRecovery::follow_database() {
   while (true) {
     // The writer logs why this fails.
     std::ignore = co_await context_.log.wait_until_recovered();
-    const auto state = co_await context_.read_books(accounting::get_scan_state);
+    const auto state = co_await context_.read_database(accounting::get_scan_state);
     if (state && state->restore_state == RestoreState::kRestored) {
       std::set<NodeId> listed_ids;
       const Result<> result = co_await catch_up(listed_ids);
       const std::string previous_failure =
           std::exchange(failure_, result ? "" : result.error().message);
       if (result) {
-        spdlog::info("the books have caught up from the nodes");
+        spdlog::info("the database has caught up from the nodes");
       } else if (failure_ != previous_failure) {
-        spdlog::warn("the books cannot catch up, so no account is served: {}", failure_);
+        spdlog::warn("the database cannot catch up, so no account is served: {}", failure_);
       }
       attempt_ended_.notify_all();
       co_await sleep_for(context_.loop,
@@ -140,28 +140,28 @@ Task<> PaymentRecovery::follow_books() {
 }
 
 Task<Result<>> PaymentRecovery::wait_for_payments(Duration timeout) {
-  CO_ASSIGN_OR_RETURN(auto state, co_await context_.read_books(accounting::get_restore_state));
+  CO_ASSIGN_OR_RETURN(auto state, co_await context_.read_database(accounting::get_restore_state));
   if (state != RestoreState::kRestored) co_return {};
   attempt_requested_.notify_all();
   co_await attempt_ended_.wait_for(timeout);
-  CO_ASSIGN_OR_RETURN(state, co_await context_.read_books(accounting::get_restore_state));
+  CO_ASSIGN_OR_RETURN(state, co_await context_.read_database(accounting::get_restore_state));
   if (state != RestoreState::kRestored) co_return {};
   co_return make_error(ErrorCode::kUnavailable,
-                       "the ledger's books are a backup or an old copy, and are still catching up "
+                       "the ledger's database is a backup or an old copy, and is still catching up "
                        "from the nodes{}{}",
                        failure_.empty() ? "" : ": ", failure_);
 }
 
 Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
     bool ignores_absent_nodes) {
-  if (ignores_absent_nodes) witnesses_.ignore_other_log();
-  CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kStragglerTimeout));
-  CO_RETURN_IF_ERROR(co_await context_.write_books(
+  if (ignores_absent_nodes) checkpoint_import_.ignore_other_log();
+  CO_RETURN_IF_ERROR(co_await checkpoint_import_.wait_until_imported(kStragglerTimeout));
+  CO_RETURN_IF_ERROR(co_await context_.write_database(
       accounting::replace_scan_state, NodeScanState::kReported, NodeScanState::kUnscanned));
   std::set<NodeId> listed_ids;
   Result<> result = co_await catch_up(listed_ids);
   CO_ASSIGN_OR_RETURN(const auto unscanned_ids,
-                      co_await context_.read_books(accounting::list_unscanned_nodes));
+                      co_await context_.read_database(accounting::list_unscanned_nodes));
   const int64_t node_count = std::ssize(listed_ids);
   const int64_t failed_count = std::ranges::count_if(
       listed_ids, [&](const NodeId& id) { return unscanned_ids.contains(id); });
@@ -173,15 +173,15 @@ Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
     if (!ignores_absent_nodes) {
       co_return make_error(result.error().code,
                            "{}; repeat the command later, which asks only the others, or pass "
-                           "--ignore-absent-nodes to serve the books without them",
+                           "--ignore-absent-nodes to serve the accounts without them",
                            result.error().message);
     }
     CO_ASSIGN_OR_RETURN(const ScanState state,
-                        co_await context_.read_books(accounting::get_scan_state));
-    CO_RETURN_IF_ERROR(co_await context_.write_books(
+                        co_await context_.read_database(accounting::get_scan_state));
+    CO_RETURN_IF_ERROR(co_await context_.write_database(
         accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
   }
-  CO_RETURN_IF_ERROR(co_await context_.write_books(
+  CO_RETURN_IF_ERROR(co_await context_.write_database(
       accounting::replace_scan_state, NodeScanState::kScanned, NodeScanState::kReported));
   totals_.set_scanned_node_count(node_count - failed_count);
   totals_.set_failed_node_count(failed_count);
@@ -195,7 +195,7 @@ Task<Result<>> PaymentRecovery::find_nodes(NodeMap& nodes) {
 
 Task<Result<>> PaymentRecovery::catch_up(std::set<NodeId>& listed_ids) {
   // A checkpoint that is found during the scan would restart it.
-  CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kPollInterval));
+  CO_RETURN_IF_ERROR(co_await checkpoint_import_.wait_until_imported(kPollInterval));
   // The log may have all that the database lacks.
   CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
   // Each scan then delivers that file, so the nodes know of the force before an account is served.
@@ -205,21 +205,21 @@ Task<Result<>> PaymentRecovery::catch_up(std::set<NodeId>& listed_ids) {
   for (const auto& [id, record] : nodes) listed_ids.insert(id);
   for (bool needs_start = true;;) {
     CO_ASSIGN_OR_RETURN(const ScanState state,
-                        co_await context_.read_books(accounting::get_scan_state));
+                        co_await context_.read_database(accounting::get_scan_state));
     if (needs_start) CO_RETURN_IF_ERROR(co_await start_scans(nodes, state, true));
     const bool has_ended = co_await wait_until(context_.loop, scan_ended_, kStragglerTimeout,
                                                [this] { return running_ids_.empty(); });
     CO_RETURN_IF_ERROR(search);
-    const Result<> coverage = co_await context_.read_books(
+    const Result<> coverage = co_await context_.read_database(
         accounting::check_scan_coverage, listed_ids,
         static_cast<int64_t>(context_.get_parameters().get_majority()));
     if (coverage) {
       rescan_time_ = context_.loop.get_time() + compute_rescan_interval(0s, std::ssize(nodes));
-      CO_RETURN_IF_ERROR(co_await context_.write_books(
+      CO_RETURN_IF_ERROR(co_await context_.write_database(
           accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
     }
     CO_ASSIGN_OR_RETURN(const ScanState current,
-                        co_await context_.read_books(accounting::get_scan_state));
+                        co_await context_.read_database(accounting::get_scan_state));
     needs_start = current.restore_count != state.restore_count;
     if (!needs_start && (coverage || has_ended)) co_return coverage;
   }
@@ -250,7 +250,7 @@ Task<Result<>> PaymentRecovery::start_scans(NodeMap nodes, ScanState state,
   std::ranges::shuffle(records, context_.random);
   CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(records));
   CO_ASSIGN_OR_RETURN(const auto unscanned_ids,
-                      co_await context_.read_books(accounting::list_unscanned_nodes));
+                      co_await context_.read_database(accounting::list_unscanned_nodes));
   for (const RecordPtr& record : records) {
     if (skips_scanned_nodes && !unscanned_ids.contains(record->id)) continue;
     co_await scans_.wait_until_fewer_than(kConcurrency);
@@ -290,8 +290,8 @@ Task<Result<>> PaymentRecovery::scan_node(RecordPtr node, ScanState state) {
   CO_RETURN_IF_ERROR(co_await registry_.exchange_certificate(node));
   // A node that cannot write has still listed its proofs, and each census repeats the exchange.
   std::ignore = co_await network_files_.exchange_with_node(get_destination(*node));
-  co_return co_await context_.write_books(accounting::mark_node_reconciled, node->id,
-                                          state.restore_count);
+  co_return co_await context_.write_database(accounting::mark_node_reconciled, node->id,
+                                             state.restore_count);
 }
 
 }  // namespace larkspur::ledger

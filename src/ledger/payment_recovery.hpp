@@ -2,29 +2,30 @@
 
 #include "ledger/accounting/node_scan.hpp"
 #include "ledger/census.hpp"
+#include "ledger/checkpoint_import.hpp"
 #include "ledger/network_publisher.hpp"
-#include "ledger/witness_import.hpp"
 
 namespace larkspur::ledger {
 
-// Makes restored books catch up. It collects from the nodes the proofs since the backup, and
-// records the payments, catalog records, rotations, certificates and revocations that they lack.
+// Makes restored ledger tables catch up. It collects from the nodes the proofs since the backup,
+// and records the payments, catalog records, rotations, certificates and revocations that they
+// lack.
 class PaymentRecovery {
  public:
   PaymentRecovery(const Context& context, NodeRegistry& registry, const Census& census,
-                  WitnessImport& witnesses, NetworkFileExchange& network_files,
+                  CheckpointImport& checkpoint_import, NetworkFileExchange& network_files,
                   NetworkPublisher& publisher);
 
   // Runs forever. After the first scan it scans each absent node when it returns, and for some days
   // all nodes again, since an upload may still send chunks that it has prepaid.
-  Task<> follow_books();
+  Task<> follow_database();
 
   // Fails with kUnavailable if the database lacks payments, unless the next attempt at the first
   // scan recovers them within `timeout`.
   Task<Result<>> wait_for_payments(Duration timeout);
 
-  // Scans the nodes that were not scanned since the last successful call, on any books. Reports
-  // all that this process has recovered since then.
+  // Scans the nodes that were not scanned since the last successful call, on any ledger tables.
+  // Reports all that this process has recovered since then.
   Task<Result<wire::RecoverPaymentsResponse>> recover_payments(bool ignores_absent_nodes);
 
  private:
@@ -41,7 +42,7 @@ class PaymentRecovery {
   const Context& context_;
   NodeRegistry& registry_;
   const Census& census_;
-  WitnessImport& witnesses_;
+  CheckpointImport& checkpoint_import_;
   NetworkFileExchange& network_files_;
   NetworkPublisher& publisher_;
   wire::RecoverPaymentsResponse totals_;

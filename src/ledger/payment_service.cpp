@@ -72,7 +72,7 @@ Task<Result<std::vector<accounting::UnconfirmedPayment>>> find_saved_payments(
   for (const std::string& bytes : request.saved_addresses()) {
     CO_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(bytes, "saved_addresses"));
   }
-  co_return co_await context.read_books(accounting::find_unconfirmed_payments, payer, addresses);
+  co_return co_await context.read_database(accounting::find_unconfirmed_payments, payer, addresses);
 }
 
 // One transaction, so that the request waits for one round trip to the replicas.
@@ -118,13 +118,13 @@ PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRe
 Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
                                                           IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
-  CO_ASSIGN_OR_RETURN(const auto caller,
-                      co_await context_.read_books(accounting::resolve_caller, incoming.peer_key));
+  CO_ASSIGN_OR_RETURN(const auto caller, co_await context_.read_database(accounting::resolve_caller,
+                                                                         incoming.peer_key));
   accounting::PaymentBatch batch{
       .payer = caller.account,
       .reference = encode_hex(request.batch_id().substr(0, kStoredBatchIdSize))};
-  CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_books(accounting::find_account,
-                                                                       batch.payer.to_text()));
+  CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_database(accounting::find_account,
+                                                                          batch.payer.to_text()));
   const Result<> can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
                                                        context_.get_parameters().price_floor);
   const PaymentAdmission::Claim claim{batch.payer, can_pay.has_value(), chunks.size()};
@@ -148,7 +148,7 @@ Task<Result<wire::PayResponse>> PaymentService::charge_chunks(
   // This also reads the index pages of the addresses, so that the write lock is not held during
   // disk reads. No signature is verified for paid content, or for a payer without funds.
   batch.orders.assign(chunks.begin(), chunks.end());
-  CO_ASSIGN_OR_RETURN(const auto earlier, co_await context_.read_books(
+  CO_ASSIGN_OR_RETURN(const auto earlier, co_await context_.read_database(
                                               accounting::find_content_payments, batch.orders));
   for (size_t index = 0; index < chunks.size(); ++index) {
     if (earlier[index]) chunks[index].quotes.clear();
@@ -189,7 +189,7 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(std::vector<
   // A process that has no census yet knows no group, although the network has nodes.
   bool lacks_groups = false;
   if (!input->snapshot) {
-    CO_ASSIGN_OR_RETURN(lacks_groups, co_await context_.read_books(accounting::has_seen_node));
+    CO_ASSIGN_OR_RETURN(lacks_groups, co_await context_.read_database(accounting::has_seen_node));
   }
   std::vector<Task<Result<>>> lookups;
   for (size_t index = 0; index < prices.size(); ++index) {

@@ -80,14 +80,14 @@ TEST_F(PaymentTagTest, RefusedPaymentBindsNothing) {
   EXPECT_EQ(pay_variant(2), get_address(2));
 }
 
-TEST_F(PaymentTagTest, RestoredBooksRecoverTagFromProof) {
+TEST_F(PaymentTagTest, RestoredDatabaseRecoversTagFromProof) {
   const auto backup = copy_database(*database);
   const wire::Signed proof = call(payer, variants[1]).value().results(0).proof();
   EXPECT_FALSE(proof.body().contains(tag));
 
   serve_without_nodes(backup);
   const auto payment = ProofCodec(codec, world.get_ledger_key_pair()).verify_proof(proof).value();
-  change_books(accounting::recover_payments, std::vector{payment});
+  change_database(accounting::recover_payments, std::vector{payment});
   const auto response = call(payer, variants[0]).value();
   EXPECT_EQ(response.results(0).proof().SerializeAsString(), proof.SerializeAsString());
   EXPECT_EQ(response.balance(), kBalance - kPrice);
@@ -109,7 +109,7 @@ TEST_P(RepaidContentTest, IsChargedOnceAndKeepsBothProofs) {
   const auto [lost, repaid] = GetParam();
   const std::vector payments{pay_and_restore(lost)};
   EXPECT_EQ(pay_variant(repaid), get_address(repaid));
-  for (int run = 0; run < 2; ++run) change_books(accounting::recover_payments, payments);
+  for (int run = 0; run < 2; ++run) change_database(accounting::recover_payments, payments);
   for (size_t variant = 0; variant < variants.size(); ++variant) pay_variant(variant);
   EXPECT_EQ(get_balance(payer), kBalance - kPrice);
   for (const size_t variant : {lost, repaid}) {
@@ -121,14 +121,14 @@ TEST_P(RepaidContentTest, IsChargedOnceAndKeepsBothProofs) {
 
 TEST_P(RepaidContentTest, IsChargedOnceAfterSecondRestore) {
   const std::vector payments{pay_and_restore(GetParam().first), pay_and_restore(GetParam().second)};
-  change_books(accounting::recover_payments, payments);
+  change_database(accounting::recover_payments, payments);
   EXPECT_EQ(get_balance(payer), kBalance - kPrice);
 }
 
 TEST_P(RepaidContentTest, IsNotRefundedForPaymentOfAnotherAccount) {
   const std::vector payments{pay_and_restore(GetParam().first)};
   ASSERT_THAT(call(create_payer(kBalance), variants.at(GetParam().second)), succeeds());
-  change_books(accounting::recover_payments, payments);
+  change_database(accounting::recover_payments, payments);
   EXPECT_EQ(get_totals().escrow(), 2 * kPrice);
 }
 

@@ -36,29 +36,29 @@ PayoutService::PayoutService(const Context& context, RpcServer& server, Census& 
 
 Task<Result<wire::RecordPayoutResponse>> PayoutService::record_payout(
     const wire::RecordPayoutRequest& request, IncomingRequest& /*incoming*/) {
-  CO_ASSIGN_OR_RETURN(const auto known,
-                      co_await context_.read_books(accounting::find_payout, request.reference()));
+  CO_ASSIGN_OR_RETURN(const auto known, co_await context_.read_database(accounting::find_payout,
+                                                                        request.reference()));
   if (known) {
     wire::RecordPayoutResponse response;
     *response.mutable_payout() = *known;
     co_return response;
   }
-  CO_RETURN_IF_ERROR(co_await context_.read_books(accounting::check_payouts_allowed));
+  CO_RETURN_IF_ERROR(co_await context_.read_database(accounting::check_payouts_allowed));
   const Result<> poll = co_await poll_nodes();
   if (request.ignores_absent_nodes()) {
-    CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::waive_witnesses));
+    CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::waive_checkpoint_holders));
   } else {
     CO_RETURN_IF_ERROR(poll);
-    CO_RETURN_IF_ERROR(co_await context_.read_books(accounting::check_witnesses_read));
+    CO_RETURN_IF_ERROR(co_await context_.read_database(accounting::check_holders_read));
   }
-  co_return co_await context_.write_books(accounting::record_payout, request,
-                                          context_.get_parameters().currency,
-                                          context_.get_unix_seconds());
+  co_return co_await context_.write_database(accounting::record_payout, request,
+                                             context_.get_parameters().currency,
+                                             context_.get_unix_seconds());
 }
 
 Task<Result<>> PayoutService::poll_nodes() {
   CO_ASSIGN_OR_RETURN(auto ids,
-                      co_await context_.read_books(accounting::list_recent_nodes, kMaxAbsence));
+                      co_await context_.read_database(accounting::list_recent_nodes, kMaxAbsence));
   std::ranges::shuffle(ids, context_.random);
   ids.resize(std::min(ids.size(), kSampleSize));
   const size_t quorum = std::min(

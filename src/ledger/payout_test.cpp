@@ -19,10 +19,10 @@ class PayoutTest : public LedgerTest {
   // Runs one epoch in which node i passes an audit of a chunk with price weights[i].
   void run_epoch(const std::vector<int64_t>& weights) {
     for (size_t index = 0; index < weights.size(); ++index) {
-      change_books(accounting::record_audit,
-                   accounting::AuditReport{.price = {weights[index]},
-                                           .passed_nodes = {nodes[index].id},
-                                           .failed_nodes = {nodes[4].id}});
+      change_database(accounting::record_audit,
+                      accounting::AuditReport{.price = {weights[index]},
+                                              .passed_nodes = {nodes[index].id},
+                                              .failed_nodes = {nodes[4].id}});
     }
     world.run_for(kEpoch);
   }
@@ -71,7 +71,7 @@ class PayoutTest : public LedgerTest {
     serve_without_nodes(copy_database(*database));
     const std::vector<accounting::Payment> payments = {
         {ChunkAddress(), {300}, {get_account(0)}, 1}};
-    change_books(accounting::recover_payments, payments);
+    change_database(accounting::recover_payments, payments);
   }
 
   Result<wire::FinishRestoreResponse> finish_restore(const std::string& last_reference) {
@@ -111,7 +111,7 @@ TEST_F(PayoutTest, RevokedNodeEarnsNothing) {
 
 TEST_F(PayoutTest, SamplesEveryPaymentEquallyOften) {
   std::map<ChunkAddress, int> sample_counts;
-  change_books([&](sql::Connection& connection) -> Result<> {
+  change_database([&](sql::Connection& connection) -> Result<> {
     for (Position prefix = 0; prefix < 256; ++prefix) {
       ASSIGN_OR_RETURN(const auto payments, accounting::sample_payments(connection, prefix << 56));
       for (const accounting::Payment& payment : payments) ++sample_counts[payment.address];
@@ -167,7 +167,7 @@ TEST_F(PayoutTest, LaterEarningsGoToNewPayoutAccount) {
   EXPECT_EQ(call(get_account(0), wire::GetEarningsRequest())->payout_account(), payer.to_bytes());
 }
 
-TEST_F(PayoutTest, RefusesFormulaAsReferenceAndBooksThatWereRolledBack) {
+TEST_F(PayoutTest, RefusesFormulaAsReferenceAndDatabaseThatWasRolledBack) {
   EXPECT_THAT(record_payout("=1+1"), fails_with(ErrorCode::kInvalidArgument));
   EXPECT_THAT(record_payout("second", 1), fails_with(ErrorCode::kCorruptData));
 }
@@ -202,8 +202,8 @@ TEST_F(PayoutTest, RestoredLedgerUsesEpochDurationOfLog) {
   EXPECT_EQ(get_balance(get_account(0)), 0);
 }
 
-TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerBooks) {
-  change_books(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
+TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerDatabase) {
+  change_database(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
   EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kUnavailable));
 }
 
@@ -235,7 +235,7 @@ TEST_F(PayoutTest, RestoreCannotRepeatPayout) {
   EXPECT_EQ(export_payout("third").items_size(), 0);
 }
 
-TEST_F(PayoutTest, RestoredBooksPreviewNoPayout) {
+TEST_F(PayoutTest, RestoredDatabasePreviewsNoPayout) {
   serve_without_log(copy_database(*database));
   EXPECT_THAT(call(administrator, wire::PreviewPayoutRequest()),
               fails_with(ErrorCode::kPermissionDenied));
@@ -325,7 +325,7 @@ TEST_F(PayoutTest, DepositDoesNotReplaceEarningsThatRecoveredPaymentSpent) {
   run_epoch({100});
   serve_without_nodes(copy_database(*database));
   const std::vector<accounting::Payment> payments = {{ChunkAddress(), {300}, {get_account(0)}, 1}};
-  change_books(accounting::recover_payments, payments);
+  change_database(accounting::recover_payments, payments);
   ASSERT_THAT(deposit(get_account(0), 9000, "later"), succeeds());
   ASSERT_THAT(finish_restore(""), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
@@ -336,7 +336,7 @@ TEST_F(PayoutTest, NewDepositDoesNotCoverPaymentThatIsRecoveredAfterIt) {
   serve_without_nodes(copy_database(*database));
   ASSERT_THAT(deposit(get_account(0), 9000, "later"), succeeds());
   const std::vector<accounting::Payment> payments = {{ChunkAddress(), {300}, {get_account(0)}, 1}};
-  change_books(accounting::recover_payments, payments);
+  change_database(accounting::recover_payments, payments);
   ASSERT_THAT(finish_restore(""), succeeds());
   EXPECT_EQ(export_payout("first").payout().total_amount(), 700);
 }

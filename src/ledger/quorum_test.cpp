@@ -90,7 +90,7 @@ TEST_F(QuorumTest, ReplicasThatMissedChangeDoNotConfirmOldDatabase) {
 TEST_F(QuorumTest, OnlyInvitationsAndRegistrationsPrecedeFirstSet) {
   erase_log();
   kill_replicas({4});
-  serve_database(open_books(sql::create_test_database(), world.get_config().id).value());
+  serve_database(open_ledger_database(sql::create_test_database(), world.get_config().id).value());
   const auto backup = copy_database(*database);
   ASSERT_THAT(register_node(nodes[0].key_pair, create_token(1)), succeeds());
   const PublicKey& account = nodes[0].key_pair.public_key;
@@ -162,7 +162,7 @@ TEST_F(QuorumTest, PaymentWithReportOfSavedChunksTakesOneEntry) {
 
 TEST_F(QuorumTest, TransactionWhoseLastEntryIsLostHasNoEffect) {
   const auto snapshot = snapshot_database(*database);
-  change_books([&](sql::Connection& connection) {
+  change_database([&](sql::Connection& connection) {
     return connection.execute("UPDATE accounts SET label = $1", {std::string(600 * kKiB, 'x')});
   });
   ASSERT_THAT(call(payer, make_batch(1, {})), succeeds());

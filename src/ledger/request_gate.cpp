@@ -95,7 +95,7 @@ Task<Result<>> RequestGate::check_complete(MethodId method) {
           method))
     co_return {};
   if (!may_precede_replicas(method) || is_any_of<wire::OpenAccountRequest>(method))
-    CO_RETURN_IF_ERROR(co_await witnesses_.wait_until_imported(kRecoveryTimeout));
+    CO_RETURN_IF_ERROR(co_await checkpoint_import_.wait_until_imported(kRecoveryTimeout));
   const bool needs_payments = method < kFirstAdminMethod ||
                               is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
   if (!needs_payments || !context_.log.has_replica_set()) co_return {};

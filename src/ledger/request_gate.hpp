@@ -9,11 +9,11 @@ namespace larkspur::ledger {
 // It also keeps a database that lacks payments from serving accounts.
 class RequestGate final : public RequestHandler {
  public:
-  RequestGate(const Context& context, NetworkPublisher& publisher, WitnessImport& witnesses,
-              PaymentRecovery& recovery, RequestHandler& inner)
+  RequestGate(const Context& context, NetworkPublisher& publisher,
+              CheckpointImport& checkpoint_import, PaymentRecovery& recovery, RequestHandler& inner)
       : context_(context),
         publisher_(publisher),
-        witnesses_(witnesses),
+        checkpoint_import_(checkpoint_import),
         recovery_(recovery),
         inner_(inner) {}
 
@@ -27,7 +27,7 @@ class RequestGate final : public RequestHandler {
 
   const Context& context_;
   NetworkPublisher& publisher_;
-  WitnessImport& witnesses_;
+  CheckpointImport& checkpoint_import_;
   PaymentRecovery& recovery_;
   RequestHandler& inner_;
 };

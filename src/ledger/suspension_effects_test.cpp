@@ -13,7 +13,7 @@ class SuspensionEffectsTest : public SuspensionFixture {
   SuspensionEffectsTest() : SuspensionFixture(kDay) {}
 
   void suspend_node(const sim::NodeHost& host) {
-    change_books(accounting::append_sanction, host.identity.id, wire::SANCTION_KIND_SUSPENDED);
+    change_database(accounting::append_sanction, host.identity.id, wire::SANCTION_KIND_SUSPENDED);
   }
 };
 

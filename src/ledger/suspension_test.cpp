@@ -78,7 +78,7 @@ TEST_F(SuspensionTest, LedgerThatSuspendsAllNodesEndangersNoChunk) {
   ledger_options.audit_interval = 100 * kDay;
   start_ledger();
   for (const sim::NodeHost& host : hosts) {
-    change_books(accounting::append_sanction, host.identity.id, wire::SANCTION_KIND_SUSPENDED);
+    change_database(accounting::append_sanction, host.identity.id, wire::SANCTION_KIND_SUSPENDED);
   }
   world.run_for(5min);
   const int suspended_count = get_suspension_limit(0);

@@ -28,7 +28,7 @@ class TwoCopiesTest : public LedgerTest {
   }
 
   void TearDown() override {
-    for (LedgerHost& copy : copies) EXPECT_THAT(sim::check_books(*copy.database), succeeds());
+    for (LedgerHost& copy : copies) EXPECT_THAT(sim::check_accounts(*copy.database), succeeds());
   }
 
   int64_t draw_below(int64_t limit) {

@@ -12,7 +12,7 @@ class WriteOffTest : public LedgerTest {
   void recover_payment(int64_t price) {
     const accounting::Payment payment{
         world.get_random().generate_id<ChunkAddress>(), {price}, {payer}};
-    change_books(accounting::recover_payments, std::vector{payment});
+    change_database(accounting::recover_payments, std::vector{payment});
   }
 
   void transfer_amount(int64_t amount) {

@@ -60,7 +60,7 @@ bool NodeHost::is_active() const {
 
 Cluster::Cluster(const WorldOptions& options) : world(options), ledger_host_(world.add_host()) {
   world.get_config().ledger_endpoints = {get_host_port(ledger_host_)};
-  database_ = get_value_or_abort(open_books("sqlite::memory:", world.get_config().id));
+  database_ = get_value_or_abort(open_ledger_database("sqlite::memory:", world.get_config().id));
   start_ledger();
   invitation_token_ = get_value_or_abort(create_invitation(
       *database_, world.get_random(), get_unix_seconds(ledger_host_), kInvitationUseCount));

@@ -56,9 +56,9 @@ Result<> suspend_node(Database& database, const NodeId& id) {
   return database.run_transaction(sql::Access::kWrite, suspend);
 }
 
-Result<> check_books(Database& database) {
+Result<> check_accounts(Database& database) {
   const auto check = [](sql::Connection& connection) -> Result<> {
-    ASSIGN_OR_RETURN(const auto response, accounting::check_books(connection));
+    ASSIGN_OR_RETURN(const auto response, accounting::check_accounts(connection));
     if (response.problems().empty()) return {};
     return make_error(ErrorCode::kCorruptData, "{}", fmt::join(response.problems(), "; "));
   };

@@ -17,6 +17,6 @@ Result<> fund_account(Database& database, int64_t unix_time_s, const AccountId& 
 Result<> revoke_node(Database& database, const NodeId& id);
 Result<> suspend_node(Database& database, const NodeId& id);
 // Returns kCorruptData with the differences unless the books balance.
-Result<> check_books(Database& database);
+Result<> check_accounts(Database& database);
 
 }  // namespace larkspur::sim

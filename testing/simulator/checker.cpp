@@ -44,7 +44,7 @@ struct Books {
   Amount debited_amount;
 };
 
-Books read_books(Fleet& fleet, std::span<const ChunkAddress> addresses) {
+Books read_database(Fleet& fleet, std::span<const ChunkAddress> addresses) {
   Books result;
   const auto read = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(result.payments, accounting::find_payments(connection, addresses));
@@ -217,7 +217,7 @@ void Checker::check_payments() {
   const auto& quoted_prices = fleet_.payment_observer.get_quoted_prices();
   std::vector<ChunkAddress> addresses;
   for (const auto& [address, prices] : quoted_prices) addresses.push_back(address);
-  const auto [payments, debited_amount] = read_books(fleet_, addresses);
+  const auto [payments, debited_amount] = read_database(fleet_, addresses);
 
   Amount price_sum;
   for (const auto& [address, payment] : payments) {
@@ -235,7 +235,7 @@ void Checker::check_payments() {
     add_violation(Check::kPaidOnce, fmt::format("clients paid {} for chunks whose prices sum to {}",
                                                 debited_amount.value, price_sum.value));
   }
-  if (const Result<> books = sim::check_books(fleet_.cluster.get_database()); !books) {
+  if (const Result<> books = sim::check_accounts(fleet_.cluster.get_database()); !books) {
     add_violation(Check::kPaidOnce, books.error().message);
   }
 }
@@ -249,7 +249,7 @@ void Checker::check_paid_variants(uint64_t content_count) {
         addresses.push_back(address);
     }
     if (addresses.size() < 2) continue;
-    const accounting::PaymentMap payments = read_books(fleet_, addresses).payments;
+    const accounting::PaymentMap payments = read_database(fleet_, addresses).payments;
     std::set<std::string> payers;
     for (const auto& [address, payment] : payments) payers.insert(payment.payer.to_text());
     if (payers.size() == payments.size()) continue;

@@ -91,7 +91,7 @@ bool run_input(std::string_view bytes) {
   TappedCluster& tapped = TappedCluster::get_shared(kInputsPerCluster);
   const Result<CallResult> result = send_request(tapped, *input);
   check_invariant(result || result.error().is_answer, result ? "" : result.error().message);
-  if (result && input->method >= kFirstLedgerMethod) tapped.check_books();
+  if (result && input->method >= kFirstLedgerMethod) tapped.check_accounts();
   return is_accepted(input->method, result);
 }
 

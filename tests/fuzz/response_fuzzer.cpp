@@ -46,7 +46,7 @@ bool run_input(std::string_view bytes) {
   }
   if (is_chunk_method(input->method)) {
     tapped.run_client_workload();
-    tapped.check_books();
+    tapped.check_accounts();
   } else if (input->method >= Rpc<wire::OfferChunksRequest>::kMethod) {
     tapped.run_leaving_workload();
   } else {

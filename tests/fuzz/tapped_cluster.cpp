@@ -125,8 +125,8 @@ void TappedCluster::run_restart_workload() {
   cluster.world.run_for(3s);
 }
 
-void TappedCluster::check_books() {
-  const Result<> result = sim::check_books(cluster.get_database());
+void TappedCluster::check_accounts() {
+  const Result<> result = sim::check_accounts(cluster.get_database());
   check_invariant(result.has_value(), result ? "" : result.error().message);
 }
 

@@ -51,7 +51,7 @@ class TappedCluster {
   void run_leaving_workload();
   // Restarts a node with an empty disk, and lets it begin to catch up.
   void run_restart_workload();
-  void check_books();
+  void check_accounts();
 
   Tap tap;
   sim::Cluster cluster;

@@ -25,7 +25,7 @@ class AdminClient {
     return loop_.run_task(ledger_->call(request, timeout_));
   }
 
-  // For a request that reads all books or all nodes, and may take hours.
+  // For a request that reads all ledger tables or all nodes, and may take hours.
   template <typename Request>
   Result<ResponseOf<Request>> call_long_running(const Request& request) {
     return loop_.run_task(ledger_->call_once(request, 24h));

@@ -26,12 +26,12 @@ namespace fs = std::filesystem;
 // Uploads wait for a restore. Verifying this much takes some seconds.
 constexpr uint64_t kMaxVerifiedRestoreSize = 512 * kMiB;
 
-Result<std::shared_ptr<Database>> open_existing_books(const LedgerDirectory& directory,
-                                                      const std::string& database_url,
-                                                      CreateBooks mode = CreateBooks::kReadOnly) {
+Result<std::shared_ptr<Database>> open_existing_database(
+    const LedgerDirectory& directory, const std::string& database_url,
+    CreateDatabase mode = CreateDatabase::kReadOnly) {
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
-  return open_books(url, network.id, mode);
+  return open_ledger_database(url, network.id, mode);
 }
 
 // Returns the state of the copy.
@@ -40,7 +40,7 @@ Result<accounting::RestoreState> copy_rows(Database& source, const std::string& 
   accounting::RestoreState state{};
   const auto copy_from = [&](sql::Connection& reader) {
     const auto copy_to = [&](sql::Connection& writer) -> Result<> {
-      RETURN_IF_ERROR(accounting::copy_books(reader, writer));
+      RETURN_IF_ERROR(accounting::copy_and_mark_tables(reader, writer));
       ASSIGN_OR_RETURN(state, accounting::get_restore_state(writer));
       return {};
     };
@@ -147,7 +147,7 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
                       destination.string());
   }
   ASSIGN_OR_RETURN(const auto database,
-                   open_existing_books(directory, database_url, CreateBooks::kNo));
+                   open_existing_database(directory, database_url, CreateDatabase::kNo));
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   RETURN_IF_ERROR(directory.read_ledger_key(network));
   RETURN_IF_ERROR(ensure_directory(destination.parent_path()));
@@ -177,7 +177,7 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
 Result<int64_t> update_backup(const LedgerDirectory& directory, const std::string& database_url,
                               const LedgerDirectory& backup) {
   ASSIGN_OR_RETURN(const auto source,
-                   open_existing_books(directory, database_url, CreateBooks::kNo));
+                   open_existing_database(directory, database_url, CreateDatabase::kNo));
   ASSIGN_OR_RETURN(const NetworkConfig network, directory.read_network());
   ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
   RETURN_IF_ERROR(backup.read_ledger_key(network));
@@ -185,7 +185,7 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
       fs::equivalent(fs::absolute(directory.get_network_file()).parent_path(),
                      fs::absolute(backup.get_network_file()).parent_path(), ignored))
     return make_error(ErrorCode::kInvalidArgument, "the backup is the ledger's own directory");
-  ASSIGN_OR_RETURN(const auto destination, open_existing_books(backup, "", CreateBooks::kNo));
+  ASSIGN_OR_RETURN(const auto destination, open_existing_database(backup, "", CreateDatabase::kNo));
   int64_t entry_count = 0;
   const auto update_from = [&](sql::Connection& reader) {
     const auto update = [&](sql::Connection& writer) -> Result<> {
@@ -203,11 +203,11 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
 
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
                             const std::string& database_url) {
-  ASSIGN_OR_RETURN(const auto source, open_existing_books(backup, ""));
+  ASSIGN_OR_RETURN(const auto source, open_existing_database(backup, ""));
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
   RETURN_IF_ERROR(Database::from_url(url));
   RETURN_IF_ERROR(backup.copy_network(directory));
-  // Without a record, serving after an interrupted restore would create empty books.
+  // Without a record, serving after an interrupted restore would create empty ledger tables.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
   ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
   ASSIGN_OR_RETURN(const auto state,
@@ -219,7 +219,7 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,
                                                 const std::string& database_url,
                                                 const wire::CheckBooksRequest& request) {
-  ASSIGN_OR_RETURN(const auto database, open_existing_books(directory, database_url));
+  ASSIGN_OR_RETURN(const auto database, open_existing_database(directory, database_url));
   wire::CheckBooksResponse response;
   const auto check = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(response, accounting::check_page(connection, request));

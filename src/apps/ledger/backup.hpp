@@ -3,7 +3,7 @@
 #include "apps/ledger/ledger_directory.hpp"
 #include "wire/admin.pb.h"
 
-// A backup is a ledger directory with SQLite books whose payouts are frozen. An empty
+// A backup is a ledger directory with SQLite ledger tables whose payouts are frozen. An empty
 // `database_url` stands for the directory's default.
 namespace larkspur::ledger_app {
 

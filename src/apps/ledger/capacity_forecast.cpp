@@ -21,10 +21,10 @@ double find_fullness_at_price_cap(const NetworkParameters& parameters) {
 
 }  // namespace
 
-std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& books,
+std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& accounts,
                                                   const wire::Census& census,
                                                   const NetworkParameters& parameters) {
-  if (books.payments_per_day() == 0 || census.stored_chunk_count() == 0 ||
+  if (accounts.payments_per_day() == 0 || census.stored_chunk_count() == 0 ||
       census.stored_bytes() == 0 || census.reachable_band_count() == 0)
     return std::nullopt;
   const auto stored_bytes = static_cast<double>(census.stored_bytes());
@@ -40,8 +40,8 @@ std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& books
       copy_count * stored_bytes / static_cast<double>(census.stored_chunk_count());
   const double owed_bytes =
       std::min(stored_bytes / reachable_share,
-               bytes_per_payment * static_cast<double>(books.totals().payment_count()));
-  const double bytes_per_day = bytes_per_payment * books.payments_per_day();
+               bytes_per_payment * static_cast<double>(accounts.totals().payment_count()));
+  const double bytes_per_day = bytes_per_payment * accounts.payments_per_day();
   const auto count_days_until = [&](double byte_count) {
     return std::round(10 * std::max(byte_count - owed_bytes, 0.0) / bytes_per_day) / 10;
   };

@@ -19,7 +19,7 @@ struct CapacityForecast {
 // of the median band reaches it. Recently absent nodes keep their share, and are assumed to be like
 // the others. Surplus copies give way, so they do not count. Returns nothing without recent
 // payments, stored chunks or bands.
-std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& books,
+std::optional<CapacityForecast> forecast_capacity(const wire::BooksStatus& accounts,
                                                   const wire::Census& census,
                                                   const NetworkParameters& parameters);
 

@@ -8,8 +8,8 @@ namespace {
 class CapacityForecastTest : public testing::Test {
  protected:
   CapacityForecastTest() {
-    books.mutable_totals()->set_payment_count(1000);
-    books.set_payments_per_day(10);
+    accounts.mutable_totals()->set_payment_count(1000);
+    accounts.set_payments_per_day(10);
     set_reachable_count(20);
   }
 
@@ -24,9 +24,9 @@ class CapacityForecastTest : public testing::Test {
     census.set_median_band_capacity_bytes(70'000);
   }
 
-  CapacityForecast get_forecast() const { return forecast_capacity(books, census, {}).value(); }
+  CapacityForecast get_forecast() const { return forecast_capacity(accounts, census, {}).value(); }
 
-  wire::BooksStatus books;
+  wire::BooksStatus accounts;
   wire::Census census;
 };
 

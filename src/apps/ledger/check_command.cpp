@@ -63,7 +63,7 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
         ErrorCode::kTimeout,
         fmt::format("the check has not ended within --max-duration; {}", scan.get_advice())};
   } else if (!response.problems().empty()) {
-    output.error = {ErrorCode::kCorruptData, fmt::format("the books do not balance: {}",
+    output.error = {ErrorCode::kCorruptData, fmt::format("the accounts do not balance: {}",
                                                          fmt::join(response.problems(), "; "))};
   }
   return output;
@@ -73,7 +73,7 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
 
 void add_check_command(CommandLine& command_line) {
   auto [command, options] =
-      command_line.add_command("check", "Prove that the books balance, or exit with status 1",
+      command_line.add_command("check", "Prove that the accounts balance, or exit with status 1",
                                "--offline --dir /mnt/backups/2027-01-31", run_check);
   command.add_flag("--offline", options.is_offline,
                    "Read the database instead of asking the ledger; implied by --database");

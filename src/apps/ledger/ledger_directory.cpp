@@ -82,7 +82,7 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
     return make_error(ErrorCode::kInvalidDataDirectory, "'{}' belongs to another network",
                       destination.path_.string());
   }
-  // The fault that has damaged the books may have damaged a key too.
+  // The fault that has damaged the ledger tables may have damaged a key too.
   const std::array<std::pair<const char*, bool>, 3> keys = {
       {{kLedgerKeyName, is_damaged(destination.read_ledger_key(network))},
        {kAdminKeyName, read_admin_key() && is_damaged(destination.read_admin_key())},
@@ -158,7 +158,8 @@ bool LedgerDirectory::has_recorded_database() const { return !is_absent(path_ / 
 Result<> LedgerDirectory::record_database_url(const std::string& url) const {
   std::string recorded = url;
   if (url.starts_with(kSqliteScheme)) {
-    // A path inside the directory is relative, so that a copy never serves the original's books.
+    // A path inside the directory is relative, so that a copy never serves the original's ledger
+    // tables.
     const fs::path file = fs::absolute(url.substr(kSqliteScheme.size()));
     const fs::path relative = fs::relative(file, path_);
     recorded = std::string(kSqliteScheme) + (*relative.begin() == ".." ? file : relative).string();

@@ -9,7 +9,7 @@
 
 namespace larkspur::ledger_app {
 
-// The files of a ledger besides its books: network.json, ledger.key, admin.key, admin.pub,
+// The files of a ledger besides its ledger tables: network.json, ledger.key, admin.key, admin.pub,
 // database.url, peers.cache and bank-profiles.json.
 // A ledger host needs no admin.key, and an administrator's machine no ledger.key.
 class LedgerDirectory {
@@ -36,7 +36,7 @@ class LedgerDirectory {
 
   // Returns `url` unless it is empty, else the recorded one, else that of ledger.sqlite.
   Result<std::string> resolve_database_url(const std::string& url) const;
-  // Once a database is recorded, no empty one may be served: its books would charge again.
+  // Once a database is recorded, no empty one may be served: its ledger tables would charge again.
   bool has_recorded_database() const;
   Result<> record_database_url(const std::string& url) const;
 

@@ -154,7 +154,8 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   return output;
 }
 
-// Reads all files before anything is recorded, so that a damaged one leaves the books unchanged.
+// Reads all files before anything is recorded, so that a damaged one leaves the ledger tables
+// unchanged.
 Result<std::vector<PayoutFile>> read_payouts(const std::vector<fs::path>& paths,
                                              const std::string& last_reference) {
   const auto read_payout = [&](const fs::path& path) -> Result<PayoutFile> {
@@ -175,7 +176,7 @@ Result<std::vector<PayoutFile>> read_payouts(const std::vector<fs::path>& paths,
   return files;
 }
 
-// Returns the amount that the books lacked.
+// Returns the amount that the database lacked.
 Result<int64_t> import_payout(AdminClient& client, const PayoutFile& file) {
   int64_t imported_amount = 0;
   for (std::span items = file.items; !items.empty();) {
@@ -261,7 +262,7 @@ void add_reconcile_command(CommandLine& command_line) {
   command.add_flag("--no-payouts", options.has_no_payouts, "No payout has ever paid anything");
   command.add_flag(
       "--ignore-absent-nodes", options.ignores_absent_nodes,
-      "Serve the books although many nodes are absent; each is scanned when it returns");
+      "Serve the accounts although many nodes are absent; each is scanned when it returns");
   command.add_flag("--discard-missing-payouts", options.discards_missing_payouts,
                    "Forget the payouts after the last one, which the bank has never seen");
   command.add_flag("--skip-scan", options.skips_scan,

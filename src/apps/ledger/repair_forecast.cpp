@@ -63,18 +63,18 @@ double estimate_storm_repair_s(const wire::Census& census, const NetworkParamete
   return kDetectionS + byte_duration_s * std::ldexp(footage_bytes, -parameters.section_depth);
 }
 
-std::optional<RepairForecast> forecast_repair(const wire::BooksStatus& books,
+std::optional<RepairForecast> forecast_repair(const wire::BooksStatus& accounts,
                                               const wire::Census& census,
                                               const NetworkParameters& parameters) {
-  if (books.payments_per_day() == 0 || census.stored_chunk_count() == 0 ||
+  if (accounts.payments_per_day() == 0 || census.stored_chunk_count() == 0 ||
       census.stored_bytes() == 0 || census.sections().empty())
     return std::nullopt;
   const double chunk_size =
       static_cast<double>(census.stored_bytes()) / static_cast<double>(census.stored_chunk_count());
   const double repair_s = estimate_storm_repair_s(
-      census, parameters, chunk_size * static_cast<double>(books.totals().payment_count()));
+      census, parameters, chunk_size * static_cast<double>(accounts.totals().payment_count()));
   const double daily_growth_s =
-      estimate_storm_repair_s(census, parameters, chunk_size * books.payments_per_day()) -
+      estimate_storm_repair_s(census, parameters, chunk_size * accounts.payments_per_day()) -
       kDetectionS;
   const double day_count =
       repair_s >= kRepairDeadlineS

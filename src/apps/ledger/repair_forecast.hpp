@@ -21,7 +21,7 @@ double estimate_storm_repair_s(const wire::Census& census, const NetworkParamete
 
 // Assumes the same growth as forecast_capacity. Returns nothing without recent payments, stored
 // chunks or sections.
-std::optional<RepairForecast> forecast_repair(const wire::BooksStatus& books,
+std::optional<RepairForecast> forecast_repair(const wire::BooksStatus& accounts,
                                               const wire::Census& census,
                                               const NetworkParameters& parameters);
 

@@ -12,7 +12,7 @@ class RepairForecastTest : public testing::Test {
  protected:
   RepairForecastTest() {
     parameters.section_depth = 6;
-    books.set_payments_per_day(kPaymentsPerDay);
+    accounts.set_payments_per_day(kPaymentsPerDay);
     census.set_reachable_node_count(30'000);
     census.set_stored_chunk_count(1);
     census.set_stored_bytes(kMaxChunkSize);
@@ -25,12 +25,12 @@ class RepairForecastTest : public testing::Test {
   }
 
   RepairForecast forecast_on_day(double day) {
-    books.mutable_totals()->set_payment_count(static_cast<int64_t>(day * kPaymentsPerDay));
-    return forecast_repair(books, census, parameters).value();
+    accounts.mutable_totals()->set_payment_count(static_cast<int64_t>(day * kPaymentsPerDay));
+    return forecast_repair(accounts, census, parameters).value();
   }
 
   NetworkParameters parameters = NetworkParameters::make_for_new_network();
-  wire::BooksStatus books;
+  wire::BooksStatus accounts;
   wire::Census census;
 };
 

@@ -45,13 +45,13 @@ std::string advise_on_capacity(const CapacityForecast& forecast,
 }
 
 Json describe_status(const wire::GetLedgerStatusResponse& response, const NetworkConfig& network) {
-  const wire::BooksStatus& books = response.books();
+  const wire::BooksStatus& accounts = response.books();
   const wire::Census& census = response.census();
   const auto get_if_counted = [&](const auto& value) {
     return response.has_census() ? Json(value) : Json();
   };
-  const auto forecast = forecast_capacity(books, census, network.parameters);
-  const auto repair = forecast_repair(books, census, network.parameters);
+  const auto forecast = forecast_capacity(accounts, census, network.parameters);
+  const auto repair = forecast_repair(accounts, census, network.parameters);
   const std::vector histogram(census.copy_histogram().begin(), census.copy_histogram().end());
   const auto count_below = [&](size_t copy_count) {
     const auto counts = std::span(histogram).first(std::min(copy_count, histogram.size()));
@@ -59,9 +59,9 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
   };
   Json status = {
       {"reachable_node_count", get_if_counted(census.reachable_node_count())},
-      {"registered_node_count", books.registered_node_count()},
-      {"revoked_node_count", books.revoked_node_count()},
-      {"suspended_node_count", books.suspended_node_count()},
+      {"registered_node_count", accounts.registered_node_count()},
+      {"revoked_node_count", accounts.revoked_node_count()},
+      {"suspended_node_count", accounts.suspended_node_count()},
       {"capacity_bytes", get_if_counted(census.capacity_bytes())},
       {"stored_bytes", get_if_counted(census.stored_bytes())},
       {"days_until_full", forecast ? Json(forecast->days_until_full) : Json()},
@@ -78,10 +78,10 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
        compute_ratio(count_below(network.parameters.group_size), count_below(histogram.size()))},
       {"unsent_chunk_count", get_if_counted(census.unsent_count())},
       {"undetermined_chunk_count", get_if_counted(census.undetermined_count())},
-      {"sampled_chunk_count", books.sampled_chunk_count()},
+      {"sampled_chunk_count", accounts.sampled_chunk_count()},
       {"under_replicated_share",
-       compute_ratio(books.under_replicated_count(), books.sampled_chunk_count())},
-      {"missing_share", compute_ratio(books.missing_count(), books.sampled_chunk_count())},
+       compute_ratio(accounts.under_replicated_count(), accounts.sampled_chunk_count())},
+      {"missing_share", compute_ratio(accounts.missing_count(), accounts.sampled_chunk_count())},
       {"network_sequence", network.sequence},
       {"outdated_node_count", get_if_counted(census.outdated_node_count())},
       {"version_2_node_count", get_if_counted(census.version_2_node_count())},
@@ -91,10 +91,10 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"handing_off_node_count", get_if_counted(census.handing_off_node_count())},
       {"section_depth_advice",
        get_if_counted(advise_on_depth(census, network.parameters.section_depth))},
-      {"epoch_number", books.epoch_number()},
-      {"account_count", books.account_count()}};
-  status.update(describe_totals(books.totals()));
-  status["is_restore_pending"] = books.is_restore_pending();
+      {"epoch_number", accounts.epoch_number()},
+      {"account_count", accounts.account_count()}};
+  status.update(describe_totals(accounts.totals()));
+  status["is_restore_pending"] = accounts.is_restore_pending();
   status["log_state"] = response.log().state();
   status["replica_count"] = response.log().replicas_size();
   status["current_replica_count"] =

@@ -33,16 +33,17 @@ Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory
   const bool is_recorded = directory.has_recorded_database();
   const bool has_served =
       is_recorded || network.sequence > 0 || !is_absent(directory.get_peer_cache_file());
-  ASSIGN_OR_RETURN(
-      auto database,
-      open_books(url, network.id, has_served ? CreateBooks::kNo : CreateBooks::kIfMissing));
+  ASSIGN_OR_RETURN(auto database, open_ledger_database(url, network.id,
+                                                       has_served ? CreateDatabase::kNo
+                                                                  : CreateDatabase::kIfMissing));
   if (!is_recorded || !given_url.empty()) RETURN_IF_ERROR(directory.record_database_url(url));
   return database;
 }
 
 LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeOptions& options,
                                   NetworkConfig& network) {
-  // The books have the network file too, and the cache is only a hint, so serving continues.
+  // The ledger tables have the network file too, and the cache is only a hint, so serving
+  // continues.
   const auto log_failure = [](const Result<>& result) {
     if (!result) spdlog::warn("{}", result.error().message);
   };
@@ -115,7 +116,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   RETURN_IF_ERROR(loop.run_task(race(loop, wait_until_upgradable(context, database, seed_hosts),
                                      wait_for_stop(loop, is_stopped))));
   if (is_stopped) return {};
-  RETURN_IF_ERROR(upgrade_books(*database));
+  RETURN_IF_ERROR(upgrade_database(*database));
   const Ledger ledger(context, key_pair, std::move(database), std::move(ledger_options));
   spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
   spdlog::info("stopping on signal {}", loop.run_task(loop.wait_for_stop_signal()));

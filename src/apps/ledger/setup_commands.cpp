@@ -219,7 +219,7 @@ void add_setup_commands(CommandLine& command_line) {
   publish.command.add_flag("--force", publish.options.is_forced,
                            "Publish an --endpoint that this host cannot reach");
   const auto backup =
-      command_line.add_command("backup", "Copy the books and the keys, while the ledger runs",
+      command_line.add_command("backup", "Copy the database and the keys, while the ledger runs",
                                "/mnt/backups/2027-01-31 --dir ledger", run_backup);
   add_backup_options(backup);
   backup.command.add_flag("--update", backup.options.is_update,

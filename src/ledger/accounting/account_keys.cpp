@@ -21,7 +21,7 @@ Result<AccountKey> look_up_key(Connection& connection, const PublicKey& public_k
 }
 
 Result<> check_rotation_allowed(Connection& connection, const AccountId& account) {
-  // Restored books may lack a rotation, and then take a replaced key for the newest one.
+  // Restored ledger tables may lack a rotation, and then take a replaced key for the newest one.
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   if (state == RestoreState::kRestored) {
     return make_error(ErrorCode::kPermissionDenied,

@@ -13,7 +13,8 @@ struct AccountKey {
 
 // Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced.
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key);
-// The same, but returns kNotFound if `is_rotated_key` and the books lack the rotation to that key.
+// The same, but returns kNotFound if `is_rotated_key` and the ledger tables lack the rotation to
+// that key.
 Result<AccountKey> resolve_owner(Connection& connection, const PublicKey& public_key,
                                  bool is_rotated_key);
 
@@ -26,7 +27,8 @@ Result<bool> rotate_key(Connection& connection, const PublicKey& caller, const A
 // A repeated call has no effect; during a restore, not even after later rotations.
 Result<> assign_key(Connection& connection, const AccountId& account, const PublicKey& new_key);
 
-// Has no effect if the books know `key`. The key with the highest generation is the credential.
+// Has no effect if the ledger tables know `key`. The key with the highest generation is the
+// credential.
 Result<> record_key(Connection& connection, const AccountKey& key);
 
 }  // namespace larkspur::accounting

@@ -29,9 +29,9 @@ Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& 
                                        const AccountId& account, const PublicKey& new_key,
                                        const std::string& value, Amount price_floor);
 
-// Records the addresses and key rotations that the books lack after a restore.
+// Records the addresses and key rotations that the ledger tables lack after a restore.
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records);
-// Records the key and the catalog record of a logged rotation, unless the books have them.
+// Records the key and the catalog record of a logged rotation, unless the ledger tables have them.
 Result<> recover_rotation(Connection& connection, const wire::RotationChange& change);
 
 // Moves the catalog entries of format version 1 into the logs.

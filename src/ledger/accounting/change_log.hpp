@@ -3,8 +3,8 @@
 #include "ledger/accounting/schema.hpp"
 #include "wire/change_log.pb.h"
 
-// The changes of release 0.3.0 that these books have made or replayed, in that order. A cursor is
-// the digest of a prefix of the log, and is empty for the empty prefix.
+// The changes of release 0.3.0 that these ledger tables have made or replayed, in that order. A
+// cursor is the digest of a prefix of the log, and is empty for the empty prefix.
 namespace larkspur::accounting {
 
 // Appends `change` and returns true, unless the log has it.

@@ -78,7 +78,7 @@ Result<> warn_if_imported(Connection& connection, const wire::Change& change) {
   if (!row) return {};
   spdlog::warn(
       "deposit '{}' is restored, but row '{}' with its account and amount was imported while "
-      "the books lacked it; if they are the same transfer, reverse the deposit",
+      "the database lacked it; if they are the same transfer, reverse the deposit",
       deposit.reference(), row->front().get_text());
   return {};
 }
@@ -123,7 +123,8 @@ Result<> replay_registration(Connection& connection, const wire::RegistrationCha
                                   change.certificate_sequence(),
                                   change.invitation_prefix()};
   RETURN_IF_ERROR(recover_registrations(connection, {&registration, 1}, unix_time_s));
-  // The books may have recovered the node from its certificate, which has no installation id.
+  // The ledger tables may have recovered the node from its certificate, which has no installation
+  // id.
   RETURN_IF_ERROR(connection.execute(
       "UPDATE nodes SET installation_id = $1 WHERE node_id = $2 AND length(installation_id) = 0",
       {sql::Blob{change.installation_id()}, id}));
@@ -146,7 +147,7 @@ Result<> replay_change(Connection& connection, const wire::Change& change) {
   if (change.has_rotation()) return recover_rotation(connection, change.rotation());
   if (change.has_registration())
     return replay_registration(connection, change.registration(), change.unix_time_s());
-  return make_error(ErrorCode::kUnsupportedVersion, "a newer release has changed the books");
+  return make_error(ErrorCode::kUnsupportedVersion, "a newer release has changed the database");
 }
 
 }  // namespace

@@ -77,7 +77,7 @@ Result<std::vector<std::string>> apply_rules(Connection& connection, std::span<c
 
 }  // namespace
 
-Result<wire::CheckBooksResponse> check_books(Connection& connection) {
+Result<wire::CheckBooksResponse> check_accounts(Connection& connection) {
   wire::CheckBooksResponse response;
   ASSIGN_OR_RETURN(const wire::BookTotals totals, get_totals(connection));
   *response.mutable_totals() = totals;

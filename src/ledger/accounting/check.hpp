@@ -18,7 +18,7 @@ inline std::string_view get_unused_id_expression(int64_t format_version) {
 
 // Recomputes every stored total from the journal, and the journal's payments from the payment
 // rows. It sorts whole tables, so it needs sql::kScanTimeout.
-Result<wire::CheckBooksResponse> check_books(Connection& connection);
+Result<wire::CheckBooksResponse> check_accounts(Connection& connection);
 
 // Returns the problems of the payouts alone: missing numbers, and items that miss their total.
 Result<std::vector<std::string>> check_payouts(Connection& connection);

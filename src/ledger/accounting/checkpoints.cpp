@@ -39,7 +39,7 @@ PublicKey apply_key_stream(PublicKey key, const KeySeed& secret, int64_t checkpo
   return key;
 }
 
-// Creates the frozen accounts that the books lack.
+// Creates the frozen accounts that the ledger tables lack.
 Result<> adopt_freezes(Connection& connection, const wire::Checkpoint& checkpoint,
                        const KeySeed& secret) {
   RETURN_IF_ERROR(
@@ -50,7 +50,8 @@ Result<> adopt_freezes(Connection& connection, const wire::Checkpoint& checkpoin
     const std::string name =
         AccountId{apply_key_stream(key, secret, checkpoint.id(), index)}.to_text();
     RETURN_IF_ERROR(create_account(connection, name));
-    // The change log decides for an account whose freeze these books have changed since the backup.
+    // The change log decides for an account whose freeze these ledger tables have changed since the
+    // backup.
     RETURN_IF_ERROR(connection.execute(R"(
       UPDATE accounts SET is_frozen = 1, is_freeze_restored = 1 WHERE account = $1 AND NOT EXISTS (
         SELECT 1 FROM change_log, books
@@ -100,13 +101,14 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
   ASSIGN_OR_RETURN(const bool is_known, has_checkpoint(connection, checkpoint));
   if (is_known) return {};
   spdlog::error(
-      "the books lack checkpoint {}: they are an old copy, or a second copy of them is being "
+      "the database lacks checkpoint {}: it is an old copy, or a second copy of it is being "
       "served, which must be stopped. "
       "The ledger catches up from the nodes; payouts are frozen until `larkspur-ledger reconcile`",
       checkpoint.number());
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   RETURN_IF_ERROR(mark_restored(connection));
-  // The books may have got new entries since they went back, so their last one does not tell when.
+  // The ledger tables may have got new entries since they went back, so their last one does not
+  // tell when.
   if (state == RestoreState::kNone) {
     RETURN_IF_ERROR(
         connection.execute("UPDATE books SET backup_unix_time_s = COALESCE((SELECT "
@@ -128,11 +130,11 @@ Result<> adopt_checkpoint(Connection& connection, const wire::Checkpoint& checkp
                             {checkpoint.number(), checkpoint.id(), backup_time});
 }
 
-Result<std::vector<NodeId>> list_witnesses(Connection& connection) {
+Result<std::vector<NodeId>> list_checkpoint_holders(Connection& connection) {
   return connection.query_ids<NodeId>("SELECT node_id FROM witnesses");
 }
 
-Result<> check_witnesses_read(Connection& connection) {
+Result<> check_holders_read(Connection& connection) {
   // A node with state 0 has stored no checkpoint, or is waived.
   constexpr std::string_view kQuery = R"(
     SELECT node_id FROM witnesses JOIN nodes USING (node_id)
@@ -149,25 +151,25 @@ Result<> check_witnesses_read(Connection& connection) {
       fmt::join(ids | std::views::transform(&NodeId::to_hex), ", "));
 }
 
-Result<> waive_witnesses(Connection& connection) {
+Result<> waive_checkpoint_holders(Connection& connection) {
   return connection.execute("UPDATE witnesses SET state = 0");
 }
 
-Result<> remove_witness(Connection& connection, const NodeId& id) {
+Result<> remove_checkpoint_holder(Connection& connection, const NodeId& id) {
   return connection.execute("DELETE FROM witnesses WHERE node_id = $1", {id});
 }
 
-Result<bool> needs_witness_import(Connection& connection) {
+Result<bool> needs_checkpoint_import(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t value,
                    connection.query_integer("SELECT needs_witness_import FROM log_state"));
   return value != 0;
 }
 
-Result<> finish_witness_import(Connection& connection) {
+Result<> finish_checkpoint_import(Connection& connection) {
   return connection.execute("UPDATE log_state SET needs_witness_import = 0");
 }
 
-Result<bool> has_assumed_witnesses(Connection& connection) {
+Result<bool> has_assumed_checkpoints(Connection& connection) {
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row("SELECT 1 FROM books WHERE has_witnesses = 2"));
   return row.has_value();

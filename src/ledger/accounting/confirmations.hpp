@@ -6,8 +6,8 @@
 // the chunk as saved. This tells a lost chunk from one that a cancelled upload never sent.
 namespace larkspur::accounting {
 
-// Replaces the journal id of an unconfirmed payment from books of format version 1, which did not
-// record whether a chunk was sent.
+// Replaces the journal id of an unconfirmed payment from ledger tables of format version 1, which
+// did not record whether a chunk was sent.
 inline constexpr int64_t kUndeterminedJournalId = -1;
 
 struct UnconfirmedPayment {
@@ -26,7 +26,7 @@ Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPay
 Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
     Connection& connection, const AccountId& payer, std::span<const ChunkAddress> addresses);
 
-// Converts books of format version 1.
+// Converts ledger tables of format version 1.
 Result<> mark_payments_undetermined(Connection& connection);
 
 }  // namespace larkspur::accounting

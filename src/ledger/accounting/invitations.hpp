@@ -13,7 +13,8 @@ inline constexpr std::string_view kTokenPrefix = kInvitationTokenPrefix;
 inline constexpr Duration kDefaultInvitationLifetime = 30 * 24h;
 
 std::string generate_invitation_token(Random& random);
-// Returns a hash of `token`. The books hold only this, so that reading them reveals no token.
+// Returns a hash of `token`. The ledger tables hold only this, so that reading them reveals no
+// token.
 std::string compute_invitation_id(std::string_view token);
 
 Result<wire::CreateInvitationsResponse> create_invitations(

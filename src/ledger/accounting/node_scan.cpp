@@ -57,7 +57,7 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
       ++scanned_count;
       ++expected_count;
     } else if (row[3].get_integer() != 0) {
-      // A revoked node stays online in the books until the next census.
+      // A revoked node stays online in the ledger tables until the next census.
       if (was_online) --min_count;
     } else if (was_online || is_listed) {
       ++expected_count;

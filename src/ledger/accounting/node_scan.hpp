@@ -4,7 +4,7 @@
 
 #include "ledger/accounting/restore.hpp"
 
-// The progress of the scan with which restored books catch up from the nodes.
+// The progress of the scan with which restored ledger tables catch up from the nodes.
 namespace larkspur::accounting {
 
 // The values of nodes.is_reconciled. The next `reconcile` scans a kReported node again.
@@ -14,12 +14,12 @@ struct ScanState {
   RestoreState restore_state = RestoreState::kNone;
   int64_t restore_count = 0;
   int64_t backup_unix_time_s = 0;
-  int64_t recovery_unix_time_s = 0;  // When the books last left the state kRestored, or 0.
+  int64_t recovery_unix_time_s = 0;  // When the ledger tables last left the state kRestored, or 0.
 };
 
 Result<ScanState> get_scan_state(Connection& connection);
 Result<std::set<NodeId>> list_unscanned_nodes(Connection& connection);
-// Has no effect if the books were restored again since they had `restore_count`.
+// Has no effect if the database was restored again since they had `restore_count`.
 Result<> mark_node_reconciled(Connection& connection, const NodeId& id, int64_t restore_count);
 Result<> replace_scan_state(Connection& connection, NodeScanState old_state,
                             NodeScanState new_state);

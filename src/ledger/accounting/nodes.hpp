@@ -43,7 +43,8 @@ Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes);
 // Also raises the node's certificate sequence.
 Result<wire::SetPayoutAccountResponse> set_payout_account(
     Connection& connection, const wire::SetPayoutAccountRequest& request, int64_t unix_time_s);
-// Sets the payout account of a known node, unless the books have an equal or higher sequence.
+// Sets the payout account of a known node, unless the ledger tables have an equal or higher
+// sequence.
 Result<> recover_payout_account(Connection& connection, const Registration& registration);
 // Returns, in order, the nodes whose certificate sequence is not 0.
 Result<std::vector<NodeId>> list_recertified_nodes(Connection& connection);
@@ -70,7 +71,7 @@ Result<std::map<NodeId, int64_t>> list_failure_times(Connection& connection);
 Result<std::vector<NodeId>> list_upgrading_nodes(Connection& connection);
 
 // A node has departed from the end of its `leave` until it has positions again. Other nodes then
-// have all its proofs, so restored books do not wait for it.
+// have all its proofs, so restored ledger tables do not wait for it.
 Result<> set_departed(Connection& connection, const NodeId& id, bool has_departed);
 // The same, but ignores departures beyond a limit per node, and fails for an unregistered one.
 Result<> record_departure(Connection& connection, const NodeId& id, bool has_departed);

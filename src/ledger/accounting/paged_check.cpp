@@ -151,7 +151,8 @@ Result<wire::CheckBooksResponse> finish_check(Connection& connection,
   ASSIGN_OR_RETURN(const uint64_t new_sum, sum_entries(connection, cursor.last_journal_id(),
                                                        current.last_journal_id(), true));
   ASSIGN_OR_RETURN(const uint64_t copy_id, get_copy_id(connection));
-  if (cursor.residual() + current.residual() - new_sum != copy_id) return check_books(connection);
+  if (cursor.residual() + current.residual() - new_sum != copy_id)
+    return check_accounts(connection);
   return response;
 }
 

@@ -75,7 +75,7 @@ class ContentIndex {
 
   // Binds the order's tag to its address and returns true if the content is paid under that
   // address, by `payer`. Variant 0 needs no binding, since every order names its address. So the
-  // books hold a tag only for the rare other variants.
+  // ledger tables hold a tag only for the rare other variants.
   bool bind_tag(const PaymentOrder& order, const AccountId& payer) {
     if (!order.tag || order.base_address == order.address) return false;
     const auto payment = find_payment(order);

@@ -63,9 +63,9 @@ struct BatchOutcome {
 // check_spendable does.
 Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch);
 
-// Records those of `payments` that the books lack, whatever their payers' balances, and returns
-// them. For payments that were proved before a restore. It refunds one whose payer has also paid
-// for another variant of its content, and both addresses stay paid.
+// Records those of `payments` that the ledger tables lack, whatever their payers' balances, and
+// returns them. For payments that were proved before a restore. It refunds one whose payer has also
+// paid for another variant of its content, and both addresses stay paid.
 Result<std::vector<Payment>> recover_payments(Connection& connection,
                                               std::span<const Payment> payments);
 

@@ -20,14 +20,14 @@ Transfer make_payout_transfer(const std::string& account, Amount amount,
           reference};
 }
 
-// Returns the number of the last payout, unless the books may lack a later one.
+// Returns the number of the last payout, unless the ledger tables may lack a later one.
 Result<int64_t> get_last_number(Connection& connection, int64_t last_exported_number) {
   RETURN_IF_ERROR(check_payouts_allowed(connection));
   ASSIGN_OR_RETURN(const int64_t number,
                    connection.query_integer("SELECT MAX(number) FROM payouts"));
   if (number >= last_exported_number) return number;
   return make_error(ErrorCode::kCorruptData,
-                    "payout {} was exported, but the books end at payout {}: they were rolled "
+                    "payout {} was exported, but the database ends at payout {}: it was rolled "
                     "back; run `larkspur-ledger reconcile`",
                     last_exported_number, number);
 }
@@ -68,8 +68,8 @@ Result<> record_spent_earnings(Connection& connection, const std::string& refere
   return {};
 }
 
-// Returns what `account` must have earned, beyond the earnings that the books have from before
-// `payout`, to be paid `amount` on top of what it had spent by then.
+// Returns what `account` must have earned, beyond the earnings that the ledger tables have from
+// before `payout`, to be paid `amount` on top of what it had spent by then.
 Result<Amount> consume_backup_earnings(Connection& connection, const wire::Payout& payout,
                                        const std::string& account, Amount amount) {
   RETURN_IF_ERROR(create_account(connection, account));
@@ -194,7 +194,7 @@ Result<> check_payouts_allowed(Connection& connection) {
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   if (state != RestoreState::kNone) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "payouts are frozen since the books were restored; run `larkspur-ledger "
+                      "payouts are frozen since the database was restored; run `larkspur-ledger "
                       "reconcile`");
   }
   return {};

@@ -33,7 +33,8 @@ Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
                                                  const wire::ImportPayoutRequest& request,
                                                  int64_t unix_time_s);
 
-// Freezes payouts if `reference`, which the bank has seen, is not empty and not in the books.
+// Freezes payouts if `reference`, which the bank has seen, is not empty and not in the ledger
+// tables.
 Result<> expect_payout(Connection& connection, const std::string& reference);
 
 }  // namespace larkspur::accounting

@@ -9,7 +9,8 @@ namespace larkspur::accounting {
 
 // Returns what two spellings of one reference have in common. Letter case, spaces, invisible
 // characters, the kind of dash, enclosing punctuation, and the leading zeros that a spreadsheet
-// removes from a number make no difference. The books store the result, so it must never change.
+// removes from a number make no difference. The ledger tables store the result, so it must never
+// change.
 std::string compute_reference_key(std::string_view reference);
 
 // Returns the trimmed reference, or kInvalidArgument.

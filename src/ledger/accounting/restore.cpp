@@ -11,7 +11,8 @@
 namespace larkspur::accounting {
 namespace {
 
-// SQLite's log holds a whole transaction, so one for all rows would need the books' size twice.
+// SQLite's log holds a whole transaction, so one for all rows would need the ledger tables' size
+// twice.
 constexpr size_t kRowsPerTransaction = 256 * kKiB;
 constexpr size_t kRowsPerInsert = kKiB;
 static_assert(kRowsPerTransaction % kRowsPerInsert == 0);
@@ -36,15 +37,16 @@ Result<> copy_table(Connection& source, Connection& destination, std::string_vie
   return destination.insert_rows(insert, rows);
 }
 
-// Succeeds if `connection` has no books, after it has dropped the tables of an interrupted copy.
+// Succeeds if `connection` has no ledger tables, after it has dropped the tables of an interrupted
+// copy.
 Result<> clear_destination(Connection& connection) {
-  ASSIGN_OR_RETURN(const bool is_occupied, has_books(connection));
+  ASSIGN_OR_RETURN(const bool is_occupied, has_ledger_tables(connection));
   if (!is_occupied) return {};
   ASSIGN_OR_RETURN(const auto marker,
                    connection.find_row("SELECT 1 FROM books WHERE format_version = $1",
                                        {kIncompleteCopyVersion}));
   if (!marker) {
-    return make_error(ErrorCode::kAlreadyExists, "the destination database already holds books");
+    return make_error(ErrorCode::kAlreadyExists, "the destination database already holds a ledger");
   }
   ASSIGN_OR_RETURN(const auto names, list_tables(connection));
   for (const std::string_view name : names) {
@@ -59,7 +61,7 @@ Result<> copy_tables(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(clear_destination(destination));
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(source));
   RETURN_IF_ERROR(create_tables(destination, version));
-  RETURN_IF_ERROR(insert_books_row(destination, NetworkId(), kIncompleteCopyVersion));
+  RETURN_IF_ERROR(insert_state_row(destination, NetworkId(), kIncompleteCopyVersion));
   ASSIGN_OR_RETURN(const auto names, list_tables(destination));
   for (const std::string_view name : names) {
     if (name == "books") continue;
@@ -71,7 +73,7 @@ Result<> copy_tables(Connection& source, Connection& destination) {
   return version < kLogFormatVersion ? Result<>() : start_change_capture(destination);
 }
 
-Result<> copy_books(Connection& source, Connection& destination) {
+Result<> copy_and_mark_tables(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(copy_tables(source, destination));
   return mark_copy(destination);
 }
@@ -89,7 +91,8 @@ Result<> mark_copy(Connection& destination) {
 Result<> mark_restored(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  // Books that are still being restored lack what the older backup lacked, so they keep its values.
+  // Ledger tables that are still being restored lack what the older backup lacked, so they keep its
+  // values.
   if (state == RestoreState::kNone) {
     RETURN_IF_ERROR(connection.execute(
         "UPDATE books SET backup_unix_time_s = COALESCE((SELECT unix_time_s FROM journal "
@@ -177,7 +180,7 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   const std::string last_reference = row ? row->front().get_text() : "";
   if (fold_case(last_reference) != fold_case(request.last_payout_reference())) {
     return refuse(
-        fmt::format("the last payout in the books is '{}', not '{}'; pass the CSV file "
+        fmt::format("the last payout in the database is '{}', not '{}'; pass the CSV file "
                     "of every payout since the backup",
                     last_reference, request.last_payout_reference()));
   }

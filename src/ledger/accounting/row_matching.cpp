@@ -18,7 +18,7 @@ using wire::RowOrigin;
 // Formats differ in which date they give: of the order, the booking or the value. This is less than
 // the period of a weekly standing order.
 constexpr int64_t kMaxDateDifferenceDays = 6;
-// A treasurer may enter a transfer on the payer's word, before the bank books it.
+// A treasurer may enter a transfer on the payer's word, before the bank ledger tables it.
 constexpr int64_t kMaxBookingDelayDays = 14;
 // The ledger counts days in UTC.
 constexpr int64_t kMaxTimeZoneOffsetDays = 1;

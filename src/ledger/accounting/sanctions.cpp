@@ -17,8 +17,9 @@ Result<wire::SanctionKind> get_last_sanction(Connection& connection, const NodeI
 Result<int64_t> append_sanction(Connection& connection, const NodeId& id, wire::SanctionKind kind) {
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   if (state == RestoreState::kRestored) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the restored books may lack revocations; run `larkspur-ledger reconcile`");
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "the restored database may lack revocations; run `larkspur-ledger reconcile`");
   }
   ASSIGN_OR_RETURN(const wire::SanctionKind last_kind, get_last_sanction(connection, id));
   if (last_kind != kind && last_kind != wire::SANCTION_KIND_REVOKED) {

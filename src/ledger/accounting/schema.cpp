@@ -238,7 +238,8 @@ constexpr std::array kVersion3Statements = {
     "UPDATE nodes SET is_reconciled = 2 WHERE (SELECT restore_state FROM books) <> 'restored'",
     "INSERT INTO checkpoints SELECT 0, 0, unix_time_s, 0 FROM journal, books WHERE id = "
     "last_journal_id",
-    // These books may be a snapshot from before an earlier upgrade, whose checkpoints nodes store.
+    // These ledger tables may be a snapshot from before an earlier upgrade, whose checkpoints nodes
+    // store.
     R"(INSERT INTO witnesses SELECT node_id, 0 FROM nodes LEFT JOIN earnings USING (node_id)
        WHERE (last_seen_unix_time_s > 0 OR passed_audit_count > 0)
          AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
@@ -435,16 +436,16 @@ Result<int64_t> get_format_version(Connection& connection) {
   return version;
 }
 
-Result<> upgrade_books(Connection& connection) {
+Result<> upgrade_database(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
   RETURN_IF_ERROR(apply_migrations(connection, std::span(kMigrations).subspan(version)));
   if (version < kLogFormatVersion) RETURN_IF_ERROR(start_change_capture(connection));
   return connection.execute("UPDATE books SET format_version = $1", {kFormatVersion});
 }
 
-Result<bool> has_books(Connection& connection) { return connection.has_table("books"); }
+Result<bool> has_ledger_tables(Connection& connection) { return connection.has_table("books"); }
 
-Result<> insert_books_row(Connection& connection, const NetworkId& network_id,
+Result<> insert_state_row(Connection& connection, const NetworkId& network_id,
                           int64_t format_version) {
   return connection.execute(
       "INSERT INTO books (network_id, format_version, commit_count, last_journal_id, "
@@ -452,9 +453,9 @@ Result<> insert_books_row(Connection& connection, const NetworkId& network_id,
       {network_id, format_version});
 }
 
-Result<> create_books(Connection& connection, const NetworkId& network_id) {
+Result<> initialize_database(Connection& connection, const NetworkId& network_id) {
   RETURN_IF_ERROR(create_tables(connection, kFormatVersion));
-  RETURN_IF_ERROR(insert_books_row(connection, network_id, kFormatVersion));
+  RETURN_IF_ERROR(insert_state_row(connection, network_id, kFormatVersion));
   for (const std::string_view account : {kDepositsAccount, kEscrowAccount, kPayoutsAccount}) {
     RETURN_IF_ERROR(create_account(connection, account));
   }
@@ -467,22 +468,23 @@ Result<> check_format_version(int64_t version) {
     return make_error(ErrorCode::kNotInitialized, "the restore was interrupted; repeat it");
   }
   return make_error(ErrorCode::kUnsupportedVersion,
-                    "the books have format version {}, but this program reads version {}", version,
-                    kFormatVersion);
+                    "the database has format version {}, but this program reads version {}",
+                    version, kFormatVersion);
 }
 
-Result<> verify_books(Connection& connection, const NetworkId& network_id) {
-  ASSIGN_OR_RETURN(const bool is_created, has_books(connection));
+Result<> verify_database(Connection& connection, const NetworkId& network_id) {
+  ASSIGN_OR_RETURN(const bool is_created, has_ledger_tables(connection));
   if (!is_created) {
     return make_error(ErrorCode::kNotInitialized,
-                      "the database holds no books; check its URL, or restore a backup into it");
+                      "the database holds no ledger; check its URL, or restore a backup into it");
   }
   RETURN_IF_ERROR(get_format_version(connection));
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row("SELECT 1 FROM books WHERE network_id = $1", {network_id}));
   if (row) return {};
   return make_error(ErrorCode::kInvalidDataDirectory,
-                    "the database holds the books of another network than {}", network_id.to_hex());
+                    "the database holds the ledger of another network than {}",
+                    network_id.to_hex());
 }
 
 }  // namespace larkspur::accounting

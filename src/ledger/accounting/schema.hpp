@@ -22,7 +22,7 @@ inline constexpr int64_t kLogFormatVersion = 4;
 // Marks a copy that is still being written. No release serves it.
 inline constexpr int64_t kIncompleteCopyVersion = -1;
 
-// Returns the names of the tables that the books have in their format version.
+// Returns the names of the tables that the ledger tables have in their format version.
 Result<std::vector<std::string_view>> list_tables(Connection& connection);
 
 // Returns the tables and columns whose changes the log holds: all that schema.cpp does not exempt.
@@ -34,16 +34,16 @@ Result<> start_change_capture(Connection& connection);
 Result<> create_tables(Connection& connection, int64_t format_version);
 // Fails as check_format_version does.
 Result<int64_t> get_format_version(Connection& connection);
-// Migrates the books to kFormatVersion. It reads no payment, but indexes the journal.
-Result<> upgrade_books(Connection& connection);
+// Migrates the ledger tables to kFormatVersion. It reads no payment, but indexes the journal.
+Result<> upgrade_database(Connection& connection);
 
-Result<bool> has_books(Connection& connection);
-Result<> insert_books_row(Connection& connection, const NetworkId& network_id,
+Result<bool> has_ledger_tables(Connection& connection);
+Result<> insert_state_row(Connection& connection, const NetworkId& network_id,
                           int64_t format_version);
-Result<> create_books(Connection& connection, const NetworkId& network_id);
+Result<> initialize_database(Connection& connection, const NetworkId& network_id);
 // Fails with kUnsupportedVersion unless this program can use or upgrade that `format_version`.
 Result<> check_format_version(int64_t version);
 // Fails with kNotInitialized, kUnsupportedVersion, or kInvalidDataDirectory for another network.
-Result<> verify_books(Connection& connection, const NetworkId& network_id);
+Result<> verify_database(Connection& connection, const NetworkId& network_id);
 
 }  // namespace larkspur::accounting

@@ -13,7 +13,7 @@ Result<> deduct_spent_earnings(Connection& connection, std::string_view account)
 
 // At the start of a restore, from which on the journal is not in the order of the events.
 Result<> record_backup_spent_earnings(Connection& connection);
-// Marks an entry as one that the books had lost. `deficit` is what its credited account had
+// Marks an entry as one that the ledger tables had lost. `deficit` is what its credited account had
 // then spent beyond its deposits and incoming transfers.
 Result<> mark_entry_recovered(Connection& connection, int64_t journal_id, int64_t deficit);
 // Returns the payments of `account` that the running restore has collected from the nodes.

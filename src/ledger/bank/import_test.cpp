@@ -56,7 +56,7 @@ class TestLedger {
  public:
   TestLedger() {
     run_transaction([](sql::Connection& connection) {
-      accounting::create_books(connection, {}).value();
+      accounting::initialize_database(connection, {}).value();
       return accounting::create_account(connection, kTestAccount.to_text());
     }).value();
   }

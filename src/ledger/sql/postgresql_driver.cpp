@@ -93,7 +93,8 @@ class PostgresqlConnection final : public Connection {
     const bool is_read = access == Access::kRead;
     RETURN_IF_ERROR(execute(is_read ? "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
                                     : "BEGIN ISOLATION LEVEL READ COMMITTED"));
-    // A copy of the books leaves each of its two transactions idle while the other one works.
+    // A copy of the ledger tables leaves each of its two transactions idle while the other one
+    // works.
     if (timeout > kStatementTimeout) RETURN_IF_ERROR(extend_timeout(timeout));
     return is_read ? Result<>() : execute("SELECT pg_advisory_xact_lock(1818325611)");
   }

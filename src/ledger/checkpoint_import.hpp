@@ -5,18 +5,20 @@
 namespace larkspur::ledger {
 
 // Completes the conversion from release 0.3.0, which stored checkpoints and changes on the
-// witnesses, the nodes nearest to address 0. The converted database may lack a change that a single
-// witness has, so each is read once, and then gets a checkpoint that fences a ledger of 0.3.0.
-class WitnessImport {
+// checkpoint holders, the nodes nearest to address 0. The converted database may lack a change that
+// a single checkpoint holder has, so each is read once, and then gets a checkpoint that fences a
+// ledger of 0.3.0.
+class CheckpointImport {
  public:
-  WitnessImport(const Context& context, const Census& census)
+  CheckpointImport(const Context& context, const Census& census)
       : context_(context), census_(census), imported_(context.loop) {}
 
-  // Runs until every recorded witness has been read.
-  Task<> import_witnesses();
+  // Runs until every recorded checkpoint holder has been read.
+  Task<> import_checkpoints();
   // Fails with kUnavailable until those that are reachable have been read.
   Task<Result<>> wait_until_imported(Duration timeout);
-  // Lets the import continue, as a restore, although the witnesses have the fence of another log.
+  // Lets the import continue, as a restore, although the checkpoint holders have the fence of
+  // another log.
   void ignore_other_log() { ignores_other_log_ = true; }
 
  private:

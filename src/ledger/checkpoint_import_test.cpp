@@ -6,10 +6,10 @@
 namespace larkspur::ledger {
 namespace {
 
-// A network of release 0.3.0, whose ledger is stopped. All nodes are its witnesses.
-class WitnessImportTest : public NetworkTest {
+// A network of release 0.3.0, whose ledger is stopped. All nodes are its checkpoint holders.
+class CheckpointImportTest : public NetworkTest {
  protected:
-  WitnessImportTest() : NetworkTest(24h) {
+  CheckpointImportTest() : NetworkTest(24h) {
     start_nodes(7);
     upload_file("first", 2);
     get_status();
@@ -41,7 +41,7 @@ class WitnessImportTest : public NetworkTest {
   }
 
   void upgrade_and_serve(std::shared_ptr<Database> copy) {
-    ASSERT_THAT(upgrade_books(*copy), succeeds());
+    ASSERT_THAT(upgrade_database(*copy), succeeds());
     serve_database(std::move(copy));
   }
 
@@ -81,7 +81,7 @@ class WitnessImportTest : public NetworkTest {
   std::shared_ptr<Database> old_backup;
 };
 
-TEST_F(WitnessImportTest, ReadsChangeOfSingleSlowWitnessBeforeFirstAnswer) {
+TEST_F(CheckpointImportTest, ReadsChangeOfSingleSlowHolderBeforeFirstAnswer) {
   store_lost_deposit(hosts[6]);
   hosts[6].host.link.latency = 100ms;
   upgrade_and_serve(database);
@@ -89,7 +89,7 @@ TEST_F(WitnessImportTest, ReadsChangeOfSingleSlowWitnessBeforeFirstAnswer) {
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }
 
-TEST_F(WitnessImportTest, PayoutNamesAbsentWitnessUntilItIsWaived) {
+TEST_F(CheckpointImportTest, PayoutNamesAbsentHolderUntilItIsWaived) {
   hosts[6].kill_node();
   world.run_for(5min);
   upgrade_and_serve(database);
@@ -105,7 +105,7 @@ TEST_F(WitnessImportTest, PayoutNamesAbsentWitnessUntilItIsWaived) {
   }
 }
 
-TEST_F(WitnessImportTest, AbsentWitnessBlocksNoPreviewAndIsReadOnItsReturn) {
+TEST_F(CheckpointImportTest, AbsentHolderBlocksNoPreviewAndIsReadOnItsReturn) {
   store_lost_deposit(hosts[6]);
   hosts[6].kill_node();
   world.run_for(5min);
@@ -116,7 +116,7 @@ TEST_F(WitnessImportTest, AbsentWitnessBlocksNoPreviewAndIsReadOnItsReturn) {
   EXPECT_EQ(get_balance(payer), kBalance + 51);
 }
 
-TEST_F(WitnessImportTest, LeavesCheckpointThatNoScanSatisfies) {
+TEST_F(CheckpointImportTest, LeavesCheckpointThatNoScanSatisfies) {
   upgrade_and_serve(database);
   EXPECT_EQ(get_balance(payer), kBalance + 1);
   for (const sim::NodeHost& node : hosts) {
@@ -127,7 +127,7 @@ TEST_F(WitnessImportTest, LeavesCheckpointThatNoScanSatisfies) {
   }
 }
 
-TEST_F(WitnessImportTest, BackupsFromBeforeUpgradeReplayLog) {
+TEST_F(CheckpointImportTest, BackupsFromBeforeUpgradeReplayLog) {
   const auto last_backup = copy_database(*database);
   upgrade_and_serve(database);
   upload_file("third", 4);
@@ -138,11 +138,11 @@ TEST_F(WitnessImportTest, BackupsFromBeforeUpgradeReplayLog) {
     EXPECT_EQ(get_balance(payer), kBalance + 21);
     EXPECT_EQ(get_balance(user.account_key.public_key), kBalance - 900);
     EXPECT_EQ(get_status().books().is_restore_pending(), backup == old_backup);
-    EXPECT_THAT(sim::check_books(*database), succeeds());
+    EXPECT_THAT(sim::check_accounts(*database), succeeds());
   }
 }
 
-TEST_F(WitnessImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {
+TEST_F(CheckpointImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {
   const auto snapshot = snapshot_database(*database);
   upgrade_and_serve(database);
   upload_file("third", 4);
@@ -165,7 +165,7 @@ TEST_F(WitnessImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }
 
-TEST_F(WitnessImportTest, LogOfRefusedUpgradeReplacesNoDatabase) {
+TEST_F(CheckpointImportTest, LogOfRefusedUpgradeReplacesNoDatabase) {
   const auto current = database;
   const auto snapshot = snapshot_database(*database);
   upgrade_and_serve(current);
@@ -186,19 +186,19 @@ TEST_F(WitnessImportTest, LogOfRefusedUpgradeReplacesNoDatabase) {
   EXPECT_EQ(get_balance(payer), kBalance + 21);
 }
 
-TEST_F(WitnessImportTest, SecondUpgradeKeepsChangesOfBothReleases) {
+TEST_F(CheckpointImportTest, SecondUpgradeKeepsChangesOfBothReleases) {
   const auto snapshot = snapshot_database(*database);
   upgrade_and_serve(database);
   ASSERT_THAT(deposit(payer, 20, "after the first upgrade"), succeeds());
   ledger.reset();
-  ASSERT_THAT(upgrade_books(*snapshot), succeeds());
+  ASSERT_THAT(upgrade_database(*snapshot), succeeds());
   ASSERT_THAT(sim::fund_account(*snapshot, 1, AccountId{payer}, {300}), succeeds());
   upgrade_and_serve(copy_database(*snapshot, copy_as_version_3));
   EXPECT_EQ(get_balance(payer), kBalance + 321);
   EXPECT_TRUE(get_status().books().is_restore_pending());
 }
 
-TEST_F(WitnessImportTest, ConversionWaitsForAllFirstReplicas) {
+TEST_F(CheckpointImportTest, ConversionWaitsForAllFirstReplicas) {
   const auto wait_for_replicas = [&] {
     return world.run_task(run_with_timeout(
         ledger_host.loop, 1min,

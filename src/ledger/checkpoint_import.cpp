@@ -1,4 +1,4 @@
-#include "ledger/witness_import.hpp"
+#include "ledger/checkpoint_import.hpp"
 
 #include "core/async.hpp"
 #include "core/hash.hpp"
@@ -11,11 +11,11 @@
 namespace larkspur::ledger {
 namespace {
 
-// Twice the number of witnesses, since newcomers may have displaced them.
+// Twice the number of checkpoint holders, since newcomers may have displaced them.
 constexpr size_t kCandidateCount = 16;
 constexpr CallOptions kCallOptions{.timeout = 10s};
 constexpr Duration kRetryDelay = 1s;
-constexpr Duration kAbsentWitnessInterval = 30s;
+constexpr Duration kAbsentHolderInterval = 30s;
 // Small, so that payments do not wait for the write lock.
 constexpr size_t kReplayBatchSize = 64;
 
@@ -68,14 +68,14 @@ Task<Result<std::vector<wire::Change>>> fetch_changes(const Context& context, De
 
 Task<Result<>> import_changes(const Context& context, Destination node, std::string cursor) {
   CO_ASSIGN_OR_RETURN(const bool has_changes,
-                      co_await context.read_books(accounting::has_change_cursor, cursor));
+                      co_await context.read_database(accounting::has_change_cursor, cursor));
   if (has_changes) co_return {};
   CO_ASSIGN_OR_RETURN(const auto changes, co_await fetch_changes(context, node));
   for (std::span remaining(changes); !remaining.empty();) {
     const auto batch = remaining.first(std::min(remaining.size(), kReplayBatchSize));
     remaining = remaining.subspan(batch.size());
-    CO_RETURN_IF_ERROR(co_await context.write_books(accounting::replay_changes,
-                                                    std::vector(batch.begin(), batch.end())));
+    CO_RETURN_IF_ERROR(co_await context.write_database(accounting::replay_changes,
+                                                       std::vector(batch.begin(), batch.end())));
   }
   co_return {};
 }
@@ -89,7 +89,7 @@ Task<Result<wire::Checkpoint>> fetch_checkpoint(const Context& context, RecordPt
 
 // Returns whether some of `nodes` have a fence, and none has that of this database's log.
 Task<Result<bool>> has_other_log(const Context& context, std::vector<RecordPtr> nodes) {
-  CO_ASSIGN_OR_RETURN(const auto fence, co_await context.read_books(make_fence));
+  CO_ASSIGN_OR_RETURN(const auto fence, co_await context.read_database(make_fence));
   std::vector<Task<Result<wire::Checkpoint>>> fetches;
   fetches.reserve(nodes.size());
   for (const RecordPtr& node : nodes) fetches.push_back(fetch_checkpoint(context, node));
@@ -106,7 +106,7 @@ Task<Result<>> import_node(const Context& context, RecordPtr record, wire::Check
   auto reply = co_await call_rpc(context.transport, node, request, kCallOptions);
   // A node of release 0.2.0 stores nothing.
   if (!reply && reply.error().is_answer && reply.error().code == ErrorCode::kUnsupportedVersion)
-    co_return co_await context.write_unlogged(accounting::remove_witness, record->id);
+    co_return co_await context.write_unlogged(accounting::remove_checkpoint_holder, record->id);
   CO_RETURN_IF_ERROR(reply);
   if (reply->body.has_checkpoint()) {
     CO_ASSIGN_OR_RETURN(
@@ -114,8 +114,8 @@ Task<Result<>> import_node(const Context& context, RecordPtr record, wire::Check
         context.get_codec().verify_from_ledger<wire::Checkpoint>(reply->body.checkpoint()));
     request.set_expected_id(checkpoint.id());
     if (checkpoint.number() != fence.number()) {
-      CO_RETURN_IF_ERROR(co_await context.write_books(accounting::adopt_checkpoint, checkpoint,
-                                                      context.key_pair.seed));
+      CO_RETURN_IF_ERROR(co_await context.write_database(accounting::adopt_checkpoint, checkpoint,
+                                                         context.key_pair.seed));
     }
   }
   CO_RETURN_IF_ERROR(co_await import_changes(context, node, reply->body.change_cursor()));
@@ -124,17 +124,17 @@ Task<Result<>> import_node(const Context& context, RecordPtr record, wire::Check
   CO_RETURN_IF_ERROR(reply);
   if (!reply->body.has_expected_id())
     co_return make_busy_error("a ledger of release 0.3.0 has changed the node's checkpoint");
-  co_return co_await context.write_unlogged(accounting::remove_witness, record->id);
+  co_return co_await context.write_unlogged(accounting::remove_checkpoint_holder, record->id);
 }
 
 }  // namespace
 
-Task<> WitnessImport::import_witnesses() {
+Task<> CheckpointImport::import_checkpoints() {
   while (!(co_await run_attempt()).value_or(false))
-    co_await sleep_for(context_.loop, is_imported_ ? kAbsentWitnessInterval : kRetryDelay);
+    co_await sleep_for(context_.loop, is_imported_ ? kAbsentHolderInterval : kRetryDelay);
 }
 
-Task<Result<>> WitnessImport::wait_until_imported(Duration timeout) {
+Task<Result<>> CheckpointImport::wait_until_imported(Duration timeout) {
   if (co_await wait_until(context_.loop, imported_, timeout, [this] { return is_imported_; }))
     co_return {};
   if (has_other_log_) {
@@ -148,9 +148,9 @@ Task<Result<>> WitnessImport::wait_until_imported(Duration timeout) {
                        "the upgraded ledger has not read its changes from the nodes yet");
 }
 
-Task<Result<bool>> WitnessImport::run_attempt() {
+Task<Result<bool>> CheckpointImport::run_attempt() {
   CO_ASSIGN_OR_RETURN(const bool needs_import,
-                      co_await context_.read_books(accounting::needs_witness_import));
+                      co_await context_.read_database(accounting::needs_checkpoint_import));
   if (needs_import) {
     // A replay of the log would undo what precedes the first term.
     CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());
@@ -161,15 +161,16 @@ Task<Result<bool>> WitnessImport::run_attempt() {
     CO_ASSIGN_OR_RETURN(has_other_log_, co_await has_other_log(context_, nodes));
     if (has_other_log_) {
       if (!ignores_other_log_) co_return false;
-      CO_RETURN_IF_ERROR(co_await context_.write_books(accounting::mark_restored));
+      CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::mark_restored));
     }
     CO_RETURN_IF_ERROR(co_await import_nodes(std::move(nodes)));
-    CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::finish_witness_import));
+    CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::finish_checkpoint_import));
   }
   is_imported_ = true;
   imported_.notify_all();
 
-  CO_ASSIGN_OR_RETURN(const auto ids, co_await context_.read_books(accounting::list_witnesses));
+  CO_ASSIGN_OR_RETURN(const auto ids,
+                      co_await context_.read_database(accounting::list_checkpoint_holders));
   const SnapshotPtr snapshot = census_.get_snapshot();
   if (ids.empty()) co_return true;
   if (!snapshot) co_return false;
@@ -181,15 +182,15 @@ Task<Result<bool>> WitnessImport::run_attempt() {
   co_return false;
 }
 
-Task<Result<>> WitnessImport::import_nodes(std::vector<RecordPtr> nodes) {
-  CO_ASSIGN_OR_RETURN(const auto fence, co_await context_.read_books(make_fence));
+Task<Result<>> CheckpointImport::import_nodes(std::vector<RecordPtr> nodes) {
+  CO_ASSIGN_OR_RETURN(const auto fence, co_await context_.read_database(make_fence));
   std::vector<Task<Result<>>> imports;
   imports.reserve(nodes.size());
   for (const RecordPtr& node : nodes) imports.push_back(import_node(context_, node, fence));
   for (const Result<>& result : co_await gather(context_.loop, std::move(imports))) {
     if (result) co_return {};
   }
-  co_return make_error(ErrorCode::kNetworkUnreachable, "no witness has answered");
+  co_return make_error(ErrorCode::kNetworkUnreachable, "no checkpoint holder has answered");
 }
 
 }  // namespace larkspur::ledger
