@@ -19,6 +19,9 @@ The file alone only shortens the window. It closes for payouts because each firs
 those nine tenths. A fresh census would do, but takes minutes at 30,000 nodes. A sample of 64 with 22 answers takes one round trip, and
 consists only of uninformed nodes with a probability below one in a million.
 
+An independent tester (a model) still got a second payout. Its replicas were nodes, unlike those of the unit tests, and filled the quorum themselves: in a network of 8, and
+with a backup whose census had seen no other node. Replicas are now excluded, and the sample also follows the logged registrations and audits.
+
 The member was first a field of `NetworkConfig`. Only the ledger reads it, and `sign_successor` keeps unknown members, so it moved to `ledger/forced_set`.
 
 ## What no program can tell
@@ -34,4 +37,4 @@ witness's return freezes payouts and names a row that may repeat its deposit.
 
 ## Tests
 
-`ForcedSetTest`, `WitnessImportTest.PayoutNamesAbsentWitness*`.
+`ForcedSetTest`, `test_replicas_alone_confirm_no_payout`, `WitnessImportTest.PayoutNamesAbsentWitness*`.

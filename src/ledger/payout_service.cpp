@@ -14,6 +14,22 @@ constexpr size_t kSampleSize = 64;
 constexpr size_t kQuorumDivisor = 3;
 constexpr Duration kMaxAbsence = 30 * 24h;
 
+// Dropped replicas must not vouch for themselves, so they count only if there is no other node.
+Task<Result<std::vector<PublicKey>>> list_polled_nodes(const Context& context) {
+  CO_ASSIGN_OR_RETURN(const auto keys, co_await context.read_database(
+                                           accounting::list_recent_nodes,
+                                           context.get_unix_seconds() - kMaxAbsence / 1s));
+  std::vector<PublicKey> others = keys;
+  const ledger_log::WriterStatus log = context.log.get_writer().get_status();
+  for (const ledger_log::ReplicaStatus& member : log.replicas)
+    std::erase(others, member.replica.key);
+  CO_ASSIGN_OR_RETURN(const bool has_seen_node,
+                      co_await context.read_database(accounting::has_seen_node));
+  const bool has_any_node_run = has_seen_node || others.size() < keys.size();
+  if (!has_any_node_run) co_return {};
+  co_return others.empty() ? keys : others;
+}
+
 struct NodePoll {
   Condition ended;
   size_t pending_count = 0;
@@ -57,18 +73,17 @@ Task<Result<wire::RecordPayoutResponse>> PayoutService::record_payout(
 }
 
 Task<Result<>> PayoutService::poll_nodes() {
-  CO_ASSIGN_OR_RETURN(auto ids,
-                      co_await context_.read_database(accounting::list_recent_nodes, kMaxAbsence));
-  std::ranges::shuffle(ids, context_.random);
-  ids.resize(std::min(ids.size(), kSampleSize));
+  CO_ASSIGN_OR_RETURN(auto keys, co_await list_polled_nodes(context_));
+  std::ranges::shuffle(keys, context_.random);
+  keys.resize(std::min(keys.size(), kSampleSize));
   const size_t quorum = std::min(
-      ids.size(),
-      std::max<size_t>(context_.get_parameters().get_majority(), ids.size() / kQuorumDivisor + 1));
+      keys.size(),
+      std::max<size_t>(context_.get_parameters().get_majority(), keys.size() / kQuorumDivisor + 1));
 
   NodePoll poll{Condition(context_.loop)};
   TaskScope exchanges(context_.loop);
   for (const RecordPtr& node : census_.list_known_nodes()) {
-    if (std::ranges::find(ids, node->id) == ids.end()) continue;
+    if (std::ranges::find(keys, node->key) == keys.end()) continue;
     ++poll.pending_count;
     exchanges.spawn(poll_node(network_files_, node, poll));
   }
@@ -81,7 +96,7 @@ Task<Result<>> PayoutService::poll_nodes() {
       "only {} of {} sampled nodes answer, and a payout needs {}: without them the ledger cannot "
       "know whether `replica force` has replaced its log, and another copy has paid these "
       "earnings. Repeat the command later or, if nobody has, pass --ignore-absent-nodes",
-      poll.answer_count, ids.size(), quorum);
+      poll.answer_count, keys.size(), quorum);
 }
 
 }  // namespace larkspur::ledger

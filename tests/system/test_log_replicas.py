@@ -25,6 +25,18 @@ def test_log_counts_toward_capacity(tmp_path):
         wait_until(is_log_deducted, 60, "the log counts toward the capacity")
 
 
+def test_replicas_alone_confirm_no_payout(tmp_path):
+    with create_ledger_network(tmp_path) as network:
+        network.replica_node_count = 3
+        network.start_ledgers()
+        network.add_nodes(6)
+        for node in network.nodes[3:]:
+            node.kill()
+        command = ("payout", "--reference", "january", "--timeout", "3s")
+        assert "only 0 of 3" in network.try_command(*command).output["error"]["message"]
+        network.run_command(*command, "--ignore-absent-nodes")
+
+
 def test_commands_tell_a_replica_from_other_nodes(tmp_path):
     with run_devnet(tmp_path / "net", 7) as devnet:
         nodes = devnet.list_nodes()

@@ -63,7 +63,7 @@ Result<wire::ListHistoryResponse> list_history(Connection& connection, std::stri
   constexpr std::string_view kQuery = R"(
     SELECT * FROM (SELECT id, unix_time_s, kind, -amount, reference, chunk_count FROM journal
                    WHERE substr(debit_account, 1, 8) = substr($1, 1, 8)
-                     AND debit_account = $1 AND id > $2 ORDER BY id LIMIT $3) AS debits
+                     AND debit_account || '' = $1 AND id > $2 ORDER BY id LIMIT $3) AS debits
     UNION ALL
     SELECT * FROM (SELECT id, unix_time_s, kind, amount, reference, chunk_count FROM journal
                    WHERE credit_account = $1 AND kind <> 'payment'

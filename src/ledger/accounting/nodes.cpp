@@ -270,14 +270,15 @@ Result<wire::ListNodesResponse> list_nodes(Connection& connection,
   return response;
 }
 
-Result<std::vector<NodeId>> list_recent_nodes(Connection& connection, Duration max_absence) {
+Result<std::vector<PublicKey>> list_recent_nodes(Connection& connection, int64_t min_unix_time_s) {
+  // Audits and registrations are logged, so they also cover the nodes that are newer than a backup.
   constexpr std::string_view kQuery = R"(
-    SELECT node_id FROM nodes
-    WHERE last_seen_unix_time_s > 0 AND has_departed = 0
-      AND last_seen_unix_time_s >= (SELECT MAX(last_seen_unix_time_s) FROM nodes) - $1
+    SELECT public_key FROM nodes LEFT JOIN earnings USING (node_id)
+    WHERE (last_seen_unix_time_s > 0 OR passed_audit_count > 0 OR registration_unix_time_s > $1)
+      AND (failure_unix_time_s = 0 OR failure_unix_time_s > $1) AND has_departed = 0
       AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
     ORDER BY node_id)";
-  return connection.query_ids<NodeId>(kQuery, {max_absence / 1s});
+  return connection.query_ids<PublicKey>(kQuery, {min_unix_time_s});
 }
 
 }  // namespace larkspur::accounting

@@ -77,9 +77,9 @@ Result<> set_departed(Connection& connection, const NodeId& id, bool has_departe
 Result<> record_departure(Connection& connection, const NodeId& id, bool has_departed);
 Result<std::vector<NodeId>> list_departed_nodes(Connection& connection);
 Result<bool> has_seen_node(Connection& connection);
-// Returns the nodes that a census has reached at most `max_absence` before the last one that
-// reached any, unless they have departed or are revoked.
-Result<std::vector<NodeId>> list_recent_nodes(Connection& connection, Duration max_absence);
+// Returns the keys of the nodes that may have run since that time, unless they have departed or are
+// revoked.
+Result<std::vector<PublicKey>> list_recent_nodes(Connection& connection, int64_t min_unix_time_s);
 
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,

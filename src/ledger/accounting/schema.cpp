@@ -350,7 +350,8 @@ constexpr std::array kVersion4Statements = {
     "CREATE INDEX nodes_hosts ON nodes (substr(installation_id, 17), invitation_id)",
     "CREATE INDEX nodes_seen ON nodes (node_id) WHERE last_seen_unix_time_s > 0",
     // Nearly all entries are payments. A query uses these two only if it repeats the expression or
-    // the condition.
+    // the condition. SQLite would substitute a plain `debit_account = $1` into the expression, so
+    // queries compare `debit_account || ''`.
     "DROP INDEX journal_debits",
     "DROP INDEX journal_credits",
     "CREATE INDEX journal_debits ON journal (substr(debit_account, 1, 8), id)",

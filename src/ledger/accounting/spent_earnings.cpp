@@ -56,7 +56,7 @@ Result<bool> is_correction(Connection& connection, const std::string& account,
     SELECT reference, amount FROM journal AS reversal, books
     WHERE debit_account = $1 AND kind <> 'payment' AND kind = 'reversal' AND id < $2 AND NOT EXISTS (
       SELECT 1 FROM journal AS debit
-      WHERE debit.debit_account = $1 AND debit.id > reversal.id
+      WHERE debit.debit_account || '' = $1 AND debit.id > reversal.id
         AND substr(debit.debit_account, 1, 8) = substr($1, 1, 8)
         AND debit.kind IN ('payment', 'transfer') AND CASE debit.reference
           WHEN 'recovered' THEN debit.unix_time_s > reversal.unix_time_s OR reversal.id <= backup_journal_id
@@ -88,7 +88,7 @@ Result<> recompute_account(Connection& connection, const std::string& account, i
       SELECT id, unix_time_s, kind, amount, reference FROM journal
       WHERE credit_account = $1 AND kind <> 'payment' AND id > (SELECT backup_journal_id FROM books)
       UNION ALL SELECT id, unix_time_s, kind, -amount, reference FROM journal
-      WHERE debit_account = $1 AND substr(debit_account, 1, 8) = substr($1, 1, 8)
+      WHERE debit_account || '' = $1 AND substr(debit_account, 1, 8) = substr($1, 1, 8)
         AND id > (SELECT backup_journal_id FROM books)) AS postings
     LEFT JOIN recovered_entries ON journal_id = id
     ORDER BY kind = 'payout' OR (kind = 'earnings' AND reference = 'recovered') DESC,
@@ -138,7 +138,7 @@ Result<> deduct_spent_earnings(Connection& connection, std::string_view account)
 Result<Amount> sum_recovered_payments(Connection& connection, std::string_view account) {
   constexpr std::string_view kQuery = R"(
     SELECT CAST(SUM(amount) AS BIGINT) FROM books CROSS JOIN journal
-    WHERE restore_state <> 'none' AND debit_account = $1
+    WHERE restore_state <> 'none' AND debit_account || '' = $1
       AND substr(debit_account, 1, 8) = substr($1, 1, 8)
       AND id > backup_journal_id AND kind = 'payment' AND reference = 'recovered')";
   ASSIGN_OR_RETURN(const int64_t amount, connection.query_integer(kQuery, {account}));

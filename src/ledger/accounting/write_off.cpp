@@ -17,7 +17,7 @@ constexpr std::string_view kTotalsQuery = R"(
           WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
             AND kind <> 'payment' AND kind = 'refund' AND reference = 'write-off')
   FROM (SELECT amount, kind, kind = 'payment' AND reference = 'recovered' AS is_recovered
-        FROM journal WHERE debit_account = $1 AND id > (SELECT backup_journal_id FROM books)
+        FROM journal WHERE debit_account || '' = $1 AND id > (SELECT backup_journal_id FROM books)
           AND substr(debit_account, 1, 8) = substr($1, 1, 8)
           AND NOT EXISTS (SELECT 1 FROM recovered_entries WHERE journal_id = id)) AS debits)";
 
