@@ -21,6 +21,7 @@ consists only of uninformed nodes with a probability below one in a million.
 
 An independent tester (a model) still got a second payout. Its replicas were nodes, unlike those of the unit tests, and filled the quorum themselves: in a network of 8, and
 with a backup whose census had seen no other node. Replicas are now excluded, and the sample also follows the logged registrations and audits.
+It also ran `publish` on the older copy, whose file then outranked the one with the force. That one now skips 1,000 sequence numbers.
 
 The member was first a field of `NetworkConfig`. Only the ledger reads it, and `sign_successor` keeps unknown members, so it moved to `ledger/forced_set`.
 

@@ -22,6 +22,9 @@ NetworkConfig ForcedSet::add_to_network(NetworkConfig network) const {
   Json document = Json::parse(network.to_json());
   document["ledger"]["forced_log"] = {{"term", term}, {"replicas", addresses}};
   network.signed_json = document.dump();
+  // An older copy of the ledger may publish files before it learns of this one.
+  constexpr uint64_t kSequenceStep = 1000;
+  network.sequence += kSequenceStep;
   return network;
 }
 

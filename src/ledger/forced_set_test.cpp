@@ -102,6 +102,20 @@ TEST_F(ForcedSetTest, DroppedReplicasConfirmNothingWhileForcedSetIsDown) {
   EXPECT_THAT(record_payout("february"), fails_with(ErrorCode::kPermissionDenied));
 }
 
+TEST_F(ForcedSetTest, FilesThatOlderBackupPublishesDoNotHideForcedSet) {
+  set_online(hosts, false);
+  serve_with_first_network_file(backup);
+  for (const char* assignment : {"price_floor=101", "price_floor=102"}) {
+    wire::PublishNetworkRequest request;
+    request.add_assignments(assignment);
+    ASSERT_THAT(call(administrator, request, kLongCall), succeeds());
+  }
+  set_online(hosts, true);
+  world.run_for(10min);
+  expect_no_second_payout();
+  EXPECT_GT(get_totals().payouts(), 0);
+}
+
 TEST_F(ForcedSetTest, ChangeThatOnlyDroppedReplicasConfirmedLeavesRestorePending) {
   set_online(hosts, false);
   serve_with_first_network_file(backup);
