@@ -323,8 +323,8 @@ Task<Result<>> Census::count_older_nodes(const std::set<NodeId>& upgraded_ids,
                                          wire::Census& census) {
   CO_ASSIGN_OR_RETURN(
       const auto versions,
-      co_await context_.read_books(accounting::list_node_versions,
-                                   context_.get_unix_seconds() - kKnownNodeLifetime / 1s));
+      co_await context_.read_database(accounting::list_node_versions,
+                                      context_.get_unix_seconds() - kKnownNodeLifetime / 1s));
   std::map<AddressRange, std::pair<double, double>> band_counts;  // The older ones, and all.
   for (const auto& [id, version] : versions) {
     const auto known = known_nodes_.find(id);

@@ -96,8 +96,9 @@ TEST_F(LivenessTest, AbsentOlderNodesBlockTheNewRankingAfterARestartWithoutCache
   start_ledger();
   world.run_for(30s);
   const auto publish_with_absent_version = [&](std::string version) {
-    change_books(&sql::Connection::execute, "UPDATE nodes SET version = $1 WHERE state = 'offline'",
-                 sql::Row{std::move(version)});
+    change_database(&sql::Connection::execute,
+                    "UPDATE nodes SET version = $1 WHERE state = 'offline'",
+                    sql::Row{std::move(version)});
     wire::PublishNetworkRequest request;
     request.add_assignments("extra_standby_count=1");
     return call(administrator, request, {.timeout = 1min});

@@ -78,8 +78,7 @@ TEST_F(PagedCheckTest, FindsViolationOfEachRule) {
            "UPDATE accounts SET spent_earnings = 1 WHERE account = 'system:escrow'",
            "UPDATE payments SET price = price + 5 - 2 * journal_id WHERE journal_id IN (2, 3)",
            "UPDATE payments SET journal_id = 3 WHERE journal_id = 2",
-           "DELETE FROM payments WHERE address = (SELECT address FROM payments ORDER BY 1 DESC "
-           "LIMIT 1)",
+           "DELETE FROM payments WHERE journal_id = 2",
            "INSERT INTO payments SELECT node_id, 0, 1000000 FROM nodes",
            "UPDATE journal SET chunk_count = 5 WHERE id = 2",
            "UPDATE journal SET id = 4000000000000000000 WHERE id = 2",

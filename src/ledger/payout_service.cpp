@@ -14,8 +14,13 @@ constexpr size_t kSampleSize = 64;
 constexpr size_t kQuorumDivisor = 3;
 constexpr Duration kMaxAbsence = 30 * 24h;
 
+struct PolledNodes {
+  std::vector<PublicKey> keys;
+  size_t min_quorum = 0;
+};
+
 // Dropped replicas must not vouch for themselves, so they count only if there is no other node.
-Task<Result<std::vector<PublicKey>>> list_polled_nodes(const Context& context) {
+Task<Result<PolledNodes>> list_polled_nodes(const Context& context) {
   CO_ASSIGN_OR_RETURN(const auto keys, co_await context.read_database(
                                            accounting::list_recent_nodes,
                                            context.get_unix_seconds() - kMaxAbsence / 1s));
@@ -27,7 +32,9 @@ Task<Result<std::vector<PublicKey>>> list_polled_nodes(const Context& context) {
                       co_await context.read_database(accounting::has_seen_node));
   const bool has_any_node_run = has_seen_node || others.size() < keys.size();
   if (!has_any_node_run) co_return {};
-  co_return others.empty() ? keys : others;
+  const size_t majority = context.get_parameters().get_majority();
+  // At least one of the nodes that have missed a force is a dropped replica.
+  co_return others.empty() ? PolledNodes{keys, majority} : PolledNodes{others, majority - 1};
 }
 
 struct NodePoll {
@@ -73,12 +80,12 @@ Task<Result<wire::RecordPayoutResponse>> PayoutService::record_payout(
 }
 
 Task<Result<>> PayoutService::poll_nodes() {
-  CO_ASSIGN_OR_RETURN(auto keys, co_await list_polled_nodes(context_));
+  CO_ASSIGN_OR_RETURN(PolledNodes polled, co_await list_polled_nodes(context_));
+  std::vector<PublicKey>& keys = polled.keys;
   std::ranges::shuffle(keys, context_.random);
   keys.resize(std::min(keys.size(), kSampleSize));
-  const size_t quorum = std::min(
-      keys.size(),
-      std::max<size_t>(context_.get_parameters().get_majority(), keys.size() / kQuorumDivisor + 1));
+  const size_t quorum =
+      std::min(keys.size(), std::max(polled.min_quorum, keys.size() / kQuorumDivisor + 1));
 
   NodePoll poll{Condition(context_.loop)};
   TaskScope exchanges(context_.loop);

@@ -63,14 +63,13 @@ class SqliteConnection final : public Connection {
   }
 
   Result<std::string> find_damage(std::string_view table) override {
-    // After it has reported damage, the statement may fail.
     std::string message;
-    const Result<> result =
-        for_each_row(fmt::format("PRAGMA quick_check({})", table), {}, [&](const Row& row) {
-          if (message.empty() && row[0].get_text() != "ok") message = row[0].get_text();
-          return Result<>();
+    const Result<> result = database_.for_each_row(
+        fmt::format("PRAGMA quick_check({})", table), {}, [&](const sqlite::Row& row) {
+          if (message.empty() && row.get_bytes(0) != "ok") message = row.get_bytes(0);
         });
-    if (message.empty()) RETURN_IF_ERROR(result);
+    if (!result && result.error().code == ErrorCode::kCorruptData) return result.error().message;
+    if (!result) return make_database_error(result.error());
     return message;
   }
 
