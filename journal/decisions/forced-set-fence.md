@@ -38,4 +38,4 @@ witness's return freezes payouts and names a row that may repeat its deposit.
 
 ## Tests
 
-`ForcedSetTest`, `test_replicas_alone_confirm_no_payout`, `WitnessImportTest.PayoutNamesAbsentWitness*`.
+`ForcedSetTest`, `test_replicas_alone_confirm_no_payout`, `CheckpointImportTest.PayoutNamesAbsentHolder*`.

@@ -143,9 +143,8 @@ Result<wire::CheckBooksResponse> finish_check(Connection& connection,
     if (table == "payments") continue;
     ASSIGN_OR_RETURN(const std::string damage, connection.find_damage(table));
     if (!damage.empty())
-      response.add_problems(fmt::format("table {} is damaged: {}", table, damage));
+      return make_error(ErrorCode::kCorruptData, "table {} is damaged: {}", table, damage);
   }
-  if (!response.problems().empty()) return response;
 
   ASSIGN_OR_RETURN(const wire::CheckCursor current, read_totals(connection));
   ASSIGN_OR_RETURN(const uint64_t new_sum, sum_entries(connection, cursor.last_journal_id(),
