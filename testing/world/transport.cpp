@@ -248,11 +248,8 @@ Task<Result<CallResult>> SimulatedTransport::call(Destination destination, Metho
     connections_.record_use(*destination.key, destination.endpoint, *call.peer_instance, is_shared,
                             options.flow_index);
   } else if (is_pooled && !options.use_fresh_connection) {
-    if (is_acknowledged && !result && result.error().code == ErrorCode::kTimeout) {
-      connections_.record_silence(*destination.key, deadline - options.timeout);
-    } else {
-      connections_.close_connection(*destination.key, options.flow_index);
-    }
+    handle_unanswered_call(connections_, *destination.key, options.flow_index,
+                           deadline - options.timeout, is_acknowledged, result);
   }
   if (result) result->peer_endpoint = destination.endpoint;
   if (result && result->message.payload.get_size() > options.max_response_payload_size) {
