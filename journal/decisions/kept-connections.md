@@ -50,4 +50,4 @@ The number of timers did not fall. Giving unrelated durations one name would onl
 | Before | 12 | yes | 2.41 | 4.70 | 4.9 | 22.7 | 21 |
 | Kept connections and port checks | 8 | no: late shaper | 1.87 | 4.97 | 4.4 | 26.5 | 408 |
 
-Those two runs had a slower start than the scenario has now.
+Those two runs had a slower start than the scenario has now. **The final code was not measured,** so neither goal is shown: a third of the CPU for a join, and 0.4 times for an idle node.

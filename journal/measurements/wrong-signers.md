@@ -35,6 +35,18 @@ At `35ee6067`, with compilers at idle priority. Both releases ran at the same ti
 **It is no regression.** With 2 cores for a network, the return of 126 nodes saturates them. At about 310 s, 93 of 180 nodes were active (0.3.0: 89), so
 the groups lacked signers until the timeline ended. With 8 cores all were active by 262 s.
 
+## With kept connections
+
+Both runs had the full 590 nodes and seed 1, on 16 cores that compilers shared. Simulations also took a quarter of the second one's cores during its joins.
+
+| Programs | Valid | `P1.group` | Uploads | Late joins | Failed checks |
+|---|---|---|---|---|---|
+| [Cheaper membership](../decisions/kept-connections.md) | no: late shaper | passed | all | about 200 s | `liveness.active` for 109 nodes, `P3.repair_120_s`, one `P5.silence` |
+| Also [the joiner's wait fixed](../bugs/membership/joiner-waits-for-later-nominations.md), and the other changes of that hour | yes | passed, 1,032 cases | 24 of 24 | median 89 s, at most 149 s | `liveness.active` for 1 node |
+
+Two other scenarios ran once each on 8 cores, and were valid. `partitions` failed only `P5.sent_bytes`. `slow-nodes-fail` failed that too, and `liveness.active` for two relayed nodes on satellite links:
+they needed 46 and 66 s to get relays, and then [throttled their dials](../bugs/transport/long-paths-look-like-a-full-nat-table.md). It has not run since that fix.
+
 ## Simulator
 
 `larkspur-sim run saturated-cores` has 243 nodes on 5 slow cores. Its checker allows a view 90 s, and found no wrong rank even without pending siblings.

@@ -69,6 +69,11 @@ void handle_unanswered_call(ConnectionTable& connections, const PublicKey& key, 
   }
 }
 
+void report_payload_send(Host& host, const auto* packet) {
+  if (packet != nullptr)
+    host.observer->observe_payload_send(packet->destination, packet->method, packet->message);
+}
+
 bool may_reuse_connection(const Endpoint& endpoint, const Destination& destination,
                           const CallOptions& options) {
   return (endpoint == destination.endpoint || !destination.may_dial) &&
@@ -94,6 +99,9 @@ struct SimulatedTransport::OutgoingCall final : Stream {
   // Other streams of the flow do not notify `changed`, so report_progress needs polling.
   Duration limit_wait(Duration timeout) const {
     return progress_count ? std::min<Duration>(timeout, 1s) : timeout;
+  }
+  void count_progress() const {
+    if (progress_count) ++*progress_count;
   }
   void report_progress(TimePoint start_time, const std::optional<Task<>>& upload) const {
     const bool is_in_transit = result || (upload && !upload->is_done());
@@ -127,6 +135,10 @@ struct SimulatedTransport::RequestPacket {
   bool may_check_port(const ConnectionTable::Connection* connection) const {
     return connection != nullptr && connection->endpoint == destination.endpoint &&
            serving_caller_instance;
+  }
+  void charge_dial(HostLoop& loop) const {
+    if (has_handshake()) loop.charge_cpu(&CpuCosts::handshake);
+    if (checked_instance) loop.charge_cpu(&CpuCosts::handshake, kPortCheckCost);
   }
   bool has_handshake() const { return !connected_instance && !shares_dial && !checked_instance; }
 };
@@ -274,20 +286,16 @@ Task<Result<CallResult>> SimulatedTransport::exchange_messages(
                             ? std::make_unique<RequestPacket>(packet)
                             : nullptr;
   packet.deadline = deadline;
-  if (is_accepted && has_handshake) host_.loop.charge_cpu(&CpuCosts::handshake);
-  if (is_accepted && packet.checked_instance)
-    host_.loop.charge_cpu(&CpuCosts::handshake, kPortCheckCost);
+  if (is_accepted) packet.charge_dial(host_.loop);
   send_request(call.peer.endpoint.address, std::move(packet));
   EventLoop& loop = host_.loop;
   std::optional<Task<>> upload;
   while (!call.is_complete() && loop.get_time() < deadline) {
     if (std::exchange(call.is_payload_requested, false)) {
-      if (observed)
-        host_.observer->observe_payload_send(observed->destination, observed->method,
-                                             observed->message);
+      report_payload_send(host_, observed.get());
       upload.emplace(streams_.send_blocks(call, payload_size)).start();
       // A socket takes the first bytes at once.
-      if (call.progress_count) ++*call.progress_count;
+      call.count_progress();
     }
     const TimePoint wait_time = loop.get_time();
     co_await call.changed.wait_for(call.limit_wait(deadline - wait_time));

@@ -14,3 +14,5 @@
 | `TimersOfNodesThatStartTogether*`, `synchronized-start` | Both compare a peak of bytes with the mean, which fell with the handshakes. The peaks were chance, and the ledger's census | The first counts requests, and the second skips the census |
 | `SyncingJoinersDoNotHide*` | The seed gave one half 6 active nodes, under one set of holders, and a half of 128 nodes always has a table of its own | None. The test states its precondition |
 | `*WhileDialsOfLivePeersTimeOut` | With pauses of 6 s, the last evictions come 58 s or more after the stop | **None** |
+
+After these fixes, the offsets 700 to 1,100 passed, without the lookup and random fault tests. At 1,200, `RelayedNodeReplacesStoppedRelays*` and `MinorityWidensItsTables*` failed, untraced.
