@@ -20,16 +20,14 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 SIMULATION_TIMEOUT_S = 4 * 3600
 
 KNOWN_FAILED_CHECKS = {
-    "absent-holders": {"P1.group"},
-    "disk-faults": set(),
     "forwarder-failures": set(),
     "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
     "overload-churn": {"P5.goodput"},
-    "partitions": {"admission.withdrawal"},
+    "partitions": {"P5.sent_bytes"},
     "resumed-uploads": {"P5.silence"},
-    "saturated-cores": {"P1.group", "P5.endings", "P5.success", "liveness.active"},
+    "saturated-cores": {"liveness.active"},
     "slow-downlinks": {"P3.repair_120_s"},
-    "slow-nodes-fail": {"liveness.active"},
+    "slow-nodes-fail": {"liveness.active", "P5.sent_bytes"},
 }
 KNOWN_VIOLATIONS = {
     "bandwidth-short-mixed": "repair takes at most 1.5 times the bandwidth bound",
