@@ -33,9 +33,11 @@ Simulated, 48 nodes, seed 1, year one; minutes at most. A dash means that no sam
 
 ## The day of a replacement
 
-On day 9 of that run a departure still seemed to take 66 minutes, where the links needed 8. It had been 128. The meter blames the last departure, but a joiner
-was syncing. A band waited only for its share, so each one that activated at night displaced a substitute that had the chunks.
-A new band now also waits for the chunks of which it is a night member. `Night.JoinerActivatesNoBand*` shows that mechanism; day 9 was not run again, since reaching it takes 30 CPU-minutes.
+On day 9 of that run a departure still seemed to take 66 minutes, where the links needed 8. It had been 128. **The cause is not isolated**, since reaching that day takes 30 CPU-minutes.
+A joiner was syncing, and the meter blames the last departure even if the groups were complete in between.
+
+My guess was that the joiner's bands activated without the chunks that they inherit at night. I made them wait, but the test of that passed without the change too,
+so it was removed. By the code, inherited chunks already go first. Not examined: a new band waits only a minute for its standby copies.
 
 ## Limits
 

@@ -42,6 +42,13 @@ void visit_nearest(std::span<const SlotRanking::Holder> candidates, Position tar
   }
 }
 
+void add_duty(Assignment& assignment, const SectionNode* node, Reason reason) {
+  auto duty = std::ranges::find(assignment.duties, node, &Duty::node);
+  if (duty == assignment.duties.end()) duty = assignment.duties.insert(duty, {node, reason});
+  duty->is_member |= reason == Reason::kMember;
+  if (duty->is_member && duty->reason == Reason::kExtraStandby) duty->reason = Reason::kMember;
+}
+
 }  // namespace
 
 const Duty* Assignment::find_duty(uint64_t id_prefix) const {
@@ -144,12 +151,6 @@ Assignment SlotRanking::compute_assignment(Position target) {
         AddressRange::from_prefix(target, std::min(length, assignment.reach.prefix_length));
     return holders;
   };
-  const auto add_duty = [&](const SectionNode* node, Reason reason) {
-    auto duty = std::ranges::find(assignment.duties, node, &Duty::node);
-    if (duty == assignment.duties.end()) duty = assignment.duties.insert(duty, {node, reason});
-    duty->is_member |= reason == Reason::kMember;
-    if (duty->is_member && duty->reason == Reason::kExtraStandby) duty->reason = Reason::kMember;
-  };
 
   bool are_scopes_equal = !is_splitting();
   for (const Holder& holder : rank_scope(Scope::kRemembered, copy_count)) {
@@ -163,7 +164,7 @@ Assignment SlotRanking::compute_assignment(Position target) {
 
   bool awaits_absent_node = false;
   for (const Holder& holder : rank_scope(Scope::kExpected, group_size)) {
-    add_duty(holder.node, Reason::kMember);
+    add_duty(assignment, holder.node, Reason::kMember);
     awaits_absent_node |= !holder.node->record;
   }
   const SectionNode* next_member = nullptr;
@@ -171,15 +172,16 @@ Assignment SlotRanking::compute_assignment(Position target) {
     const Holders holders = rank_scope(Scope::kPresent, std::min(group_size + 1, copy_count));
     if (holders.size() > group_size) next_member = holders.back().node;
     for (const Holder& holder : holders) {
-      if (holder.node != next_member) add_duty(holder.node, Reason::kMember);
+      if (holder.node != next_member) add_duty(assignment, holder.node, Reason::kMember);
     }
   } else if (!view_.has_restarted) {
     for (const Holder& holder : rank_scope(Scope::kServing, kMinServedCopyCount)) {
-      if (holder.node->presence != Presence::kReturning) add_duty(holder.node, Reason::kMember);
+      if (holder.node->presence != Presence::kReturning)
+        add_duty(assignment, holder.node, Reason::kMember);
     }
   }
   for (const Holder& holder : rank_scope(Scope::kRecent, copy_count))
-    add_duty(holder.node, Reason::kRefill);
+    add_duty(assignment, holder.node, Reason::kRefill);
   for (Duty& duty : assignment.duties) duty.is_next_member = duty.node == next_member;
   return assignment;
 }

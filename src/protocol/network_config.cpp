@@ -58,6 +58,13 @@ Result<> set_currency_units(Currency& currency, const Json& value) {
                            describe_value(value), kMaxPrice);
 }
 
+Result<> check_choice(std::string_view name, const Json& value, const char* first,
+                      const char* second) {
+  if (value == first || value == second) return {};
+  return make_config_error("parameter {} is {}, expected {} or {}", name, describe_value(value),
+                           first, second);
+}
+
 // Fails with kNotFound if `name` is unknown.
 Result<> set_parameter(NetworkParameters& parameters, std::string_view name, const Json& value) {
   // `unit` converts the integer to the type of `target`.
@@ -69,11 +76,6 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
     target =
         static_cast<std::remove_reference_t<decltype(target)>>((value.get<int64_t>() * ... * unit));
     return {};
-  };
-  const auto check_choice = [&](const char* first, const char* second) -> Result<> {
-    if (value == first || value == second) return {};
-    return make_config_error("parameter {} is {}, expected {} or {}", name, describe_value(value),
-                             first, second);
   };
   if (name == "currency") return set_currency_code(parameters.currency, value);
   if (name == "currency_units") return set_currency_units(parameters.currency, value);
@@ -103,11 +105,11 @@ Result<> set_parameter(NetworkParameters& parameters, std::string_view name, con
   }
   if (name == "relayed_nodes") {
     parameters.allows_relayed_nodes = value == "on";
-    return check_choice("on", "off");
+    return check_choice(name, value, "on", "off");
   }
   if (name == "failure_domain") {
     parameters.failure_domain = value == "node" ? FailureDomain::kNode : FailureDomain::kSubnet;
-    return check_choice("subnet", "node");
+    return check_choice(name, value, "subnet", "node");
   }
   return make_error(ErrorCode::kNotFound, "parameter '{}' is unknown", name);
 }

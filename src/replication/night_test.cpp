@@ -38,37 +38,13 @@ TEST(Night, NextMemberIsRefilledBeforeLastStandby) {
   EXPECT_GT(network.count_missing_replicas(7), 30);
 }
 
-// Nodes 9 to 13 are off, and return.
-void run_first_night(TestNetwork& network) {
+TEST(Night, GroupsNeedNoTransferInAnyOrderOfDeparturesAfterTheFirstNight) {
+  TestNetwork network(14);
   network.seed_chunks(300);
   for (size_t index = 9; index < 14; ++index) TestNetwork::kill_node(network.nodes[index]);
   network.world.run_for(190min);
   for (size_t index = 9; index < 14; ++index) TestNetwork::start_node(network.nodes[index]);
   network.world.run_for(30min);
-}
-
-TEST(Night, JoinerActivatesNoBandThatWouldLeaveAGroupIncomplete) {
-  TestNetwork network(14);
-  run_first_night(network);
-  TestNetwork::Machine& joiner = network.register_machine();
-  joiner.host.link.down_bytes_per_second = 100e3;
-  TestNetwork::start_node(joiner);
-  network.world.run_for(20s);
-  for (size_t index = 9; index < 14; ++index) network.nodes[index].kill_node();
-  ASSERT_TRUE(network.wait_until_repaired(5min));
-  size_t missing_count = 0;
-  EXPECT_TRUE(network.world.run_until(
-      [&] {
-        missing_count += network.count_missing_member_replicas();
-        return joiner.is_active();
-      },
-      1h, 5s));
-  EXPECT_EQ(missing_count, 0);
-}
-
-TEST(Night, GroupsNeedNoTransferInAnyOrderOfDeparturesAfterTheFirstNight) {
-  TestNetwork network(14);
-  run_first_night(network);
   for (size_t index = 9; index < 14; ++index) {
     TestNetwork::kill_node(network.nodes[index]);
     EXPECT_EQ(network.count_missing_member_replicas(), 0) << index;

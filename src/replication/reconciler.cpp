@@ -364,14 +364,9 @@ bool Reconciler::queue_needs(const ListingRound& round,
       record_coverage<"replication.refill_counted_surplus">();
       continue;
     }
-    // A band waits for the own share, and not for what the node inherits from others. But a new
-    // band would displace a night member that has the chunk.
+    // A band waits only for the own share, never for what the node inherits from others.
     const uint32_t slot = view.get_slot(address.get_prefix());
-    const bool is_new_night_member =
-        catch_up_ && need.is_member && need.is_night_member &&
-        (view.get_own_band_mask(slot) & view.find_node(view.own_id_prefix)->held_mask) == 0;
-    if ((reason == Reason::kShare && round.catch_up_slots.contains(slot)) || is_new_night_member)
-      add_to_catch_up(need);
+    if (reason == Reason::kShare && round.catch_up_slots.contains(slot)) add_to_catch_up(need);
     if (round.has_only_shared_lists && round.catch_up_slots.empty())
       need.forward_deadline = context_.get_time() + kMaxForwardingDelay;
     need.queue_time = context_.get_time();
