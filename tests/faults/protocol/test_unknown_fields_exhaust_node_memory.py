@@ -70,12 +70,14 @@ def test_unknown_fields_exhaust_node_memory(directory, stack):
         request += encode_field(4, 1) + encode_field(6, 1) + encode_field(7, os.urandom(16))
         return connection.call_method(STORE_CHUNK, request + extra_fields, chunk, wire.CLIENT)
 
-    # A node that is no holder only forwards the chunk, and answers with is_complete alone.
-    coordinator_index = next(
-        index
-        for index in range(NODE_COUNT)
-        if send_request(connect_to_node(index), b"")[:2] == (0, encode_field(2, 1))
-    )
+    # A node that is no holder only forwards the chunk, and answers with is_complete and its credit.
+    def is_outsider(index: int) -> bool:
+        status, response, _ = send_request(connect_to_node(index), b"")
+        if status != 0 or address in holdings[index]:
+            return False
+        return {key: value for key, value in decode_fields(response).items() if key < 5} == {2: [1]}
+
+    coordinator_index = next(filter(is_outsider, range(NODE_COUNT)))
     processes = [psutil.Process(node.pid) for node in network.nodes]
     coordinator = connect_to_node(coordinator_index)
     sent_count = peak_resident_size = 0
