@@ -32,3 +32,7 @@ After a pause of 24 hours the receipts are still collected again, on each later 
 - *A resumed upload* still reads its receipts (1,440 MiB and 80 MiB of memory per million chunks), and its source from the start. Skipping needs each stripe's pieces and keys in the home, and a file system
   whose times show every change, which exFAT is not. A second reader that sends whole pieces from the resume offset on would trust nothing and fill the link at once. But it reads those pieces twice, so by
   calculation it loses wherever the link has over half the source's rate. Neither was built.
+
+**Later:** both were built; see [the home's size](../decisions/home-size.md) and [resuming](../decisions/resuming-without-rereading.md).
+`put --verify` still misses its goal. I guessed that the MHL check's list of all paths was the cause, and built it only for trees with lists. One run with a million files then
+peaked at 349 MiB. It had reached only 196 MiB after about three quarters of its time, so the peak comes late, probably with the probes. It was not profiled.
