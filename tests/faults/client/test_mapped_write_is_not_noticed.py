@@ -31,14 +31,19 @@ def test_mapped_write_is_not_noticed(stack, directory, file_system):
     if file_system != "native":
         subprocess.run(["mount", "-t", file_system, *options, "none", source_directory], check=True)
     path = write_random_file(source_directory / "render.mov", 8 * MIB)
+    estimate = client.run_command("put", path, "--dry-run")
+    data_cost = 8 * estimate["estimated_amount"] // estimate["unpaid_chunk_count"]
     with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
         # Until the next write-back, further stores to this page update neither mtime nor ctime.
         mapping[0] = 1
         process = client.start_command("put", path, "--bwlimit", "2M")
         wait_until(
-            lambda: any(entry["saved_bytes"] for entry in client.run_command("ls")["entries"]),
+            lambda: any(
+                entry["saved_bytes"] or entry["cost"] >= data_cost
+                for entry in client.run_command("ls")["entries"]
+            ),
             60,
-            "put saves a chunk",
+            "put saves a chunk, or has read and paid for the whole file",
         )
         if IS_CONTROL:
             os.pwrite(file.fileno(), bytes([2]), 0)
