@@ -197,14 +197,20 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
   if (relays.empty())
     co_return make_error(ErrorCode::kConnectionFailed, "all relays of the node are revoked");
   std::ranges::shuffle(relays, context_.random);
+  // A transport thread or the clock must not change the order during the sort.
+  const TimePoint now = context_.loop.get_time();
+  std::vector<PublicKey> connected_keys;
+  for (const RelayAddress& relay : relays) {
+    if (is_connected(relay.key)) connected_keys.push_back(relay.key);
+  }
   // Repair sends many chunks over one path, so it tries each relay and then takes the fastest.
   std::ranges::sort(relays, {}, [&](const RelayAddress& relay) {
     const PeerHealth& health = relay_health_.get_health(relay.key);
     const bool is_timed =
         dial_back == nullptr && is_repair_transfer(call) && health.get_rtt().has_sample();
-    return std::tuple(health.is_backing_off(context_.loop.get_time()),
+    return std::tuple(health.is_backing_off(now),
                       is_timed ? health.get_rtt().get_smoothed_rtt() : Duration{},
-                      !is_connected(relay.key));
+                      std::ranges::count(connected_keys, relay.key) == 0);
   });
   Attempts attempts{deadline, dial_back};
   // One stopped relay would otherwise fail the probe of a running node.
