@@ -12,6 +12,14 @@ A third of the nodes were undialable. Each record was checked against the promis
 | 21 nodes, created by 0.3.0; 9 of them and half of the clients on 0.3.0 | 889, 152 | all 43 pass |
 | 30 nodes in two sections | 915, 158 | all 42 pass |
 | 21 nodes, some limited to 256 KiB/s | 641, 65 | all 42 pass |
+| 24 nodes of both releases, with the ledger's fixes below | 1,296, 179 | 38 of 39 pass. One `verify` ended with SIGSEGV |
+| 24 nodes, about `a0cf87a3` | 384, 54 | 42 of 43 pass. Three paused nodes stayed siblings for over 60 s, at most observers for all 98 s |
+
+The crash was in a lookup of `PeerTransport::relay_health_`. `try_relays` sorts by `is_connected`, which a transport thread can change
+during the sort, and `std::sort` then leaves its range. That cause is inferred: 3,708 further runs did not crash.
+
+The late evictions are unexplained. Three nodes had just been starved, and six more failed within 40 s. Three pauses alone, or with those six
+failures, were all detected within 44 s, as by 0.3.0.
 
 ## Findings
 
@@ -50,3 +58,5 @@ Not tried: write-offs, PostgreSQL, night members, and a NAT that translates addr
 | `JoinTest.TimersOf*`, `synchronized-start` | weaker: the first counts requests, not bytes; the second skips every window in which the ledger dials |
 | `request_fuzzer` | `PullPayload` has no accepted seed |
 | `PagedCheckTest.FindsViolationOfEachRule` | deletes an entry's payments, no longer just the last address |
+| `test_mapped_write_is_not_noticed`, `test_unknown_fields_exhaust_node_memory` | only the set-ups change; as strict |
+| `test_open_bugs.py` | weaker for `partitions` and `slow-nodes-fail`, which may now fail `P5.sent_bytes`; otherwise stricter |
