@@ -23,11 +23,11 @@ KNOWN_FAILED_CHECKS = {
     "forwarder-failures": set(),
     "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
     "overload-churn": {"P5.goodput"},
-    "partitions": {"P5.sent_bytes"},
+    "partitions": set(),
     "resumed-uploads": {"P5.silence"},
     "saturated-cores": {"liveness.active"},
     "slow-downlinks": {"P3.repair_120_s"},
-    "slow-nodes-fail": {"liveness.active", "P5.sent_bytes"},
+    "slow-nodes-fail": {"liveness.active"},
 }
 KNOWN_VIOLATIONS = {
     "bandwidth-short-mixed": "repair takes at most 1.5 times the bandwidth bound",
