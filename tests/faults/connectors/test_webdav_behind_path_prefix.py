@@ -54,6 +54,6 @@ def test_webdav_behind_path_prefix(stack, directory):
 
     for path in ("absent/clip.mov", "clip.mov?format=unknown"):
         with pytest.raises(urllib.error.HTTPError) as failure:
-            opener.open(url + path)
+            opener.open(urllib.request.Request(url + path, headers={"Accept": "text/html"}))
         (reference,) = re.findall('href="([^"]*)">Open another link', failure.value.read().decode())
         assert urllib.parse.urljoin(url + path, reference) == f"http://{PROXY_ADDRESS}{prefix}"
