@@ -38,11 +38,14 @@ One file for each bug, named for its symptom.
 - [What SAFE TO ERASE may say](decisions/erase-verdict.md)
 - [A failure detector that busy nodes can run](decisions/failure-detector.md)
 - [The first byte of a range](decisions/first-byte.md)
+- [Fencing the replicas that a force has dropped](decisions/forced-set-fence.md)
 - [From the client to seven copies](decisions/forwarding.md)
 - [How co-holders describe what they share](decisions/holder-cells.md)
+- [Hole punching, and why it does not fix the large read](decisions/hole-punching.md)
 - [The size of the home](decisions/home-size.md)
 - [One HTTP server, and one judgement of health](decisions/http-server.md)
 - [A start that reads no rows, and a rebuild that reads no headers](decisions/index-summaries.md)
+- [Keep the connections between siblings](decisions/kept-connections.md)
 - [The reads and the concurrency of `leave`](decisions/leave-proofs.md)
 - [Keeping the treasurer's changes on the nodes](decisions/ledger-change-log.md)
 - [How the ledger notices that its books have gone back in time](decisions/ledger-checkpoints.md)
@@ -50,13 +53,16 @@ One file for each bug, named for its symptom.
 - [The protocol of the ledger's log](decisions/ledger-log-protocol.md)
 - [Restoring a backup that has forgotten payments](decisions/ledger-restore.md)
 - [One accounting for two databases](decisions/ledger-transactions.md)
+- [Uploading from a copy, with a verdict about the card](decisions/local-copies.md)
 - [What the ledger logs: rows, not requests](decisions/logged-transactions.md)
+- [Connections that lose their path](decisions/lost-paths.md)
 - [The manifest and the packing of small files](decisions/manifest.md)
 - [Uploads during a mass join](decisions/mass-join.md)
 - [What a read says about a chunk that nobody supplies](decisions/missing-chunks.md)
 - [Monitors in place of heartbeats](decisions/monitors.md)
 - [Multiplexing: nghttp2 or own frames](decisions/multiplexing.md)
 - [Network files that disagree](decisions/network-parameters.md)
+- [Night members](decisions/night-members.md)
 - [The order of repair when nodes are off at night](decisions/nights.md)
 - [Never a new identity by accident](decisions/node-identity.md)
 - [One state machine decides whether a node is in the majority](decisions/one-owner-for-attestation.md)
@@ -66,12 +72,15 @@ One file for each bug, named for its symptom.
 - [Siblings that await their dial keep their ranks](decisions/pending-siblings.md)
 - [The seed fixes the node ids](decisions/planned-identities.md)
 - [The price of a group with missing quotes](decisions/price-agreement.md)
+- [256 bands, and how a running network switches its ranking](decisions/ranking-switch.md)
 - [Read-ahead across files](decisions/read-ahead.md)
 - [Reaching nodes behind NAT](decisions/relayed-nodes.md)
 - [Naming a file on a share without hard links](decisions/rename-on-shares-without-hard-links.md)
+- [Forecasting a storm's repair in `status`](decisions/repair-forecast.md)
 - [Repair on slow links: why real nodes lagged the simulator](decisions/repair-on-slow-links.md)
 - [Repair near the bandwidth bound](decisions/repair-scheduling.md)
 - [Writing a fetched tree](decisions/restore.md)
+- [Resuming an upload without reading its saved part first](decisions/resuming-without-rereading.md)
 - [Finding dead peers cheaply](decisions/routing-liveness.md)
 - [When a lookup may stop](decisions/routing-lookup.md)
 - [A self-check for networks of 3 and of 30,000 nodes](decisions/routing-self-check.md)
@@ -97,12 +106,16 @@ One file for each bug, named for its symptom.
 - [Transport limits: refusing floods without refusing slow honest peers](decisions/transport-limits.md)
 - [Reading the card, not a cache](decisions/uncached-reads.md)
 - [Writes that never end](decisions/unfinished-writes.md)
+- [Adding a growing directory's new files in place](decisions/updates-in-place.md)
 - [Healthy peers evicted under overload](decisions/uplink-overflow.md)
 - [Coordinators when a third of the nodes are relayed](decisions/upload-coordinators.md)
+- [Scheduling uploads by credit](decisions/upload-credit.md)
+- [The upload queue, the daemon and its pages](decisions/upload-queue.md)
 - [The start and the end of a gigabit upload](decisions/upload-start-and-end.md)
 - [Filling the link under loss-based TCP, and the upload's tail](decisions/upload-tail.md)
 - [Warnings and defaults](decisions/warnings-and-defaults.md)
 - [Three cases in which no program can tell right from wrong](decisions/what-the-client-cannot-observe.md)
+- [Repair at year five](decisions/year-five-repair.md)
 - [Repair at year one: against 0.1.0, and against P3](decisions/year-one-repair.md)
 
 ## Measurements and reviews
@@ -114,6 +127,8 @@ One file for each bug, named for its symptom.
 - [First use from the packages](measurements/first-use.md)
 - [Fuzzing](measurements/fuzzing.md)
 - [The cost of a join](measurements/join-cost.md)
+- [The ledger at ten billion payments](measurements/ledger-at-year-five.md)
+- [The ledger's throughput with its log](measurements/ledger-throughput.md)
 - [What the code assumes of its libraries](measurements/library-assumptions.md)
 - [The nodes' CPU time per saved chunk](measurements/node-cpu.md)
 - [The node process's memory and threads](measurements/node-footprint.md)
@@ -121,10 +136,14 @@ One file for each bug, named for its symptom.
 - [Figures of release 0.1.0](measurements/results-0.1.0.md)
 - [Review of the bank import, the node's store and the test gates](measurements/review-bank-import-and-store.md)
 - [An independent review of the client's verdict, resumption and `get`](measurements/review-client.md)
+- [Review of the ledger's fence and scans, and of the upgrade](measurements/review-ledger-and-upgrade.md)
 - [Independent test of the ledger's log](measurements/review-ledger-log.md)
+- [Review of membership, attestation and the store on real programs](measurements/review-membership-and-many-hosts.md)
 - [Review of the changed membership and attestation tests](measurements/review-membership-tests.md)
+- [Review of local copies, updates, the queue and its pages](measurements/review-offload-and-queue.md)
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
 - [Release 0.2.0 on real machines](measurements/scale-0.2.0.md)
+- [Rehearsals for 30,000 nodes, release 0.4.0](measurements/scale-0.4.0.md)
 - [Climbing to 30,000 real nodes](measurements/scale.md)
 - [Speed on one machine](measurements/speed-local.md)
 - [Speed on real links](measurements/speed-wan.md)
