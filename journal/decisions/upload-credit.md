@@ -8,7 +8,7 @@ An earlier prototype with three times the leases, a pool of 96 MiB and fast outs
 
 The simulator had hidden it, because its link scenarios have one section and fiber of up to 1 Gbit/s. The scenarios `put-*` have the
 test bed's four sections and links. They show the dips (to 79 of 300 Mbit/s) and tails of 20 s, though less deeply than real processes.
-They have no parity, process start or catalog, which are worth about 3 points.
+They have no parity, process start or catalog, and real runs were 4 to 11 points lower.
 
 ## Causes, and what replaced them
 
@@ -91,5 +91,26 @@ An early version, without the last row of causes and the corrections above: one 
 `link-weak-section` reached 81%, `link-100` 89%, `link-wireless` 83 to 86% (40 to 65% before, on a shared machine), `link-evening` 68 and 74%, and `link-short`
 took 7.6 s at the median and 7.9 at most. `link-satellite` had 70%, and one upload unfinished after 145 s. No run stalled: the weak section's link carried 284 Mbit/s in the middle.
 Sixteen initial flows with a target delay of 45 ms gave 83, 89 and 82 to 86%, and were not kept.
+
+The final design, at `8b52f494`, against `35ee6067`. Three to six scenarios ran at once on 32 otherwise idle cores, with debug logs except in `node-cpu`.
+Each cell is one run per seed, cut off 145 s after the upload's start (160 s for the satellite). The new runs passed all checks, and read their uploads back; the old ones read none.
+
+| Scenario, seeds | Before | After | Goal |
+|---|---|---|---|
+| `link-300`, 505 and 507 | not run | 87.4, 87.6% | 88% |
+| `link-weak-section`, 43, 74 and 39 | 43: unfinished | 81.0, 77.7, 83.6% | 85% |
+| `link-100`, 501 beside the next row's client, and 508 | 501: 88.6% | 88.5, 87.6% | 90% |
+| 20 Mbit/s behind a queue of 500 ms; added round trip at p95 | 87.3%; 105 ms | **77.1%**, with 1.19 times the bytes; 103 ms | 100 ms |
+| `link-wireless`, 502 | 75, 78%, unfinished | 86.0, 86.2, 85.7% | 85% |
+| `link-satellite`, 506 | not run | 66, 69% | 85% |
+| `link-evening`, 504 | 84%, unfinished | 71, 67% | 82% |
+| `link-short`, 503: median; slowest | 8.1; 9.4 s | 7.4; 8.5 s | 5; 7 s |
+| `node-cpu`: nodes per chunk; client per GiB. Other changes contribute | 283 ms; 21.1 s | 237 ms; 16.7 s | 0.55; 0.65 of that |
+
+The loss behind the deep queue is from one run, and the simulator does not show it. Its cause is not isolated; the new timeout for stalled transfers is the first thing to check.
+The weak section's largest node took 61 to 64 MiB, against a bound of 64.
+
+At `03758b45`, `resumed-uploads` passed. `forwarder-failures` and `interrupted-blocks` had no violation, but do not count as passed: their stores were deleted before the
+checker ran, so `P1.stored`, and in the former `P3.stores`, were not exercised.
 
 The CPU cost of blocks was not lowered. A tail that is 3 s shorter lost nothing in `put-100`, and up to 3 points in `put-weak-section`.
