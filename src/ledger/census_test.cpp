@@ -95,10 +95,9 @@ TEST_F(LivenessTest, AbsentOlderNodesBlockTheNewRankingAfterARestartWithoutCache
   ledger_options.peer_cache.clear();
   start_ledger();
   world.run_for(30s);
-  const auto publish_with_absent_version = [&](std::string version) {
+  const auto publish_with_absent_version = [&](const std::string& version) {
     change_database(&sql::Connection::execute,
-                    "UPDATE nodes SET version = $1 WHERE state = 'offline'",
-                    sql::Row{std::move(version)});
+                    "UPDATE nodes SET version = $1 WHERE state = 'offline'", sql::Row{version});
     wire::PublishNetworkRequest request;
     request.add_assignments("extra_standby_count=1");
     return call(administrator, request, {.timeout = 1min});

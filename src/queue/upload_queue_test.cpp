@@ -43,6 +43,7 @@ TEST_F(UploadQueueTest, SavesJobsInTheirOrderAfterAnOutage) {
   EXPECT_THAT(list_states(), Each(QueuedJob::SAVED));
   std::vector<std::string> names;
   const UploadListing listing = list_uploads(laptop);
+  names.reserve(listing.uploads.size());
   for (const auto& upload : listing.uploads) names.push_back(upload.name());
   EXPECT_THAT(names, ElementsAre("CARD1", "CARD2", "CARD3"));
 }
