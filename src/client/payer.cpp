@@ -146,8 +146,10 @@ Task<> Payer::dispatch_batches() {
     } else {
       const auto end = queue_.begin() + static_cast<ptrdiff_t>(std::min(queue_.size(), kBatchSize));
       Batch batch(queue_.begin(), end);
-      for (const auto& order : batch)
+      for (const auto& order : batch) {
         order->budget->unconfirmed_amount += get_offered_price(*order);
+        order->budget->unconfirmed_addresses.insert(order->address);
+      }
       batches_.spawn(settle_batch(std::move(batch), make_request()));
       queue_.erase(queue_.begin(), end);
     }
@@ -175,6 +177,7 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
   for (size_t index = 0; index < batch.size(); ++index) {
     Order& order = *batch[index];
     order.budget->unconfirmed_amount -= get_offered_price(order);
+    order.budget->unconfirmed_addresses.erase(order.address);
     release_order(order);
     order.finished.notify_all();
     if (!outcomes) {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct Budget {
   Amount reserved_amount{};     // Of the payments that are queued or unconfirmed.
   Amount unconfirmed_amount{};  // Of those that were sent, and that the ledger has not answered.
   size_t rank = 0;              // The chunks of a job with a lower rank pass those of the others.
+  std::set<ChunkAddress> unconfirmed_addresses{};
 };
 
 // `is_charged` is false if an earlier call or run has paid for the chunk.

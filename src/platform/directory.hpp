@@ -29,14 +29,11 @@ SystemResult<> make_writable(const FileHandle& directory, const std::string& nam
 enum class Overwrite { kNo, kYes };
 
 // With Overwrite::kNo it fails with file_exists if `new_name` exists. Atomic, except on a file
-// system without an exclusive rename: there a crash may leave both names, or, on a share without
-// hard links, `new_name` as an empty file.
+// system without an exclusive rename: there a crash may leave both names, or, without hard links, a
+// power loss or a disconnection may leave `new_name` as an empty file.
 SystemResult<> rename_child(const FileHandle& old_directory, const std::string& old_name,
                             const FileHandle& new_directory, const std::string& new_name,
                             Overwrite overwrite);
-// Precedes an exit that does not join the threads. Waits up to `timeout` for the calls of
-// rename_child that have created an empty `new_name`, and makes later ones of that kind fail.
-void finish_renames(std::chrono::milliseconds timeout);
 // Returns the names without "." and "..", in no particular order.
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does

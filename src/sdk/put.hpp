@@ -31,6 +31,8 @@ struct PutOptions {
   // Of the only path. No other card there is read, and one that is copied is not needed again. If
   // another card's copy has the name, this one's gets a number. An empty fingerprint matches any.
   std::optional<SourceIdentity> expected_identity{};
+  // The drive of a finished copy is absent or replaced, so the card is not copied again.
+  bool is_copy_drive_absent = false;
   // Runs once the card is no longer needed, before any use of the network, and also on a resume.
   std::function<void(const SourceOutcome&)> on_copied{};
   // Awaited before the first use of the network. Its result is released once the last source is

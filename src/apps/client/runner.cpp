@@ -5,7 +5,7 @@
 #include <cstdlib>
 
 #include "core/async.hpp"
-#include "platform/directory.hpp"
+#include "platform/pending_renames.hpp"
 #include "platform/process.hpp"
 #include "session/connectivity_monitor.hpp"
 

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "native_names.hpp"
+#include "platform/pending_renames.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
