@@ -29,3 +29,11 @@ So the hosts carry their nodes. No node backed off for a NAT table.
 They did not run side by side, and processors differ by a factor of 2. `section-cost` on both releases in turn would decide it.
 
 Neither run had the client's later default of 666 connections, nor a gigabit client. With the ledger on one core, [1,260 payments a second](ledger-throughput.md) had a p99 of up to 2.4 s, so `full-scale` should give it two.
+
+`four-sections` then ran unchanged at `023374c4`, on 32 quiet cores. It was valid, and passed every check.
+
+## The question for the full size
+
+**Do 64 sections, the bootstrap nodes, the ledger and one client's dials hold together, through the storm and 1,260 chunks a second?** One machine carries about 1,200 nodes.
+A smaller cluster cannot say either: the ledger's and the bootstrap nodes' load grows with the node count, and only at the full size does nearly every chunk of a gigabit client need new connections.
+The scenario names 760 node hosts, 16 client hosts and one for the ledger, and lasts 36 minutes.
