@@ -54,6 +54,14 @@ std::vector<ChunkAddress> list_offered_addresses(const auto& batch) {
   return addresses;
 }
 
+// Returns the wire::ChunkPayment::label_number of `label`.
+uint32_t add_label(wire::PayRequest& request, const std::string& label) {
+  if (label.empty()) return 0;
+  const auto index = std::ranges::find(request.labels(), label) - request.labels().begin();
+  if (index == request.labels_size()) request.add_labels(label);
+  return static_cast<uint32_t>(index) + 1;
+}
+
 }  // namespace
 
 Payer::Payer(ClientContext context)
@@ -197,6 +205,7 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
     }
   }
   const bool is_answered = outcomes || outcomes.error().code == ErrorCode::kInsufficientFunds ||
+                           outcomes.error().code == ErrorCode::kSpendingLimit ||
                            outcomes.error().code == ErrorCode::kAccountFrozen;
   if (const auto addresses = list_offered_addresses(batch);
       is_answered && !addresses.empty() && context_.options.on_payments_answered)
@@ -213,6 +222,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
       chunk.set_base_address(order->content->base_address.to_bytes());
     }
     if (!order->agreement) continue;
+    chunk.set_label_number(add_label(request, order->budget->payment_label));
     for (const VerifiedQuote& quote : order->agreement->quotes)
       *chunk.add_quotes() = quote.envelope;
   }

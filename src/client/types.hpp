@@ -26,6 +26,7 @@ struct Budget {
   Amount unconfirmed_amount{};  // Of those that were sent, and that the ledger has not answered.
   size_t rank = 0;              // The chunks of a job with a lower rank pass those of the others.
   std::set<ChunkAddress> unconfirmed_addresses{};
+  std::string payment_label{};  // Of the job's current upload; see wire::PayRequest.
 };
 
 // `is_charged` is false if an earlier call or run has paid for the chunk.

@@ -13,10 +13,16 @@ class LedgerClient {
   LedgerClient(Environment environment, Transport& transport, const NetworkConfig& network)
       : environment_(environment), transport_(transport), network_(network) {}
 
+  // Each later call of a request that has the field `team` concerns that account.
+  void set_team(const AccountId& team) { team_ = team.key.to_bytes(); }
+
   // Repeats the request after temporary errors, and returns kLedgerUnavailable after `timeout`.
   // That error has `is_answer` set if the ledger has refused the request.
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call(Request request, Duration timeout) {
+    if constexpr (requires { request.team(); }) {
+      if (!team_.empty()) request.set_team(team_);
+    }
     CO_ASSIGN_OR_RETURN(
         const std::string body,
         co_await call_with_retries(Rpc<Request>::kMethod, request.SerializeAsString(), timeout));
@@ -47,6 +53,7 @@ class LedgerClient {
   Environment environment_;
   Transport& transport_;
   const NetworkConfig& network_;
+  std::string team_;
   // Selects the endpoint and its address. It is kept, so later calls start where one succeeded.
   size_t attempt_index_ = 0;
   std::optional<size_t> stalled_index_;

@@ -6,6 +6,7 @@
 namespace larkspur {
 
 inline constexpr size_t kMaxPaymentBatchSize = 128;
+inline constexpr size_t kMaxPaymentLabelSize = 640;
 
 LARKSPUR_DEFINE_RPC(GetBeacon, 60);
 LARKSPUR_DEFINE_RPC(RegisterNode, 61);

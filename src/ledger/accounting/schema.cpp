@@ -322,6 +322,34 @@ constexpr std::array kVersion4Tables = {
       settled_weight BIGINT NOT NULL,
       last_account TEXT NOT NULL,
       last_node_id BYTEA NOT NULL)"},
+    Table{"teams", R"(
+      account TEXT PRIMARY KEY,
+      roster BYTEA NOT NULL)",
+          false},
+    Table{"team_counters", R"(
+      account TEXT PRIMARY KEY,
+      last_sequence BIGINT NOT NULL DEFAULT 0,
+      min_version BIGINT NOT NULL DEFAULT 0,
+      recovered_amount BIGINT NOT NULL DEFAULT 0)"},
+    Table{"team_members", R"(
+      member TEXT NOT NULL,
+      team TEXT NOT NULL,
+      has_joined BIGINT NOT NULL DEFAULT 0,
+      spent_amount BIGINT NOT NULL DEFAULT 0,
+      exempt_amount BIGINT NOT NULL DEFAULT 0,
+      PRIMARY KEY (member, team))"},
+    Table{"payment_labels", R"(
+      account TEXT NOT NULL,
+      id TEXT NOT NULL,
+      member TEXT NOT NULL,
+      label BYTEA NOT NULL,
+      PRIMARY KEY (account, id))"},
+    Table{"account_transfers", R"(
+      account TEXT NOT NULL,
+      reference_key TEXT NOT NULL,
+      journal_id BIGINT NOT NULL,
+      member TEXT NOT NULL,
+      PRIMARY KEY (account, reference_key))"},
 };
 
 constexpr std::array kVersion4Statements = {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "rpc/rpc.hpp"
+#include "wire/team.pb.h"
+
+namespace larkspur {
+
+LARKSPUR_DEFINE_RPC(GetTeam, 51);
+LARKSPUR_DEFINE_RPC(UpdateTeam, 52);
+LARKSPUR_DEFINE_RPC(ListTeams, 53);
+
+}  // namespace larkspur
