@@ -3,10 +3,11 @@
 #include "ledger/context.hpp"
 #include "ledger/rate_limiter.hpp"
 #include "rpc/ledger_rpc.hpp"
+#include "rpc/wallet_rpc.hpp"
 
 namespace larkspur::ledger {
 
-// Serves a caller's own account: no request names another.
+// Serves a caller's own account, or that of one of its teams.
 class AccountService {
  public:
   AccountService(const Context& context, RpcServer& server);
@@ -20,9 +21,14 @@ class AccountService {
                                                  IncomingRequest& incoming);
   Task<Result<wire::ListEntriesResponse>> list_entries(const wire::ListEntriesRequest& request,
                                                        IncomingRequest& incoming);
+  Task<Result<wire::TransferFundsResponse>> transfer_funds(
+      const wire::TransferFundsRequest& request, IncomingRequest& incoming);
+  Task<Result<wire::ListStatementResponse>> list_statement(
+      const wire::ListStatementRequest& request, IncomingRequest& incoming);
 
   const Context& context_;
   RateLimiter new_accounts_;
+  RateLimiter transfers_;
 };
 
 }  // namespace larkspur::ledger

@@ -28,6 +28,7 @@ wire::Signed sign_proof(const Context& context, const OwnedRecord& record) {
   owner.set_account(record.owner.account.key.to_bytes());
   owner.set_public_key(record.owner.public_key.to_bytes());
   owner.set_generation(record.owner.generation);
+  owner.set_roster_version(record.roster_version);
   const std::string nonce = context.random.generate_bytes(kNonceSize);
   wire::PaymentProof proof;
   proof.set_address(record.address.to_bytes());
@@ -44,7 +45,8 @@ Result<OwnedRecord> verify_proof(const Context& context, const wire::Signed& env
   ASSIGN_OR_RETURN(const auto owner,
                    parse_message<wire::AccountKey>(apply_key_stream(
                        context, nonce, proof.sealed_catalog_owner().substr(nonce.size()))));
-  OwnedRecord record{.owner = {.generation = owner.generation()}};
+  OwnedRecord record{.owner = {.generation = owner.generation()},
+                     .roster_version = owner.roster_version()};
   ASSIGN_OR_RETURN(record.owner.account.key, parse_id<PublicKey>(owner.account(), "account"));
   ASSIGN_OR_RETURN(record.owner.public_key, parse_id<PublicKey>(owner.public_key(), "public_key"));
   ASSIGN_OR_RETURN(record.address, parse_id<ChunkAddress>(proof.address(), "address"));
@@ -63,18 +65,30 @@ Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
   // This precedes the transaction, so that a new holder sees all changes of the previous one.
   bool has_lease = true;
   if (request.lease_id() != 0) {
-    CO_ASSIGN_OR_RETURN(has_lease,
-                        co_await context_.write_unlogged(
-                            accounting::update_catalog_lease, incoming.peer_key, request.lease_id(),
-                            request.releases_lease(), context_.get_unix_seconds()));
+    CO_ASSIGN_OR_RETURN(const auto actor,
+                        co_await context_.read_database(
+                            accounting::resolve_actor,
+                            accounting::Credential::from_request(incoming.peer_key, request)));
+    CO_RETURN_IF_ERROR(actor.check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
+    const PublicKey catalog_id = actor.is_team() ? actor.account.key : incoming.peer_key;
+    CO_ASSIGN_OR_RETURN(
+        has_lease, co_await context_.write_unlogged(accounting::update_catalog_lease, catalog_id,
+                                                    request.lease_id(), request.releases_lease(),
+                                                    context_.get_unix_seconds()));
   }
   const Amount floor = context_.get_parameters().price_floor;
-  auto transaction =
-      request.values().empty()
-          ? context_.read_database(accounting::sync_catalog, incoming.peer_key, request, floor)
-          : context_.write_database(accounting::sync_catalog, incoming.peer_key, request, floor);
+  const accounting::TeamSigner signer{context_.get_codec(), context_.key_pair,
+                                      context_.get_unix_seconds()};
+  auto transaction = request.values().empty() && request.team_ciphertext().empty()
+                         ? context_.read_database(accounting::sync_catalog, incoming.peer_key,
+                                                  request, signer, floor)
+                         : context_.write_database(accounting::sync_catalog, incoming.peer_key,
+                                                   request, signer, floor);
   CO_ASSIGN_OR_RETURN(accounting::CatalogSync sync, co_await transaction);
-  if (sync.first_record) *sync.response.mutable_proof() = sign_proof(context_, *sync.first_record);
+  if (sync.first_record) {
+    *sync.response.mutable_proof() = sign_proof(context_, *sync.first_record);
+    sync.response.set_proof_address(sync.first_record->address.to_bytes());
+  }
   sync.response.set_is_lease_refused(!has_lease);
   co_return std::move(sync.response);
 }

@@ -18,6 +18,7 @@
 #include "ledger/replica_admin_service.hpp"
 #include "ledger/request_admission.hpp"
 #include "ledger/request_gate.hpp"
+#include "ledger/team_service.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/peer_transport.hpp"
 
@@ -152,6 +153,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};
+  ledger::TeamService teams{context, server};
   ledger::PaymentService payments{context, server, registry, beacons, census};
   ledger::AdminService administration{context, server, registry, census, recovery};
   ledger::PayoutService payouts{context, server, census, network_files};

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "core/async.hpp"
-#include "ledger/accounting/account_keys.hpp"
+#include "core/hash.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/proof_codec.hpp"
 #include "rpc/inspection_rpc.hpp"
@@ -75,6 +75,30 @@ Task<Result<std::vector<accounting::UnconfirmedPayment>>> find_saved_payments(
   co_return co_await context.read_database(accounting::find_unconfirmed_payments, payer, addresses);
 }
 
+Result<> check_labels(const wire::PayRequest& request) {
+  const auto is_too_long = [](const std::string& label) {
+    return label.size() > kMaxPaymentLabelSize;
+  };
+  const auto lacks_label = [&](const wire::ChunkPayment& chunk) {
+    return std::cmp_greater(chunk.label_number(), request.labels_size());
+  };
+  if (request.labels_size() <= request.chunks_size() &&
+      std::ranges::none_of(request.labels(), is_too_long) &&
+      std::ranges::none_of(request.chunks(), lacks_label))
+    return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "a label is absent, surplus, or has more than {} bytes", kMaxPaymentLabelSize);
+}
+
+// A former member can compute a team's tags, but not these, and so cannot bind them from another
+// account.
+void scope_tags(const KeyPair& ledger_key, const AccountId& team, std::span<QuotedChunk> chunks) {
+  const Digest key = compute_hmac(ledger_key.seed.get_view(), "team tags" + team.key.to_bytes());
+  for (QuotedChunk& chunk : chunks) {
+    if (chunk.tag) chunk.tag->bytes = compute_hmac(key.get_view(), chunk.tag->get_view()).bytes;
+  }
+}
+
 // One transaction, so that the request waits for one round trip to the replicas.
 Result<accounting::BatchOutcome> confirm_and_charge(
     sql::Connection& connection, std::span<const accounting::UnconfirmedPayment> saved_payments,
@@ -118,16 +142,25 @@ PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRe
 Task<Result<wire::PayResponse>> PaymentService::pay_batch(const wire::PayRequest& request,
                                                           IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(auto chunks, parse_batch(request, context_.get_parameters().group_size));
-  CO_ASSIGN_OR_RETURN(const auto caller, co_await context_.read_database(accounting::resolve_caller,
-                                                                         incoming.peer_key));
+  CO_RETURN_IF_ERROR(check_labels(request));
+  const auto credential = accounting::Credential::from_request(incoming.peer_key, request);
+  CO_ASSIGN_OR_RETURN(const auto caller,
+                      co_await context_.read_database(accounting::resolve_actor, credential));
   accounting::PaymentBatch batch{
       .payer = caller.account,
       .reference = encode_hex(request.batch_id().substr(0, kStoredBatchIdSize))};
+  batch.labels.insert(batch.labels.end(), request.labels().begin(), request.labels().end());
+  if (caller.is_team()) {
+    batch.member = credential;
+    scope_tags(context_.key_pair, caller.account, chunks);
+  }
   CO_ASSIGN_OR_RETURN(const auto account, co_await context_.read_database(accounting::find_account,
                                                                           batch.payer.to_text()));
-  const Result<> can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
-                                                       context_.get_parameters().price_floor);
-  const PaymentAdmission::Claim claim{batch.payer, can_pay.has_value(), chunks.size()};
+  Result<> can_pay = caller.check_role(wire::TEAM_ROLE_WRITER, "a payment");
+  if (can_pay)
+    can_pay = accounting::check_spendable(account.value_or(accounting::Account()),
+                                          context_.get_parameters().price_floor);
+  const PaymentAdmission::Claim claim{caller.key.account, can_pay.has_value(), chunks.size()};
   CO_RETURN_IF_ERROR(admission_->acquire_permits(claim));
   const Permits permits(
       nullptr, [admission = admission_, claim](const void*) { admission->release_permits(claim); });

@@ -10,6 +10,7 @@ constexpr size_t kBatchIdSize = 32;
 Result<QuotedChunk> parse_chunk(const wire::ChunkPayment& payment, size_t group_size) {
   QuotedChunk chunk;
   ASSIGN_OR_RETURN(chunk.address, parse_id<ChunkAddress>(payment.address(), "address"));
+  chunk.label_index = payment.label_number();
   if (!payment.tag().empty()) {
     ASSIGN_OR_RETURN(chunk.tag, parse_id<accounting::PaymentTag>(payment.tag(), "tag"));
   }

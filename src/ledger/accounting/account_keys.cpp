@@ -29,12 +29,8 @@ Result<> check_rotation_allowed(Connection& connection, const AccountId& account
                       "`reconcile` has ended; ask the collective to freeze the account meanwhile");
   }
   // Anyone can open an account, and each rotation gets a free chunk on the nodes.
-  ASSIGN_OR_RETURN(
-      const auto credit,
-      connection.find_row(
-          "SELECT 1 FROM journal WHERE credit_account = $1 AND kind <> 'payment' LIMIT 1",
-          {account.to_text()}));
-  if (credit) return {};
+  ASSIGN_OR_RETURN(const bool has_credit, has_had_credit(connection, account.to_text()));
+  if (has_credit) return {};
   return make_error(ErrorCode::kInsufficientFunds,
                     "account {} has never had a balance, so it has nothing to protect; run "
                     "`larkspur init` with a new --home instead",
@@ -53,8 +49,20 @@ Result<> add_new_key(Connection& connection, const AccountKey& key) {
 
 }  // namespace
 
+Result<bool> is_team_account(Connection& connection, const AccountId& account) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row("SELECT 1 FROM team_counters WHERE account = $1", {account.to_text()}));
+  return row.has_value();
+}
+
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key) {
   ASSIGN_OR_RETURN(AccountKey key, look_up_key(connection, public_key));
+  ASSIGN_OR_RETURN(const bool is_team, is_team_account(connection, key.account));
+  if (is_team) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "a team's own key is no credential; each member uses that of their account");
+  }
   ASSIGN_OR_RETURN(
       const auto newer_key,
       connection.find_row("SELECT 1 FROM account_keys WHERE account = $1 AND generation > $2",

@@ -11,7 +11,10 @@ struct AccountKey {
   int64_t generation = 0;  // The number of rotations up to `public_key`.
 };
 
-// Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced.
+Result<bool> is_team_account(Connection& connection, const AccountId& account);
+
+// Returns the account for which `public_key` acts, or kPermissionDenied if the key was replaced or
+// is that of a team, which every former member has.
 Result<AccountKey> resolve_caller(Connection& connection, const PublicKey& public_key);
 // The same, but returns kNotFound if `is_rotated_key` and the ledger tables lack the rotation to
 // that key.

@@ -102,6 +102,14 @@ Result<std::string> resolve_account(Connection& connection, std::string_view tex
   return id.to_text();
 }
 
+Result<bool> has_had_credit(Connection& connection, std::string_view name) {
+  ASSIGN_OR_RETURN(
+      const auto credit,
+      connection.find_row(
+          "SELECT 1 FROM journal WHERE credit_account = $1 AND kind <> 'payment' LIMIT 1", {name}));
+  return credit.has_value();
+}
+
 Result<> check_spendable(const Account& account, Amount amount) {
   if (account.is_frozen) {
     return make_error(ErrorCode::kAccountFrozen, "the administrator has frozen the account");
@@ -115,6 +123,11 @@ Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
                                                    const wire::FreezeAccountRequest& request) {
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
   if (!request.is_frozen()) RETURN_IF_ERROR(check_unfreeze_allowed(connection, name));
+  // This is the last resort for a team whose lost roster no home has either.
+  if (!request.is_frozen()) {
+    RETURN_IF_ERROR(
+        connection.execute("UPDATE team_counters SET min_version = 0 WHERE account = $1", {name}));
+  }
   if (request.has_new_key()) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(name));
     ASSIGN_OR_RETURN(const AccountId new_key, AccountId::from_text(request.new_key()));

@@ -31,6 +31,7 @@ Result<Account> get_account(Connection& connection, std::string_view name);
 // Returns the name for `text`, or an error unless it is an existing account's id or payment code.
 Result<std::string> resolve_account(Connection& connection, std::string_view text);
 
+Result<bool> has_had_credit(Connection& connection, std::string_view name);
 // Returns kAccountFrozen or kInsufficientFunds unless `account` may spend `amount`.
 Result<> check_spendable(const Account& account, Amount amount);
 

@@ -24,16 +24,6 @@ Result<wire::CatalogCursor> get_log_end(Connection& connection, const std::strin
   return cursor;
 }
 
-// Has no effect if the log has `address`.
-Result<> append_record(Connection& connection, const std::string& account,
-                       const ChunkAddress& address, const std::string& value) {
-  ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
-  return connection.execute(
-      "INSERT INTO catalog_records VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-      {account, end.sequence() + 1, address, sql::Blob{value},
-       compute_sha256({end.digest(), address.get_view()})});
-}
-
 Result<wire::SyncCatalogResponse> list_records(Connection& connection, const std::string& account,
                                                const wire::CatalogCursor& after) {
   ASSIGN_OR_RETURN(
@@ -86,7 +76,41 @@ Result<bool> store_catalog_value(Connection& connection, const AccountId& accoun
   return true;
 }
 
+// Returns the values that `request` adds to a team's log. Any member may restore a signed record.
+Result<std::vector<std::string>> list_team_values(Connection& connection, const Actor& actor,
+                                                  const wire::SyncCatalogRequest& request,
+                                                  const TeamSigner& signer, bool is_current) {
+  if (request.team_ciphertext().empty()) {
+    for (const std::string& value : request.values()) {
+      if (verify_team_record(signer.codec, actor.account, value)) continue;
+      return make_error(ErrorCode::kPermissionDenied,
+                        "a team's catalog takes only records that the ledger has signed for it");
+    }
+    return std::vector(request.values().begin(), request.values().end());
+  }
+  RETURN_IF_ERROR(actor.check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
+  if (!is_current || request.roster_version() != actor.roster_version) return {};
+  ASSIGN_OR_RETURN(const int64_t sequence,
+                   take_sequence(connection, actor.account, signer.unix_time_s));
+  wire::TeamRecord record;
+  record.set_ciphertext(request.team_ciphertext());
+  record.set_generation(actor.generation);
+  record.set_sequence(sequence);
+  record.set_member_number(actor.member_number);
+  record.set_role(actor.role);
+  return std::vector{sign_team_record(signer.codec, signer.key_pair, actor.account, record)};
+}
+
 }  // namespace
+
+Result<> append_record(Connection& connection, const std::string& account,
+                       const ChunkAddress& address, const std::string& value) {
+  ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
+  return connection.execute(
+      "INSERT INTO catalog_records VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+      {account, end.sequence() + 1, address, sql::Blob{value},
+       compute_sha256({end.digest(), address.get_view()})});
+}
 
 Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& caller,
                                        const AccountId& account, const PublicKey& new_key,
@@ -104,30 +128,41 @@ Result<OwnedRecord> rotate_catalog_key(Connection& connection, const PublicKey& 
 }
 
 Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller,
-                                 const wire::SyncCatalogRequest& request, Amount price_floor) {
+                                 const wire::SyncCatalogRequest& request, const TeamSigner& signer,
+                                 Amount price_floor) {
   if (request.values_size() > kMaxCatalogBatchSize) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the request has {} catalog records, more than {}", request.values_size(),
                       kMaxCatalogBatchSize);
   }
-  ASSIGN_OR_RETURN(const AccountKey owner,
-                   resolve_owner(connection, caller, request.is_rotated_key()));
+  ASSIGN_OR_RETURN(const Actor actor,
+                   resolve_actor(connection, Credential::from_request(caller, request)));
+  const AccountKey owner =
+      actor.is_team() ? AccountKey{actor.account, actor.account.key} : actor.key;
   const std::string account = owner.account.to_text();
   ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
-  const bool may_append = !request.is_conditional() || request.after().digest() == end.digest();
+  const bool is_current = request.after().digest() == end.digest();
+  const bool may_append = !request.is_conditional() || is_current;
+  std::vector values(request.values().begin(), request.values().end());
+  if (actor.is_team()) {
+    ASSIGN_OR_RETURN(values, list_team_values(connection, actor, request, signer, is_current));
+  }
   CatalogSync sync;
-  for (const std::string& value : request.values()) {
+  for (const std::string& value : values) {
     ASSIGN_OR_RETURN(const bool is_stored, store_catalog_value(connection, owner.account, value,
                                                                price_floor, may_append));
-    if (is_stored && value == request.values(0))
-      sync.first_record = {owner, compute_chunk_address(value)};
+    if (is_stored && value == values.front())
+      sync.first_record = {owner, compute_chunk_address(value), actor.roster_version};
   }
   ASSIGN_OR_RETURN(sync.response, list_records(connection, account, request.after()));
+  sync.response.set_roster_version(actor.roster_version);
   return sync;
 }
 
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records) {
-  for (const auto& [owner, address] : records) {
+  for (const auto& [owner, address, roster_version] : records) {
+    if (roster_version > 0)
+      RETURN_IF_ERROR(require_roster_version(connection, owner.account, roster_version));
     RETURN_IF_ERROR(create_account(connection, owner.account.to_text()));
     RETURN_IF_ERROR(record_key(connection, owner));
     RETURN_IF_ERROR(append_record(connection, owner.account.to_text(), address, ""));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/teams.hpp"
 #include "wire/catalog.pb.h"
 #include "wire/change_log.pb.h"
 
@@ -11,6 +11,7 @@ namespace larkspur::accounting {
 struct OwnedRecord {
   AccountKey owner;
   ChunkAddress address;
+  int64_t roster_version = 0;  // Of a team, when the proof was signed.
 };
 
 struct CatalogSync {
@@ -18,9 +19,14 @@ struct CatalogSync {
   std::optional<OwnedRecord> first_record;  // Of the request, if the log has it.
 };
 
-// Writes only if `request` has values. A new one counts against the account's quota of entries.
+// Has no effect if the log has `address`. It ignores the quota.
+Result<> append_record(Connection& connection, const std::string& account,
+                       const ChunkAddress& address, const std::string& value);
+
+// Writes only if `request` has a record. A new one counts against the account's quota of entries.
 Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller,
-                                 const wire::SyncCatalogRequest& request, Amount price_floor);
+                                 const wire::SyncCatalogRequest& request, const TeamSigner& signer,
+                                 Amount price_floor);
 
 // Calls rotate_key and appends `value`. The call that changes the key works beyond the quota, so
 // that the holder of a stolen key cannot prevent it. Any other new `value` counts against the

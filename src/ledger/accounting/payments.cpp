@@ -4,6 +4,7 @@
 
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
+#include "ledger/accounting/wallet.hpp"
 #include "ledger/accounting/write_off.hpp"
 
 namespace larkspur::accounting {
@@ -131,6 +132,15 @@ Result<int64_t> insert_payments(Connection& connection, std::span<const Payment>
   return journal_id;
 }
 
+Result<> insert_unconfirmed_payments(Connection& connection, std::span<const Payment> payments,
+                                     const std::string& reference) {
+  ASSIGN_OR_RETURN(const int64_t entry_id, insert_payments(connection, payments, reference));
+  std::vector<sql::Row> rows;
+  rows.reserve(payments.size());
+  for (const Payment& payment : payments) rows.push_back({entry_id, payment.address});
+  return connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", rows);
+}
+
 // Returns bytes that are equal for the payments of all variants of one content.
 std::string get_content_key(const Payment& payment) {
   if (payment.base_address) return payment.base_address->to_bytes();
@@ -176,27 +186,36 @@ Result<ContentPayments> find_content_payments(Connection& connection,
 }
 
 Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch) {
+  Actor actor{{batch.payer, {}}, batch.payer};
+  // The roster may have changed since the request arrived.
+  if (batch.member) {
+    ASSIGN_OR_RETURN(actor, resolve_actor(connection, *batch.member));
+  }
+  const Result<> permission = actor.check_role(wire::TEAM_ROLE_WRITER, "a payment");
   ASSIGN_OR_RETURN(ContentIndex index, ContentIndex::load(connection, batch.orders));
-  std::vector<Payment> new_payments;
+  std::map<size_t, std::vector<Payment>> new_payments;  // By label.
+  Amount total;
   std::vector<sql::Row> new_tags;
   for (const PaymentOrder& order : batch.orders) {
     if (order.price && !index.find_payment(order)) {
-      new_payments.push_back({order.address, *order.price, batch.payer, batch.unix_time_s});
-      index.add_payment({new_payments.back(), batch.reference});
+      const Payment payment{order.address, *order.price, batch.payer, batch.unix_time_s};
+      new_payments[order.label_index].push_back(payment);
+      total += payment.price;
+      index.add_payment({payment, batch.reference});
     }
-    if (index.bind_tag(order, batch.payer)) new_tags.push_back(make_tag_row(order));
+    if (permission && index.bind_tag(order, batch.payer)) new_tags.push_back(make_tag_row(order));
   }
   ASSIGN_OR_RETURN(const auto stored_account, find_account(connection, batch.payer.to_text()));
   const Account account = stored_account.value_or(Account());
-  const Amount total = sum_prices(new_payments);
   if (!new_payments.empty()) {
+    RETURN_IF_ERROR(permission);
     RETURN_IF_ERROR(check_spendable(account, total));
-    ASSIGN_OR_RETURN(const int64_t entry_id,
-                     insert_payments(connection, new_payments, batch.reference));
-    std::vector<sql::Row> rows;
-    rows.reserve(new_payments.size());
-    for (const Payment& payment : new_payments) rows.push_back({entry_id, payment.address});
-    RETURN_IF_ERROR(connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", rows));
+    RETURN_IF_ERROR(charge_budget(connection, actor, total));
+    for (const auto& [label_index, payments] : new_payments) {
+      ASSIGN_OR_RETURN(const std::string suffix,
+                       store_payment_label(connection, actor, batch.labels.at(label_index)));
+      RETURN_IF_ERROR(insert_unconfirmed_payments(connection, payments, batch.reference + suffix));
+    }
     if (account.unpaid_earnings > Amount{}) {
       RETURN_IF_ERROR(deduct_spent_earnings(connection, batch.payer.to_text()));
     }
@@ -228,6 +247,7 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
   }
   for (const auto& [key, entry] : entries) {
     RETURN_IF_ERROR(insert_payments(connection, entry, "recovered"));
+    RETURN_IF_ERROR(add_recovered_spending(connection, key.first, sum_prices(entry)));
   }
   if (!refunds.empty()) RETURN_IF_ERROR(post_transfers(connection, refunds));
   for (const auto& [key, entry] : entries) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/team_access.hpp"
 
 namespace larkspur::accounting {
 
@@ -24,7 +25,7 @@ struct Payment {
 };
 
 struct StoredPayment : Payment {
-  std::string reference;  // Of its journal entry: the batch id in hex, or "recovered".
+  std::string reference;  // Of its journal entry: "recovered", or starts with the batch id.
   // Its journal id, or kUndeterminedJournalId, until it is confirmed, and from then on 0.
   int64_t unconfirmed_journal_id = 0;
 };
@@ -39,6 +40,7 @@ struct PaymentOrder {
   std::optional<Amount> price{};  // The agreed price. Without one, the content is only looked up.
   std::optional<PaymentTag> tag{};
   std::optional<ChunkAddress> base_address{};
+  size_t label_index = 0;  // Into PaymentBatch::labels.
 };
 
 struct PaymentBatch {
@@ -46,6 +48,8 @@ struct PaymentBatch {
   std::string reference;
   int64_t unix_time_s = 0;
   std::vector<PaymentOrder> orders;
+  std::vector<std::string> labels{""};
+  std::optional<Credential> member{};  // If `payer` is a team.
 };
 
 // For each order, the payment for its content, which may be that of another variant.
@@ -59,8 +63,8 @@ struct BatchOutcome {
   Amount balance;
 };
 
-// Pays for the unpaid contents that have a price, in one journal entry, or fails as
-// check_spendable does.
+// Pays for the unpaid contents that have a price, in one journal entry for each label, or fails as
+// check_spendable and charge_budget do.
 Result<BatchOutcome> charge_batch(Connection& connection, const PaymentBatch& batch);
 
 // Records those of `payments` that the ledger tables lack, whatever their payers' balances, and

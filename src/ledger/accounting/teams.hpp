@@ -1,0 +1,34 @@
+#pragma once
+
+#include "ledger/accounting/team_access.hpp"
+
+// The rosters of teams. See docs/design/teams.md.
+namespace larkspur::accounting {
+
+// What a transaction needs to sign a roster or a team's record.
+struct TeamSigner {
+  StatementCodec codec;
+  KeyPair key_pair;
+  int64_t unix_time_s = 0;
+};
+
+// Returns a number above all earlier ones of `team`, also above those that a restore has lost.
+Result<int64_t> take_sequence(Connection& connection, const AccountId& team, int64_t unix_time_s);
+
+// Returns kNotFound while the roster is outdated, so that the caller sends its own.
+Result<wire::TeamState> get_team_state(Connection& connection, const Credential& credential);
+Result<> join_team(Connection& connection, const Credential& credential);
+Result<wire::ListTeamsResponse> list_teams(Connection& connection, const PublicKey& caller);
+
+// Also appends a record to the team's catalog, whose proof tells a restored ledger of the change.
+Result<wire::UpdateTeamResponse> update_team(Connection& connection, const PublicKey& caller,
+                                             const wire::UpdateTeamRequest& request,
+                                             const TeamSigner& signer, Amount price_floor);
+
+// Has no effect unless the roster in `envelope` is later than the stored one.
+Result<> adopt_roster(Connection& connection, const StatementCodec& codec,
+                      const wire::Signed& envelope);
+// Makes any roster of `team` before `version` outdated.
+Result<> require_roster_version(Connection& connection, const AccountId& team, int64_t version);
+
+}  // namespace larkspur::accounting
