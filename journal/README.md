@@ -99,6 +99,7 @@ One file for each bug, named for its symptom.
 - [What a storm costs replication](decisions/storm-repair.md)
 - [Suspending nodes that do not store, and measuring health](decisions/suspensions.md)
 - [Files that an operating system writes to a card](decisions/system-metadata.md)
+- [Teams](decisions/teams.md)
 - [The test bed](decisions/testbed.md)
 - [Passed, failed and not checked](decisions/three-way-erase-check.md)
 - [A monthly traffic limit, and the uplink](decisions/traffic-limit.md)

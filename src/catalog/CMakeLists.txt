@@ -1,1 +1,1 @@
-larkspur_add_module(catalog PUBLIC larkspur_session)
+larkspur_add_module(catalog PUBLIC larkspur_session PRIVATE larkspur_mhl)

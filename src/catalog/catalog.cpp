@@ -3,6 +3,7 @@
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
 #include "session/secret_status.hpp"
+#include "session/team_roster.hpp"
 
 namespace larkspur {
 namespace {
@@ -79,7 +80,11 @@ Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
     if (const Result<> retried = co_await retry_missing_records(job); !retried)
       error = retried.error();
   }
-  if (!error) co_return CatalogStatus{true, count_unreadable_records(), check_listing()};
+  if (!error) {
+    const Result<> completeness = check_listing();
+    co_return CatalogStatus{true, count_unreadable_records(),
+                            completeness ? index_.check_all_decided() : completeness};
+  }
   co_return CatalogStatus{
       false, count_unreadable_records(),
       make_error(
@@ -91,17 +96,19 @@ Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
 Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger) {
   if (!log_) {
     CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
-    CO_RETURN_IF_ERROR(update_index());
+    // A team's records may need a later roster than the session has.
+    if (job.get_session().get_team() == nullptr) CO_RETURN_IF_ERROR(co_await update_index(job));
   }
+  team_validator_.retry_undecided_records();
   const bool is_retried = needs_ledger || job.get_options().retry_duration;
-  const Result<> exchange = co_await log_->synchronize(
+  const Result<> exchange = co_await exchange_records(
       job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
-  CO_RETURN_IF_ERROR(update_index());
+  CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_RETURN_IF_ERROR(add_missing_keys(job));
   if (exchange) {
     replication_ = co_await replicate_backlog(job);
     if (!replication_) job.log_warning("{}", replication_.error().message);
-    CO_RETURN_IF_ERROR(update_index());
+    CO_RETURN_IF_ERROR(co_await update_index(job));
   } else if (needs_ledger || exchange.error().code == ErrorCode::kPermissionDenied) {
     co_return std::unexpected(exchange.error());
   }
@@ -112,9 +119,27 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   co_return exchange ? std::nullopt : std::optional(exchange.error());
 }
 
-Result<> Catalog::update_index() {
-  if (indexing_) indexing_ = index_.add_records(log_->take_new_records());
-  return indexing_;
+Task<Result<>> Catalog::exchange_records(Job& job, std::optional<Duration> request_timeout) {
+  if (job.get_session().get_team() != nullptr) {
+    auto call = synchronize_team(job);
+    if (request_timeout) call = run_with_timeout(job.get_loop(), *request_timeout, std::move(call));
+    CO_RETURN_IF_ERROR(co_await call);
+  }
+  co_return co_await log_->synchronize(job, request_timeout);
+}
+
+Task<Result<>> Catalog::update_index(Job& job) {
+  const Team* team = job.get_session().get_team();
+  if (team == nullptr) {
+    if (indexing_) indexing_ = index_.add_records(log_->take_new_records());
+    co_return indexing_;
+  }
+  if (const auto version = log_->take_roster_version();
+      version && *version != team->get_roster().version())
+    CO_RETURN_IF_ERROR(co_await synchronize_team(job));
+  team_validator_.add_records(job, log_->take_new_records());
+  indexing_ = co_await team_validator_.update_index(job, index_);
+  co_return indexing_;
 }
 
 Result<> Catalog::add_missing_keys(Job& job) {
@@ -132,7 +157,7 @@ Task<Result<>> Catalog::replicate_backlog(Job& job) {
     result = co_await append_key_record(job, unrecorded_secrets_.back());
     if (result) unrecorded_secrets_.pop_back();
   }
-  CO_RETURN_IF_ERROR(update_index());
+  CO_RETURN_IF_ERROR(co_await update_index(job));
   const Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
   if (result && stored) co_return {};
   co_return make_error(
@@ -170,7 +195,7 @@ Task<Result<>> Catalog::replicate_all_records(Job& job) {
 Task<Result<>> Catalog::fetch_missing_records(Job& job) {
   if (list_missing_records().empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
-  co_return update_index();
+  co_return co_await update_index(job);
 }
 
 std::set<ChunkAddress> Catalog::list_missing_records() const {
@@ -205,7 +230,10 @@ Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) 
 
 Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  const std::set<ChunkAddress> addresses = list_blocking_records();
+  CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "discarding a record"));
+  const std::set<ChunkAddress> undecided = team_validator_.get_undecided_addresses();
+  std::set<ChunkAddress> addresses = list_blocking_records();
+  addresses.insert(undecided.begin(), undecided.end());
   for (const ChunkAddress& address : list_missing_records()) {
     const auto probe_record = [&] { return job.get_client().probe_chunk(address); };
     CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
@@ -216,11 +244,15 @@ Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
                            address.to_hex(), format_count(probe.holders.size(), "node"));
     }
   }
-  const CipherKey catalog_key = job.get_secret().derive_catalog_key();
-  for (const ChunkAddress& address : addresses)
-    CO_RETURN_IF_ERROR(
-        co_await log_->append_record(job, encrypt_loss_record(catalog_key, address)));
-  CO_RETURN_IF_ERROR(update_index());
+  for (const ChunkAddress& address : addresses) {
+    for (bool is_appended = false; !is_appended;) {
+      const CipherKey catalog_key = job.get_secret().derive_catalog_key();
+      CO_ASSIGN_OR_RETURN(is_appended, co_await log_->append_if_current(
+                                           job, encrypt_loss_record(catalog_key, address,
+                                                                    undecided.contains(address))));
+      CO_RETURN_IF_ERROR(co_await update_index(job));
+    }
+  }
   CO_RETURN_IF_ERROR(co_await log_->replicate_appended_records(job));
   co_return addresses.size();
 }
@@ -279,6 +311,7 @@ Task<Result<>> Catalog::wait_until_current(Job& job) {
 
 Result<> Catalog::check_complete() const {
   RETURN_IF_ERROR(check_current());
+  RETURN_IF_ERROR(index_.check_all_decided());
   return replication_;
 }
 
@@ -288,7 +321,7 @@ Task<Result<>> Catalog::wait_for_lease(Job& job, uint64_t lease_id) {
        loop.get_time() - change_time < kLeaseWaitTimeout;) {
     const uint64_t revision = index_.get_last_revision();
     CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_->try_acquire_lease(job, lease_id));
-    CO_RETURN_IF_ERROR(update_index());
+    CO_RETURN_IF_ERROR(co_await update_index(job));
     if (has_lease) break;
     if (index_.get_last_revision() != revision) change_time = loop.get_time();
     co_await sleep_for(loop, kLeasePollInterval);
@@ -327,11 +360,17 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
         listed && listed->link() == link && listed->name() == entry->name()) {
       entry->set_amendment_revision(revision);
     }
+    CO_RETURN_IF_ERROR(index_.check_decided(entry->replaced_link()));
+    CO_RETURN_IF_ERROR(index_.check_decided(link));
+    CO_RETURN_IF_ERROR(
+        job.get_session().check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
+    if (job.get_session().get_role() == wire::TEAM_ROLE_WRITER)
+      CO_RETURN_IF_ERROR(co_await team_validator_.check_writer_entry(job, *entry));
     CO_ASSIGN_OR_RETURN(
         const bool is_appended,
         co_await log_->append_if_current(
             job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry))));
-    CO_RETURN_IF_ERROR(update_index());
+    CO_RETURN_IF_ERROR(co_await update_index(job));
     if (!is_appended) continue;
     if (!unknown_entries.empty()) superseded_records_[link] = unknown_entries;
     co_return {};
@@ -372,7 +411,7 @@ Task<Result<>> Catalog::store_link(Job& job, Link link) {
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, get_upload(link.to_text()));
   CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, index_.get_record_address(entry.link())));
   // Another computer may have forgotten the upload since the previous request.
-  CO_RETURN_IF_ERROR(update_index());
+  CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_RETURN_IF_ERROR(get_upload(link.to_text()));
   // The link depends on the secret, not on the home's copy of the kit.
   if (const Result<> result = job.get_session().get_home().ensure_recovery_kit(); !result) {

@@ -3,6 +3,7 @@
 #include "archive/link.hpp"
 #include "catalog/catalog_index.hpp"
 #include "catalog/catalog_log.hpp"
+#include "catalog/team_validator.hpp"
 
 namespace larkspur {
 
@@ -43,6 +44,11 @@ class Catalog {
   Task<Result<>> wait_until_current(Job& job);
   // check_current that also fails if the nodes may lack a record.
   Result<> check_complete() const;
+  Result<> check_replicated() const { return replication_; }
+  // Returns how many records of a team's member do not count, or cannot be validated now.
+  size_t count_rejected_records(uint32_t member_number) const {
+    return team_validator_.count_rejected_records(member_number);
+  }
   // Also true if the owner has accepted their loss, since they may return.
   bool has_unknown_entries() const { return !list_unknown_entries().empty(); }
 
@@ -83,7 +89,8 @@ class Catalog {
   // Returns any error of the exchange with the ledger, and fails if the home's copy is unusable
   // too.
   Task<Result<std::optional<Error>>> load_records(Job& job, bool needs_ledger);
-  Result<> update_index();
+  Task<Result<>> update_index(Job& job);
+  Task<Result<>> exchange_records(Job& job, std::optional<Duration> request_timeout);
   Task<Result<>> append_change(Job& job, std::function<Task<Change>()> compute_change);
   Task<Result<>> store_link(Job& job, Link link);
   size_t count_unreadable_records() const {
@@ -114,6 +121,7 @@ class Catalog {
   Semaphore mutex_;
   std::optional<CatalogLog> log_;
   CatalogIndex index_;
+  TeamValidator team_validator_;
   bool has_all_earlier_generations_;
   Result<> indexing_;  // A failure is permanent, because the index has dropped records.
   Result<> replication_;

@@ -8,6 +8,7 @@
 #include "core/hash.hpp"
 #include "core/unicode.hpp"
 #include "core/units.hpp"
+#include "home/record_cipher.hpp"
 #include "protocol/signing.hpp"
 
 namespace larkspur {
@@ -19,31 +20,6 @@ constexpr uint32_t kRecordVariantCount = 8;
 constexpr size_t kMaxKeyRecordSize = 112;
 constexpr size_t kUploadIdLength = 8;
 constexpr size_t kMaxSuggestionCount = 5;
-
-// The tag authenticates the plaintext and selects its key, as in SIV mode.
-class RecordCipher {
- public:
-  explicit RecordCipher(const CipherKey& catalog_key)
-      : tag_key_(derive_key(catalog_key, "tag")), cipher_key_(derive_key(catalog_key, "cipher")) {}
-
-  std::string encrypt_record(std::string plaintext) const {
-    const std::string tag = derive_key(tag_key_, plaintext).to_bytes();
-    apply_keystream(derive_key(cipher_key_, tag), plaintext, plaintext.data());
-    return tag + plaintext;
-  }
-
-  std::optional<std::string> decrypt_record(std::string_view record) const {
-    const std::string_view tag = record.substr(0, CipherKey::kSize);
-    std::string plaintext(record.substr(tag.size()));
-    apply_keystream(derive_key(cipher_key_, tag), plaintext, plaintext.data());
-    if (derive_key(tag_key_, plaintext).get_view() != tag) return std::nullopt;
-    return plaintext;
-  }
-
- private:
-  CipherKey tag_key_;
-  CipherKey cipher_key_;
-};
 
 Result<wire::CatalogEntry> parse_entry(std::string_view plaintext) {
   ASSIGN_OR_RETURN(auto entry, parse_message<wire::CatalogEntry>(plaintext));
@@ -81,11 +57,20 @@ std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secre
   return encrypt_catalog_entry(secret.derive_catalog_key(), entry);
 }
 
-std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address) {
+std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address,
+                                bool is_final) {
   wire::CatalogEntry entry;
+  entry.set_is_forgotten(is_final);
   entry.set_previous_catalog_key(catalog_key.to_bytes());
   entry.set_lost_record_address(lost_address.to_bytes());
   return encrypt_catalog_entry(catalog_key, entry);
+}
+
+Result<wire::CatalogEntry> decrypt_catalog_entry(const CipherKey& catalog_key,
+                                                 std::string_view record) {
+  if (const auto plaintext = RecordCipher(catalog_key).decrypt_record(record))
+    return parse_entry(*plaintext);
+  return make_error(ErrorCode::kCorruptData, "the catalog key does not decrypt the record");
 }
 
 bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record) {
@@ -145,16 +130,37 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
         continue;
       }
       ASSIGN_OR_RETURN(wire::CatalogEntry entry, parse_entry(*plaintext));
-      decrypted_addresses_.insert(address);
-      if (const auto lost_address = ChunkAddress::from_bytes(entry.lost_record_address()))
-        lost_addresses_.insert(*lost_address);
-      if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
-        key_record_addresses_.insert(address);
-        if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
-      } else {
-        add_entry(address, std::move(entry));
-      }
+      add_decrypted_record(address, std::move(entry));
     }
+  }
+  return {};
+}
+
+void CatalogIndex::add_decrypted_record(const ChunkAddress& address, wire::CatalogEntry entry) {
+  decrypted_addresses_.insert(address);
+  if (const auto lost_address = ChunkAddress::from_bytes(entry.lost_record_address()))
+    lost_addresses_.insert(*lost_address);
+  if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
+    key_record_addresses_.insert(address);
+    if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
+  } else {
+    add_entry(address, std::move(entry));
+  }
+}
+
+Result<> CatalogIndex::check_decided(const std::string& link) const {
+  if (!undecided_links_.contains(link)) return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "'{}' has a writer's later version whose manifest no node supplies; if this persists, an "
+      "owner "
+      "discards that with `larkspur repair --all --accept-lost-records`; links still work",
+      find_entry(link).value_or(wire::CatalogEntry()).name());
+}
+
+Result<> CatalogIndex::check_all_decided() const {
+  for (const std::string& link : undecided_links_) {
+    if (items_.contains(link)) return check_decided(link);
   }
   return {};
 }
@@ -300,6 +306,7 @@ Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_vi
   });
   if (matches.size() > 1) return make_ambiguity_error(name, matches);
   if (matches.empty()) return std::nullopt;
+  RETURN_IF_ERROR(check_decided(matches.front().link()));
   return matches.front();
 }
 

@@ -14,7 +14,11 @@ std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEnt
 // Returns the record through which `secret` leads to the catalog key of `earlier_secret`.
 std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret);
 // Returns the record which states that the owner has accepted the loss of record `lost_address`.
-std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address);
+// With `is_final`, a team's record does not count even if it becomes readable.
+std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address,
+                                bool is_final = false);
+Result<wire::CatalogEntry> decrypt_catalog_entry(const CipherKey& catalog_key,
+                                                 std::string_view record);
 bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record);
 // Returns `record`, followed by the other records of its entry if one of `catalog_keys` decrypts
 // it.
@@ -40,6 +44,13 @@ class CatalogIndex {
   // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
   // a record under the current key, so that the holder of a replaced one cannot block the catalog.
   Result<> add_records(std::map<ChunkAddress, std::string> records);
+  // These three are for a team, whose records TeamReplay decrypts and filters.
+  void add_decrypted_record(const ChunkAddress& address, wire::CatalogEntry entry);
+  void add_address(const ChunkAddress& address) { decrypted_addresses_.insert(address); }
+  void mark_undecided(const std::string& link) { undecided_links_.insert(link); }
+  // Both fail if a record that cannot be validated now may have replaced the link.
+  Result<> check_decided(const std::string& link) const;
+  Result<> check_all_decided() const;
   // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
   Result<bool> add_missing_key(const CipherKey& key);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
@@ -75,7 +86,7 @@ class CatalogIndex {
   bool was_safe_to_erase(const std::string& link, const std::string& path) const;
   // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
   // and what pasting changes. ID may be that of an earlier link. Fails with kInvalidArgument if
-  // several uploads match.
+  // several uploads match, and as check_decided does.
   Result<std::optional<wire::CatalogEntry>> find_name(std::string_view name) const;
   // Returns the address of the record that counts for the known `link`.
   const ChunkAddress& get_record_address(const std::string& link) const {
@@ -108,6 +119,7 @@ class CatalogIndex {
   // By replaced link: the revision and the link of the replacement.
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
+  std::set<std::string> undecided_links_;
   uint64_t last_revision_ = 0;
 };
 

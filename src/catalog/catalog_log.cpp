@@ -135,7 +135,23 @@ Task<> CatalogLog::fetch_absent_record(Job& job, ChunkAddress address) {
   submit_record(job.get_state(), value, false);
 }
 
+Task<Result<bool>> CatalogLog::append_team_record(Job& job, std::string ciphertext) {
+  wire::SyncCatalogRequest request;
+  request.set_team_ciphertext(ciphertext);
+  request.set_roster_version(job.get_session().get_team()->get_roster().version());
+  CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
+  if (const auto address = ChunkAddress::from_bytes(response.proof_address()))
+    unused_proofs_[*address] = response.proof();
+  // After a lost answer, the repeated request only lists the record.
+  co_return std::ranges::any_of(new_records_, [&](const auto& item) {
+    const auto record = parse_message<wire::TeamRecord>(item.second);
+    return record && record->ciphertext() == ciphertext;
+  });
+}
+
 Task<Result<bool>> CatalogLog::append_if_current(Job& job, std::string value) {
+  if (job.get_session().get_team() != nullptr)
+    co_return co_await append_team_record(job, std::move(value));
   wire::SyncCatalogRequest request;
   request.add_values(value);
   request.set_is_conditional(true);
@@ -167,8 +183,12 @@ Task<Result<>> CatalogLog::replicate_appended_records(Job& job) {
 }
 
 Task<Result<>> CatalogLog::store_record(Job& job, ChunkAddress address, wire::Signed proof) {
+  const std::string& value = records_.at(address);
+  auto variants = job.get_session().get_team() != nullptr
+                      ? list_team_record_variants(value)
+                      : list_record_variants(catalog_keys_, value);
   CO_RETURN_IF_ERROR(co_await store_record_on_nodes(
-      job, list_record_variants(catalog_keys_, records_.at(address)), std::move(proof),
+      job, std::move(variants), std::move(proof),
       std::bind_front(&CatalogLog::fetch_proof, this, std::ref(job))));
   replicated_addresses_.insert(address);
   unused_proofs_.erase(address);
@@ -241,6 +261,7 @@ Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
     CO_ASSIGN_OR_RETURN(wire::SyncCatalogResponse page, co_await call);
     if (!first_page) first_page = page;
     has_more = page.has_more();
+    roster_version_ = page.roster_version();
     CO_RETURN_IF_ERROR(co_await apply_page(job, std::move(page)));
   }
   co_await fetch_absent_records(job);

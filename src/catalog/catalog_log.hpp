@@ -24,11 +24,14 @@ class CatalogLog {
   // Returns the records of which only the address is known.
   const std::set<ChunkAddress>& get_absent_addresses() const { return absent_addresses_; }
 
+  // Returns the version of a team's roster, if the ledger has named it since the last call.
+  std::optional<int64_t> take_roster_version() { return std::exchange(roster_version_, {}); }
+
   // Exchanges the records that the home or the ledger lacks, in one request if none does. With
   // `request_timeout`, it does not wait through an outage of the ledger.
   Task<Result<>> synchronize(Job& job, std::optional<Duration> request_timeout = {});
   // Appends `value`, unless the ledger has records that this object had not seen. Returns whether
-  // it did; otherwise those records are now known.
+  // it did; otherwise those records are now known. A team's `value` is the ciphertext of a record.
   Task<Result<bool>> append_if_current(Job& job, std::string value);
   // Appends `value` unless the ledger has it.
   Task<Result<>> append_record(Job& job, std::string value);
@@ -56,6 +59,7 @@ class CatalogLog {
   // Sends `request` and reads all pages. Returns the first one.
   Task<Result<wire::SyncCatalogResponse>> exchange_records(
       Job& job, wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
+  Task<Result<bool>> append_team_record(Job& job, std::string ciphertext);
   Task<Result<>> apply_page(Job& job, wire::SyncCatalogResponse page);
   Task<Result<>> store_record(Job& job, ChunkAddress address, wire::Signed proof);
   Task<Result<wire::Signed>> fetch_proof(Job& job, std::string value);
@@ -65,6 +69,7 @@ class CatalogLog {
 
   std::vector<CipherKey> catalog_keys_;
   wire::CatalogCursor cursor_;
+  std::optional<int64_t> roster_version_;
   Records records_;
   Records new_records_;
   std::set<ChunkAddress> absent_addresses_;

@@ -92,6 +92,7 @@ void ChunkUpload::accept_payment(PaymentOutcome outcome) {
   if (outcome.paid_address != view_->get_address()) {
     record_coverage<"upload.paid_as_other_variant">();
     if (!content_.select_address(outcome.paid_address)) {
+      if (content_.abandon_tag()) return;
       state_ = Failed{{ErrorCode::kProtocolError,
                        fmt::format("the ledger's paid_address {} is no variant of chunk {}",
                                    outcome.paid_address.to_hex(), view_->get_address().to_hex())}};

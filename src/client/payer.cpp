@@ -217,7 +217,8 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   for (const auto& order : batch) {
     wire::ChunkPayment& chunk = *request.add_chunks();
     chunk.set_address(order->address.to_bytes());
-    if (order->content) chunk.set_tag(order->content->tag.to_bytes());
+    if (order->content && !order->content->is_tag_abandoned)
+      chunk.set_tag(order->content->tag.to_bytes());
     if (order->content && !order->content->is_base_abandoned) {
       chunk.set_base_address(order->content->base_address.to_bytes());
     }

@@ -20,10 +20,13 @@ bool VariantCursor::advance_variant() {
 }
 
 bool VariantCursor::select_address(const ChunkAddress& address) {
+  const uint8_t previous_variant = reference_.variant;
   for (uint8_t variant = 0; variant < kVariantCount && reference_.address != address; ++variant) {
     select_variant(variant);
   }
-  return reference_.address == address;
+  if (reference_.address == address) return true;
+  select_variant(previous_variant);
+  return false;
 }
 
 void VariantCursor::select_variant(uint8_t variant) {

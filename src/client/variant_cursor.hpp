@@ -10,6 +10,7 @@ struct ContentIdentity {
   Digest tag;
   // The links of release 0.1.0 name a later variant then, even if variant 0 is paid too.
   bool is_base_abandoned = false;
+  bool is_tag_abandoned = false;  // A team's writer has bound it to other content.
 };
 
 // One content as one of its variants. Only the current variant's bytes are in memory.
@@ -24,8 +25,10 @@ class VariantCursor {
 
   // Moves to the next variant that is not abandoned. Returns false at the last one.
   bool advance_variant();
-  // Moves to the variant with `address`. Returns false if there is none.
+  // Moves to the variant with `address`. Returns false, and stays, if there is none.
   bool select_address(const ChunkAddress& address);
+  // Returns false if it has been called before.
+  bool abandon_tag() { return !std::exchange(identity_.is_tag_abandoned, true); }
 
  private:
   void select_variant(uint8_t variant);

@@ -56,12 +56,14 @@ Task<Result<Json>> copy_recovery_kit(ApiContext& context, const ApiArguments& ar
   co_return result;
 }
 
-Task<Result<Json>> fetch_balance(ApiContext& context, const ApiArguments& /*arguments*/) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
+Task<Result<Json>> fetch_balance(ApiContext& context, const ApiArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const auto state, co_await Account::fetch_balance(*request.job));
-  co_return Json{{"balance", state.is_state_unknown() ? Json() : Json(state.balance())},
-                 {"is_frozen", state.is_frozen()},
-                 {"is_restore_pending", state.is_restore_pending()}};
+  co_return Json{
+      {"balance", state.is_state_unknown() ? Json() : Json(state.balance())},
+      {"is_frozen", state.is_frozen()},
+      {"remaining_budget", state.has_remaining_budget() ? Json(state.remaining_budget()) : Json()},
+      {"is_restore_pending", state.is_restore_pending()}};
 }
 
 Task<Result<Json>> enable_login_service(ApiContext& context, const ApiArguments& /*arguments*/) {

@@ -24,10 +24,13 @@ struct ApiContext {
 
 // A Job for one request. It keeps its Account open.
 struct RequestJob {
-  static Result<RequestJob> create(const ApiContext& context) {
+  // The argument "team" selects a team's Account.
+  static Result<RequestJob> create(const ApiContext& context,
+                                   const ApiArguments& arguments = ApiArguments("")) {
     ASSIGN_OR_RETURN(const auto services, context.services);
-    Account& account = services->get_account();
-    return RequestJob{services, account, account.create_job({.retry_duration = 10s})};
+    ASSIGN_OR_RETURN(Account* const account,
+                     services->get_account().open_team(arguments.get_text("team")));
+    return RequestJob{services, *account, account->create_job({.retry_duration = 10s})};
   }
 
   std::shared_ptr<AccountServices> services;
@@ -42,5 +45,6 @@ ApiMethods list_account_methods();
 ApiMethods list_catalog_methods();
 ApiMethods list_local_file_methods();
 ApiMethods list_queue_methods();
+ApiMethods list_team_methods();
 
 }  // namespace larkspur::user_daemon

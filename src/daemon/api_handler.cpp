@@ -43,6 +43,7 @@ ApiHandler::ApiHandler(ApiContext& context, const DaemonAddress& address)
   methods_.merge(list_catalog_methods());
   methods_.merge(list_local_file_methods());
   methods_.merge(list_queue_methods());
+  methods_.merge(list_team_methods());
 }
 
 Task<Result<>> ApiHandler::handle_request(http::Connection& connection, http::Request request) {

@@ -22,8 +22,8 @@ Json format_warnings(const CatalogStatus& status) {
   return warnings;
 }
 
-Task<Result<Json>> list_uploads(ApiContext& context, const ApiArguments& /*arguments*/) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
+Task<Result<Json>> list_uploads(ApiContext& context, const ApiArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const auto listing, co_await request.account.list_uploads(*request.job));
   const std::vector<std::string> names = list_unique_names(listing.uploads);
   Json entries = Json::array();
@@ -72,7 +72,7 @@ Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& argumen
 
 // The text is a link, a glob, or a part of a name.
 Task<Result<Json>> find_files(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const std::string text, arguments.require_text("text"));
   if (may_disclose_key(text)) {
     CO_ASSIGN_OR_RETURN(const LinkPath location, parse_pasted_link(text));

@@ -57,15 +57,18 @@ Result<wire::UploadOptions> read_upload_options(ApiContext& context,
   ASSIGN_OR_RETURN(const std::string needs_kit_copy, context.store.read_setting(kNeedsKitCopy));
   if (!needs_kit_copy.empty())
     return make_error(ErrorCode::kPermissionDenied, "save the recovery kit elsewhere first");
-  return encode_put_options({.project_path = arguments.get_text("into").empty()
-                                                 ? std::nullopt
-                                                 : std::optional(arguments.get_text("into")),
-                             .excluded = arguments.get_list("exclude")});
+  wire::UploadOptions options =
+      encode_put_options({.project_path = arguments.get_text("into").empty()
+                                              ? std::nullopt
+                                              : std::optional(arguments.get_text("into")),
+                          .excluded = arguments.get_list("exclude")});
+  RETURN_IF_ERROR(assign_team(context.home, arguments.get_text("team"), options));
+  return options;
 }
 
 // Reads no file content, so the cost counts chunks that are already paid.
 Task<Result<Json>> estimate_job(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const std::string path, arguments.require_text("path"));
   Job& job = *request.job;
   CO_ASSIGN_OR_RETURN(const SourceSnapshot source,

@@ -91,6 +91,7 @@ constexpr std::string_view kVersion4 = R"(
     UNIQUE (upload_id, plan_id));
   CREATE TABLE receipt_blocks (id INTEGER PRIMARY KEY, block BLOB NOT NULL);
   CREATE TABLE archived_chunks (address_prefix INTEGER PRIMARY KEY, position INTEGER NOT NULL);
+  CREATE TABLE compared_links (id BLOB PRIMARY KEY, is_extension INTEGER NOT NULL) WITHOUT ROWID;
   CREATE TABLE compared_files (
     source_id INTEGER, comparison_id INTEGER, PRIMARY KEY (source_id, comparison_id)) WITHOUT ROWID;
 )";

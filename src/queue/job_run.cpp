@@ -116,6 +116,7 @@ Task<Result<JobCharge>> JobRun::read_charge() {
 }
 
 Task<Result<>> JobRun::save_source() {
+  CO_RETURN_IF_ERROR(account_);
   CO_ASSIGN_OR_RETURN(const JobCharge charge, co_await read_charge());
   earlier_paid_amount_ = charge.paid_amount;
   if (charge.remaining_limit) job_->get_budget()->max_total = charge.remaining_limit;
@@ -126,7 +127,7 @@ Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(check_balance()));
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(
       record_.watch_id() == 0 ? select_card(options) : select_files(options)));
-  const PutOutcome outcome = co_await context_.account.put_sources(*job_, std::move(options));
+  const PutOutcome outcome = co_await (*account_)->put_sources(*job_, std::move(options));
   record_remaining_limit(job_->get_state(), job_->get_options().charge_key, *job_->get_budget());
   if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
   co_return outcome.result;

@@ -63,7 +63,8 @@ class JobRun {
   std::optional<Amount> insufficient_balance_;
   Stage stage_ = Stage::kPreparing;
   bool is_device_absent_ = false;
-  std::unique_ptr<Job> job_ = context_.account.create_job(make_job_options());
+  Result<Account*> account_ = context_.account.open_team(record_.options().team());
+  std::unique_ptr<Job> job_ = account_.value_or(&context_.account)->create_job(make_job_options());
   Condition turn_granted_{job_->get_loop()};
   TaskScope tasks_{job_->get_loop()};
 };

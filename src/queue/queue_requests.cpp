@@ -1,5 +1,6 @@
 #include "queue/queue_requests.hpp"
 
+#include "home/team_files.hpp"
 #include "queue/copy_drives.hpp"
 #include "queue/source_samples.hpp"
 #include "upload/source_identity.hpp"
@@ -20,6 +21,16 @@ Result<> check_options(const std::string& path, const wire::UploadOptions& messa
 }
 
 }  // namespace
+
+Result<> assign_team(const Home& home, const std::string& team, wire::UploadOptions& options) {
+  if (team.empty()) return {};
+  ASSIGN_OR_RETURN(const Team found, find_team(home, team));
+  options.set_team(found.get_id().to_text());
+  options.set_team_name(found.get_name());
+  Result<> result = check_role(found.get_role(), wire::TEAM_ROLE_WRITER, "an upload");
+  if (!result) result.error().message += "; `larkspur team list` fetches a new role";
+  return result;
+}
 
 Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path,
                                     wire::UploadOptions options) {

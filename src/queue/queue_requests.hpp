@@ -9,6 +9,9 @@ namespace larkspur {
 
 inline constexpr Duration kDefaultSettleDuration = 15s;
 
+// Makes the job or watch with `options` one of `team`, unless that is empty. Blocks.
+Result<> assign_team(const Home& home, const std::string& team, wire::UploadOptions& options);
+
 // Scans the source, and records its identity.
 Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path,
                                     wire::UploadOptions options);

@@ -9,6 +9,10 @@ Json format_optional_error(bool is_present, const wire::StoredError& error) {
 
 Json format_nonzero(int64_t value) { return value == 0 ? Json() : Json(value); }
 
+Json format_team_name(const wire::UploadOptions& options) {
+  return options.team().empty() ? Json() : Json(options.team_name());
+}
+
 }  // namespace
 
 std::string_view get_state_name(QueuedJob::State state) {
@@ -78,6 +82,7 @@ Json format_job(const QueuedJob& job) {
   Json item = {{"job_id", std::to_string(job.id())}, {"state", get_state_name(job.state())}};
   set_name_member(item, "source", job.source());
   set_name_member(item, "into", job.options().project_path());
+  item["team"] = format_team_name(job.options());
   set_name_member(item, "path", job.path());
   const bool has_progress = job.state() == QueuedJob::RUNNING && job.has_progress();
   item.update({{"link", job.link().empty() ? Json() : Json(job.link())},
@@ -110,6 +115,7 @@ Json format_watch(const wire::Watch& watch) {
   Json item = {{"watch_id", std::to_string(watch.id())}};
   set_name_member(item, "directory", watch.directory());
   set_name_member(item, "into", watch.options().project_path());
+  item["team"] = format_team_name(watch.options());
   item["settle_s"] = to_seconds(std::chrono::milliseconds(watch.settle_duration_ms()));
   item["error"] = format_optional_error(watch.has_error(), watch.error());
   return item;

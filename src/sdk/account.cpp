@@ -3,6 +3,7 @@
 #include "catalog/location.hpp"
 #include "catalog/state_owner.hpp"
 #include "core/check.hpp"
+#include "home/team_files.hpp"
 
 namespace larkspur {
 namespace {
@@ -30,6 +31,13 @@ Result<SessionFiles> open_files(EventLoop& loop, const AccountOptions& options, 
   files.stores_network = options.network_file.empty();
   if (access == Access::kReader) return files;
   ASSIGN_OR_RETURN(files.secrets, files.home->read_secrets());
+  if (!options.team.empty()) {
+    ASSIGN_OR_RETURN(files.team, find_team(*files.home, options.team));
+    ASSIGN_OR_RETURN(
+        files.state,
+        StateDatabase::open(loop, get_team_state_path(*files.home, files.team->get_id())));
+    return files;
+  }
   ASSIGN_OR_RETURN(files.state, StateDatabase::open(loop, files.home->get_state_path(),
                                                     std::bind_front(claim_state, *files.secrets)));
   return files;
@@ -90,12 +98,37 @@ Account::Account(TransportFactory& transports, AccountOptions options,
 }
 
 Task<> Account::report_saved_chunks() {
-  return session_->get_client().report_saved_chunks(kReportTimeout);
+  for (const auto& [id, team] : teams_) co_await team->report_saved_chunks();
+  co_await session_->get_client().report_saved_chunks(kReportTimeout);
+}
+
+Task<> Account::close() {
+  for (const auto& [id, team] : teams_) co_await team->close();
+  co_await session_->close();
+}
+
+uint64_t Account::get_sent_bytes() const {
+  uint64_t byte_count = session_->get_sent_bytes();
+  for (const auto& [id, team] : teams_) byte_count += team->session_->get_sent_bytes();
+  return byte_count;
+}
+
+Result<Account*> Account::open_team(const std::string& team) {
+  if (team.empty()) return this;
+  ASSIGN_OR_RETURN(const Team found, find_team(get_home(), team));
+  if (!teams_.contains(found.get_id())) {
+    AccountOptions options = options_;
+    options.team = found.get_id().to_text();
+    ASSIGN_OR_RETURN(auto account,
+                     open(session_->get_environment(), transports_, std::move(options)));
+    teams_.emplace(found.get_id(), std::move(account));
+  }
+  return teams_.at(found.get_id()).get();
 }
 
 bool Account::is_secret_outdated() const {
   if (!session_->has_secret() || has_changed_secret_) return false;
-  const RecoveryKit& used = session_->get_secrets();
+  const RecoveryKit& used = session_->get_own_secrets();
   const auto kit = get_home().read_secrets();
   return kit && (kit->secret != used.secret || kit->other_secrets != used.other_secrets);
 }

@@ -34,11 +34,12 @@ class Account {
   Task<> report_saved_chunks();
   // Completes the writes to the home. No Job may exist any more. Without this call, destroying the
   // Account is as safe as a crash.
-  Task<> close() { return session_->close(); }
+  Task<> close();
 
   const NetworkConfig& get_network() const { return session_->get_network(); }
   Task<> refresh_network() { return session_->refresh_network(); }
-  uint64_t get_sent_bytes() const { return session_->get_sent_bytes(); }
+  // Includes the teams of open_team.
+  uint64_t get_sent_bytes() const;
   uint64_t get_received_bytes() const { return session_->get_received_bytes(); }
   // Returns whether another program has given the home a new secret since `open`, which must then
   // be repeated. A pending secret counts, because the ledger adopts it before the home does.
@@ -60,6 +61,9 @@ class Account {
   AccountId get_id() const { return session_->get_secrets().secret.derive_account_id(); }
   const Home& get_home() const { return session_->get_home(); }
   Catalog& get_catalog();
+  // Returns the Account of one of the home's teams, which is closed and destroyed with this one. An
+  // empty `team` gives this one. Blocks.
+  Result<Account*> open_team(const std::string& team);
 
   // Saves the sources one after another. The failure of one does not stop the others.
   Task<PutOutcome> put_sources(Job& job, PutOptions options);
@@ -114,6 +118,7 @@ class Account {
   std::unique_ptr<Catalog> catalog_;  // Null with Access::kReader.
   std::shared_ptr<JobBudgets> job_budgets_;
   bool has_changed_secret_ = false;
+  std::map<AccountId, std::unique_ptr<Account>> teams_;
 };
 
 }  // namespace larkspur

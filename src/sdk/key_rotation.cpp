@@ -3,6 +3,7 @@
 #include "catalog/record_storage.hpp"
 #include "core/async.hpp"
 #include "sdk/account.hpp"
+#include "sdk/teams.hpp"
 #include "session/secret_status.hpp"
 
 namespace larkspur {
@@ -92,9 +93,17 @@ Task<Result<>> require_replication(Job& job, Rotation rotation, bool is_resumed)
   co_return {};
 }
 
+// Appends the key records that the catalog lacks, and replaces the secrets of the account's teams.
+Task<Result<>> announce_rotation(Account& account, Job& job) {
+  CO_RETURN_IF_ERROR(co_await account.get_catalog().synchronize(job));
+  co_await refresh_teams(job);
+  co_return {};
+}
+
 }  // namespace
 
 Task<Result<KeyRotation>> Account::rotate_key(Job& job, std::filesystem::path kit_copy) {
+  CO_RETURN_IF_ERROR(check_own_account(options_));
   has_changed_secret_ = true;
   const Home& home = get_home();
   CO_ASSIGN_OR_RETURN(const std::filesystem::path copy_path, resolve_kit_copy_path(kit_copy));
@@ -124,11 +133,7 @@ Task<Result<KeyRotation>> Account::rotate_key(Job& job, std::filesystem::path ki
     CO_RETURN_IF_ERROR(home.adopt_secret(lock, rotation.new_secret));
   }
   CO_RETURN_IF_ERROR(co_await require_replication(job, rotation, is_resumed));
-  // This appends the key records that the catalog lacks.
-  const auto synchronize = [](Account& account, Job& current) {
-    return account.get_catalog().synchronize(current);
-  };
-  if (const Result<> read = co_await run_with_current_secret(job, synchronize); !read)
+  if (const Result<> read = co_await run_with_current_secret(job, announce_rotation); !read)
     job.log_warning("the catalog was not read with the new secret: {}", read.error().message);
   if (const Result<> written = home.write_kit_copy(copy_path); !written) {
     job.log_warning("the kit's copy has the new secret only as another key, which also works: {}",

@@ -108,6 +108,8 @@ class PutRun {
     beacon_call.spawn(connect_to_ledger());
     beacon_call.spawn(job_.get_client().prefetch_beacon());
     CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+    if (!options_.is_dry_run)
+      CO_RETURN_IF_ERROR(job_.get_session().check_role(wire::TEAM_ROLE_WRITER, "an upload"));
     UploadDestination destination(job_, catalog_, options_.project_path, !options_.name.empty());
     CO_RETURN_IF_ERROR(co_await check_project(destination));
     // All sources are saved before any is verified, so that a wait for copies delays no upload.

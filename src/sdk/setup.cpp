@@ -2,7 +2,9 @@
 
 #include "catalog/state_owner.hpp"
 #include "home/pasted_text.hpp"
+#include "home/team_files.hpp"
 #include "sdk/account.hpp"
+#include "sdk/teams.hpp"
 #include "session/secret_status.hpp"
 
 namespace larkspur {
@@ -15,6 +17,7 @@ Task<Result<>> fetch_overview(Job& job, Catalog& catalog, bool is_recovery, Setu
   if (!outcome.state->is_state_unknown()) {
     CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
     if (catalog.check_listing()) outcome.upload_count = catalog.get_index().list_uploads().size();
+    if (is_recovery) co_await refresh_teams(job);
   }
   co_return {};
 }
@@ -23,6 +26,7 @@ Task<Result<>> fetch_overview(Job& job, Catalog& catalog, bool is_recovery, Setu
 
 Result<std::optional<RecoveryKit>> initialize_home(const AccountOptions& options,
                                                    const std::filesystem::path& recovery_key_file) {
+  RETURN_IF_ERROR(check_own_account(options));
   if (options.network_file.empty() && (recovery_key_file.empty() || recovery_key_file == "-")) {
     return make_error(ErrorCode::kInvalidArgument,
                       "init requires --network FILE, or a recovery kit as --recovery-key FILE");
@@ -39,7 +43,17 @@ Result<std::optional<RecoveryKit>> initialize_home(const AccountOptions& options
   ASSIGN_OR_RETURN(const RecoveryKit secrets, home.read_secrets());
   RETURN_IF_ERROR(StateDatabase::rename_if_corrupt(home.get_state_path(),
                                                    std::bind_front(claim_state, secrets)));
+  ASSIGN_OR_RETURN(const std::vector<Team> teams, read_teams(home));
+  for (const Team& team : teams)
+    RETURN_IF_ERROR(StateDatabase::rename_if_corrupt(get_team_state_path(home, team.get_id())));
   return kit;
+}
+
+Result<> check_own_account(const AccountOptions& options) {
+  if (options.team.empty()) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "a team has no recovery kit or key, since each member's own leads to it; omit --team");
 }
 
 Access choose_access(const AccountOptions& options, std::string_view upload) {

@@ -89,9 +89,9 @@ class Job final : public ChunkSource {
 
   template <typename Request>
   Task<Result<ResponseOf<Request>>> call_ledger(Request request) {
-    return send_ledger_request(session_.get_ledger(),
-                               session_.has_secret() && get_secret().rotated_key,
-                               std::move(request));
+    return send_ledger_request(
+        session_.get_ledger(),
+        session_.has_secret() && session_.get_own_secrets().secret.rotated_key, std::move(request));
   }
   // Authenticates with `secret` instead of the session's, on a connection of its own.
   template <typename Request>

@@ -36,9 +36,10 @@ Result<> Session::connect(ClientOptions options) {
   ASSIGN_OR_RETURN(node_transport_, transports_.create_transport(TransportFactory::Target::kNodes,
                                                                  random_key, files_.network));
   const KeyPair ledger_key =
-      has_secret() ? get_secrets().secret.derive_account_key_pair() : random_key;
+      has_secret() ? get_own_secrets().secret.derive_account_key_pair() : random_key;
   ASSIGN_OR_RETURN(ledger_transport_, create_ledger_transport(ledger_key));
   ledger_.emplace(environment_, *ledger_transport_, files_.network);
+  if (files_.team) ledger_->set_team(files_.team->get_id());
 
   const NetworkContext context{environment_, files_.network, *node_transport_, records_};
   network_follower_.emplace(
@@ -52,6 +53,10 @@ Result<> Session::connect(ClientOptions options) {
     if (cache) client_->import_peer_cache(*cache);
   }
   return {};
+}
+
+void Session::update_team(const Team& team) {
+  if (team.get_roster().version() > files_.team->get_roster().version()) *files_.team = team;
 }
 
 uint64_t Session::get_sent_bytes() const {

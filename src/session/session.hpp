@@ -6,6 +6,7 @@
 #include "client/client.hpp"
 #include "home/home.hpp"
 #include "home/state_database.hpp"
+#include "home/team.hpp"
 #include "session/network_follower.hpp"
 #include "session/transport_factory.hpp"
 #include "session/work_counting_loop.hpp"
@@ -20,6 +21,7 @@ struct SessionFiles {
   // Both are absent for a session that only reads links.
   std::optional<RecoveryKit> secrets{};
   std::unique_ptr<StateDatabase> state{};
+  std::optional<Team> team{};  // If present, the session acts for it, and `state` is its own.
 };
 
 // What the jobs of one account share: its files, its connections and the network file.
@@ -48,10 +50,25 @@ class Session {
   uint64_t get_received_bytes() const;
 
   bool has_secret() const { return files_.secrets.has_value(); }
-  // These three require has_secret.
-  const RecoveryKit& get_secrets() const { return *files_.secrets; }
+  // These four require has_secret. In a team's session, only the second has those of the member.
+  const RecoveryKit& get_secrets() const {
+    return files_.team ? files_.team->get_secrets() : *files_.secrets;
+  }
+  const RecoveryKit& get_own_secrets() const { return *files_.secrets; }
   const Home& get_home() const { return *files_.home; }
   StateDatabase& get_state() const { return *files_.state; }
+
+  // Returns null for the home's own account.
+  const Team* get_team() const { return files_.team ? &*files_.team : nullptr; }
+  // Has no effect unless `team` is a later version.
+  void update_team(const Team& team);
+  // These two use the last known roster. The ledger and the other members enforce it.
+  wire::TeamRole get_role() const {
+    return files_.team ? files_.team->get_role() : wire::TEAM_ROLE_OWNER;
+  }
+  Result<> check_role(wire::TeamRole required_role, std::string_view action) const {
+    return larkspur::check_role(get_role(), required_role, action);
+  }
 
   // Completes the writes to the home. All jobs must have ended.
   Task<> close();

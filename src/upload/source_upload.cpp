@@ -4,6 +4,8 @@
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
 #include "home/home_locks.hpp"
+#include "home/record_cipher.hpp"
+#include "rpc/wallet_rpc.hpp"
 #include "upload/stored_stripes.hpp"
 
 namespace larkspur {
@@ -16,6 +18,19 @@ constexpr int64_t kEstimateMarginPercent = 10;
 constexpr uint64_t kStoredBytesPerNewChunk = 40 * kMiB;
 
 constexpr Duration kSettlementTimeout = 30s;
+
+// All runs of one upload have the same label, also in different homes.
+std::string make_payment_label(Job& job, const Source& source) {
+  constexpr size_t kMaxFieldSize = 280;
+  static_assert(2 * kMaxFieldSize + 64 <= kMaxPaymentLabelSize);
+  wire::PaymentLabel label;
+  label.set_token(source.snapshot ? static_cast<int64_t>(source.get_size())
+                                  : to_unix_seconds(job.get_loop().get_unix_time()));
+  label.set_name(source.name.substr(0, kMaxFieldSize));
+  label.set_project_path(source.options.project_path().substr(0, kMaxFieldSize));
+  return make_label_cipher(job.get_secret().derive_catalog_key())
+      .encrypt_record(label.SerializeAsString());
+}
 
 class Upload {
  public:
@@ -36,9 +51,13 @@ class Upload {
 
   // Refuses an upload that cannot be paid in full. Only if the funds might not suffice does it read
   // the source, to learn which chunks are already paid.
-  Task<Result<>> check_funds(Amount balance, const UploadDestination& destination) {
+  Task<Result<>> check_funds(const wire::OpenAccountResponse& account,
+                             const UploadDestination& destination) {
     if ((!source_.snapshot && !source_.stored_root) || source_.is_empty_update()) co_return {};
     const NetworkParameters& parameters = job_.get_network().parameters;
+    const bool has_member_limit =
+        account.has_remaining_budget() && account.remaining_budget() < account.balance();
+    const Amount balance{has_member_limit ? account.remaining_budget() : account.balance()};
     const Budget& limits = *job_.get_budget();
     const Amount budget =
         limits.max_total ? std::min(balance, *limits.max_total - limits.paid_amount) : balance;
@@ -71,11 +90,13 @@ class Upload {
     if (unpaid_count <= affordable_count) co_return counted;
     const bool is_limit = budget < balance;
     co_return make_error(
-        is_limit ? ErrorCode::kSpendingLimit : ErrorCode::kInsufficientFunds,
+        is_limit || has_member_limit ? ErrorCode::kSpendingLimit : ErrorCode::kInsufficientFunds,
         "{0} is {1}, but this upload of {3} still needs at least {2}, at about {4} each; "
         "nothing was charged, and --dry-run shows the whole cost",
         is_limit ? "the rest of --max-total"
-                 : "the balance of account " + job_.get_secret().derive_account_id().to_text(),
+        : has_member_limit
+            ? "the rest of this member's budget"
+            : "the balance of account " + job_.get_secret().derive_account_id().to_text(),
         job_.format_amount(budget), format_count(unpaid_count, "chunk"),
         format_size(source_.get_upload_size()), job_.format_amount({mean_price}));
   }
@@ -247,6 +268,7 @@ class Upload {
 }  // namespace
 
 Task<Result<UploadLog>> begin_upload(Job& job, const Source& source) {
+  job.get_budget()->payment_label = make_payment_label(job, source);
   return UploadLog::begin_upload(job.get_state(), job.get_random(),
                                  {.source = source.path,
                                   .name = source.name,
@@ -285,7 +307,7 @@ Task<Result<LinkPath>> upload_source(Job& job, const Source& source, UploadDesti
   CO_ASSIGN_OR_RETURN(auto variants, co_await load_variant_policy(job));
   CO_ASSIGN_OR_RETURN(const auto account, co_await account_result.wait_for_result());
   Upload upload(job, source, std::move(variants));
-  CO_RETURN_IF_ERROR(co_await upload.check_funds({account.balance()}, destination));
+  CO_RETURN_IF_ERROR(co_await upload.check_funds(account, destination));
   co_return co_await upload.save_source(destination, std::move(summary));
 }
 

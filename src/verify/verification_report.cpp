@@ -1,5 +1,6 @@
 #include "verify/verification_report.hpp"
 
+#include "core/csv.hpp"
 #include "core/file.hpp"
 #include "core/scope_exit.hpp"
 #include "core/unicode.hpp"
@@ -20,13 +21,6 @@ constexpr std::string_view kHeader =
 constexpr auto kOtherExtensions = std::to_array<std::string_view>(
     {".doc", ".docx", ".htm", ".html", ".json", ".mhl", ".numbers", ".ods", ".odt", ".pages",
      ".pdf", ".rtf", ".tsv", ".xls", ".xlsx", ".xml", ".zip"});
-
-std::string format_text_field(std::string_view bytes) {
-  // A spreadsheet runs a cell that starts with one of these characters as a formula.
-  std::string field = bytes.find_first_of("=+-@ ") == 0 ? "\"'" : "\"";
-  for (const char character : escape_text(bytes)) field.append(character == '"' ? 2 : 1, character);
-  return field + '"';
-}
 
 std::string format_count_fields(uint64_t size, const ChunkCounts& counts) {
   return fmt::format("{},{},{},{},{}", size, counts.get_result(),
@@ -72,7 +66,7 @@ Task<Result<>> VerificationReport::write_rows(const File& output, uint64_t& offs
   const ProbedFiles& files = upload.probe->files;
   uint64_t size = 0;
   for (const ProbedFile& file : files.list_files()) size += file.size;
-  const std::string prefix = format_utc_time(upload.unix_time_s) + "," + format_text_field(name);
+  const std::string prefix = format_utc_time(upload.unix_time_s) + "," + format_csv_text(name);
   CO_RETURN_IF_ERROR(append_text(
       fmt::format("{},,{},,\r\n", prefix, format_count_fields(size, upload.probe->chunks))));
   for (size_t index = 0; index < files.get_count();) {
@@ -89,7 +83,7 @@ Task<Result<>> VerificationReport::write_rows(const File& output, uint64_t& offs
     for (const ProbedFile& file : batch) {
       // The name of the algorithm also keeps a spreadsheet from reading a hash as a number.
       const std::string& hash = hashes[file.fingerprint];
-      rows += fmt::format("{},{},{},{},sha256:{}\r\n", prefix, format_text_field(file.path),
+      rows += fmt::format("{},{},{},{},sha256:{}\r\n", prefix, format_csv_text(file.path),
                           format_count_fields(file.size, file.chunks),
                           hash.empty() ? "" : "xxh64:" + hash, file.fingerprint.to_hex());
     }

@@ -108,6 +108,7 @@ class Cluster {
   void start_ledger();
   void kill_ledger();
   Host& get_ledger_host() { return ledger_host_; }
+  LogReplica& get_log_replica() { return log_replica_; }
   Database& get_database() { return *database_; }
 
   // Returns the true members and standbys among the running nodes, nearest first.

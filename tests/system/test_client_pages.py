@@ -172,3 +172,38 @@ def test_card_goes_from_an_empty_home_to_safe_to_erase_and_back(devnet, open_pag
 
     pages.client.run_command("daemon", "stop")
     pages.wait_for_text("has lost its connection")
+
+
+def test_team_is_created_funded_and_used_in_pages(devnet, client, open_pages, tmp_path):
+    member_account = devnet.create_client(tmp_path / "member").get_account()
+    pages = open_pages(client.home)
+    pages.press_button("Teams")
+    pages.type_text("name", f"{MARKUP_NAME}{Keys.ENTER}")
+    pages.wait_for_text("no limit")
+    pages.type_text("account", f"{member_account}{Keys.TAB}writer{Keys.TAB}5000{Keys.ENTER}")
+    pages.wait_for_text("budget 5")
+    pages.check_width()
+    team = client.run_command("team", "list", MARKUP_NAME)
+    assert team["members"][1]["budget"] == 5000
+    client.run_command("wallet", "transfer", team["account"], 10**6, "--reference", "funding")
+
+    pages.press_button("Cards")
+    pages.choose_path("Choose a folder", write_clips(tmp_path / "A001", "clip.mov"))
+    pages.wait_for_text("Saving them costs about")
+    pages.press_button("Start")
+    pages.wait_for_text("The network has the 1 file")
+    assert client.get_balance() == 10**9 - 10**6
+    pages.press_button("Account")
+    pages.wait_for_text(team["payment_code"])
+    pages.type_text("account", f"{member_account}{Keys.TAB}70{Keys.TAB}<b>fee{Keys.ENTER}")
+    pages.wait_until(expected_conditions.alert_is_present()).accept()
+    pages.wait_for_text("Sent 70")
+    pages.press_button("Statement")
+    pages.wait_for_text("<b>fee")
+    pages.find_visible("//td[. = 'A001']")
+    pages.check_width()
+    pages.press_button("Teams")
+    pages.press_button("Remove", member_account)
+    pages.wait_until(expected_conditions.alert_is_present()).accept()
+    pages.wait_until(lambda browser: member_account not in browser.page_source)
+    assert len(client.run_command("team", "list", MARKUP_NAME)["members"]) == 1

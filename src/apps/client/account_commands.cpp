@@ -61,6 +61,11 @@ void report_balance(CommandContext& context, const wire::OpenAccountResponse& st
           account, payment_code,
           is_known ? context.job.format_amount({state.balance()}) : "unknown",
           state.is_frozen() ? " (frozen)" : "")};
+  if (!state.has_remaining_budget()) return;
+  CommandOutput& output = context.report.get_output();
+  output.json["remaining_budget"] = state.remaining_budget();
+  output.text += fmt::format("Rest of your budget: {}\n",
+                             context.job.format_amount({state.remaining_budget()}));
 }
 
 }  // namespace
@@ -82,6 +87,7 @@ Task<Result<>> run_open_account(CommandContext& context, std::optional<RecoveryK
 }
 
 Result<CommandOutput> export_key(const AccountOptions& options) {
+  RETURN_IF_ERROR(check_own_account(options));
   ASSIGN_OR_RETURN(const Home home, Home::locate(options.home));
   ASSIGN_OR_RETURN(const RecoveryKit kit, home.read_secrets());
   std::string keys = kit.secret.to_recovery_key();

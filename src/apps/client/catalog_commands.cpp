@@ -47,7 +47,8 @@ void add_saved_item(CommandContext& context, const wire::CatalogEntry& entry, Up
                                context.job.format_amount({entry.cost()}), title, entry.link()));
 }
 
-void add_unfinished_item(CommandContext& context, const UnfinishedUpload& upload) {
+void add_unfinished_item(CommandContext& context, UnfinishedUpload upload) {
+  if (upload.options) upload.options->set_team(context.options.account.team);
   Json item;
   set_name_member(item, "name", upload.name);
   set_name_member(item, "source", upload.source);

@@ -50,6 +50,9 @@ void CommandBuilder::add_global_options() {
       .add_option("--network", options_.account.network_file,
                   "The network file; with it, reading a link needs no home")
       ->type_name("FILE");
+  add_parsed_option(root_, "--team", options_.account.team, parse_nonempty_text,
+                    "Use the catalog and the balance of this team")
+      ->type_name("NAME");
   add_parsed_option(root_, "--bind-address", options_.sockets.bind_address, parse_ip_address,
                     "The source address of connections")
       ->type_name("IP");

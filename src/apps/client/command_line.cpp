@@ -17,7 +17,9 @@
 #include "apps/client/queue_commands.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
+#include "apps/client/team_commands.hpp"
 #include "apps/client/verify.hpp"
+#include "apps/client/wallet_commands.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -66,12 +68,6 @@ class CommandLine : public CommandBuilder {
             "Required: a file or directory on another drive, which gets the new recovery kit first")
         ->type_name("PATH");
     add_retry_option(rotate);
-
-    CLI::App& wallet = add_group("wallet", "Show the account", "balance");
-    add_retry_option(add_action(wallet, "balance", "Show the account id and its balance", "",
-                                [this] { return run(Access::kAccount, run_balance); }));
-    add_retry_option(add_action(wallet, "history", "List deposits and payments", "",
-                                [this] { return run(Access::kAccount, run_history); }));
   }
 
   void add_put_command() {
@@ -293,6 +289,8 @@ void add_commands(Program& program) {
   const auto command_line = std::make_shared<CommandLine>(program);
   command_line->add_global_options();
   command_line->add_setup_commands();
+  add_wallet_commands(*command_line);
+  add_team_commands(*command_line);
   command_line->add_put_command();
   add_daemon_commands(*command_line);
   add_queue_commands(*command_line);

@@ -46,15 +46,21 @@ Result<CommandOutput> run_queue_command(const CommandOptions& options, const Arg
 
 Result<wire::UploadOptions> encode_options(const QueueContext& context) {
   ASSIGN_OR_RETURN(const JobOptions limits, parse_job_options(context.options, context.currency));
-  return encode_put_options(context.arguments.put, limits);
+  wire::UploadOptions options = encode_put_options(context.arguments.put, limits);
+  RETURN_IF_ERROR(assign_team(context.home, context.options.account.team, options));
+  return options;
+}
+
+std::string describe_destination(const wire::UploadOptions& options) {
+  return (options.project_path().empty() ? "" : " into " + options.project_path()) +
+         (options.team().empty() ? "" : " for team " + options.team_name());
 }
 
 std::string describe_job(const QueuedJob& job) {
-  const std::string& project_path = job.options().project_path();
   std::vector lines = {fmt::format("{:>4}  {:9}  {} ({}, {}){}", job.id(),
                                    get_state_name(job.state()), job.source(),
                                    format_count(job.file_count(), "file"), format_size(job.size()),
-                                   project_path.empty() ? "" : " into " + project_path)};
+                                   describe_destination(job.options()))};
   if (!job.clip_range().empty()) lines.push_back(job.clip_range());
   if (job.state() == QueuedJob::RUNNING) {
     const QueuedJob::Progress& progress = job.progress();
@@ -127,9 +133,9 @@ Result<CommandOutput> control_job(JobCommand command, const QueueContext& contex
 }
 
 std::string describe_watch(const wire::Watch& watch) {
-  return escape_text(fmt::format("{:>4}  {} into {}{}{}", watch.id(), watch.directory(),
-                                 watch.options().project_path(), watch.has_error() ? ": " : "",
-                                 watch.error().message())) +
+  return escape_text(fmt::format("{:>4}  {}{}{}{}", watch.id(), watch.directory(),
+                                 describe_destination(watch.options()),
+                                 watch.has_error() ? ": " : "", watch.error().message())) +
          "\n";
 }
 

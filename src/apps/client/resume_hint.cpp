@@ -26,6 +26,7 @@ struct Option {
 
 std::vector<Option> list_options(const wire::UploadOptions& stored) {
   std::vector<Option> options;
+  if (!stored.team().empty()) options.push_back({"--team", stored.team()});
   if (!stored.name().empty()) options.push_back({"--name", stored.name()});
   if (!stored.project_path().empty()) options.push_back({"--into", stored.project_path()});
   for (const std::string& pattern : stored.excluded()) options.push_back({"--exclude", pattern});

@@ -1,5 +1,5 @@
 // The first set-up, the recovery kit, the balance and the settings.
-import { callApi, formatAmount, getElement, refreshState, setAction, state, stateChanges } from "./common.js";
+import { callApi, formatAmount, getElement, refreshState, setAction, state, stateChanges, team } from "./common.js";
 import { pickPath } from "./picker.js";
 
 const limitInput = getElement("limit-form").elements.bwlimit;
@@ -10,7 +10,8 @@ export async function refreshBalance() {
   const amount = result.balance === null ? "unknown" : formatAmount(result.balance);
   const note = result.error?.message ?? (result.is_frozen ? "frozen"
     : result.is_restore_pending && "it may lack a recent deposit while the ledger is being restored");
-  getElement("header-balance").textContent = `Balance: ${amount}`;
+  const budget = Number.isInteger(result.remaining_budget) ? ` · Your budget: ${formatAmount(result.remaining_budget)}` : "";
+  getElement("header-balance").textContent = `Balance: ${amount}${budget}`;
   getElement("balance").textContent = note ? `${amount} (${note})` : amount;
 }
 
@@ -50,8 +51,9 @@ stateChanges.addEventListener("change", () => {
   limitInput.disabled = state.is_bwlimit_fixed;
   const limitStatus = state.bwlimit && `All transfers share the limit ${state.bwlimit}.`;
   if (getElement("limit-status").textContent !== limitStatus) getElement("limit-status").textContent = limitStatus;
-  if (!state.account || getElement("account-id").textContent === state.account.id) return;
-  getElement("account-id").textContent = state.account.id;
-  getElement("payment-code").textContent = state.account.payment_code;
+  if (!state.account || getElement("own-account-id").textContent === state.account.id) return;
+  getElement("own-account-id").textContent = state.account.id;
+  getElement("account-id").textContent = team?.account ?? state.account.id;
+  getElement("payment-code").textContent = (team ?? state.account).payment_code;
   refreshBalance();
 });

@@ -5,9 +5,11 @@ import { refreshDrives } from "./offload.js";
 import { showProjects } from "./projects.js";
 import "./queue.js";
 import { showReport } from "./report.js";
+import { showStatement } from "./statement.js";
+import { refreshTeams, showTeams } from "./teams.js";
 
 const PAGES = new Map([["cards", refreshDrives], ["projects", showProjects], ["report", showReport],
-  ["account", refreshBalance]]);
+  ["statement", showStatement], ["teams", showTeams], ["account", refreshBalance]]);
 let shownPage = null;
 
 function choosePage() {
@@ -25,6 +27,7 @@ function showPage() {
   const page = choosePage();
   getElement("connection-error").textContent = page ? "" : state.account_error.message;
   if (page === shownPage) return;
+  if (PAGES.has(page) && !PAGES.has(shownPage)) refreshTeams();
   shownPage = page;
   for (const element of document.querySelectorAll("main > div")) element.hidden = element.id !== `${page}-page`;
   getElement("navigation").hidden = !PAGES.has(page);

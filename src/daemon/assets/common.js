@@ -20,11 +20,14 @@ function encodeArgument([name, value]) {
   return `${name}=${encodeURIComponent(value)}`;
 }
 
+// The team for which the pages act, or null for the own account.
+export const team = JSON.parse(sessionStorage.getItem("team"));
+
 export async function callApi(method, parameters = {}, signal = undefined) {
   const response = await fetch(`/api/${method}`, {
     method: "POST",
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
-    body: Object.entries(parameters).flatMap(encodeArgument).join("&"),
+    body: Object.entries({ team: team?.account ?? "", ...parameters }).flatMap(encodeArgument).join("&"),
     signal,
   }).catch(() => null);
   if (!response || response.status === 401) {
@@ -127,6 +130,9 @@ export function formatDuration(seconds) {
   if (minutes >= 60) return `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
   return seconds >= 60 ? `${minutes} min` : `${Math.round(seconds)} s`;
 }
+
+// The pages show amounts in the currency, so a typed number is in it too.
+export const addCurrency = (text) => (/^[\d\s.,]+$/.test(text) ? `${state.account.currency.code} ${text}` : text).trim();
 
 // An amount below one cent keeps two significant digits.
 export function formatAmount(amount) {

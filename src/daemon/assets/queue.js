@@ -34,6 +34,7 @@ export function describeVerdict(job) {
 function createJobDetails(job) {
   const verdict = describeVerdict(job);
   const facts = [job.source + (job.into && ` → ${job.into}`), formatCount(job.file_count, "file"), formatSize(job.bytes)];
+  if (job.team) facts.push(`team ${job.team}`);
   if (job.paid_amount) facts.push(`paid ${formatAmount(job.paid_amount)}`);
   return [createHeading(getFileName(job.source), verdict),
     createElement("p", { className: "dim" }, facts.join(" · ")),
@@ -80,7 +81,7 @@ function renderRates() {
 }
 
 function createWatchRow(watch) {
-  return createElement("li", {}, createElement("span", {}, `${watch.directory} → ${watch.into}`),
+  return createElement("li", {}, createElement("span", {}, `${watch.directory} → ${watch.into}`, watch.team && ` · team ${watch.team}`),
     createNotice(watch.error?.message), createButton("Stop watching", async () => {
       await callApi("remove-watch", { watch_id: watch.watch_id });
       await refreshState();

@@ -11,6 +11,7 @@ namespace {
 
 constexpr int64_t kSequencesPerSecond = 1 << 16;
 constexpr size_t kMaxEncryptedFieldSize = 128;
+constexpr size_t kMaxRosterSize = 128 * kKiB;
 constexpr int64_t kMaxJoinedTeamCount = 1000;
 // Anyone can create a team, so this bounds what is stored for one that has never had money.
 constexpr size_t kMaxUnfundedRosterSize = 8 * kKiB;
@@ -34,7 +35,7 @@ Result<> check_roster(const wire::TeamRoster& roster) {
            member.sealed_secrets().size() <= kMaxEncryptedFieldSize &&
            member.admission_tag().size() <= kMaxEncryptedFieldSize;
   };
-  if (!std::ranges::all_of(roster.members(), is_valid) ||
+  if (!std::ranges::all_of(roster.members(), is_valid) || roster.ByteSizeLong() > kMaxRosterSize ||
       roster.encrypted_name().size() > kMaxEncryptedFieldSize ||
       roster.earlier_secrets().size() % CipherKey::kSize != 0) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -90,9 +91,7 @@ Result<> complete_roster(Connection& connection, const wire::TeamRoster& previou
   roster.set_last_member_number(previous.last_member_number());
   roster.set_has_departed_author(find_member(roster, author) == nullptr ||
                                  (!is_rotation && previous.has_departed_author()));
-  roster.mutable_unknown_fields()->clear();
   for (wire::TeamMember& member : *roster.mutable_members()) {
-    member.mutable_unknown_fields()->clear();
     const wire::TeamMember* known = find_member(previous, get_member_account(member));
     if (known == nullptr) {
       RETURN_IF_ERROR(check_new_member(connection, get_member_account(member)));

@@ -1,0 +1,48 @@
+# Teams
+
+The only way to share a project was to share the recovery kit. Three requirements conflict: two members who save one card pay once, so content keys are shared for ever; a removed member reads nothing later;
+and the ledger, which alone knows the members, cannot read the catalog.
+
+## Who vouches for a record
+
+| Option | Result |
+|---|---|
+| Members sign their records. This was the plan | A signature shows the author, but not the role at that time. A demoted owner signs a record with an old revision, and no reader can tell. Not built |
+| The ledger stores the role beside the record | Lost when records return from nodes or homes after a restore, which is when a writer would submit a forged one. Not built |
+| The ledger signs a permit, and the client then appends | An owner can collect permits before a demotion. Not built |
+| **The ledger signs in the transaction that appends** | Chosen. A record proves its own order and role, so any member, a reader too, may restore it. About 90 bytes more |
+
+The entry's own revision is ignored, since a writer could choose 2^64 - 1 and so override every later record.
+
+## A manifest that cannot be read
+
+A reader must compare a writer's root with its predecessor, and the writer decides whether that root is on the nodes. Accepting it unread lets the writer hide every card. Skipping it gives stale answers in
+an outage, and is an attack too: withhold the root, let others add to the old version, then store it, and their additions become a fork. So the one project's name fails with an error, and an owner's discard is final.
+The cost is that a writer can cause that error.
+
+Reading the first comparison as an attacker found three more ways to hide a card: a wrong `first_name` in an index, which only lookups use; the same pieces without their parity; and a second upload with
+the project's name, which makes it ambiguous. Limits on an entry's numbers were first refusals, which let one writer park a project just below a limit. They are clamps now.
+
+## To which key the secrets are sealed
+
+Sealing to a member's current key needs the ledger's word for that key, since a rotation has no signature of the old one. The ledger could then invent a rotation and read all footage. An account's id is its first public key, so sealing
+to that trusts nobody, and needs no work at a rotation. What remains is that a thief of an old kit can open a new box if the ledger or a member hands it over.
+
+## Rows or one value
+
+Rows for members would survive a restore through the log, but not the loss of the log, where a removed owner would return. One signed roster can come back from any home, and its version in the records' proofs tells
+the ledger to wait for it. `TeamRestoreTest` runs both cases with the removed owner as the first caller.
+
+## Payment tags
+
+Scoping a tag as SHA-256(team, tag) does nothing: a former member computes that value and binds it from a personal account, whose tags must stay unscoped for earlier payments. The scope is therefore keyed by the ledger's secret.
+That still let a writer bind the tags of a card before a removal, after which nobody could save it. Clients now drop a tag that is bound to other content.
+
+## Statements
+
+| Option | Result |
+|---|---|
+| Sum the `cost` of catalog entries | Misses unfinished uploads, and trusts writers |
+| A table of sums by upload and hour | A second set of books, which a restore from the nodes makes disagree |
+| Register an upload before paying | One more round trip and permanent log entry for each upload |
+| **A label in the payment, named by the journal entry** | Chosen. 17 bytes for each journal entry, and a ledger of 0.3.0 ignores it |

@@ -1,0 +1,172 @@
+#include "catalog/team_replay.hpp"
+
+#include "archive/link.hpp"
+#include "core/unicode.hpp"
+
+namespace larkspur {
+namespace {
+
+// Later entries copy and add to these values, and must still fit into a record and an integer.
+constexpr size_t kMaxVerdictSize = 600;
+constexpr int64_t kMaxTotal = int64_t{1} << 60;
+constexpr int64_t kMaxUnixTime = int64_t{1} << 34;
+
+std::string fold_name(std::string_view name) { return fold_case(clean_pasted_text(name)); }
+
+bool is_link(const std::string& text) {
+  const auto link = Link::from_text(text);
+  return link && link->to_text() == text;
+}
+
+int64_t clamp_time(int64_t unix_time_s) {
+  return std::clamp<int64_t>(unix_time_s, 0, kMaxUnixTime);
+}
+
+// Returns the fields that a writer may set. A refusal of a value would let one writer leave a
+// project just below the limit, and so block the others.
+wire::CatalogEntry sanitize_entry(const wire::CatalogEntry& original) {
+  wire::CatalogEntry entry;
+  entry.set_format_version(original.format_version());
+  entry.set_link(original.link());
+  entry.set_replaced_link(original.replaced_link());
+  entry.set_name(original.name());
+  entry.set_revision(original.revision());
+  entry.set_marked_revision(original.revision());
+  entry.set_unix_time_s(clamp_time(original.unix_time_s()));
+  entry.set_size(std::min<uint64_t>(original.size(), kMaxTotal));
+  entry.set_chunk_count(std::min<uint64_t>(original.chunk_count(), kMaxTotal));
+  entry.set_cost(std::clamp<int64_t>(original.cost(), 0, kMaxTotal));
+  if (original.has_charge()) *entry.mutable_charge() = original.charge();
+  if (original.has_verdict() && original.verdict().ByteSizeLong() <= kMaxVerdictSize) {
+    *entry.mutable_verdict() = original.verdict();
+    entry.mutable_verdict()->set_unix_time_s(clamp_time(original.verdict().unix_time_s()));
+  }
+  return entry;
+}
+
+Result<> refuse_action(std::string_view action) {
+  return check_role(wire::TEAM_ROLE_WRITER, wire::TEAM_ROLE_OWNER, action);
+}
+
+}  // namespace
+
+Result<wire::CatalogEntry> decrypt_team_entry(const Team& team, const wire::TeamRecord& record) {
+  const RecoveryKit& secrets = team.get_secrets();
+  const Secret& secret = record.generation() < secrets.other_secrets.size()
+                             ? secrets.other_secrets[record.generation()]
+                             : secrets.secret;
+  ASSIGN_OR_RETURN(auto entry,
+                   decrypt_catalog_entry(secret.derive_catalog_key(), record.ciphertext()));
+  const auto revision = static_cast<uint64_t>(record.sequence());
+  entry.set_amendment_revision(entry.amendment_revision() == entry.revision() ? revision : 0);
+  entry.set_marked_revision(revision);
+  entry.set_revision(revision);
+  return entry;
+}
+
+TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
+                       const ExtensionResults& results)
+    : index(secret), results_(results) {
+  // An accepted loss also holds if the manifest returns, so a writer gains nothing by withholding
+  // it.
+  std::set<std::string> discarded_addresses;
+  for (const auto& [sequence, item] : entries) {
+    if (item.entry && item.role == wire::TEAM_ROLE_OWNER && item.entry->is_forgotten())
+      discarded_addresses.insert(item.entry->lost_record_address());
+  }
+  for (const auto& [sequence, item] : entries) {
+    bool is_discarded = item.role == wire::TEAM_ROLE_NONE;
+    for (const ChunkAddress& address : item.addresses) {
+      index.add_address(address);
+      is_discarded |= discarded_addresses.contains(address.to_bytes());
+    }
+    if (is_discarded) continue;
+    const ChunkAddress& address = *item.addresses.begin();
+    if (item.entry && item.role == wire::TEAM_ROLE_OWNER) {
+      if (!defer_entry(*item.entry)) accept_entry(address, *item.entry);
+    } else if (!item.entry || !add_writer_entry(address, *item.entry) ||
+               undecided_addresses.contains(address)) {
+      rejected_authors.insert(item.member_number);
+    }
+  }
+}
+
+bool TeamReplay::defer_entry(const wire::CatalogEntry& entry) {
+  if (index.check_decided(entry.link()) && index.check_decided(entry.replaced_link())) return false;
+  // A writer must not block a second project by naming its link.
+  if (!find_listed(entry.link())) index.mark_undecided(entry.link());
+  return true;
+}
+
+void TeamReplay::accept_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  std::set<std::string>& links = links_[fold_name(entry.name())];
+  links.erase(entry.replaced_link());
+  links.insert(entry.link());
+  index.add_decrypted_record(address, std::move(entry));
+}
+
+Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  if (entry.is_forgotten()) return refuse_action("forgetting an upload");
+  if (!entry.previous_catalog_key().empty() || !entry.lost_record_address().empty())
+    return refuse_action("discarding a record");
+  if (!is_link(entry.link()) || !is_valid_name(entry.name(), kMaxNameSize))
+    return make_error(ErrorCode::kInvalidArgument, "the catalog entry has an invalid link or name");
+  entry = sanitize_entry(entry);
+  if (defer_entry(entry)) return {};
+
+  const auto successor = index.find_link(entry.link());
+  const auto base =
+      find_listed(entry.replaced_link().empty() ? entry.link() : entry.replaced_link());
+  if (successor && (!base || successor->link() != base->link()))
+    return refuse_action("listing a link twice");
+  if (base && base->name() != entry.name()) return refuse_action("renaming an upload");
+  const bool is_amendment = base && base->link() == entry.link();
+  entry.set_amendment_revision(is_amendment ? entry.revision() : 0);
+  if (!base || is_amendment) entry.clear_replaced_link();
+  // An addition to a version whose record is lost becomes an upload of its own. A repeated name
+  // would make that of the earlier upload ambiguous.
+  if (!base) entry.set_name(choose_free_name(entry.name()));
+
+  if (!entry.replaced_link().empty()) {
+    const Replacement replacement{entry.replaced_link(), entry.link()};
+    const auto result = results_.find(replacement);
+    if (result == results_.end()) {
+      assumptions.push_back(replacement);
+    } else if (!result->second.has_value()) {
+      undecided_addresses.insert(address);
+      index.mark_undecided(entry.replaced_link());
+      index.mark_undecided(entry.link());
+      return {};
+    } else if (!*result->second) {
+      return refuse_action("moving, changing or removing an entry of a project");
+    }
+  }
+  accept_entry(address, std::move(entry));
+  return {};
+}
+
+std::optional<wire::CatalogEntry> TeamReplay::find_listed(const std::string& link) const {
+  auto entry = index.find_link(link);
+  return entry && entry->link() == link ? entry : std::nullopt;
+}
+
+bool TeamReplay::is_name_taken(std::string_view name) {
+  const auto has_listed_link = [&](const std::string& key) {
+    return std::ranges::any_of(links_[key], [&](const std::string& link) {
+      const auto entry = find_listed(link);
+      return entry && fold_name(entry->name()) == key;
+    });
+  };
+  const std::string key = fold_name(name);
+  return has_listed_link(key) ||
+         (has_upload_id(key) && has_listed_link(key.substr(0, key.rfind('@'))));
+}
+
+std::string TeamReplay::choose_free_name(const std::string& name) {
+  std::string candidate = name;
+  while (is_name_taken(candidate))
+    candidate = fmt::format("{} ({})", name, ++last_numbers_.try_emplace(name, 1).first->second);
+  return candidate;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,117 @@
+#include "catalog/tree_extension.hpp"
+
+#include "archive/same_content.hpp"
+#include "archive/tree_update.hpp"
+#include "mhl/history.hpp"
+
+namespace larkspur {
+namespace {
+
+// An upload has at most a million files, but a few shared blocks can describe a hundred million.
+constexpr uint64_t kMaxComparedEntryCount = 4'000'000;
+
+bool is_same_slice(const Slice& left, const Slice& right) {
+  if (left != right || left.mirror != right.mirror) return false;
+  if (!left.stripe || !right.stripe) return left.stripe == right.stripe;
+  return *left.stripe == *right.stripe && left.stripe->mirror == right.stripe->mirror;
+}
+
+bool has_same_spans(const Entry& left, const Entry& right) {
+  return left.height == right.height &&
+         std::ranges::equal(left.spans, right.spans, [](const Span& first, const Span& second) {
+           return is_same_slice(first.slice, second.slice) && first.totals == second.totals &&
+                  first.first_name == second.first_name;
+         });
+}
+
+// Each method returns kInvalidManifest for a difference.
+class ExtensionCheck {
+ public:
+  explicit ExtensionCheck(ArchiveReader& reader) : reader_(reader) {}
+
+  Task<Result<>> check_links(Link earlier_link, Link link) {
+    CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader_.open_entry({earlier_link, ""}));
+    CO_ASSIGN_OR_RETURN(const Entry later, co_await reader_.open_entry({link, ""}));
+    // Without a mirror, the loss of one chunk would hide all earlier entries.
+    CO_RETURN_IF_ERROR(require_condition(link.record.mirror.has_value()));
+    co_return co_await check_entry(earlier, later, "", 0);
+  }
+
+ private:
+  static Result<> require_condition(bool condition) {
+    if (condition) return {};
+    return make_manifest_error("it lacks or changes an earlier entry");
+  }
+
+  Task<Result<>> check_entry(const Entry& earlier, const Entry& later, std::string path,
+                             size_t depth) {
+    const bool is_directory = earlier.metadata.type == EntryType::kDirectory;
+    const bool is_same = has_same_spans(earlier, later);
+    if (!is_same && !is_directory) co_return co_await check_chain(earlier, later, path);
+    Metadata metadata = later.metadata;
+    if (is_directory) metadata.modification_time = earlier.metadata.modification_time;
+    CO_RETURN_IF_ERROR(require_condition(metadata == earlier.metadata && depth <= kMaxTreeDepth));
+    if (is_same) co_return {};
+    CO_RETURN_IF_ERROR(co_await check_children(earlier, later, path, depth));
+    co_return co_await check_index(later);
+  }
+
+  Task<Result<>> check_children(const Entry& earlier, const Entry& later, const std::string& path,
+                                size_t depth) {
+    DirectoryCursor earlier_cursor(reader_, earlier);
+    CO_ASSIGN_OR_RETURN(auto expected, co_await earlier_cursor.read_next());
+    for (DirectoryCursor cursor(reader_, later);;) {
+      CO_ASSIGN_OR_RETURN(const auto child, co_await cursor.read_next());
+      if (!child) co_return require_condition(!expected);
+      CO_RETURN_IF_ERROR(require_condition(++entry_count_ <= kMaxComparedEntryCount));
+      const std::string& name = child->metadata.name;
+      if (!expected || name != expected->metadata.name) continue;
+      CO_RETURN_IF_ERROR(
+          co_await check_entry(*expected, *child, fmt::format("{}/{}", path, name), depth + 1));
+      CO_ASSIGN_OR_RETURN(expected, co_await earlier_cursor.read_next());
+    }
+  }
+
+  // A wrong Span::first_name hides entries from a lookup, although a listing has them. A lookup
+  // that finds the last name of a block finds all of its names.
+  Task<Result<>> check_index(const Entry& directory) {
+    for (LeafCursor blocks(reader_, directory);;) {
+      CO_ASSIGN_OR_RETURN(const auto leaf, co_await blocks.read_next());
+      if (!leaf) co_return {};
+      CO_ASSIGN_OR_RETURN(const EntryBlock block, co_await reader_.read_entry_block(leaf->span));
+      CO_RETURN_IF_ERROR(require_condition(!block->empty()));
+      // A listing skips an entry that repeats its predecessor's name, also in the next block.
+      for (const Entry* entry : {&block->front(), &block->back()}) {
+        CO_ASSIGN_OR_RETURN(const auto found,
+                            co_await find_exact_child(reader_, directory, entry->metadata.name));
+        CO_RETURN_IF_ERROR(require_condition(found && found->record == entry->record));
+      }
+    }
+  }
+
+  Task<Result<>> check_chain(const Entry& earlier, const Entry& later, const std::string& path) {
+    const auto is_small_file = [](const Entry& entry) {
+      return entry.metadata.type == EntryType::kFile && entry.get_totals().size <= kPieceSize;
+    };
+    CO_RETURN_IF_ERROR(require_condition(mhl::is_chain_path(path) && is_small_file(earlier) &&
+                                         is_small_file(later)));
+    CO_ASSIGN_OR_RETURN(const std::string earlier_chain,
+                        co_await read_stored_file(reader_, earlier));
+    CO_ASSIGN_OR_RETURN(const std::string chain, co_await read_stored_file(reader_, later));
+    co_return require_condition(mhl::extends_chain(chain, earlier_chain));
+  }
+
+  ArchiveReader& reader_;
+  uint64_t entry_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<bool>> is_tree_extension(ArchiveReader& reader, Link earlier_link, Link link) {
+  ExtensionCheck check(reader);
+  const Result<> result = co_await check.check_links(std::move(earlier_link), std::move(link));
+  if (result || result.error().code == ErrorCode::kInvalidManifest) co_return result.has_value();
+  co_return std::unexpected(result.error());
+}
+
+}  // namespace larkspur
