@@ -19,7 +19,7 @@ AttestationState::AttestationState(size_t receipt_count, bool needs_confirmation
 void AttestationState::handle_section_counts(const SectionCounts& counts) {
   const bool was_required = requires_ledger();
   section_ = counts;
-  if (has_lost_many_nodes() || (is_minority_by_peers() && !is_in<Minority>())) {
+  if (has_lost_majority() || (is_minority_by_peers() && !is_in<Minority>())) {
     state_ = Isolated();
   } else if (requires_ledger()) {
     if (!was_required || is_in<Isolated>()) state_ = Checking();
@@ -36,7 +36,7 @@ void AttestationState::handle_ledger_counts(const Result<LedgerCounts>& counts) 
   State verdict = judge_ledger_counts(*counts);
   needs_confirmation_ = !std::holds_alternative<Majority>(verdict);
   // The lost nodes may yet restart on the other side of a partition, so no answer ends the wait.
-  if (!is_in<Isolated>() || (std::holds_alternative<Minority>(verdict) && !has_lost_many_nodes()))
+  if (!is_in<Isolated>() || (std::holds_alternative<Minority>(verdict) && !has_lost_majority()))
     state_ = std::move(verdict);
 }
 
@@ -86,15 +86,17 @@ bool AttestationState::needs_ledger_counts() const {
 }
 
 bool AttestationState::is_minority_by_peers() const {
-  return placement::is_mass_absence(section_.holder_count, section_.expected_count);
+  return section_.expected_count > 0 && 2 * section_.holder_count <= section_.expected_count;
 }
 
-bool AttestationState::has_lost_many_nodes() const {
-  return is_minority(section_.holder_count, section_.lost_count);
+// Two sides of a partition cannot both keep over half of the holders.
+bool AttestationState::has_lost_majority() const {
+  return section_.lost_count > 0 && section_.holder_count <= section_.lost_count;
 }
 
 bool AttestationState::requires_ledger() const {
-  return needs_confirmation_ || is_minority(section_.holder_count, section_.absent_count);
+  return needs_confirmation_ || is_minority(section_.holder_count, section_.absent_count) ||
+         placement::is_mass_absence(section_.holder_count, section_.expected_count);
 }
 
 }  // namespace larkspur::replication

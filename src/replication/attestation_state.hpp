@@ -72,7 +72,7 @@ class AttestationState {
   bool needs_confirmation() const { return needs_confirmation_; }
 
  private:
-  bool has_lost_many_nodes() const;
+  bool has_lost_majority() const;
   bool requires_ledger() const;
   State judge_ledger_counts(const LedgerCounts& ledger) const;
 

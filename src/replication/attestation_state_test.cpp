@@ -63,6 +63,23 @@ TEST_F(AttestationStateTest, ShutdownsNeedNoWaitButEachAnswerOfTheLedger) {
   EXPECT_TRUE(state.is_in<Majority>());
 }
 
+TEST_F(AttestationStateTest, StrictMajorityNeedsOnlyTheLedger) {
+  state.handle_section_counts(
+      {.present_count = 11, .holder_count = 11, .absent_count = 14, .lost_count = 10});
+  EXPECT_TRUE(state.is_in<Checking>());
+  state.handle_ledger_counts(LedgerCounts{.silent_count = 14});
+  EXPECT_TRUE(state.check_majority());
+  state.handle_ledger_counts(LedgerCounts{.answering_count = 10});
+  EXPECT_TRUE(state.is_in<Minority>());
+}
+
+TEST_F(AttestationStateTest, HalfOfTheHoldersAreIsolated) {
+  state.handle_section_counts(
+      {.present_count = 10, .holder_count = 10, .absent_count = 10, .lost_count = 10});
+  state.handle_ledger_counts(LedgerCounts());
+  EXPECT_TRUE(state.is_in<Isolated>());
+}
+
 TEST_F(AttestationStateTest, OnlyTheLedgerEndsAMinority) {
   state.handle_section_counts(kSmall);
   state.handle_ledger_counts(LedgerCounts{.answering_count = 12});
