@@ -262,6 +262,7 @@ void CallingConnection::finish_call(Call& call, Result<CallResult> result) {
   call.response.reset();
   const bool was_stale =
       !result && result.error().code == ErrorCode::kConnectionFailed && !call.has_peer_reacted;
+  if (result) get_context().throttle.record_answer(get_peer_endpoint().address);
   call.outcome.emplace(std::move(result), was_stale);
   call.finished.notify_all();
   record_use();

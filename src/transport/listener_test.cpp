@@ -3,7 +3,6 @@
 #include <ranges>
 #include <thread>
 
-#include "testing/support/known_bug.hpp"
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/request_throttle.hpp"
 #include "transport/transport_fixture.hpp"
@@ -218,7 +217,15 @@ TEST_F(ListenerTest, PingsOfManySubnetsStayWithinTheUploadLimit) {
         call(peer, server.destination, kEcho, {}, make_options(kTestTimeout, Priority::kControl));
   }
   const uint64_t allowed_bytes = kKiB * (2 + (loop.get_time() - start_time) / 1s);
-  EXPECT_KNOWN_BUG(server->get_statistics().sent_bytes <= allowed_bytes);
+  EXPECT_LE(server->get_statistics().sent_bytes, allowed_bytes);
+
+  const Peer sibling = start_peer();
+  ASSERT_THAT(call(server, sibling.destination, kEcho), succeeds());
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_THAT(call(sibling, server.destination, kEcho, {},
+                     {.timeout = kTestTimeout, .use_fresh_connection = true}),
+                succeeds());
+  }
 }
 
 TEST_F(ListenerTest, ServesAnotherSubnetWhileManyKeysFillTheRequestLimit) {

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <sys/socket.h>
 
+#include "testing/support/known_bug.hpp"
 #include "transport/socket.hpp"
 #include "transport/transport_fixture.hpp"
 
@@ -75,6 +76,24 @@ class NatBackoffTest : public TransportTest {
   Peer joiner = start_peer({.limits = TransportLimits::make_for_node()});
   Peer sibling = start_peer();
 };
+
+TEST_F(NatBackoffTest, DialsOfAJoinFitIntoASmallTable) {
+  constexpr int kNatEntryCount = 512;
+  const auto count_admission_dials = [&](const TransportLimits& limits) {
+    const Peer dialler = start_peer({.limits = limits});
+    int dial_count = 0;
+    for (; dial_count < kNatEntryCount && dialler->get_dial_budget() >= 0.5; ++dial_count) {
+      EXPECT_THAT(call(dialler, sibling.destination, kEcho, {},
+                       {.timeout = kTestTimeout, .use_fresh_connection = true}),
+                  succeeds());
+    }
+    return dial_count;
+  };
+  TransportLimits limits = TransportLimits::make_for_node();
+  limits.limit_nat_entries(kNatEntryCount);
+  EXPECT_LT(count_admission_dials(limits), kNatEntryCount / 2);
+  EXPECT_KNOWN_BUG(count_admission_dials(TransportLimits::make_for_node()) < kNatEntryCount);
+}
 
 TEST_F(NatBackoffTest, ANodeWithDefaultLimitsBacksOffUntilItFitsASmallTable) {
   open_connections(sibling, 0, 200, false);

@@ -21,6 +21,7 @@ RateLimiter::RateLimiter(EventLoop& loop, std::optional<uint64_t> bytes_per_seco
 }
 
 void RateLimiter::set_rate(std::optional<uint64_t> bytes_per_second) {
+  rate_ = bytes_per_second;
   const std::optional<TokenBucket> previous = std::exchange(bucket_, {});
   if (bytes_per_second) {
     turn_size_ = std::clamp(*bytes_per_second / kTurnsPerSecond, kMinTurnSize, kMaxTurnSize);

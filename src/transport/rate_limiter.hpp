@@ -23,6 +23,7 @@ class RateLimiter {
   // Keeps the tokens or the debt. `bytes_per_second` must be above zero.
   void set_rate(std::optional<uint64_t> bytes_per_second);
   bool is_limited() const { return bucket_.has_value(); }
+  std::optional<uint64_t> get_rate() const { return rate_; }
   // Returns whether the bytes that did not wait have put the limit over a second in debt.
   bool is_exceeded() const { return bucket_ && bucket_->get_delay(0, loop_.get_time()) > 1s; }
   // Returns how many payload bytes may move now. If that is zero, `waiter` is called once at its
@@ -38,6 +39,7 @@ class RateLimiter {
   void serve_waiters();
 
   EventLoop& loop_;
+  std::optional<uint64_t> rate_;
   size_t turn_size_ = 0;
   std::optional<TokenBucket> bucket_;
   PriorityQueue<Waiter> waiters_;

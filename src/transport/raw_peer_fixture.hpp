@@ -40,6 +40,7 @@ class RawPeer {
   }
 
   int get_descriptor() const { return descriptor_; }
+  SSL* get_session() const { return stream_.get_session(); }
   uint32_t get_connection_id() const { return stream_.get_connection_id(); }
   bool has_unsent_bytes() const { return stream_.has_unsent_bytes(); }
 

@@ -15,7 +15,8 @@ chunk within the 10 minutes of a call, but could send a small one. The kernel st
 
 **Tests:** `test_exhausted_limit_survives_a_crash_and_is_not_exceeded`; `ListenerTest.PingsOfManySubnetsMoveNoBytesAtRateZero`.
 
-**Still open:** A flood from many subnets exceeds `upload_limit`, by 12 KiB/s for each; `ListenerTest.PingsOfManySubnetsStayWithinTheUploadLimit`
+**Second bug:** A flood from many subnets exceeded `upload_limit`, by 12 KiB/s for each; `ListenerTest.PingsOfManySubnetsStayWithinTheUploadLimit`
 shows it. A listener sends its certificate before it knows the dialler, so a strict limit must also refuse probes, and a flood of 64 KiB/s would evict the node.
+So only the subnets that have never answered a call of the node share a strict limit. Every peer has answered one, at its admission. Witnesses have not, so a lasting flood can make the node relayed.
 
 **Mutation check:** `PingsOfManySubnetsMoveNoBytesAtRateZero` fails if a rate of 0 becomes 1 KiB/s.

@@ -1,0 +1,71 @@
+// Sends a plain connection's first bytes to a real listener that has one shared connection. Their
+// key differs in each process, so the input is XORed onto a valid challenge.
+#include "fuzz_target.hpp"
+#include "transport/port_check.hpp"
+#include "transport/port_probe.hpp"
+#include "transport/raw_peer_fixture.hpp"
+#include "transport/tls_transport.hpp"
+
+namespace larkspur::fuzz {
+namespace {
+
+using namespace transport;
+
+constexpr Duration kTimeout = 30s;
+constexpr size_t kMaxInputSize = 4 * PortCheckKey::kChallengeSize;
+
+class Harness {
+ public:
+  Harness() {
+    while (!peer_.poll_socket()) loop_.run_task(poll_loop());
+    peer_.send_frame(OfferFrame());
+    // The refusal of this request shows that the offer has been read.
+    peer_.send_frame(RequestFrame());
+    while (peer_.poll_socket() && peer_.received_frames.empty()) loop_.run_task(poll_loop());
+  }
+
+  bool send_challenge(std::string bytes) {
+    const auto key = PortCheckKey::from_session(peer_.get_session());
+    check_invariant(key.has_value(), "the connection has a key");
+    const PortCheckKey::Exchange exchange = key->make_exchange(++nonce_);
+    for (size_t index = 0; index < std::min(bytes.size(), exchange.challenge.size()); ++index)
+      bytes[index] = static_cast<char>(bytes[index] ^ exchange.challenge[index]);
+    // Any other first byte starts a TLS handshake.
+    bytes.front() = PortCheckKey::kMarker;
+    const std::string response = loop_
+                                     .run_task(probe_port(loop_, *transport_->get_listen_endpoint(),
+                                                          std::nullopt, kTimeout, bytes))
+                                     .response;
+    check_invariant(response.empty() ||
+                        (bytes.starts_with(exchange.challenge) && response == exchange.response),
+                    "only a valid challenge gets bytes, and only its response");
+    check_invariant(peer_.poll_socket() && !peer_.failure, "the shared connection stays open");
+    check_invariant(transport_->get_statistics().connection_count == 1,
+                    "the plain connection is closed");
+    return !response.empty();
+  }
+
+ private:
+  Task<> poll_loop() { co_await sleep_for(loop_, 1us); }
+
+  const KeyPair key_pair_ = get_ed25519_scheme().derive_key_pair({});
+  uint64_t nonce_ = 0;
+  AsioLoop loop_;
+  std::unique_ptr<TlsTransport> transport_ =
+      TlsTransport::create(loop_, {.key_pair = key_pair_,
+                                   .listen_endpoint = Endpoint{IpAddress::from_v4(0x7f000001), 0}})
+          .value();
+  RawPeer peer_{open_dialling_socket(*transport_->get_listen_endpoint(), std::nullopt).value(),
+                TlsRole::kDialler, key_pair_};
+};
+
+}  // namespace
+
+std::vector<std::string> generate_seeds() { return {std::string(PortCheckKey::kChallengeSize, 0)}; }
+
+bool run_input(std::string_view input) {
+  static Harness harness;
+  return !input.empty() && harness.send_challenge(std::string(input.substr(0, kMaxInputSize)));
+}
+
+}  // namespace larkspur::fuzz
