@@ -117,6 +117,7 @@ Task<> Admission::dispatch_dials() {
 }
 
 Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
+  co_await prepare_dial(record);
   const TimePoint recovery_deadline = view_.get_time() + kMaxRelayRecoveryTime;
   const auto has_newer_record = [&] {
     return candidates_.at(record->id.get_prefix()).record != record;
@@ -143,8 +144,10 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
       slot = co_await view_.health.acquire_dial_slot();
       continue;
     }
-    if (classify_error(result.error()) == ErrorClass::kUnreachable)
+    if (classify_error(result.error()) == ErrorClass::kUnreachable) {
       view_.undialable_peers.record_failure(record);
+      on_undialable_candidate(record);
+    }
     // After its own outage or pause, a node would take its table for complete without the
     // candidates that it dialled meanwhile.
     const bool was_offline = result.error().code == ErrorCode::kTimeout && attempt == 0 &&

@@ -22,6 +22,11 @@ class Admission {
 
   Admission(LocalView& view, Pinger& pinger);
 
+  // Is awaited before the first dial of a candidate.
+  std::function<Task<>(RecordPtr)> prepare_dial = [](RecordPtr) -> Task<> { co_return; };
+  // Is called with a candidate whose dial was refused or dropped.
+  std::function<void(const RecordPtr&)> on_undialable_candidate = [](const RecordPtr&) {};
+
   // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
   // whether a dial is pending.
   bool nominate_candidate(RecordPtr record, Source source);

@@ -69,6 +69,10 @@ class DeliveredRequest final : public IncomingRequest {
 
 }  // namespace
 
+bool is_deliverable(MethodId method) {
+  return std::ranges::count(kUndeliverableMethods, method) == 0;
+}
+
 DeliveryService::DeliveryService(const LocalView& view, PeerTransport& transport, RpcServer& server)
     : view_(view), transport_(transport), server_(server) {
   server.add_method(this, &DeliveryService::deliver_request);
@@ -80,7 +84,7 @@ DeliveryService::DeliveryService(const LocalView& view, PeerTransport& transport
 Task<Result<Reply<wire::DeliverResponse>>> DeliveryService::deliver_request(
     const wire::DeliverRequest& request, IncomingRequest& incoming) {
   if (!std::in_range<MethodId>(request.method()) ||
-      std::ranges::count(kUndeliverableMethods, request.method()) > 0) {
+      !is_deliverable(static_cast<MethodId>(request.method()))) {
     co_return make_error(ErrorCode::kInvalidArgument, "method {} cannot be relayed",
                          request.method());
   }

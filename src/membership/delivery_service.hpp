@@ -9,6 +9,9 @@
 
 namespace larkspur::membership {
 
+// Returns whether a relay may carry a request with `method`.
+bool is_deliverable(MethodId method);
+
 // The ends of a relayed call: serves the requests that a relay delivers, dials back when a relay
 // asks for that, and accepts the dial-backs of other nodes.
 class DeliveryService {

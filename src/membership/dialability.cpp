@@ -45,6 +45,14 @@ void Dialability::add_failed_witnesses(const std::vector<RecordPtr>& witnesses) 
   failed_witnesses_.resize(std::min(failed_witnesses_.size(), kMaxFailedWitnessCount));
 }
 
+void Dialability::add_blocked_newcomer(const NodeId& id) {
+  if (is_dialable()) blocked_newcomers_.insert(id);
+  if (blocked_newcomers_.size() < kFailureQuorum) return;
+  blocked_newcomers_.clear();
+  backoff_ = kUndialableBackoff;
+  confirm_nat();
+}
+
 std::optional<RoundOptions> Dialability::choose_options(const RoundPlan& plan,
                                                         const Evidence& evidence) const {
   const auto* nat = std::get_if<BehindNat>(&state_);
@@ -95,6 +103,7 @@ Duration Dialability::apply_round(const RoundResult& result, const Evidence& evi
 
 // A witness can be wrong about its contacts, so it takes a second one to refute a NAT.
 Duration Dialability::apply_pass() {
+  blocked_newcomers_.clear();
   failed_witnesses_.clear();
   if (!std::holds_alternative<BehindNat>(state_)) return become_dialable();
   state_ = Reopening();

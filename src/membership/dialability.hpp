@@ -41,6 +41,11 @@ class Dialability {
   void forget_nat();
   // Names nodes that have failed to dial this one. No round passes while they all still fail.
   void add_failed_witnesses(const std::vector<RecordPtr>& witnesses);
+  // Names an uncontacted newcomer whose dial has failed while that of a contacted node passed.
+  // Where no round has a quorum of such witnesses, kFailureQuorum of them in a row show a stateful
+  // NAT.
+  void add_blocked_newcomer(const NodeId& id);
+  void clear_blocked_newcomers() { blocked_newcomers_.clear(); }
 
   // Returns nullopt if no result of `plan` could change the state.
   std::optional<RoundOptions> choose_options(const RoundPlan& plan, const Evidence& evidence) const;
@@ -81,6 +86,7 @@ class Dialability {
   TimePoint complete_log_time_;
   Backoff backoff_ = kJoinBackoff;
   std::optional<Failures> failures_;
+  std::set<NodeId> blocked_newcomers_;
   std::optional<TimePoint> unproven_time_;   // Of the first such round since the last failure.
   std::vector<RecordPtr> failed_witnesses_;  // The most recent first.
 };

@@ -32,6 +32,13 @@ Duration get_eviction_delay(ProbeOutcome failure, const Evidence& evidence) {
   return kDelays.at(std::ranges::count(conditions, true));
 }
 
+// One probe ends when the report is due.
+Duration get_backoff_delay(Duration check_duration) {
+  if (check_duration >= kMaxGracePeriod) return kEvictionDelay;
+  return std::clamp<Duration>(kMaxGracePeriod - kProbeTimeout - check_duration, 0s,
+                              std::min(check_duration, kEvictionDelay));
+}
+
 Action judge_timeout(ProbeOutcome failure, TimePoint start_time, const Probe& probe,
                      const Evidence& evidence) {
   if (probe.start.now - evidence.contact_time > kMaxGracePeriod) return Action::kEvict;
@@ -101,12 +108,7 @@ Action FailureDetector::finish_probe(const Probe& probe, ProbeOutcome outcome,
   Check* check = find_check();
   if (check == nullptr || probe.start.now < check->start_time) return Action::kNone;
   if (outcome == kAnswered) return end_check(now);
-  // A probe that ends long after its timeout has spanned a pause of this process.
-  if (outcome == kInconclusive || now - probe.start.now > probe.timeout * 3 / 2) {
-    state_ = Requested();
-    probe_time_ = now + (outcome == kInconclusive ? kProbeHedgeDelay : kRedialDelay);
-    return Action::kNone;
-  }
+  if (discard_probe(*check, probe, outcome, evidence)) return Action::kNone;
   // Without load, a peer that completes handshakes and sends pings must also answer them.
   const bool is_running = message_time_ >= check->start_time &&
                           (outcome != kUnanswered || evidence.load != Load::kNormal);
@@ -125,11 +127,35 @@ Action FailureDetector::finish_probe(const Probe& probe, ProbeOutcome outcome,
   if (probe_time_ == TimePoint::max() && pending_count_ == 0) {
     const bool backs_off = evidence.load == Load::kSaturated && outcome != kDropped &&
                            probe.kind != ProbeKind::kRoutine;
-    probe_time_ = now + (backs_off ? std::min(now - check->start_time, kEvictionDelay) : 0s);
+    probe_time_ = now + (backs_off ? get_backoff_delay(now - check->start_time) : 0s);
   }
   const Action action = judge_timeout(outcome, check->start_time, probe, evidence);
   if (action == Action::kReport) state_ = Suspect{*check};
   return action;
+}
+
+bool FailureDetector::discard_probe(Check& check, const Probe& probe, ProbeOutcome outcome,
+                                    const Evidence& evidence) {
+  const TimePoint now = evidence.now;
+  // A probe that ends long after its timeout has spanned a pause of this process.
+  const Duration pause = now - probe.start.now - probe.timeout;
+  // A starved process rarely completes a probe in time, and others have seen a confirmed failure.
+  const Duration max_pause = probe.timeout / (probe.start.reports == Reports::kConfirmed ? 1 : 2);
+  if (outcome != kInconclusive && pause <= max_pause) return false;
+  // A starved process pauses so often that no check would last for kMaxGracePeriod.
+  if (evidence.load == Load::kSaturated && is_stall(outcome)) {
+    check.start_time =
+        message_time_ >= check.start_time ? now : std::min(check.start_time + pause, now);
+  } else {
+    state_ = Requested();
+  }
+  probe_time_ = now + (outcome == kInconclusive ? kProbeHedgeDelay : kRedialDelay);
+  return true;
+}
+
+Duration FailureDetector::get_check_duration(TimePoint now) const {
+  if (const auto* checking = std::get_if<Checking>(&state_)) return now - checking->start_time;
+  return is_suspect() ? now - std::get<Suspect>(state_).start_time : Duration();
 }
 
 bool FailureDetector::is_disposable(TimePoint now) const {

@@ -67,6 +67,8 @@ class FailureDetector {
   bool is_checking() const { return std::holds_alternative<Checking>(state_) || is_suspect(); }
   // Returns whether a probe of the running check is late or has failed, and not by overload.
   bool is_suspect() const { return std::holds_alternative<Suspect>(state_); }
+  // Returns zero unless a check is running.
+  Duration get_check_duration(TimePoint now) const;
   TimePoint get_message_time() const { return message_time_; }
   bool has_pending_probe() const { return pending_count_ > 0; }
   // Returns whether a new detector would behave alike, apart from its latency estimate.
@@ -83,6 +85,9 @@ class FailureDetector {
   struct Suspect : Check {};
 
   Check* find_check();
+  // Returns whether the result says nothing about the peer, and then schedules the next probe.
+  bool discard_probe(Check& check, const Probe& probe, ProbeOutcome outcome,
+                     const Evidence& evidence);
   Action end_check(TimePoint now);
 
   std::variant<Idle, Requested, Checking, Suspect> state_;

@@ -68,7 +68,7 @@ Task<> Gossip::announce_shutdown() {
   std::ignore = co_await run_with_timeout(loop, 2 * kRedialDelay, wait_for_tasks(requests));
 }
 
-void Gossip::report_failure(const NodeRecord& subject) {
+void Gossip::report_failure(const NodeRecord& subject, bool is_conclusive) {
   const RecordPtr own_record = view_.get_own_record();
   own_sequence_ = std::max(own_sequence_ + 1, own_record->sequence);
   wire::FailureReport message;
@@ -76,6 +76,7 @@ void Gossip::report_failure(const NodeRecord& subject) {
   message.set_subject_id_prefix(subject.id.get_prefix());
   message.set_sequence(own_sequence_);
   message.set_subject_sequence(subject.sequence);
+  message.set_is_conclusive(is_conclusive);
   if (const Report report = decode_report(message, own_record->key); is_needed(report)) {
     add_report(report, view_.context.get_codec().sign(view_.own.get_key_pair(), message));
   }
@@ -89,6 +90,13 @@ int64_t Gossip::count_reports(uint64_t id_prefix, uint64_t min_subject_sequence)
 
 bool Gossip::is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence) const {
   return count_reports(id_prefix, min_subject_sequence) >= kConfirmationCount;
+}
+
+bool Gossip::has_conclusive_report(uint64_t id_prefix, uint64_t min_subject_sequence) const {
+  return std::ranges::any_of(reports_, [&, now = view_.get_time()](const Report& report) {
+    return report.is_conclusive && report.accuses(id_prefix, now) &&
+           report.subject_sequence >= min_subject_sequence;
+  });
 }
 
 bool Gossip::is_confirmed_by_relays(const NodeRecord& subject) const {
@@ -106,10 +114,9 @@ bool Gossip::is_confirmed_by_relays(const NodeRecord& subject) const {
 }
 
 void Gossip::record_eviction(RecordPtr record) {
-  if (!record->is_relayed()) return;
-  if (evicted_relayed_peers_.size() == kMaxEvictedPeerCount)
-    evicted_relayed_peers_.erase(evicted_relayed_peers_.begin());
-  evicted_relayed_peers_.push_back(std::move(record));
+  if (evicted_records_.size() == kMaxEvictedPeerCount)
+    evicted_records_.erase(evicted_records_.begin());
+  evicted_records_.push_back(std::move(record));
 }
 
 void Gossip::refute_reports(uint64_t id_prefix) {
@@ -191,25 +198,40 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
     }
   }
   if (sibling) {
-    for (const wire::Signed& envelope : request.failure_reports()) receive_report(envelope);
+    for (const wire::Signed& envelope : request.failure_reports())
+      receive_report(envelope, *sibling);
     dispute_reports(request, sibling);
   }
   co_return wire::GossipResponse();
 }
 
-void Gossip::receive_report(const wire::Signed& envelope) {
+void Gossip::receive_report(const wire::Signed& envelope, const NodeRecord& sender) {
   const auto message = parse_message<wire::FailureReport>(envelope.body());
   if (!message) return;
   RecordPtr reporter = view_.find_peer(message->reporter_id_prefix());
-  for (const RecordPtr& peer : evicted_relayed_peers_) {
-    if (peer->id.get_prefix() == message->reporter_id_prefix()) reporter = peer;
+  for (const RecordPtr& peer : evicted_records_) {
+    if (peer->is_relayed() && peer->id.get_prefix() == message->reporter_id_prefix())
+      reporter = peer;
   }
   if (!reporter || view_.revocations.is_revoked(reporter->id)) return;
   const Report report = decode_report(*message, reporter->key);
   if (is_needed(report) &&
       view_.context.get_codec().verify<wire::FailureReport>(reporter->key, envelope)) {
     add_report(report, envelope);
+    confirm_late_report(*message, sender);
   }
+}
+
+// A starved node can miss all reports, and no other node would ever confirm its own.
+void Gossip::confirm_late_report(const wire::FailureReport& report, const NodeRecord& sender) {
+  const uint64_t id_prefix = report.subject_id_prefix();
+  if (report.reporter_id_prefix() != sender.id.get_prefix() || count_reports(id_prefix, 0) != 1)
+    return;
+  const auto subject = std::ranges::find_if(evicted_records_, [&](const RecordPtr& record) {
+    return record->id.get_prefix() == id_prefix && record->sequence == report.subject_sequence();
+  });
+  if (subject != evicted_records_.end() && view_.evicted_peers.is_absent((*subject)->id))
+    report_failure(**subject, true);
 }
 
 // The sender counts these reports even if this node does not know their reporters. Its connection
@@ -244,7 +266,8 @@ Gossip::Report Gossip::decode_report(const wire::FailureReport& message,
           .sequence = message.sequence(),
           .subject_sequence = message.subject_sequence(),
           .expiry_time = view_.get_time() + kMaxFailureDetectionTime,
-          .is_from_relay = subject && has_relay(*subject, reporter_key)};
+          .is_from_relay = subject && has_relay(*subject, reporter_key),
+          .is_conclusive = message.is_conclusive()};
 }
 
 bool Gossip::is_needed(const Report& report) {
@@ -252,7 +275,10 @@ bool Gossip::is_needed(const Report& report) {
   const RecordPtr peer = view_.find_peer(subject);
   // Reports that the peer has disputed must not suppress those about its current record.
   const uint64_t min_sequence = peer ? std::min(peer->sequence, report.subject_sequence) : 0;
-  if ((is_confirmed(subject, min_sequence) && !report.is_from_relay) ||
+  const bool adds_evidence =
+      report.is_from_relay ||
+      (report.is_conclusive && !has_conclusive_report(subject, min_sequence));
+  if ((is_confirmed(subject, min_sequence) && !adds_evidence) ||
       !view_.table.get_sibling_range().contains(subject)) {
     return false;
   }

@@ -22,11 +22,14 @@ class Gossip {
   void spread_positions(RecordPtr record);
   // See Router::announce_shutdown.
   Task<> announce_shutdown();
-  void report_failure(const NodeRecord& subject);
+  // `is_conclusive` says that overload cannot explain the failure.
+  void report_failure(const NodeRecord& subject, bool is_conclusive);
   // Counts the recent reports about records of the node with at least `min_subject_sequence`.
   int64_t count_reports(uint64_t id_prefix, uint64_t min_subject_sequence) const;
   // Returns whether there are two.
   bool is_confirmed(uint64_t id_prefix, uint64_t min_subject_sequence = 0) const;
+  // Returns whether one of them is conclusive.
+  bool has_conclusive_report(uint64_t id_prefix, uint64_t min_subject_sequence) const;
   // Returns whether the relays of the node, at least two and all that this node has not evicted,
   // have recently reported this very record. A node that hears any report refutes it with a new
   // record, as in SWIM (DSN 2002).
@@ -48,6 +51,7 @@ class Gossip {
     uint64_t subject_sequence;
     TimePoint expiry_time;
     bool is_from_relay;
+    bool is_conclusive;
     bool is_refuted = false;
     wire::Signed envelope{};
 
@@ -58,7 +62,9 @@ class Gossip {
 
   Task<Result<wire::GossipResponse>> receive_gossip(const wire::GossipRequest& request,
                                                     IncomingRequest& incoming);
-  void receive_report(const wire::Signed& envelope);
+  void receive_report(const wire::Signed& envelope, const NodeRecord& sender);
+  // Repeats the report about a peer that `sender` has only now found to have failed.
+  void confirm_late_report(const wire::FailureReport& report, const NodeRecord& sender);
   void dispute_reports(const wire::GossipRequest& request, const RecordPtr& sender);
   Report decode_report(const wire::FailureReport& message, const PublicKey& reporter_key) const;
   // Returns whether `report` is new, and within the limits for its subject and its reporter.
@@ -76,8 +82,9 @@ class Gossip {
   boost::unordered_flat_map<uint64_t, uint64_t> expired_sequences_;
   uint64_t own_sequence_ = 0;
   TimePoint next_dispute_time_;  // An unverified report causes no new record before it.
-  // In a mass failure, a live reporter can be evicted because its relays have died.
-  std::vector<RecordPtr> evicted_relayed_peers_;
+  // The oldest first. In a mass failure, a live reporter can be evicted because its relays have
+  // died.
+  std::vector<RecordPtr> evicted_records_;
   std::map<uint64_t, RecordPtr> unsent_records_;
   std::vector<wire::Signed> unsent_reports_;
   bool has_urgent_record_ = false;

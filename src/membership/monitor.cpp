@@ -291,7 +291,9 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
     gossip_.refute_reports(id_prefix);
     schedule_next_check(*record, detector, probe.start.now);
   } else if ((action != Action::kNone || confirms_report) && view_.table.is_sibling(*record)) {
-    gossip_.report_failure(*target);
+    gossip_.report_failure(
+        *target,
+        was_prompt(id_prefix) || detector.get_check_duration(view_.get_time()) >= kMaxGracePeriod);
   }
   if (action == Action::kEvict)
     view_.evict_peer(record, get_eviction_reason(outcome), result.error().message);
@@ -380,8 +382,10 @@ Reports Monitor::classify_reports(const RecordPtr& peer) const {
 }
 
 Load Monitor::classify_load(const NodeRecord& peer) const {
-  if (view_.health.is_saturated()) return Load::kSaturated;
   const uint64_t id_prefix = peer.id.get_prefix();
+  if (view_.health.is_saturated() && !was_prompt(id_prefix) &&
+      !gossip_.has_conclusive_report(id_prefix, peer.sequence))
+    return Load::kSaturated;
   const bool is_overloaded = view_.suspects_overload(id_prefix);
   const Load load = is_overloaded ? Load::kOverloaded : Load::kNormal;
   if (gossip_.is_confirmed(id_prefix)) return load;
@@ -395,6 +399,11 @@ Load Monitor::classify_load(const NodeRecord& peer) const {
   const bool has_connection = peer.is_relayed() || detectors_.at(id_prefix).get_message_time() >
                                                        now - kMaxFailureDetectionTime;
   return is_observer_of(peer) && has_connection ? load : Load::kSaturated;
+}
+
+bool Monitor::was_prompt(uint64_t id_prefix) const {
+  return !view_.suspects_overload(id_prefix) && !view_.health.is_overloaded() &&
+         detectors_.at(id_prefix).get_message_time() > view_.get_time() - kMaxFailureDetectionTime;
 }
 
 bool Monitor::is_observer_of(const NodeRecord& peer) const {

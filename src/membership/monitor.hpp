@@ -54,6 +54,9 @@ class Monitor {
   RecordPtr find_newest_record(const RecordPtr& peer) const;
   FailureDetector::Reports classify_reports(const RecordPtr& peer) const;
   FailureDetector::Load classify_load(const NodeRecord& peer) const;
+  // Returns whether the peer's last message is recent and announced no overload, and this
+  // node has none either. The saturation of other machines then does not explain its silence.
+  bool was_prompt(uint64_t id_prefix) const;
   // Returns whether this node is a monitor or a relay of the peer, and so keeps a connection to it.
   bool is_observer_of(const NodeRecord& peer) const;
   bool is_suspect(uint64_t id_prefix) const;

@@ -106,7 +106,7 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
   if (view_.has_complete_view() && view_.undialable_peers.has_failed(*sender)) {
     response.set_is_sender_admitted(false);
   } else if (known && dht::has_same_route(*known, *sender)) {
-    response.set_is_sender_admitted(true);
+    response.set_is_sender_admitted(!has_detour(sender->key));
   }
   if (request.requests_probe()) on_probe_request(sender->id.get_prefix());
   on_candidate(sender);

@@ -98,9 +98,13 @@ Task<Result<wire::RequestPunchResponse>> RelayService::request_punch(
 
 Task<Result<Reply<wire::RelayResponse>>> RelayService::relay_request(
     const wire::RelayRequest& request, IncomingRequest& incoming) {
+  // The answer to an indirect probe must show that the target's port is open.
+  const bool is_probe =
+      !request.has_target_key() && request.request().method() == Rpc<wire::PingRequest>::kMethod;
   CO_ASSIGN_OR_RETURN(const Forwarding forwarding,
-                      request.has_target_key() ? admit_reserved_call(request.target_key())
-                                               : admit_dialled_call(request.target_record()));
+                      request.has_target_key()
+                          ? admit_reserved_call(request.target_key())
+                          : admit_dialled_call(request.target_record(), is_probe));
   const size_t response_payload_size = request.expects_payload() ? kMaxPayloadSize : 0;
   std::shared_ptr<const void> permit;
   if (const size_t size = incoming.payload_size + response_payload_size; size > 0) {
@@ -110,11 +114,12 @@ Task<Result<Reply<wire::RelayResponse>>> RelayService::relay_request(
     if (!permit) co_return make_busy_error("too many payloads are being relayed");
   }
   CO_ASSIGN_OR_RETURN(Payload payload, co_await incoming.read_payload());
-  const CallOptions options{
+  CallOptions options{
       .timeout = std::min<Duration>(request.timeout_ms() * 1ms, kMaxRelayedCallTimeout),
       .priority = incoming.priority,
       .max_response_payload_size = response_payload_size,
       .is_idle_timeout = request.is_idle_timeout()};
+  options.use_fresh_connection = options.keeps_connection = is_probe;
   CO_ASSIGN_OR_RETURN(auto delivered,
                       co_await call_rpc(view_.context.transport, forwarding.target,
                                         request.request(), options, std::move(payload)));
@@ -147,7 +152,8 @@ Result<RelayService::Forwarding> RelayService::admit_reserved_call(std::string_v
 }
 
 // Only a signed record names the target, so a client cannot choose an arbitrary endpoint.
-Result<RelayService::Forwarding> RelayService::admit_dialled_call(std::string_view target_record) {
+Result<RelayService::Forwarding> RelayService::admit_dialled_call(std::string_view target_record,
+                                                                  bool is_probe) {
   auto slot = dialled_call_slots_.try_acquire();
   if (!slot) return make_busy_error("too many calls are being relayed");
   ASSIGN_OR_RETURN(const RecordPtr target, view_.context.records.verify_record(target_record));
@@ -155,7 +161,7 @@ Result<RelayService::Forwarding> RelayService::admit_dialled_call(std::string_vi
     return make_error(ErrorCode::kPermissionDenied, "node {} is revoked or has relays of its own",
                       target->id.to_hex());
   }
-  if (!view_.context.transport.is_connected(target->key)) {
+  if (is_probe || !view_.context.transport.is_connected(target->key)) {
     if (dial_bucket_.count_tokens(view_.get_time()) < 1 ||
         view_.context.transport.get_dial_budget() < kMinDialBudget) {
       return make_busy_error("too many relayed dials");

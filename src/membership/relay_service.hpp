@@ -46,7 +46,7 @@ class RelayService {
   Task<Result<Reply<wire::RelayResponse>>> relay_request(const wire::RelayRequest& request,
                                                          IncomingRequest& incoming);
   Result<Forwarding> admit_reserved_call(std::string_view target_key);
-  Result<Forwarding> admit_dialled_call(std::string_view target_record);
+  Result<Forwarding> admit_dialled_call(std::string_view target_record, bool is_probe);
 
   LocalView& view_;
   const SelfCheck& self_check_;

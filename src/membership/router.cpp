@@ -5,6 +5,7 @@
 #include "dht/group_finder.hpp"
 #include "membership/admission_probe.hpp"
 #include "membership/delivery_service.hpp"
+#include "membership/detour_transport.hpp"
 #include "membership/lookup_service.hpp"
 #include "membership/paced_transport.hpp"
 #include "membership/partition_recovery.hpp"
@@ -24,9 +25,10 @@ struct Router::Components {
   Components(NetworkContext context, NodeIdentity identity, StateStore& state_store,
              RpcServer& server, const RouterOptions& options)
       : transport(context, identity.key_pair),
-        view(transport.make_context(), std::move(identity),
+        detour_transport(transport, view),
+        view({context, context.network, detour_transport, context.records}, std::move(identity),
              options.advertised_endpoint.value_or(options.listen_endpoint)),
-        paced_transport(context.loop, transport, view.health),
+        paced_transport(context.loop, detour_transport, view.health),
         lookups(view.context, view.revocations),
         revocations(view, server),
         seeds(view, server),
@@ -62,6 +64,7 @@ struct Router::Components {
   bool is_revoked() const { return view.revocations.is_revoked(view.get_own_record()->id); }
 
   PeerTransport transport;
+  DetourTransport detour_transport;
   LocalView view;
   PacedTransport paced_transport;
   dht::LookupRunner lookups;
@@ -125,6 +128,7 @@ void Router::Components::connect_table() {
   };
   pinger.on_candidate = [this](RecordPtr record) {
     if (view.table.get_peer_count() == 0) seeds.add_caller(record);
+    self_check.record_caller(*record);
     view.report_sibling(record);
     admission.nominate_candidate(std::move(record), Admission::Source::kSelf);
   };
@@ -197,6 +201,10 @@ void Router::Components::connect_reachability() {
 void Router::Components::connect_mutual_admission() {
   pinger.on_admission_status = std::bind_front(&AdmissionProbe::record_answer, &admission_probe);
   pinger.on_probe_request = [this](uint64_t id_prefix) { monitor.raise_suspicion(id_prefix); };
+  pinger.has_detour = std::bind_front(&DetourTransport::has_detour, &detour_transport);
+  admission.on_undialable_candidate =
+      std::bind_front(&DetourTransport::permit_detour, &detour_transport);
+  admission.prepare_dial = std::bind_front(&SelfCheck::use_newcomer_as_witness, &self_check);
   self_check.on_partial_pass = [this] { admission_probe.suggest_probe(); };
   admission_probe.on_rejection = [this](const std::vector<RecordPtr>& siblings) {
     if (!self_check.get_state().is_dialable()) return;

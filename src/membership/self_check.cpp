@@ -62,7 +62,9 @@ SelfCheck::SelfCheck(LocalView& view, SeedList& seeds, RpcServer& server, Router
       seeds_(seeds),
       options_(options),
       state_(view.get_time(), wire::NAT_VERDICT_UNKNOWN),
-      expedited_(view.context.loop) {
+      witnessed_addresses_(view.context.loop, kMaxNatTimeout, dht::kMaxPeerCount),
+      expedited_(view.context.loop),
+      finished_(view.context.loop) {
   server.add_method(this, &SelfCheck::receive_nonce);
 }
 
@@ -109,6 +111,7 @@ std::string SelfCheck::get_reason() const {
 
 bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& target) {
   seeds_.record_request(caller);
+  witnessed_addresses_.insert_key(boost::hash_value(target.bytes));
   // A request to an undialable node suggests that its firewall has opened. It must check before it
   // has contacted every possible witness.
   if (state_.is_undialable()) expedite_check();
@@ -123,6 +126,27 @@ bool SelfCheck::may_have_contacted(const IpAddress& address) const {
          view_.context.transport.get_last_contact_time(address);
 }
 
+bool SelfCheck::is_newcomer(const NodeRecord& node) const {
+  return view_.known_depth && !node.is_relayed() && !view_.find_peer(node.id) &&
+         !view_.evicted_peers.contains(node.id);
+}
+
+Task<> SelfCheck::use_newcomer_as_witness(RecordPtr candidate) {
+  if (!state_.is_dialable() || last_outcome_ == RoundOutcome::kPassed || !is_newcomer(*candidate) ||
+      seeds_.get_contact_time(candidate->endpoint.address) || view_.health.is_near_overload()) {
+    co_return;
+  }
+  seeds_.add_contact(std::move(candidate));
+  expedited_.notify_all();
+  co_await finished_.wait_for(kProbeTimeout);
+}
+
+void SelfCheck::record_caller(const NodeRecord& caller) {
+  if (is_newcomer(caller) &&
+      !witnessed_addresses_.contains(boost::hash_value(caller.endpoint.address.bytes)))
+    state_.clear_blocked_newcomers();
+}
+
 Task<> SelfCheck::run_checks() {
   while (true) {
     const TimePoint start_time = view_.get_time();
@@ -134,12 +158,19 @@ Task<> SelfCheck::run_checks() {
                   result.uncontacted_count, std::to_underlying(result.outcome),
                   wire::NatVerdict_Name(state_.get_nat_state()));
     if (!result.reporters.empty()) last_failure_ = result;
+    last_outcome_ = result.outcome;
+    for (const RecordPtr& witness : result.failed_witnesses) {
+      if (result.outcome == RoundOutcome::kUncontactedFailed && result.dialled_address &&
+          is_newcomer(*witness))
+        state_.add_blocked_newcomer(witness->id);
+    }
     if (state_.is_dialable() && result.dialled_address && result.outcome != RoundOutcome::kFailed) {
       view_.self_check_pass_time = check_time_;
       if (result.skipped_count > 0) on_partial_pass();
     }
     view_.nat_state = state_.get_nat_state();
     on_round();
+    finished_.notify_all();
     co_await wait_for_next_check(view_.context.random.add_jitter(delay));
   }
 }

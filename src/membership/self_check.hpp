@@ -32,6 +32,12 @@ class SelfCheck {
     state_.add_failed_witnesses(witnesses);
   }
 
+  // Where all other nodes have been contacted, only a newcomer can reveal a stateful NAT, and only
+  // until this node dials it. Returns once it has had that chance, or is not needed.
+  Task<> use_newcomer_as_witness(RecordPtr candidate);
+  // Records the sender of a ping.
+  void record_caller(const NodeRecord& caller);
+
   const Dialability& get_state() const { return state_; }
   // Returns the endpoint at which the node is dialable, if it is.
   std::optional<Endpoint> get_endpoint() const;
@@ -53,6 +59,8 @@ class SelfCheck {
     std::set<IpAddress> reserved_addresses{};  // Of the witnesses whose dials are pending.
   };
 
+  // Returns whether the node is dialable, and has never been in the complete table.
+  bool is_newcomer(const NodeRecord& node) const;
   Task<> run_checks();
   Task<> wait_for_next_check(Duration delay);
   Task<RoundResult> run_check();
@@ -79,7 +87,10 @@ class SelfCheck {
   TimePoint check_time_;
   // Until then a joining node does not dial its last uncontacted witness. Set once a node answers.
   std::optional<TimePoint> reservation_end_time_;
+  dht::ExpiringSet witnessed_addresses_;  // Hashes of those dialled for the checks of other nodes.
+  RoundOutcome last_outcome_ = RoundOutcome::kInconclusive;
   Condition expedited_;
+  Condition finished_;
   std::optional<TaskScope> scope_;
 };
 

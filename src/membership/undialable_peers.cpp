@@ -16,8 +16,8 @@ bool needs_v4(const NodeRecord& record) {
 }  // namespace
 
 void UndialablePeers::record_failure(RecordPtr record) {
-  Entry& entry = entries_.try_emplace(record->key, record).first->second;
-  if (!dht::has_same_route(*entry.record, *record)) entry = {record};
+  Entry& entry = entries_.try_emplace(record->key, record, loop_.get_time()).first->second;
+  if (!dht::has_same_route(*entry.record, *record)) entry = {record, loop_.get_time()};
   entry.failure_time = loop_.get_time();
   entry.failed_sequence = record->sequence;
   if (record->sequence > entry.record->sequence) entry.record = std::move(record);
@@ -65,6 +65,13 @@ bool UndialablePeers::has_failed(const NodeRecord& record) const {
   const TimePoint failure_time = entry->second.failure_time;
   return loop_.get_time() - failure_time < kMaxFailureDetectionTime &&
          (needs_v4(record) ? v4_success_time_ : success_time_) > failure_time - kProbeTimeout;
+}
+
+bool UndialablePeers::has_lasting_failure(const NodeRecord& record) const {
+  const auto entry = entries_.find(record.key);
+  return entry != entries_.end() && dht::has_same_route(*entry->second.record, record) &&
+         loop_.get_time() - entry->second.first_failure_time > kMaxFailureDetectionTime &&
+         loop_.get_time() - entry->second.failure_time < kMaxGracePeriod;
 }
 
 bool UndialablePeers::is_live(const Entry& entry) const {

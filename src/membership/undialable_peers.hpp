@@ -24,6 +24,9 @@ class UndialablePeers {
 
   // Returns whether a dial of this very record has recently failed, while other dials succeeded.
   bool has_failed(const NodeRecord& record) const;
+  // Returns whether dials of this route began to fail over kMaxFailureDetectionTime ago, and one
+  // has failed recently.
+  bool has_lasting_failure(const NodeRecord& record) const;
   // Returns the members that have kept sending messages since their dials began to fail.
   std::vector<RecordPtr> list_live_peers() const;
   // Returns whether these outnumber the table's dialable peers, within one address family.
@@ -32,6 +35,7 @@ class UndialablePeers {
  private:
   struct Entry {
     RecordPtr record;
+    TimePoint first_failure_time;
     TimePoint failure_time{};
     uint64_t failed_sequence = 0;
     std::optional<TimePoint> message_time{};

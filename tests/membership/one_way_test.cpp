@@ -1,6 +1,5 @@
 // Firewalls that drop only some of a node's new connections.
 #include "rpc/relay_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -105,7 +104,32 @@ TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialIsInAllTables) {
   const Member& member = network.members.back();
   filter_dials(member, kNodeCount - 3, false);
   world.run_for(10min);
-  EXPECT_KNOWN_BUG(network.count_holders(member) == kNodeCount - 1);
+  EXPECT_FALSE(
+      world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 10min, 1s));
+}
+
+TEST_P(OneWayTest, DetourCarriesCallsButKeepsNoClosedPortInATable) {
+  const Member& member = network.members.back();
+  const Member& caller = network.members[kNodeCount - 2];
+  filter_dials(member, kNodeCount - 3, false);
+  caller.get_router().report_failure(member.identity.id);
+  world.run_for(10min);
+  const RecordPtr record = caller.get_router().find_peer(member.identity.id);
+  ASSERT_TRUE(record && !record->is_relayed());
+  Transport& transport = caller.get_router().get_context().transport;
+  transport.disconnect(record->key);
+  EXPECT_TRUE(
+      world.run_task(call_rpc(transport, get_destination(*record), wire::ListSectionRequest())));
+
+  // Without its self-check, the member does not withdraw.
+  for (const Member& server : network.members) {
+    server.running->interceptor = [&server](const IncomingRequest& request) {
+      const bool is_self_check = request.method == Rpc<wire::CheckReachabilityRequest>::kMethod;
+      return is_self_check ? std::optional(stay_silent(server.host.loop)) : std::nullopt;
+    };
+  }
+  member.host.firewall = sim::Firewall::kDrop;
+  EXPECT_TRUE(world.run_until([&] { return network.count_holders(member) == 0; }, 60s, 1s));
 }
 
 // Each of 6 members gets the same answers as the member of the previous test.

@@ -216,8 +216,9 @@ TEST_F(OverloadTest, OneFalseReportMakesOnlyTheMonitorsDialAStalledPeer) {
 // All nodes lack CPU time, so all announce overload and answer late. Every third is relayed.
 class LateAnswerTest : public RouterFixture {
  protected:
-  void start_overloaded_network(Duration max_pause) {
+  void start_overloaded_network(Duration max_pause, size_t overloaded_count = kNodeCount) {
     max_pause_ = max_pause;
+    overloaded_count_ = overloaded_count;
     world.get_config().parameters.allows_relayed_nodes = true;
     for (size_t index = 0; index < kNodeCount; ++index)
       network.start_new_member(index % 3 == 2 ? sim::Firewall::kReject : sim::Firewall::kOpen);
@@ -225,13 +226,13 @@ class LateAnswerTest : public RouterFixture {
     run_with_pauses(90s);
   }
 
-  // Between two time slices of 50 ms, each host is paused for up to `max_pause_`.
+  // Between two time slices of 50 ms, each overloaded host is paused for up to `max_pause_`.
   void run_with_pauses(Duration duration) {
     for (const TimePoint end_time = world.get_time() + duration; world.get_time() < end_time;) {
       for (size_t index = 0; index < kNodeCount; ++index) {
         const bool is_paused = world.get_time() < resume_times_.at(index);
         network.members[index].host.loop.set_paused(is_paused);
-        if (is_paused) continue;
+        if (is_paused || index >= overloaded_count_) continue;
         const double fraction = world.get_random().generate_fraction();
         resume_times_.at(index) =
             world.get_time() + from_seconds(fraction * to_seconds(max_pause_));
@@ -251,6 +252,7 @@ class LateAnswerTest : public RouterFixture {
 
  private:
   Duration max_pause_{};
+  size_t overloaded_count_ = 0;
   std::array<TimePoint, kNodeCount> resume_times_{};
 };
 
@@ -271,6 +273,25 @@ TEST_F(LateAnswerTest, StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeO
   EXPECT_EQ(count_evictions(), 0);
   const size_t holder_count = stop_member(4, 60s);
   EXPECT_EQ(holder_count, 0);
+}
+
+TEST_F(LateAnswerTest, StarvationOfThreePeersDelaysNoEvictionOfOthers) {
+  start_overloaded_network(12s, 3);
+  for (const size_t index : {4, 5, 6}) {
+    Member& stopped = network.members[index];
+    stop_member(index, 60s);
+    for (const Member& member : network.members | std::views::drop(3))
+      EXPECT_FALSE(member.running && member.get_router().find_peer(stopped.identity.id)) << index;
+    EXPECT_EQ(stop_member(index, 4min), 0) << index;
+    RouterNetwork::power_off(stopped);
+  }
+}
+
+TEST_F(LateAnswerTest, SiblingsDoNotRepeatTheGracePeriodOfStarvedMonitors) {
+  start_overloaded_network(10s);
+  run_with_pauses(3min);
+  // A few nodes are paused whenever the reports reach them.
+  EXPECT_LE(stop_member(4, 270s), kNodeCount / 5);
 }
 
 }  // namespace

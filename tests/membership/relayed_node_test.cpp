@@ -2,7 +2,6 @@
 
 #include "rpc/peer_transport.hpp"
 #include "rpc/relay_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 #include "tests/membership/revoking_ledger.hpp"
 
@@ -212,7 +211,8 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndALos
   EXPECT_TRUE(get_record(member)->is_relayed());
 }
 
-TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndANewIdentity) {
+// While the NAT admits every node, all packets equal those of an open port.
+TEST_F(RelayedNodeTest, NewcomersRevealAStatefulNatAfterANewAddressAndANewIdentity) {
   start_network(7);
   Member& member = network.start_new_member(sim::Firewall::kStatefulNat);
   ASSERT_TRUE(network.wait_until_converged(1min));
@@ -224,7 +224,15 @@ TEST_F(RelayedNodeTest, NodeBehindStatefulNatStaysRelayedAfterANewAddressAndANew
   member.identity = world.issue_identity();
   network.start_member(member);
   world.run_for(100s);
-  EXPECT_KNOWN_BUG(get_record(member)->is_relayed());
+  ASSERT_EQ(network.count_holders(member), 7);
+  // A newcomer that takes the member as its own witness opens the NAT, and so reveals nothing.
+  for (int index = 0; index < 6; ++index) {
+    network.start_new_member();
+    world.run_for(100s);
+    ASSERT_EQ(network.count_holders(member), network.members.size() - 1);
+  }
+  for (const Member& node : network.members)
+    EXPECT_EQ(get_record(node)->is_relayed(), &node == &member);
 }
 
 TEST_F(RelayedNodeTest, NodeThatInheritsOpenNatMappingsBecomesRelayedOnceTheyExpire) {

@@ -1,4 +1,4 @@
-# A node stays direct and active if under a third of its siblings cannot dial it (open)
+# A node stays direct and active if under a third of its siblings cannot dial it
 
 **Found by:** a review of a related fix (a model).
 
@@ -13,4 +13,8 @@ So by reading, two siblings that lie could make every node of a section relayed,
 **Not tried:** A record with both an endpoint and relays would make such a lie harmless. Every release takes a record with relays as undialable, and
 admission through a relay would hide a closed port, so it needs a new protocol version.
 
-**Tests:** `OneWayTest.MemberThatFewSiblingsCannotDialIsInAllTables` shows it. `OutboundFiltersOfFewSiblingsMakeNoMemberRelayed` fails with the attempt.
+**Fix:** The side that cannot dial takes a detour, so nobody has to decide whose fault it is. Two random siblings dial the node for each probe, and relay
+other calls. That uses the relaying that clients already had, and needs no new record. A relay of 0.3.0 may answer from an open connection instead of a dial.
+A detour starts only after a minute of failures, so dead nodes cost no extra dials; the node is missing from that table for up to 3 minutes first.
+
+**Tests:** `OneWayTest.MemberThatFewSiblingsCannotDialIsInAllTables` and `DetourCarriesCalls*`. `OutboundFiltersOfFewSiblingsMakeNoMemberRelayed` fails with the attempt.

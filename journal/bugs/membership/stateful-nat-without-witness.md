@@ -1,4 +1,4 @@
-# A stateful NAT passes the self-check if every witness has been contacted (open)
+# A stateful NAT passes the self-check if every witness has been contacted
 
 **Found by:** a review of the project's records (a model).
 
@@ -15,4 +15,8 @@ open port. Only silence toward a node for longer than the NAT's timeout would di
 **Wrong guess:** That later joiners reveal the NAT. After five joiners, 5 minutes apart, the node was still `direct` and in all tables, presumably because its own dial
 of each opens a mapping. One failed witness [must not suffice](few-siblings-cannot-dial.md).
 
-**Tests:** `RelayedNodeTest.NodeBehindStatefulNatStaysRelayedAfterANewAddressAndANewIdentity` shows it.
+**Fix of that part:** A node without uncontacted witnesses asks a newcomer to dial it before its own first dial, and three such failures in a row show a NAT. A newcomer
+that calls first resets the count, or three nodes with outbound filters would in time make a whole small network relayed. The first version also let a newcomer reset it that
+had used this node as its witness, and so opened the NAT: six joiners then did not suffice in 3 of 10 seeds, and now in 1 of 20.
+
+**Tests:** `RelayedNodeTest.NewcomersRevealAStatefulNat*` replaces the test that required the impossible.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "membership/local_view.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "rpc/relayed_call.hpp"
+
+namespace larkspur::membership {
+
+// Reaches a dialable sibling that this node alone cannot dial, as behind the same router without
+// hairpin NAT. Two other siblings dial it for each probe, like SWIM's indirect probe (DSN 2002),
+// and then carry the calls for which no connection is open.
+class DetourTransport final : public ForwardingTransport {
+ public:
+  // `view` is first used by a call.
+  DetourTransport(Transport& inner, const LocalView& view)
+      : ForwardingTransport(inner), view_(view) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override;
+
+  // Lets the probes of a candidate take a detour, if its dials have failed for longer than a dead
+  // node is listed, and under a third of the siblings have one.
+  void permit_detour(const RecordPtr& candidate);
+  bool has_detour(const PublicKey& key) const { return detours_.contains(key); }
+
+ private:
+  struct Detour {
+    RecordPtr target;
+    std::vector<RecordPtr> relays{};
+  };
+
+  Task<Result<CallResult>> probe_target(RelayedCall call);
+  // Succeeds once `relay` completes `confirmers`.
+  Task<Result<CallResult>> probe_through_relay(RecordPtr relay, RelayedCall call,
+                                               std::vector<RecordPtr>& confirmers);
+  Task<Result<CallResult>> call_through_relays(std::vector<RecordPtr> relays, RelayedCall call);
+
+  const LocalView& view_;
+  std::map<PublicKey, Detour> detours_;
+};
+
+}  // namespace larkspur::membership
