@@ -109,8 +109,9 @@ void CopiedSource::update_status(LocalCopy& copy) const {
   copy.error = is_unplugged ? std::nullopt : failure->second;
 }
 
-// Cards of one camera may share a volume id, and many systems tell none. So a file must also begin
-// as it did: a clip, which may have grown, or a smaller file with its earlier time.
+// Cards of one camera may share a volume id, and many systems tell none. So a file must also have
+// its earlier bytes: a clip, which may have grown, or a smaller file with its earlier time. A
+// recorder rewrites the header of a clip that grows, so a piece from its middle counts too.
 bool CopiedSource::is_card_present() const {
   const std::string volume_id = platform::get_volume_id(record_.root);
   const std::string& recorded_id = record_.identity.volume_id;
@@ -120,8 +121,10 @@ bool CopiedSource::is_card_present() const {
     const auto status = platform::get_status(entry.path, platform::FollowLink::kNo);
     if (entry.size == 0 || !status) continue;
     const FileTime time{status->modification_time.seconds, status->modification_time.nanoseconds};
-    if ((entry.size >= kPieceSize || entry.metadata.modification_time == time) &&
-        read_piece(record_.root, index, 0)) {
+    if (entry.size < kPieceSize && entry.metadata.modification_time != time) continue;
+    const size_t middle_index = entry.size / kPieceSize / 2;
+    if (read_piece(record_.root, index, 0) ||
+        (middle_index > 0 && read_piece(record_.root, index, middle_index))) {
       return true;
     }
   }

@@ -1,5 +1,7 @@
 #include "upload/source_record.hpp"
 
+#include <set>
+
 #include "core/hash.hpp"
 #include "wire/source_record.pb.h"
 
@@ -93,6 +95,16 @@ Result<SourceRecord> read_record(const fs::path& path) {
   return make_error(ErrorCode::kCorruptData,
                     "'{}' fails its checksum; delete it, and repeat the command with the card",
                     path.string());
+}
+
+// An update may add another card to the same copies, and the earlier card still needs its upload.
+bool supersedes_record(const SourceRecord& record, const SourceRecord& earlier) {
+  if (earlier.identity == record.identity || earlier.copy_paths != record.copy_paths) return false;
+  std::set<std::string_view> paths;
+  for (const SourceEntry& entry : record.entries) paths.insert(entry.relative_path);
+  return std::ranges::all_of(earlier.entries, [&](const SourceEntry& entry) {
+    return entry.size == 0 || paths.contains(entry.relative_path);
+  });
 }
 
 }  // namespace
@@ -225,8 +237,7 @@ Result<> SourceRecordStore::write_record(const SourceRecord& record) const {
   std::ignore = platform::remove_tree(get_marker_path(record));
   ASSIGN_OR_RETURN(const auto unfinished, list_unfinished_records());
   for (const SourceRecord& other : unfinished) {
-    if (other.identity != record.identity && other.copy_paths == record.copy_paths)
-      RETURN_IF_ERROR(finish_record(other.identity));
+    if (supersedes_record(record, other)) RETURN_IF_ERROR(finish_record(other.identity));
   }
   return {};
 }
