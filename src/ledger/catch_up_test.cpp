@@ -341,6 +341,13 @@ TEST_F(DepartureTest, RepeatedReportsCannotFillLog) {
     get_status();
   }
   EXPECT_EQ(query_integer("SELECT MAX(departure_count) FROM nodes"), 8);
+  constexpr std::string_view kLastIndexQuery = "SELECT MAX(log_index) FROM log_entries";
+  const int64_t last_index = query_integer(kLastIndexQuery);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_THAT(call(hosts[0].identity.key_pair.public_key, wire::ReportDepartureRequest()),
+                succeeds());
+  }
+  EXPECT_EQ(query_integer(kLastIndexQuery), last_index);
 }
 
 }  // namespace

@@ -204,6 +204,7 @@ TEST_P(DoubleSpendingTest, TwoCopiesSpendBalanceOnce) {
   ASSERT_THAT(world.run_task(send_request(copies[GetParam() ? 0 : 1], administrator, transfer)),
               succeeds());
   const std::array batches = {make_batch(1), make_batch(1)};
+  std::array are_charged = {false, false};
   // A client repeats its batch.
   for (int attempt = 0; attempt < 2; ++attempt) {
     std::vector<Task<Result<wire::PayResponse>>> calls;
@@ -211,8 +212,11 @@ TEST_P(DoubleSpendingTest, TwoCopiesSpendBalanceOnce) {
     calls.push_back(send_request(copies[1], payer, batches[1]));
     const auto responses = world.run_task(gather(caller_host.loop, std::move(calls)));
     EXPECT_NE(responses[0].has_value(), responses[1].has_value());
+    for (const size_t index : {0, 1})
+      are_charged.at(index) |= responses[index] && responses[index]->results(0).is_charged();
     world.run_for(1min);
   }
+  EXPECT_NE(are_charged[0], are_charged[1]);
   heal_faults();
 }
 

@@ -211,6 +211,8 @@ TEST(CsvExportTest, NewValueOfCategoryIsHeldBackUntilTheProfileIsSavedWithIt) {
                                                {"Info", "Umsatz gebucht", "Umsatz vorgemerkt"},
                                                {"Type", "Transfer", "Transfer sent"},
                                                {"Type", "166", "Katevaraus"},
+                                               {"Type", "Deposit", "Transfer"},
+                                               {"Type", "Transfer", "Payment"},
                                                {"Status", "completed", "not completed"},
                                                {"Pending", "", "1"},
                                                {"Details", "CREDIT", "CHECK"},
@@ -259,6 +261,8 @@ TEST(CsvExportTest, NewPayerOrStatementNumberHoldsNoRowBack) {
 }
 
 TEST(CsvExportTest, OutgoingValueOverridesTheSign) {
+  for (const std::string rows : {"Type\nA1,@,5.00,D\n", "Details\nA1,@,5.00,DEBIT\n"})
+    EXPECT_THAT(read_rows("id,text,amount," + rows), ElementsAre()) << rows;
   EXPECT_THAT(read_rows("id,text,Debit/credit,amount\nA1,@,Debit,5.00\nA2,@,Credit,6.00\n"),
               ElementsAre("3 A2 600"));
   EXPECT_THAT(read_rows("id,text,Laji,amount\nA1,@,Otto,5.00\nA2,@,Pano,6.00\n",

@@ -191,7 +191,12 @@ TEST_F(CsvHeadingTest, HeadingInExportWithoutDatesHoldsRowsBackEvenInTheConfirme
                                     "Pending,Total,7.00\nBooked,Total,5.00",
                                     "Pending,,-7.00",
                                     "Pending transactions (1),,7.00",
-                                    "Pending,-"}) {
+                                    "Pending,-",
+                                    "Pending,5.00",
+                                    "In progress,5.00",
+                                    "In progress (total 5.00),",
+                                    "In progress,not included in balance",
+                                    "Not included in balance,"}) {
     save_profile("#\nA1,@,5.00\n" + heading);
     EXPECT_FALSE(is_credited_below("#\nA1,@,5.00\n" + heading)) << heading;
   }
@@ -203,6 +208,16 @@ TEST_F(CsvHeadingTest, HeadingOfFirstOrEmptySectionIsNotConfirmedAsTitle) {
     save_profile(sample);
     EXPECT_FALSE(is_credited_below("Pending\n#")) << sample;
     EXPECT_FALSE(is_credited_below("#\nPending")) << sample;
+  }
+}
+
+TEST_F(CsvHeadingTest, PendingTransferStartsNoSection) {
+  header = "Date,Status,Text,ID,Paid out,Paid in";
+  last_row = "8/1/27,Posted,@,B1,,7.00\n";
+  save_profile("#\n7/1/27,Posted,Fee,,3.00,", {.settled_cells = {"Status=Posted"}});
+  for (const std::string row : {"7/1/27,Pending,Rent,C1,3.00,", "7/1/27,Pending,Transfer,,3.00,",
+                                "7/1/27,Pending,Gift,,,3.00"}) {
+    EXPECT_TRUE(is_credited_below("#\n" + row)) << row;
   }
 }
 

@@ -57,3 +57,7 @@ def test_webdav_behind_path_prefix(stack, directory):
             opener.open(urllib.request.Request(url + path, headers={"Accept": "text/html"}))
         (reference,) = re.findall('href="([^"]*)">Open another link', failure.value.read().decode())
         assert urllib.parse.urljoin(url + path, reference) == f"http://{PROXY_ADDRESS}{prefix}"
+        with pytest.raises(urllib.error.HTTPError) as text_failure:
+            opener.open(url + path)
+        assert text_failure.value.code == failure.value.code
+        assert text_failure.value.headers.get_content_type() == "text/plain"
