@@ -142,6 +142,7 @@ One file for each bug, named for its symptom.
 - [Review of membership, attestation and the store on real programs](measurements/review-membership-and-many-hosts.md)
 - [Review of the changed membership and attestation tests](measurements/review-membership-tests.md)
 - [Review of local copies, updates, the queue and its pages](measurements/review-offload-and-queue.md)
+- [Review of copied cards, write-offs, archived receipts, night members and hole punching](measurements/review-write-offs-and-punching.md)
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
 - [Release 0.2.0 on real machines](measurements/scale-0.2.0.md)
 - [Rehearsals for 30,000 nodes, release 0.4.0](measurements/scale-0.4.0.md)

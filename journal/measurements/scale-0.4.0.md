@@ -28,7 +28,7 @@ So the hosts carry their nodes. No node backed off for a NAT table.
 **The guess that kept connections would lower the idle cost is not confirmed.** The run of 7,500 nodes with 0.2.0 had 0.20% and 0.21 dials a second, and this one 0.27% and 0.42.
 They did not run side by side, and processors differ by a factor of 2. `section-cost` on both releases in turn would decide it.
 
-Neither run had the client's later default of 666 connections, nor a gigabit client. With the ledger on one core, [1,260 payments a second](ledger-throughput.md) had a p99 of up to 2.4 s, so `full-scale` should give it two.
+Neither run had a gigabit client. With the ledger on one core, [1,260 payments a second](ledger-throughput.md) had a p99 of up to 2.4 s, so `full-scale` should give it two.
 
 `four-sections` then ran unchanged at `023374c4`, on 32 quiet cores. It was valid, and passed every check.
 

@@ -1,5 +1,6 @@
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -61,6 +62,31 @@ TEST_F(WriteOffTest, ReversedDepositStaysDebt) {
   ASSERT_THAT(call(administrator, reversal), succeeds());
   recover_payment(300);
   EXPECT_EQ(get_balance(payer), -1300);
+}
+
+TEST_F(WriteOffTest, CorrectedDepositDoesNotPreventWriteOff) {
+  finish_restore();
+  ASSERT_THAT(deposit(payer, 5000, "mistyped"), succeeds());
+  wire::ReverseDepositRequest reversal;
+  reversal.set_reference("mistyped");
+  ASSERT_THAT(call(administrator, reversal), succeeds());
+  transfer_amount(kBalance);
+  recover_payment(300);
+  EXPECT_KNOWN_BUG(get_balance(payer) == 0);
+}
+
+TEST_F(WriteOffTest, LateRepeatedDepositRepaysWriteOff) {
+  // A deposit of 300 and its payment are lost, so nothing is spent twice.
+  finish_restore();
+  transfer_amount(kBalance);
+  recover_payment(300);
+  wire::DepositRequest request;
+  request.set_account(AccountId{payer}.to_text());
+  request.set_amount(300);
+  request.set_reference("forgotten");
+  request.set_is_repeated(true);
+  ASSERT_THAT(call(administrator, request), succeeds());
+  EXPECT_KNOWN_BUG(get_balance(payer) == 0);
 }
 
 }  // namespace
