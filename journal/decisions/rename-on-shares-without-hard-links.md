@@ -48,3 +48,16 @@ What the reservation does not stop: a program that overwrites without checking, 
 reservation, as in 0.3.0; there the interval is two local system calls.
 
 **Tests:** `test_get_reserves_names_on_share.py` replaces the claim's tests. `test_killed_get_leaves_empty_file_on_share` is expected to fail again.
+
+## A child process makes both calls
+
+That left one fault on each kind of drive: `strace` paused `get` on exfat-fuse at its rename, and the file of `dd conv=excl` was replaced. The child process had been
+rejected because it does not help after a lost connection. But it removes the frequent cause, a signal, and so lets local drives use the reservation too.
+The directory lock, its timeouts and the wait at the exit are deleted.
+
+The child has its own process group and blocks all signals. On Linux it is a `clone` that shares the memory and the descriptor table: after a `fork`, its exit would
+close a copy of each descriptor, which on NFS and FUSE flushes the file and can consume its write error. On macOS, where only the last close counts, it is a `fork`; that has never run.
+
+A disconnection between the calls still leaves an empty file, by the proof above. The command then fails.
+
+**Tests:** `test_get_reserves_names_on_exfat.py`; `test_killed_get_leaves_empty_file_on_share` has lost its marker.

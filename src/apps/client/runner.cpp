@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "core/async.hpp"
-#include "platform/pending_renames.hpp"
 #include "platform/process.hpp"
 #include "session/connectivity_monitor.hpp"
 
@@ -16,7 +15,6 @@ namespace {
 constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
 constexpr Duration kDeferredStopTimeout = 60s;
-constexpr auto kRenameTimeout = 30s;
 
 Result<std::optional<Amount>> parse_limit(std::string_view option,
                                           const std::optional<std::string>& text,
@@ -64,7 +62,6 @@ Result<JobOptions> parse_job_options(const CommandOptions& options, const Curren
 }
 
 void exit_process(int exit_status, bool is_interrupted) {
-  platform::finish_renames(kRenameTimeout);
   if (is_interrupted) platform::exit_by_signal(SIGINT);
   std::_Exit(exit_status);
 }

@@ -2,12 +2,25 @@
 
 #include <sched.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <fstream>
 
 #include "platform/child_process.hpp"
+#include "system_call.hpp"
 
 namespace larkspur::platform {
+
+// The child shares the descriptors: closing copies of them would flush the files of NFS and FUSE,
+// and consume their write errors.
+int start_function(std::function<int()> function) {
+  std::vector<char> stack(size_t{64} * 1024);
+  const auto call_function = [](void* argument) {
+    return (*static_cast<std::function<int()>*>(argument))();
+  };
+  return clone(call_function, stack.data() + stack.size(),
+               CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &function);
+}
 
 size_t count_usable_cores() {
   cpu_set_t cores{};

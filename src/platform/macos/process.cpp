@@ -8,8 +8,15 @@
 #include <thread>
 
 #include "platform/child_process.hpp"
+#include "system_call.hpp"
 
 namespace larkspur::platform {
+
+int start_function(std::function<int()> function) {
+  const int process_id = fork();
+  if (process_id == 0) _exit(function());
+  return process_id;
+}
 
 // macOS has no affinity masks.
 size_t count_usable_cores() { return std::thread::hardware_concurrency(); }

@@ -1,31 +1,18 @@
 #include "platform/directory.hpp"
 
 #include <dirent.h>
-#include <sys/file.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <memory>
-#include <mutex>
-#include <set>
-#include <shared_mutex>
-#include <thread>
 
 #include "native_names.hpp"
-#include "platform/pending_renames.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
 namespace {
-
-constexpr int kLockAttemptCount = 100;
-constexpr std::chrono::milliseconds kLockRetryInterval(5);
-
-std::mutex timeout_mutex;
-std::set<std::pair<uint64_t, uint64_t>> timed_out_directory_ids;
-std::shared_timed_mutex reservation_mutex;
-std::atomic<bool> is_exiting = false;
 
 SystemResult<> check_absence(int directory, const char* name) {
   struct stat status{};
@@ -36,55 +23,44 @@ SystemResult<> check_absence(int directory, const char* name) {
   return {};
 }
 
-// Another program, such as flock(1) around this one, may hold the lock indefinitely. After one
-// timeout, calls for that directory do not wait until one of them gets the lock.
-SystemResult<> lock_directory(const FileHandle& directory) {
-  const SystemResult<FileStatus> status = get_status(directory);
-  if (!status) return std::unexpected(status.error());
-  const std::pair id(status->file_system_id, status->file_id);
-  for (int attempt = 1;; ++attempt) {
-    const SystemResult<> result = check_call(flock(get_descriptor(directory), LOCK_EX | LOCK_NB));
-    {
-      const std::scoped_lock lock(timeout_mutex);
-      if (attempt == kLockAttemptCount) timed_out_directory_ids.insert(id);
-      if (result) timed_out_directory_ids.erase(id);
-      if (result || result.error() != std::errc::operation_would_block ||
-          timed_out_directory_ids.contains(id)) {
-        return result;
-      }
-    }
-    std::this_thread::sleep_for(kLockRetryInterval);
-  }
-}
-
-// For a drive that no other computer writes. The kernel releases the lock of a killed process.
-SystemResult<> rename_under_lock(int source, const char* old_name, int destination,
-                                 const char* new_name) {
-  const auto lock = open_at(destination, ".", O_RDONLY | O_DIRECTORY);
-  if (!lock) return std::unexpected(lock.error());
-  if (const auto result = lock_directory(*lock); !result) return result;
-  if (const auto result = check_absence(destination, new_name); !result) return result;
-  return check_call(renameat(source, old_name, destination, new_name));
+// Runs `function`, which returns an errno value, in a child process that outlives this one.
+SystemResult<> run_to_completion(const std::function<int()>& function) {
+  sigset_t all_signals;
+  sigset_t previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  const int process_id = start_function([&] {
+    setpgid(0, 0);  // A shell and timeout(1) kill the whole process group.
+    return function();
+  });
+  const SystemResult<> started = check_call(process_id);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  if (!started) return started;
+  int status = 0;
+  if (const auto waited = retry_transfer([&] { return waitpid(process_id, &status, 0); }); !waited)
+    return std::unexpected(waited.error());
+  if (status == 0) return {};
+  return make_failure(std::errc{WIFEXITED(status) ? WEXITSTATUS(status) : EINTR});
 }
 
 SystemResult<> rename_over_reservation(int source, const char* old_name, int destination,
                                        const char* new_name) {
-  const std::shared_lock lock(reservation_mutex);
-  if (is_exiting) return make_failure(std::errc::operation_canceled);
-  if (const auto reservation = open_at(destination, new_name, O_WRONLY | O_CREAT | O_EXCL, 0600);
-      !reservation) {
-    return std::unexpected(reservation.error());
-  }
-  const SystemResult<> result = check_call(renameat(source, old_name, destination, new_name));
-  if (!result) unlinkat(destination, new_name, 0);
-  return result;
+  return run_to_completion([&] {
+    const int reservation =
+        openat(destination, new_name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    if (reservation < 0) return errno;
+    close(reservation);
+    if (renameat(source, old_name, destination, new_name) == 0) return 0;
+    const int error_number = errno;
+    unlinkat(destination, new_name, 0);
+    return error_number;
+  });
 }
 
 // For NFS and the many FUSE file systems that have no exclusive rename. Only the creation of an
 // entry is exclusive there, also among the computers of a share.
-SystemResult<> rename_by_creation(int source, const char* old_name, const FileHandle& new_directory,
+SystemResult<> rename_by_creation(int source, const char* old_name, int destination,
                                   const char* new_name) {
-  const int destination = get_descriptor(new_directory);
   if (const auto result = check_absence(destination, new_name); !result) return result;
   struct stat status{};
   if (fstatat(source, old_name, &status, AT_SYMLINK_NOFOLLOW) != 0) return get_last_error();
@@ -94,10 +70,6 @@ SystemResult<> rename_by_creation(int source, const char* old_name, const FileHa
     return check_call(unlinkat(source, old_name, 0));
   }
   if (errno == EEXIST) return get_last_error();
-  if (list_cached_devices(new_directory)) {
-    const SystemResult<> result = rename_under_lock(source, old_name, destination, new_name);
-    if (result || result.error() != std::errc::operation_would_block) return result;
-  }
   return rename_over_reservation(source, old_name, destination, new_name);
 }
 
@@ -143,14 +115,9 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   if (overwrite == Overwrite::kNo) {
     const int status = rename_exclusively(source, old_name.c_str(), destination, new_name.c_str());
     if (status == 0 || (errno != EINVAL && errno != ENOTSUP)) return check_call(status);
-    return rename_by_creation(source, old_name.c_str(), new_directory, new_name.c_str());
+    return rename_by_creation(source, old_name.c_str(), destination, new_name.c_str());
   }
   return check_call(renameat(source, old_name.c_str(), destination, new_name.c_str()));
-}
-
-void finish_renames(std::chrono::milliseconds timeout) {
-  is_exiting = true;
-  const std::unique_lock lock(reservation_mutex, timeout);
 }
 
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -58,6 +59,8 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
 
 // linux/ and macos/ each define the following.
 
+// As fork(2), but the child exits with the result of `function`, which may only make system calls.
+int start_function(std::function<int()> function);
 // Implements FileAccess::kReadUncached for an open file.
 SystemResult<> disable_caching(const FileHandle& file);
 // As renameat(2), but fails with EEXIST if `new_name` exists.

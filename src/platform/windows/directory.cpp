@@ -150,8 +150,6 @@ SystemResult<> rename_child(const FileHandle& old_directory, const std::string& 
   return {};
 }
 
-void finish_renames(std::chrono::milliseconds /*timeout*/) {}
-
 SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
   std::vector<std::string> names;
   std::vector<char> buffer(kListingBufferSize);

@@ -1,11 +1,9 @@
-"""SIGINT during the slow rename of a share without hard links leaves no empty file."""
+"""A signal during the slow rename of a share without hard links leaves no empty file."""
 
 import errno
 import multiprocessing
 import signal
 import time
-
-import pytest
 
 from harness.devnet import run_devnet
 from harness.fault_test import assert_no_bug
@@ -53,7 +51,6 @@ def test_interrupted_get_on_share(stack, directory):
     assert copy.read_bytes() == clip.read_bytes()
 
 
-@pytest.mark.known_bug
 def test_killed_get_leaves_empty_file_on_share(stack, directory):
     client, clip, copy = interrupt_get(stack, directory, signal.SIGKILL)
     size = copy.stat().st_size
