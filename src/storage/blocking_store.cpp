@@ -226,6 +226,7 @@ Result<> BlockingStore::update_segments(size_t max_deferred_count) {
   RETURN_IF_ERROR(found_count);
   log_damage(get_parts(), {});
   if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
+  update_segment_list();
   unreadable_segment_count_ = follower_.count_unreadable_segments();
   // A copy that the scan has replaced is erased while the replacement is known to be intact.
   log_failure(collect_garbage());
@@ -323,14 +324,31 @@ Result<> BlockingStore::append_chunks(const std::vector<const NewChunk*>& chunks
     log_failure(segments_.get_tables().write_table(writer_->get_id(), writer_->get_size(),
                                                    std::move(writer_->get_records())));
     close_segment();
+  } else if (!segment_list_.get_sizes().contains(writer_->get_id())) {
+    update_segment_list();
   }
   log_failure(collect_garbage());
   return {};
 }
 
 void BlockingStore::close_segment() {
-  log_failure(segments_.remove_if_empty(writer_->get_id()));
+  const SegmentId id = writer_->get_id();
   writer_.reset();
+  remove_segment_if_empty(id);
+  update_segment_list();
+}
+
+// The growth of the open segment causes no write.
+void BlockingStore::update_segment_list() {
+  const SegmentList::SizeMap& listed_sizes = segment_list_.get_sizes();
+  SegmentList::SizeMap sizes;
+  for (const auto& [id, summary] : index_->list_segments()) {
+    if (summary.record_bytes == 0) continue;
+    const bool keeps_size = writer_ && writer_->get_id() == id && listed_sizes.contains(id);
+    sizes[id] = keeps_size ? listed_sizes.at(id) : summary.indexed_size;
+  }
+  // A full disk is reported elsewhere, and each update of the segments tries again.
+  std::ignore = segment_list_.set_sizes(std::move(sizes));
 }
 
 Result<> BlockingStore::erase_record(const RecordLocation& location) {
@@ -383,7 +401,12 @@ Result<> BlockingStore::collect_garbage() {
 }
 
 void BlockingStore::remove_segment_if_empty(SegmentId id) {
-  if (!writer_ || writer_->get_id() != id) log_failure(segments_.remove_if_empty(id));
+  if (writer_ && writer_->get_id() == id) return;
+  log_failure(segments_.remove_if_empty(id, [&] {
+    SegmentList::SizeMap sizes = segment_list_.get_sizes();
+    sizes.erase(id);
+    return segment_list_.set_sizes(std::move(sizes));
+  }));
 }
 
 }  // namespace larkspur::storage

@@ -10,6 +10,7 @@
 #include "storage/chunk_index.hpp"
 #include "storage/segment_directory.hpp"
 #include "storage/segment_follower.hpp"
+#include "storage/segment_list.hpp"
 #include "storage/store_options.hpp"
 #include "storage/table_backfill.hpp"
 
@@ -85,6 +86,7 @@ class BlockingStore {
   Result<bool> admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes);
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);
   void close_segment();
+  void update_segment_list();
   Result<> erase_record(const RecordLocation& location);
   Result<> remove_record(const RecordLocation& location);
   Result<> collect_garbage();
@@ -106,6 +108,7 @@ class BlockingStore {
   SegmentFollower follower_;
   TableBackfill backfill_;
   DamageLog damage_log_;
+  SegmentList segment_list_{segments_.get_directory()};
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

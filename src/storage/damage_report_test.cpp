@@ -52,6 +52,54 @@ TEST_F(DamageReportTest, HasTheChunksOfAMissingSegmentUntilItReturns) {
   expect_report({});
 }
 
+TEST_F(DamageReportTest, HasASegmentThatIsLostWithTheIndexAndWithoutATable) {
+  store.reset();
+  fs::rename(segment_path, directory.get_path() / "moved");
+  reopen_without_index();
+  expect_report({}, 1);
+  fs::rename(directory.get_path() / "moved", segment_path);
+  expect_report({});
+  expect_exact_content({first, full, last});
+}
+
+TEST_F(DamageReportTest, HasASegmentOfAnEarlierReleaseThatIsTruncatedWithTheIndex) {
+  downgrade_index(3);
+  fs::remove(options.directory / "segment-list");
+  reopen_store();
+  store.reset();
+  fs::resize_file(segment_path, first.get_record_size());
+  reopen_without_index();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, HasALostSegmentThatIsNewerThanARestoredIndex) {
+  store.reset();
+  loop.run_for(0s);
+  const std::string old_index = read_file(index_path, kMiB).value();
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  store.reset();
+  loop.run_for(0s);
+  for (const fs::path& path : list_segments()) {
+    if (path != segment_path) fs::remove(path);
+  }
+  ASSERT_TRUE(write_file(index_path, old_index, Overwrite::kYes));
+  reopen_store();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, OmitsAListedSegmentWhoseRecordsAreLogged) {
+  const fs::path list_path = options.directory / "segment-list";
+  const std::string old_list = read_file(list_path, kMiB).value();
+  fs::remove(segment_path);
+  reopen_store();
+  store.reset();
+  // As after a crash or a full disk between the writes of the log and of the list.
+  ASSERT_TRUE(write_file(list_path, old_list, Overwrite::kYes));
+  reopen_store();
+  expect_report({first.address, full.address, last.address});
+}
+
 TEST_F(DamageReportTest, HasTheChunksOfATruncatedTail) {
   fs::resize_file(segment_path, first.get_record_size());
   expect_report({full.address, last.address});

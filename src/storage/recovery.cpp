@@ -4,6 +4,7 @@
 
 #include "storage/record_sorter.hpp"
 #include "storage/segment_indexer.hpp"
+#include "storage/segment_list.hpp"
 
 namespace larkspur::storage {
 namespace {
@@ -27,6 +28,26 @@ Result<> log_missing_segments(StoreParts store, const std::map<SegmentId, uint64
       log_lost_records(store, id, table->records, table->segment_size);
   }
   return {};
+}
+
+// Logs the losses that the index cannot know, because it is new or an older copy.
+void log_unindexed_losses(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
+  SegmentSummaryMap summaries = store.index.list_segments();
+  const SegmentList list(store.segments.get_directory());
+  for (const auto& [id, size] : list.get_sizes()) {
+    const auto file = file_sizes.find(id);
+    const uint64_t file_size = file == file_sizes.end() ? 0 : file->second;
+    if (std::max(file_size, summaries[id].indexed_size) >= size) continue;
+    // A full disk keeps the list from dropping a segment whose loss the index has logged.
+    if (store.index.is_built() &&
+        std::ranges::count(store.log.get_records(), id, &RecordLocation::segment_id) > 0)
+      continue;
+    if (const auto table = read_current_table(store, id); table && file == file_sizes.end()) {
+      log_lost_records(store, id, table->records, size);
+    } else {
+      log_damage(store, std::array{DamageLog::make_segment_entry(id, size)});
+    }
+  }
 }
 
 // Returns the records of the segment's table that the file still has. A scan finds any others,
@@ -75,6 +96,7 @@ Result<> update_index(StoreParts store) {
   store.log.add_encoded_entries(store.index.get_unlogged_damage());
   log_damage(store, {});
   ASSIGN_OR_RETURN(const auto file_sizes, store.segments.list_segments());
+  log_unindexed_losses(store, file_sizes);
   RETURN_IF_ERROR(forget_lost_segments(store, file_sizes));
   // A crash in the first write leaves one unknown segment. More have been copied into the store.
   if (!store.index.is_built() || (file_sizes.size() > 1 && store.index.list_segments().empty()))

@@ -210,12 +210,14 @@ Result<SegmentWriter> SegmentDirectory::create_segment() const {
   return SegmentWriter(id, std::move(file), sync_);
 }
 
-Result<> SegmentDirectory::remove_if_empty(SegmentId id) const {
+Result<> SegmentDirectory::remove_if_empty(SegmentId id,
+                                           const std::function<Result<>()>& prepare_removal) const {
   const auto file = open_segment(id, FileAccess::kRead);
   if (!file && file.error().code == ErrorCode::kNotFound) return {};
   if (!file) return std::unexpected(file.error());
   ASSIGN_OR_RETURN(const auto data_offset, find_data_block(*file, 0));
   if (data_offset) return {};
+  RETURN_IF_ERROR(prepare_removal());
   tables_.remove_table(id);
   return directory_.remove_file(get_segment_name(id));
 }

@@ -96,8 +96,8 @@ class SegmentDirectory {
   Result<uint64_t> get_hole_margin(SegmentId id) const;
   Result<platform::FileStatus> get_status(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
-  // Deletes the segment file, and its table, if all of it is a hole.
-  Result<> remove_if_empty(SegmentId id) const;
+  // Deletes the segment file, and its table, if all of it is a hole and `prepare_removal` succeeds.
+  Result<> remove_if_empty(SegmentId id, const std::function<Result<>()>& prepare_removal) const;
 
   // Both return kCorruptData unless `location` holds the intact record that it describes.
   Result<StoredChunk> read_chunk(const RecordLocation& location) const;
