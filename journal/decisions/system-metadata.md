@@ -56,3 +56,18 @@ At most four trees are examined, chosen by name and size from the catalog and th
 nor one from which a file was deleted. Those pay for the shifted packs once.
 
 **Tests:** `src/sdk/earlier_layout_test.cpp`.
+
+## A changed card, and another project
+
+An earlier tree had to match in every file. Now half of its files suffice, or half of the source's. A file matches by size and time; if only its time differs, as after
+a change of the time zone, one comparison of a first piece decides whether times count. A removed or excluded entry takes its `._` file with it, and a changed tree keeps only
+the metadata that the card still has, because a thumbnail may show what the user has removed. That costs what 0.3.0 would have paid.
+
+| To find a card in another project | Against it |
+|---|---|
+| Search all projects at each `put` | One small chunk for each shooting day of the account, for ever |
+| Cache that search in the home | A new home pays for it once, and each `put` still reads what has changed |
+| Ask the ledger whether the first pack with metadata is paid | `.DS_Store` is in that pack, and changes |
+| **Search only the states of projects that 0.3.0 wrote** | Chosen. An entry of this release has `marked_revision`, so a new account reads nothing |
+
+The search descends only into the directories that `--into` made, which have no time, and lists at most 512. A card that was both renamed and changed is another card to it.

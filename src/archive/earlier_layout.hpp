@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "archive/reader.hpp"
 #include "archive/source.hpp"
 
@@ -7,15 +9,17 @@
 // packs, so a source that they have saved is written with the same files again.
 namespace larkspur {
 
-// A stored tree with system metadata, all of whose other entries a source has.
+// A stored tree with system metadata, which is an earlier state of a source.
 struct EarlierLayout {
   ArchiveReader* reader = nullptr;
   Entry root;
-  bool is_complete = true;  // The source has no further entries.
+  // The stored entries that are not written again, without those below them.
+  std::set<std::string> dropped_paths{};
+  bool is_complete = true;  // Only system metadata has changed.
 };
 
-// Compares names, sizes and the times of files. Returns nullopt if `root` is no EarlierLayout of
-// `source`. `reader` must outlive the result.
+// Returns nullopt unless `root` has system metadata, and at least half of its other files, or of
+// those of `source`, are unchanged. `reader` must outlive the result.
 Task<Result<std::optional<EarlierLayout>>> match_layout(ArchiveReader& reader, Entry root,
                                                         const SourceSnapshot& source);
 

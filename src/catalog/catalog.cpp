@@ -355,6 +355,7 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
     CO_ASSIGN_OR_RETURN(const uint64_t revision,
                         co_await choose_revision(job, unknown_entries.size()));
     entry->set_revision(revision);
+    entry->set_marked_revision(revision);
     const std::string link = entry->link();
     if (const auto listed = index_.find_link(link);
         listed && listed->link() == link && listed->name() == entry->name()) {

@@ -1,3 +1,4 @@
+#include "catalog/catalog_log.hpp"
 #include "sdk/offload_fixture.hpp"
 
 namespace larkspur {
@@ -18,6 +19,20 @@ class EarlierLayoutTest : public OffloadTest {
 
   // Saves the card with its system metadata, as release 0.3.0 did.
   LinkPath save_with_metadata(const std::optional<std::string>& project_path = {}) {
+    LinkPath location = write_legacy_upload(project_path);
+    laptop.open_account();
+    return location;
+  }
+
+  // Gives the card 20 MB, all of which are in packs.
+  void add_frames() {
+    for (int index = 10; index < 44; ++index) {
+      write_clip(card / fmt::format("CLIPS/0{}.ari", index), index, 500'000);
+      write_clip(card / fmt::format("CLIPS/._0{}.ari", index), 100 + index, 4096);
+    }
+  }
+
+  LinkPath write_legacy_upload(const std::optional<std::string>& project_path) {
     const auto job = laptop.account->create_job();
     Catalog& catalog = laptop.account->get_catalog();
     world.run_task(catalog.synchronize(*job)).value();
@@ -27,9 +42,15 @@ class EarlierLayoutTest : public OffloadTest {
         world.run_task(scan_source_tree(*job, card, {}, MetadataPolicy::kKeep)).value(),
         {}};
     UploadDestination destination(*job, catalog, project_path, false);
-    return world
-        .run_task(upload_source(*job, source, destination, std::make_shared<UploadSummary>()))
-        .value();
+    const auto summary = std::make_shared<UploadSummary>();
+    LinkPath location = world.run_task(upload_source(*job, source, destination, summary)).value();
+    // The link's first entry then lacks the mark of the present release.
+    wire::CatalogEntry entry = catalog.get_index().get_first_entries().at(location.link.to_text());
+    entry.set_revision(entry.revision() - 1);
+    CatalogLog log = world.run_task(CatalogLog::load(*job)).value();
+    const CipherKey key = job->get_secret().derive_catalog_key();
+    world.run_task(log.append_record(*job, encrypt_catalog_entry(key, entry))).value();
+    return location;
   }
 };
 
@@ -72,6 +93,52 @@ TEST_F(EarlierLayoutTest, GrownDirectoryPaysOnlyForItsChange) {
   write_clip(card / "CLIPS/9.ari", 9);
   // The last pack, the parity, and the manifest with its mirror.
   EXPECT_EQ(save_source({.paths = {card}, .should_verify = true}).upload->paid_chunk_count, 4);
+}
+
+TEST_F(EarlierLayoutTest, ChangedFilePaysOnlyForItsChange) {
+  add_frames();
+  save_with_metadata();
+  write_clip(card / "CLIPS/5.ari", 99, 1000);
+  const SourceOutcome outcome = save_source({.paths = {card}, .should_verify = true});
+  EXPECT_LE(outcome.upload->paid_chunk_count, 6);
+  EXPECT_EQ(fetch_tree(outcome.location->link.to_text()), read_tree(card));
+  EXPECT_EQ(save_source({.paths = {card}}).upload->paid_chunk_count, 0);
+}
+
+TEST_F(EarlierLayoutTest, RemovedEntriesTakeTheirMetadataWithThem) {
+  add_frames();
+  for (const char* path : {"X/._a", "X/._b", "X/Thumbs.db", "X/a", "X/b", "Y/.DS_Store", "Y/c"})
+    write_clip(card / path, 7);
+  write_clip(card / "Z/long.mov", 8, 20 * kMiB);
+  save_with_metadata();
+  for (const char* path : {"X/._a", "X/Thumbs.db", "X/a", "Y", "Z"}) fs::remove_all(card / path);
+  write_clip(card / "Y", 9);
+  const SourceOutcome outcome =
+      save_source({.paths = {card}, .excluded = {"b"}, .should_verify = true});
+  EXPECT_LE(outcome.upload->paid_chunk_count, 6);
+  TreeContent expected = read_tree(card);
+  for (const char* path : {"X/._b", "X/b"}) expected.erase(path);
+  EXPECT_EQ(fetch_tree(outcome.location->link.to_text()), expected);
+}
+
+TEST_F(EarlierLayoutTest, NewTimesPayOnlyForTheManifest) {
+  save_with_metadata();
+  for (const fs::path& path : fs::directory_iterator(card / "CLIPS"))
+    fs::last_write_time(path, fs::last_write_time(path) - 1h);
+  EXPECT_EQ(save_source({.paths = {card}}).upload->paid_chunk_count, 2);
+}
+
+TEST_F(EarlierLayoutTest, AnotherCardWithEqualSizesGetsNoMetadata) {
+  save_with_metadata();
+  for (int index = 0; index < 6; ++index)
+    write_clip(card / fmt::format("CLIPS/{}.ari", index), 50 + index, 500'000);
+  EXPECT_EQ(fetch_tree(save_source({.paths = {card}}).location->link.to_text()).size(), 6);
+}
+
+TEST_F(EarlierLayoutTest, CardOfAnotherProjectPaysOnlyForTheNewProject) {
+  save_with_metadata("Film/Day01/A");
+  for (const char* path : {"Film/Day02", "Trailer"})
+    EXPECT_EQ(save_source({.paths = {card}, .project_path = path}).upload->paid_chunk_count, 2);
 }
 
 TEST_F(EarlierLayoutTest, ExcludedMetadataStaysOutOfANewUpload) {

@@ -1,5 +1,7 @@
 #include "upload/layout_search.hpp"
 
+#include <ranges>
+
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -9,6 +11,8 @@ namespace {
 constexpr uint64_t kMaxMetadataSizeChange = 64 * kKiB;
 // Each costs the download of a manifest chunk.
 constexpr size_t kMaxCandidateCount = 4;
+constexpr size_t kMaxSearchedDirectoryCount = 512;
+constexpr size_t kConcurrentListingCount = 32;
 
 uint64_t sum_metadata_sizes(const SourceSnapshot& source) {
   uint64_t size = 0;
@@ -29,10 +33,12 @@ struct Candidate {
   std::string name;
   uint64_t size = 0;
   Link link;
+  bool is_legacy = false;  // A release up to 0.3.0 has saved it.
 };
 
 // A tree is plausible by its size alone, or by its name if it is slightly larger than the source,
-// whose metadata may be gone, or smaller than a source with metadata, which may have grown.
+// whose metadata may be gone. A source with metadata may also have grown, or have shrunk since an
+// earlier release saved it.
 std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, const Source& source) {
   const uint64_t size = source.get_size();
   const uint64_t total_size = size + sum_metadata_sizes(*source.snapshot);
@@ -44,13 +50,86 @@ std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, cons
   std::erase_if(candidates, [&](const Candidate& candidate) {
     if (get_distance(candidate) < tolerance) return false;
     const std::string other_name = fold_case(candidate.name);
-    return (other_name != name && !other_name.starts_with(name + " (")) || candidate.size == size ||
-           candidate.size > total_size + kMaxSystemMetadataSize ||
+    if (other_name != name && !other_name.starts_with(name + " (")) return true;
+    if (candidate.is_legacy && total_size > size) return false;
+    return candidate.size == size || candidate.size > total_size + kMaxSystemMetadataSize ||
            (candidate.size < size && total_size == size);
+  });
+  std::set<std::string> links;
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return !links.insert(candidate.link.to_text()).second;
   });
   std::ranges::sort(candidates, {}, get_distance);
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   return candidates;
+}
+
+// Returns the last state of each upload that a release up to 0.3.0 has written, by its link.
+std::map<std::string, wire::CatalogEntry> list_legacy_uploads(const CatalogIndex& index) {
+  std::map<std::string, wire::CatalogEntry> uploads;
+  std::vector<std::string> replaced_links;
+  for (const auto& [link, entry] : index.get_first_entries()) {
+    if (entry.marked_revision() == entry.revision()) continue;
+    uploads[link] = entry;
+    replaced_links.push_back(entry.replaced_link());
+  }
+  for (const std::string& link : replaced_links) uploads.erase(link);
+  return uploads;
+}
+
+// A directory that cannot be read completely must not keep the source from being saved.
+Task<std::vector<Entry>> list_subdirectories(ArchiveReader& reader, Link link) {
+  std::vector<Entry> entries;
+  const Result<Entry> directory = co_await reader.open_entry({link, ""});
+  if (!directory || directory->metadata.type != EntryType::kDirectory) co_return entries;
+  DirectoryCursor cursor(reader, *directory);
+  for (size_t index = 0; index < kMaxSearchedDirectoryCount; ++index) {
+    const auto entry = (co_await cursor.read_next()).value_or(std::nullopt);
+    if (!entry) break;
+    if (entry->metadata.type == EntryType::kDirectory) entries.push_back(*entry);
+  }
+  co_return entries;
+}
+
+// Searches breadth-first below `links`. The directories that `--into` has created have no time.
+Task<> add_project_cards(ArchiveReader& reader, std::vector<Link> links,
+                         std::vector<Candidate>& candidates) {
+  for (size_t index = 0; index < std::min(links.size(), kMaxSearchedDirectoryCount);) {
+    std::vector<Task<std::vector<Entry>>> listings;
+    for (; index < links.size() && listings.size() < kConcurrentListingCount; ++index)
+      listings.push_back(list_subdirectories(reader, links[index]));
+    const auto results = co_await gather(reader.get_loop(), std::move(listings));
+    for (const Entry& entry : results | std::views::join) {
+      const Link link{entry.record};
+      if (entry.metadata.modification_time) {
+        candidates.push_back({entry.metadata.name, entry.get_totals().size, link, true});
+      } else {
+        links.push_back(link);
+      }
+    }
+  }
+}
+
+Task<std::vector<Candidate>> list_legacy_trees(Job& job, const CatalogIndex& index,
+                                               const Source& source) {
+  std::vector<Candidate> candidates;
+  std::vector<Link> projects;
+  std::multimap<uint64_t, Link> others;  // By the difference of their sizes from the source's.
+  for (const auto& [text, upload] : list_legacy_uploads(index)) {
+    const auto link = Link::from_text(text);
+    if (!link) continue;
+    candidates.push_back({upload.name(), upload.size(), *link, true});
+    if (upload.replaced_link().empty()) {
+      others.emplace(compute_distance(upload.size(), source.get_size()), *link);
+    } else if (upload.size() >= source.get_size() / 2) {
+      projects.push_back(*link);
+    }
+  }
+  // The entry of a project with one card looks like that of any upload.
+  for (const auto& [distance, link] : others | std::views::take(kMaxCandidateCount))
+    projects.push_back(link);
+  co_await add_project_cards(job.get_reader(), std::move(projects), candidates);
+  co_return candidates;
 }
 
 Task<Result<std::optional<EarlierLayout>>> match_link(ArchiveReader& reader, Link link,
@@ -71,6 +150,8 @@ Task<Result<std::optional<EarlierLayout>>> find_earlier_layout(Job& job, const S
                                                                UploadDestination& destination) {
   if (!source.snapshot || source.snapshot->get_entry_count() == 1) co_return std::nullopt;
   std::vector<Candidate> candidates;
+  if (sum_metadata_sizes(*source.snapshot) > 0)
+    candidates = co_await list_legacy_trees(job, destination.get_catalog().get_index(), source);
   CO_ASSIGN_OR_RETURN(const auto directory, co_await destination.open_directory());
   if (directory) {
     for (const Entry& entry : directory->get_children())
