@@ -35,3 +35,14 @@ Cards that are saved one after another also leave the link idle during each star
 - **The verdict named only a path.** With the next card in the reader, and both named `Untitled`, it seemed to cover that one. It now names the clips, says that another card was there, and can be checked against the present card.
 - **A copy went below an unmounted drive,** and two copies filled a drive that had room for one. A job now records its drives, and each drive gets one copy at a time.
 - **`--max-total` could still be exceeded** after a kill between the ledger's debit and its record, if the folder grew meanwhile. The rest of the limit is now stored before each payment is sent.
+
+## Volumes without ids, and lost answers
+
+| Problem | Chosen | Rejected, and why |
+|---|---|---|
+| A watch skipped another card's clips with equal names, sizes and times | A hash of 12 KiB belongs to each version. New files get it once, and 256 known ones are checked in each scan | Sampling all files in each scan, or at each start, costs three seeks per file. A mount's id shows no exchange on a share, and changes with each remount |
+| A copy went to another drive at the same mount point | Each job appends a random line to a file on the drive | One id per drive is copied with a clone. A file per job must be removed again, also from an absent drive |
+| A job's cost lacked a payment whose answer a crash had lost; a later job with that chunk got it instead | The home stores the job with each request, and the daemon asks the ledger at its start | Waiting for a run to reach the chunk: a cancelled job has none |
+| A copied job waited for its drive with the card in the reader | It reads the card against the record's checksums | |
+
+Two clips that differ only outside those samples, on volumes with equal ids and without change times, are still one version to a watch. `put --update` compares all bytes.

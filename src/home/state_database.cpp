@@ -64,6 +64,8 @@ constexpr std::string_view kVersion4 = R"(
   ALTER TABLE unfinished_uploads ADD COLUMN options BLOB;
   CREATE TABLE job_charges (
     key TEXT PRIMARY KEY, amount INTEGER NOT NULL, remaining_limit INTEGER) WITHOUT ROWID;
+  CREATE TABLE job_payments (
+    address BLOB, batch_id BLOB, key TEXT NOT NULL, PRIMARY KEY (address, batch_id)) WITHOUT ROWID;
   CREATE TABLE file_list_pages (
     link TEXT NOT NULL, page_index INTEGER NOT NULL, is_last INTEGER NOT NULL, names BLOB,
     files BLOB, UNIQUE (link, page_index));

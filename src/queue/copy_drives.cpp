@@ -1,9 +1,18 @@
 #include "queue/copy_drives.hpp"
 
+#include <thread>
+
+#include "core/random.hpp"
+#include "queue/source_samples.hpp"
 #include "upload/local_copy.hpp"
 
 namespace larkspur {
 namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMarkerName = ".larkspur-drive";
+constexpr int kMaxLockAttemptCount = 200;
 
 QueuedJob::Drive find_drive(const std::string& directory) {
   const std::filesystem::path resolved = resolve_existing_prefix(directory);
@@ -18,11 +27,42 @@ QueuedJob::Drive find_drive(const std::string& directory) {
   return drive;
 }
 
+// Each job appends a random line, so that it also tells the drive from an earlier clone.
+Result<QueuedJob::FileSample> extend_marker(const fs::path& path) {
+  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kCreate, 0666));
+  for (int attempt = 0; attempt < kMaxLockAttemptCount; ++attempt) {
+    if (const Result<> lock = file.lock(); lock || lock.error().code != ErrorCode::kBusy) break;
+    std::this_thread::sleep_for(10ms);
+  }
+  ASSIGN_OR_RETURN(const platform::FileStatus status, file.get_status());
+  const std::string line = fmt::format("{:016x}\n", SystemRandom()());
+  RETURN_IF_ERROR(file.write_at(status.size, line));
+  RETURN_IF_ERROR(file.sync());
+  return take_sample(path.string(), status.size + line.size());
+}
+
+// Uses the outermost writable directory, because an inner one may be an empty mount point.
+void mark_drive(const fs::path& directory, QueuedJob::Drive& drive) {
+  if (directory != drive.mount_point() && directory.has_relative_path())
+    mark_drive(directory.parent_path(), drive);
+  if (drive.has_marker()) return;
+  if (auto marker = extend_marker(directory / kMarkerName))
+    *drive.mutable_marker() = *std::move(marker);
+}
+
 }  // namespace
 
-void add_copy_drives(QueuedJob& job) {
-  for (const std::string& directory : job.options().copy_directories())
-    *job.add_copy_drives() = find_drive(directory);
+QueuedJob add_copy_drives(const Home& home, QueuedJob job) {
+  for (const std::string& directory : job.options().copy_directories()) {
+    QueuedJob::Drive& drive = *job.add_copy_drives() = find_drive(directory);
+    const std::array<std::string, 3> fixed_mount_points = {
+        "", "/", find_drive(home.get_directory().string()).mount_point()};
+    // A marker in the source would change it.
+    if (std::ranges::count(fixed_mount_points, drive.mount_point()) == 0 &&
+        drive.mount_point() != job.source())
+      mark_drive(resolve_existing_prefix(directory), drive);
+  }
+  return job;
 }
 
 Result<> check_copy_drives(const QueuedJob& job) {
@@ -32,12 +72,16 @@ Result<> check_copy_drives(const QueuedJob& job) {
     const QueuedJob::Drive drive = find_drive(directory);
     // A longer mount point is that of a drive which was absent when the job was added.
     if (drive.mount_point().size() > expected.mount_point().size() ||
-        drive.SerializeAsString() == expected.SerializeAsString()) {
+        (drive.mount_point() == expected.mount_point() &&
+         drive.volume_id() == expected.volume_id() &&
+         (!expected.has_marker() || matches_sample(expected.marker())))) {
       continue;
     }
-    return make_error(ErrorCode::kNotFound,
-                      "the drive of '{}' is not mounted on '{}', or another is there", directory,
-                      expected.mount_point());
+    return make_error(
+        ErrorCode::kNotFound, "the drive of '{}' is not mounted on '{}', or another is there{}",
+        directory, expected.mount_point(),
+        expected.has_marker() ? fmt::format("; it has the file '{}'", expected.marker().path())
+                              : "");
   }
   return {};
 }

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "home/home.hpp"
 #include "queue/queued_job.hpp"
 
 // Keeps a job's local copies on the drives that had their directories when it was added.
 namespace larkspur {
 
-// These two block.
-void add_copy_drives(QueuedJob& job);
+// These two block. The first writes a marker to each drive that can be exchanged.
+QueuedJob add_copy_drives(const Home& home, QueuedJob job);
 Result<> check_copy_drives(const QueuedJob& job);
 
 bool shares_copy_drive(const QueuedJob& left, const QueuedJob& right);

@@ -1,6 +1,7 @@
 #include "queue/directory_watcher.hpp"
 
 #include "archive/source_traversal.hpp"
+#include "queue/watched_samples.hpp"
 
 namespace larkspur {
 namespace {
@@ -42,7 +43,7 @@ Task<Result<std::vector<WatchedFile>>> list_watched_files(EventLoop& loop, std::
       [directory = std::move(directory), excluded]() -> Result<std::vector<WatchedFile>> {
         SourceTraversal traversal(directory, excluded, nullptr, MetadataPolicy::kOmit,
                                   WalkMode::kList, MountPointLog());
-        // A recorder without a clock can write equal names, sizes and times to two cards.
+        // Where volumes have ids, this spares the wait for a sample that differs.
         const uint64_t volume_hash = std::hash<std::string>()(platform::get_volume_id(directory));
         std::vector<WatchedFile> files;
         while (true) {
@@ -119,9 +120,30 @@ Task<Result<>> DirectoryWatcher::scan_directory(WatchState& state) {
   co_return readable.result;
 }
 
+Task<Result<std::vector<WatchedFile>>> DirectoryWatcher::add_sample_hashes(
+    WatchState& state, std::vector<WatchedFile> files) {
+  if (!state.known_versions) {
+    CO_ASSIGN_OR_RETURN(
+        FileVersions versions,
+        co_await store_.call_offloaded(loop_, &QueueStore::list_file_versions, state.watch.id()));
+    state.known_versions = std::make_shared<FileVersions>(std::move(versions));
+  }
+  auto sample = [directory = state.watch.directory(), known = state.known_versions,
+                 index = state.scan_count++, files = std::move(files)]() mutable {
+    const bool is_replaced = sample_files(directory, *known, index, files);
+    return std::pair(is_replaced, std::move(files));
+  };
+  auto [is_replaced, sampled] =
+      co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::move(sample));
+  if (is_replaced) state.settled_sum = 0;
+  co_return std::move(sampled);
+}
+
 Task<Result<>> DirectoryWatcher::offer_files(WatchState& state, std::vector<WatchedFile> files) {
   uint64_t sum = state.watch.revision();
   for (const WatchedFile& file : files) sum += file.fingerprint;
+  if (sum != state.settled_sum) state.known_versions.reset();
+  CO_ASSIGN_OR_RETURN(files, co_await add_sample_hashes(state, std::move(files)));
   if (sum == state.settled_sum) co_return {};
   const bool has_token = state.small_job_tokens.count_tokens(loop_.get_time()) >= 1;
   CO_ASSIGN_OR_RETURN(
@@ -130,7 +152,7 @@ Task<Result<>> DirectoryWatcher::offer_files(WatchState& state, std::vector<Watc
                                      std::move(files), has_token ? 0 : kMinLargeJobSize,
                                      to_unix_seconds(loop_.get_unix_time())));
   if (result.has_added_job && has_token) state.small_job_tokens.remove_tokens(1, loop_.get_time());
-  if (result.is_settled) state.settled_sum = sum;
+  state.settled_sum = result.is_settled ? sum : 0;
   if (!result.failed_job) co_return {};
   const Error error = decode_error(result.failed_job->error());
   co_return make_error(error.code,

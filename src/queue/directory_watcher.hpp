@@ -28,11 +28,15 @@ class DirectoryWatcher {
     std::unordered_map<uint64_t, TimePoint> first_seen_times;  // By fingerprint.
     // The sum of the stable files' fingerprints, with the revision, at the last settled offer.
     uint64_t settled_sum = 0;
+    uint64_t scan_count = 0;
+    std::shared_ptr<const FileVersions> known_versions;  // Null if they may have changed.
     Task<> task;
   };
 
   Task<> run_watch(WatchState& state);
   Task<Result<>> scan_directory(WatchState& state);
+  Task<Result<std::vector<WatchedFile>>> add_sample_hashes(WatchState& state,
+                                                           std::vector<WatchedFile> files);
   Task<Result<>> offer_files(WatchState& state, std::vector<WatchedFile> files);
 
   EventLoop& loop_;

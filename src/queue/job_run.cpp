@@ -3,12 +3,14 @@
 #include "queue/copy_drives.hpp"
 #include "queue/directory_watcher.hpp"
 #include "queue/source_samples.hpp"
+#include "queue/watched_samples.hpp"
 #include "upload/source_identity.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr int kMaxWarningCount = 10;
+constexpr Duration kSettlementTimeout = 15s;
 
 bool is_probing(const ProgressSnapshot& snapshot) {
   return snapshot.phase == "scanning" || snapshot.phase == "connecting";
@@ -28,7 +30,7 @@ JobOptions JobRun::make_job_options() {
   JobOptions options;
   if (stored.has_max_price()) options.max_price = Amount{stored.max_price()};
   if (stored.has_max_total()) options.max_total = Amount{stored.max_total()};
-  options.charge_key = fmt::format("queue {} {}", record_.id(), record_.add_unix_time_s());
+  options.charge_key = format_charge_key(record_);
   options.on_message = [this](spdlog::level::level_enum level, const std::string& text) {
     if (std::ranges::count(earlier_warnings_, text) == 0)
       spdlog::log(level, "job {}: {}", record_.id(), text);
@@ -81,6 +83,9 @@ const QueuedJob& JobRun::update_record() {
 
 Task<> JobRun::run_attempt() {
   const Result<> result = co_await context_.decorate(*job_, save_source());
+  if (result)
+    std::ignore =
+        co_await run_with_timeout(job_->get_loop(), kSettlementTimeout, settle_payments());
   if (const auto charge = co_await read_charge())
     record_.set_paid_amount(charge->paid_amount.value);
   record_.set_state(result ? QueuedJob::SAVED : classify_failure(result.error().code));
@@ -115,6 +120,14 @@ Task<Result<JobCharge>> JobRun::read_charge() {
   return read_job_charge(job_->get_state(), job_->get_options().charge_key);
 }
 
+Task<Result<>> JobRun::settle_payments() {
+  CO_ASSIGN_OR_RETURN(auto payments, co_await list_job_payments(job_->get_state()));
+  std::erase_if(payments, [&](const JobPayment& payment) {
+    return payment.charge_key != job_->get_options().charge_key;
+  });
+  co_return co_await settle_job_payments(*job_, std::move(payments));
+}
+
 Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(account_);
   CO_ASSIGN_OR_RETURN(const JobCharge charge, co_await read_charge());
@@ -130,6 +143,9 @@ Task<Result<>> JobRun::save_source() {
   const PutOutcome outcome = co_await (*account_)->put_sources(*job_, std::move(options));
   record_remaining_limit(job_->get_state(), job_->get_options().charge_key, *job_->get_budget());
   if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
+  // The run may have read another card than the one that it has selected its files on.
+  if (outcome.result && record_.watch_id() != 0)
+    CO_RETURN_IF_ERROR(co_await release_replaced_files());
   co_return outcome.result;
 }
 
@@ -144,15 +160,14 @@ Task<Result<>> JobRun::check_balance() {
 }
 
 Task<Result<>> JobRun::select_card(PutOptions& options) {
-  if (!record_.is_copied()) {
-    const Result<> checked = co_await run_offloaded(job_->get_loop(), WorkKind::kBlockingIo,
-                                                    [record = record_]() -> Result<> {
-                                                      RETURN_IF_ERROR(check_copy_drives(record));
-                                                      return check_samples(record);
-                                                    });
-    is_device_absent_ = !checked;
-    CO_RETURN_IF_ERROR(checked);
-  }
+  const Result<> checked = co_await run_offloaded(
+      job_->get_loop(), WorkKind::kBlockingIo, [record = record_]() -> Result<> {
+        RETURN_IF_ERROR(check_copy_drives(record));
+        return record.is_copied() ? Result<>() : check_samples(record);
+      });
+  options.is_copy_drive_absent = !checked;
+  is_device_absent_ = !checked && !record_.is_copied();
+  if (is_device_absent_) co_return checked;
   // The runs after the copy need the identity of what was copied.
   if (options.is_update && needs_copies(record_)) {
     CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
@@ -169,9 +184,11 @@ Task<Result<>> JobRun::select_files(PutOptions& options) {
   auto present = co_await list_watched_files(loop, record_.source(), record_.options());
   is_device_absent_ = !present;
   CO_RETURN_IF_ERROR(present);
-  CO_ASSIGN_OR_RETURN(const std::vector<WatchedFile> files,
+  CO_ASSIGN_OR_RETURN(watched_files_,
                       co_await context_.store.call_offloaded(loop, &QueueStore::retain_files,
                                                              record_.id(), *std::move(present)));
+  CO_RETURN_IF_ERROR(co_await release_replaced_files());
+  const std::vector<WatchedFile>& files = watched_files_;
   const auto selection = std::make_shared<PathSelection>();
   record_.set_file_count(files.size());
   record_.clear_size();
@@ -184,6 +201,17 @@ Task<Result<>> JobRun::select_files(PutOptions& options) {
   co_return make_error(ErrorCode::kSourceChanged,
                        "the job's files in '{}' were changed or removed before their upload",
                        record_.source());
+}
+
+Task<Result<>> JobRun::release_replaced_files() {
+  EventLoop& loop = job_->get_loop();
+  auto remaining = co_await run_offloaded(
+      loop, WorkKind::kBlockingIo,
+      std::bind_front(omit_replaced_files, record_.source(), std::move(watched_files_)));
+  CO_ASSIGN_OR_RETURN(watched_files_,
+                      co_await context_.store.call_offloaded(loop, &QueueStore::retain_files,
+                                                             record_.id(), std::move(remaining)));
+  co_return {};
 }
 
 void JobRun::record_copies(const SourceOutcome& outcome) {

@@ -2,6 +2,7 @@
 
 #include "queue/queue_store.hpp"
 #include "sdk/account.hpp"
+#include "upload/job_charges.hpp"
 
 namespace larkspur {
 
@@ -46,11 +47,14 @@ class JobRun {
   void set_stage(Stage stage);
   Task<> run_attempt();
   Task<Result<JobCharge>> read_charge();
+  Task<Result<>> settle_payments();
   Task<Result<>> save_source();
   Task<Result<>> check_balance();
   // These two make `options` accept only what the user or a watch has queued.
   Task<Result<>> select_card(PutOptions& options);
   Task<Result<>> select_files(PutOptions& options);
+  // Removes the files from the job whose paths have other content now.
+  Task<Result<>> release_replaced_files();
   Task<std::shared_ptr<void>> acquire_turn();
   void record_copies(const SourceOutcome& outcome);
   void record_outcome(const SourceOutcome& outcome);
@@ -61,6 +65,7 @@ class JobRun {
   google::protobuf::RepeatedPtrField<std::string> earlier_warnings_;
   Amount earlier_paid_amount_{record_.paid_amount()};
   std::optional<Amount> insufficient_balance_;
+  std::vector<WatchedFile> watched_files_;
   Stage stage_ = Stage::kPreparing;
   bool is_device_absent_ = false;
   Result<Account*> account_ = context_.account.open_team(record_.options().team());

@@ -57,7 +57,8 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
   }
   *job.mutable_options() = std::move(options);
   CO_RETURN_IF_ERROR(co_await add_samples(loop, snapshot, job));
-  add_copy_drives(job);
+  job = co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                               std::bind_front(add_copy_drives, home, job));
   job.set_add_unix_time_s(to_unix_seconds(loop.get_unix_time()));
   job.set_size(snapshot.get_size());
   job.set_file_count(snapshot.get_file_count());

@@ -16,8 +16,8 @@ constexpr std::string_view kVersion1 = R"(
     id INTEGER PRIMARY KEY AUTOINCREMENT, directory BLOB NOT NULL, project_path BLOB NOT NULL,
     record BLOB NOT NULL, UNIQUE (directory, project_path));
   CREATE TABLE watched_files (
-    watch_id INTEGER NOT NULL, fingerprint INTEGER NOT NULL, job_id INTEGER NOT NULL,
-    PRIMARY KEY (watch_id, fingerprint)) WITHOUT ROWID;
+    watch_id INTEGER NOT NULL, fingerprint INTEGER NOT NULL, sample_hash INTEGER NOT NULL,
+    job_id INTEGER NOT NULL, PRIMARY KEY (watch_id, fingerprint, sample_hash)) WITHOUT ROWID;
   CREATE INDEX watched_files_by_job ON watched_files (job_id, fingerprint);
   CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
 )";
@@ -26,7 +26,7 @@ constexpr std::string_view kSelectJobsBelowState =
     "SELECT record FROM jobs INDEXED BY jobs_by_state WHERE state < ? ORDER BY id";
 constexpr std::string_view kSelectWatch = "SELECT record FROM watches WHERE id = ?";
 constexpr std::string_view kSelectJobFiles =
-    "SELECT fingerprint FROM watched_files WHERE job_id = ?";
+    "SELECT fingerprint, sample_hash FROM watched_files WHERE job_id = ?";
 constexpr int kFirstUnrunnableState = QueuedJob::PAUSED;
 constexpr int kFirstEndedState = QueuedJob::SAVED;
 
@@ -37,6 +37,13 @@ bool is_same_request(const QueuedJob& left, const QueuedJob& right) {
 }
 
 }  // namespace
+
+bool FileVersions::contains(const WatchedFile& file) const {
+  const auto [first, last] = sample_hashes.equal_range(file.fingerprint);
+  return std::any_of(first, last, [&](const auto& version) {
+    return file.sample_hash == 0 || version.second == 0 || version.second == file.sample_hash;
+  });
+}
 
 Result<std::shared_ptr<QueueStore>> QueueStore::open(const Home& home) {
   RETURN_IF_ERROR(ensure_directory(home.get_directory()));
@@ -60,12 +67,18 @@ Result<std::vector<Record>> QueueStore::read_records(std::string_view sql,
   return make_error(ErrorCode::kCorruptData, "queue.sqlite has a malformed record");
 }
 
-Result<std::unordered_set<uint64_t>> QueueStore::read_fingerprints(std::string_view sql,
-                                                                   int64_t id) {
-  std::unordered_set<uint64_t> fingerprints;
-  RETURN_IF_ERROR(database_.for_each_row(
-      sql, {id}, [&](const sqlite::Row& row) { fingerprints.insert(row.get_integer(0)); }));
-  return fingerprints;
+Result<FileVersions> QueueStore::read_versions(std::string_view sql, int64_t id) {
+  const std::scoped_lock lock(mutex_);
+  FileVersions versions;
+  RETURN_IF_ERROR(database_.for_each_row(sql, {id}, [&](const sqlite::Row& row) {
+    versions.sample_hashes.emplace(row.get_integer(0), row.get_integer(1));
+  }));
+  return versions;
+}
+
+Result<FileVersions> QueueStore::list_file_versions(int64_t watch_id) {
+  return read_versions("SELECT fingerprint, sample_hash FROM watched_files WHERE watch_id = ?",
+                       watch_id);
 }
 
 Result<std::vector<QueuedJob>> QueueStore::read_open_jobs(int64_t watch_id) {
@@ -141,6 +154,19 @@ Result<std::vector<QueuedJob>> QueueStore::exchange_reports(const std::vector<Qu
   };
   if (!reports.empty()) RETURN_IF_ERROR(run_transaction(write_reports));
   return read_records<QueuedJob>(kSelectJobsBelowState, {kFirstUnrunnableState});
+}
+
+Result<> QueueStore::raise_paid_amounts(const std::map<std::string, Amount>& amounts) {
+  return run_transaction([&]() -> Result<> {
+    ASSIGN_OR_RETURN(auto jobs, read_records<QueuedJob>("SELECT record FROM jobs"));
+    for (QueuedJob& job : jobs) {
+      const auto amount = amounts.find(format_charge_key(job));
+      if (amount == amounts.end() || amount->second.value <= job.paid_amount()) continue;
+      job.set_paid_amount(amount->second.value);
+      RETURN_IF_ERROR(write_job(job));
+    }
+    return {};
+  });
 }
 
 Result<std::vector<QueuedJob>> QueueStore::list_jobs(int64_t max_ended_count) {
@@ -234,33 +260,29 @@ Result<OfferResult> QueueStore::offer_files(int64_t watch_id, const std::vector<
     if (watches.empty()) return result;
     for (const QueuedJob& job : open_jobs) {
       if (job.state() != QueuedJob::FAILED) return result;
-      ASSIGN_OR_RETURN(const auto failed, read_fingerprints(kSelectJobFiles, job.id()));
-      if (std::ranges::any_of(files,
-                              [&](const auto& file) { return failed.contains(file.fingerprint); }))
+      ASSIGN_OR_RETURN(const auto failed, read_versions(kSelectJobFiles, job.id()));
+      if (std::ranges::any_of(files, [&](const auto& file) { return failed.contains(file); }))
         result.failed_job = job;
     }
-    ASSIGN_OR_RETURN(
-        auto known,
-        read_fingerprints("SELECT fingerprint FROM watched_files WHERE watch_id = ?", watch_id));
+    ASSIGN_OR_RETURN(FileVersions known, list_file_versions(watch_id));
     QueuedJob job;
-    std::vector<uint64_t> fingerprints;
+    std::map<uint64_t, uint64_t> sample_hashes;  // By fingerprint.
     for (const WatchedFile& file : files) {
-      if (!known.insert(file.fingerprint).second) continue;
-      fingerprints.push_back(file.fingerprint);
-      job.set_size(job.size() + file.size);
+      if (!known.contains(file) && sample_hashes.emplace(file.fingerprint, file.sample_hash).second)
+        job.set_size(job.size() + file.size);
     }
-    result.is_settled = fingerprints.empty() && !result.failed_job;
-    result.has_added_job = !fingerprints.empty() && job.size() >= min_size;
+    result.is_settled = sample_hashes.empty() && !result.failed_job;
+    result.has_added_job = !sample_hashes.empty() && job.size() >= min_size;
     if (!result.has_added_job) return result;
     job.set_source(watches.front().directory());
     *job.mutable_options() = watches.front().options();
     job.set_watch_id(watch_id);
     job.set_add_unix_time_s(unix_time_s);
-    job.set_file_count(fingerprints.size());
+    job.set_file_count(sample_hashes.size());
     ASSIGN_OR_RETURN(job, insert_job(job));
-    for (const uint64_t fingerprint : fingerprints) {
-      RETURN_IF_ERROR(database_.execute("INSERT INTO watched_files VALUES (?, ?, ?)",
-                                        {watch_id, fingerprint, job.id()}));
+    for (const auto& [fingerprint, sample_hash] : sample_hashes) {
+      RETURN_IF_ERROR(database_.execute("INSERT INTO watched_files VALUES (?, ?, ?, ?)",
+                                        {watch_id, fingerprint, sample_hash, job.id()}));
     }
     return result;
   });
@@ -269,14 +291,17 @@ Result<OfferResult> QueueStore::offer_files(int64_t watch_id, const std::vector<
 Result<std::vector<WatchedFile>> QueueStore::retain_files(int64_t job_id,
                                                           std::vector<WatchedFile> files) {
   return run_transaction([&]() -> Result<std::vector<WatchedFile>> {
-    ASSIGN_OR_RETURN(auto absent, read_fingerprints(kSelectJobFiles, job_id));
-    std::erase_if(files,
-                  [&](const WatchedFile& file) { return absent.erase(file.fingerprint) == 0; });
-    for (const uint64_t fingerprint : absent) {
+    ASSIGN_OR_RETURN(FileVersions absent, read_versions(kSelectJobFiles, job_id));
+    std::vector<WatchedFile> retained;
+    for (WatchedFile& file : files) {
+      if (const auto version = absent.sample_hashes.extract(file.fingerprint))
+        retained.emplace_back(std::move(file)).sample_hash = version.mapped();
+    }
+    for (const auto& [fingerprint, sample_hash] : absent.sample_hashes) {
       RETURN_IF_ERROR(database_.execute(
           "DELETE FROM watched_files WHERE job_id = ? AND fingerprint = ?", {job_id, fingerprint}));
     }
-    return std::move(files);
+    return retained;
   });
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <map>
 #include <mutex>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "core/async.hpp"
 #include "core/file.hpp"
@@ -16,6 +17,15 @@ struct WatchedFile {
   uint64_t fingerprint = 0;  // See SourceEntry.
   std::string path;          // Relative to the directory.
   uint64_t size = 0;
+  // Tells apart the versions with one fingerprint; see watched_samples.hpp. Zero matches any.
+  uint64_t sample_hash = 0;
+};
+
+// The sample hashes of a watch's files, by their fingerprints.
+struct FileVersions {
+  bool contains(const WatchedFile& file) const;
+
+  std::unordered_multimap<uint64_t, uint64_t> sample_hashes;
 };
 
 struct OfferResult {
@@ -49,6 +59,8 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   Result<QueuedJob> control_job(int64_t id, JobCommand command, int64_t unix_time_s);
   // Applies merge_report to each of `reports`, and returns the runnable jobs in their order.
   Result<std::vector<QueuedJob>> exchange_reports(const std::vector<QueuedJob>& reports);
+  // `amounts` are by format_charge_key.
+  Result<> raise_paid_amounts(const std::map<std::string, Amount>& amounts);
   // Returns all unfinished jobs and the last `max_ended_count` others, in their order.
   Result<std::vector<QueuedJob>> list_jobs(int64_t max_ended_count);
   // Returns the jobs that were added in the half-open interval.
@@ -65,11 +77,12 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   Result<> remove_watch(int64_t id, int64_t unix_time_s);
   Result<std::vector<wire::Watch>> list_watches();
   Result<> record_scan(int64_t watch_id, const Result<>& result);
+  Result<FileVersions> list_file_versions(int64_t watch_id);
   // Adds a job for those of `files` that no job of the watch has, unless it has an unfinished job
   // or their total size is below `min_size`.
   Result<OfferResult> offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
                                   uint64_t min_size, int64_t unix_time_s);
-  // Returns those of `files` that belong to the job, which loses all others.
+  // Returns those of `files` that belong to the job, with its sample hashes. It loses all others.
   Result<std::vector<WatchedFile>> retain_files(int64_t job_id, std::vector<WatchedFile> files);
 
   // An empty value stands for an absent setting.
@@ -91,7 +104,7 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   Result<QueuedJob> insert_job(QueuedJob job);
   Result<> write_job(const QueuedJob& job);
   Result<> write_watch(const wire::Watch& watch);
-  Result<std::unordered_set<uint64_t>> read_fingerprints(std::string_view sql, int64_t id);
+  Result<FileVersions> read_versions(std::string_view sql, int64_t id);
 
   File registration_;
   std::recursive_mutex mutex_;

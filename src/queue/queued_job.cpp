@@ -37,7 +37,12 @@ Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) 
   return {};
 }
 
+std::string format_charge_key(const QueuedJob& job) {
+  return fmt::format("queue {} {}", job.id(), job.add_unix_time_s());
+}
+
 QueuedJob merge_report(const QueuedJob& stored, QueuedJob reported) {
+  reported.set_paid_amount(std::max(stored.paid_amount(), reported.paid_amount()));
   if (is_runnable(stored.state()) || reported.state() == QueuedJob::SAVED) return reported;
   reported.set_state(stored.state());
   reported.set_end_unix_time_s(stored.end_unix_time_s());

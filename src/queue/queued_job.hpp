@@ -25,6 +25,9 @@ Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s);
 // preceded the report keeps its effect, unless the run has saved the source.
 QueuedJob merge_report(const QueuedJob& stored, QueuedJob reported);
 
+// Returns the JobOptions::charge_key of the runs of `job`.
+std::string format_charge_key(const QueuedJob& job);
+
 wire::StoredError encode_error(const Error& error);
 Error decode_error(const wire::StoredError& error);
 

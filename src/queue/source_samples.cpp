@@ -23,6 +23,18 @@ Result<std::string> hash_prefix(const std::string& path, uint64_t size) {
 
 }  // namespace
 
+Result<QueuedJob::FileSample> take_sample(const std::string& path, uint64_t size) {
+  QueuedJob::FileSample sample;
+  sample.set_path(path);
+  sample.set_size(size);
+  ASSIGN_OR_RETURN(*sample.mutable_digest(), hash_prefix(path, size));
+  return sample;
+}
+
+bool matches_sample(const QueuedJob::FileSample& sample) {
+  return hash_prefix(sample.path(), sample.size()) == sample.digest();
+}
+
 Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, QueuedJob& job) {
   std::multimap<uint64_t, std::string> paths;  // By size.
   std::vector<SourceEntry> clips;              // The first and the last.
@@ -46,21 +58,15 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
   for (const auto& [size, path] : paths) {
     // A camera writes the same small files to each card.
     if (size < paths.rbegin()->first / 4) continue;
-    QueuedJob::FileSample& sample = *job.add_samples();
-    sample.set_path(path);
-    sample.set_size(std::min(size, kMaxSampleSize));
-    CO_ASSIGN_OR_RETURN(*sample.mutable_digest(),
-                        co_await run_offloaded(loop, WorkKind::kBlockingIo,
-                                               std::bind_front(hash_prefix, path, sample.size())));
+    const auto take = std::bind_front(take_sample, path, std::min(size, kMaxSampleSize));
+    CO_ASSIGN_OR_RETURN(*job.add_samples(),
+                        co_await run_offloaded(loop, WorkKind::kBlockingIo, take));
   }
   co_return {};
 }
 
 Result<> check_samples(const QueuedJob& job) {
-  const auto matches_file = [](const QueuedJob::FileSample& sample) {
-    return hash_prefix(sample.path(), sample.size()) == sample.digest();
-  };
-  if (job.samples().empty() || std::ranges::any_of(job.samples(), matches_file)) return {};
+  if (job.samples().empty() || std::ranges::any_of(job.samples(), matches_sample)) return {};
   return make_error(ErrorCode::kSourceChanged,
                     "'{}' has none of the largest files that it had when the job was added, so its "
                     "card is absent or another is there",

@@ -8,6 +8,7 @@ namespace {
 using Stage = JobRun::Stage;
 
 constexpr Duration kPollInterval = 1s;
+constexpr Duration kSettlementRetryDelay = 30s;
 constexpr size_t kMaxCopyingCount = 2;
 constexpr size_t kMaxFinishingCount = 4;
 
@@ -27,7 +28,39 @@ void UploadQueue::request_stop() {
   request_step();
 }
 
+Task<Result<>> UploadQueue::store_charges(Job& job) {
+  CO_ASSIGN_OR_RETURN(auto amounts, co_await list_job_charges(job.get_state()));
+  co_return co_await context_.store.call_offloaded(loop_, &QueueStore::raise_paid_amounts,
+                                                   std::move(amounts));
+}
+
+Task<> UploadQueue::settle_payments(std::unique_ptr<Job> job, std::vector<JobPayment> payments) {
+  // The first call needs no ledger.
+  while (!co_await store_charges(*job) || !co_await settle_job_payments(*job, payments) ||
+         !co_await store_charges(*job)) {
+    co_await sleep_for(loop_, kSettlementRetryDelay);
+  }
+}
+
+// No run has started yet, so none of these payments awaits its answer.
+Task<> UploadQueue::start_settlements(TaskScope& settlements) {
+  const auto jobs = co_await context_.store.call_offloaded(loop_, &QueueStore::list_jobs,
+                                                           QueueStore::kMaxUnfinishedJobCount);
+  std::set<std::string> teams;
+  for (const QueuedJob& job : jobs.value_or(std::vector<QueuedJob>()))
+    teams.insert(job.options().team());
+  for (const std::string& team : teams) {
+    const Result<Account*> account = context_.account.open_team(team);
+    if (!account) continue;
+    std::unique_ptr<Job> job = (*account)->create_job();
+    if (auto payments = co_await list_job_payments(job->get_state()))
+      settlements.spawn(settle_payments(std::move(job), *std::move(payments)));
+  }
+}
+
 Task<> UploadQueue::run_jobs() {
+  TaskScope settlements(loop_);
+  co_await start_settlements(settlements);
   Result<> previous_result;
   while (!is_stopping_ || !runs_.empty()) {
     is_step_requested_ = false;

@@ -30,6 +30,10 @@ class UploadQueue {
 
   // Writes the runs' records, and returns the runnable jobs.
   Task<Result<std::vector<QueuedJob>>> synchronize_store();
+  // Adds to the jobs' costs what an earlier process has paid, but not reported.
+  Task<> start_settlements(TaskScope& settlements);
+  Task<> settle_payments(std::unique_ptr<Job> job, std::vector<JobPayment> payments);
+  Task<Result<>> store_charges(Job& job);
   void finish_run(int64_t id);
   bool can_copy(const QueuedJob& job) const;
   void start_run_if_due(const QueuedJob& job);

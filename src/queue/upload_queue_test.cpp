@@ -2,6 +2,7 @@
 
 #include "queue/directory_watcher.hpp"
 #include "queue/queue_requests.hpp"
+#include "queue/watched_samples.hpp"
 #include "sdk/account_fixture.hpp"
 
 namespace larkspur {
@@ -12,10 +13,20 @@ using testing::ElementsAre;
 
 class UploadQueueTest : public AccountTest {
  protected:
-  UploadQueueTest() { tasks.spawn(queue.run_jobs()); }
+  UploadQueueTest() { start_queue(); }
 
-  int64_t add_job(const std::string& path) {
-    return store->add_job(world.run_task(prepare_job(loop, home, path, {})).value()).value().id();
+  void start_queue() { tasks.spawn(queue.emplace(loop, *laptop.account, *store).run_jobs()); }
+
+  void crash_daemon() {
+    tasks.cancel_all();
+    queue.reset();
+    laptop.open_account();
+  }
+
+  int64_t add_job(const std::string& path, const wire::UploadOptions& options = {}) {
+    return store->add_job(world.run_task(prepare_job(loop, home, path, options)).value())
+        .value()
+        .id();
   }
 
   std::vector<QueuedJob::State> list_states() {
@@ -28,7 +39,7 @@ class UploadQueueTest : public AccountTest {
   EventLoop& loop = laptop.host.loop;
   Home home = laptop.account->get_home();
   std::shared_ptr<QueueStore> store = QueueStore::open(home).value();
-  UploadQueue queue{loop, *laptop.account, *store};
+  std::optional<UploadQueue> queue;
   DirectoryWatcher watcher{loop, *store};
   TaskScope tasks{loop};
 };
@@ -103,6 +114,78 @@ TEST_F(UploadQueueTest, UpdateTakesItsGrownCardButNoOther) {
   std::ofstream(write_card("CARD", 1) + "/CLIPS/clip.mov", std::ios::app) << "more";
   world.run_for(1min);
   EXPECT_THAT(list_states(), ElementsAre(QueuedJob::SAVED));
+}
+
+// On a drive without change times, these are all the traces of another card with equal listings.
+TEST_F(UploadQueueTest, WatchTakesOtherContentWithAKnownFingerprint) {
+  const std::string directory = write_card("CARD", 1);
+  for (int index = 0; index < 300; ++index)
+    std::ofstream(fmt::format("{}/{}.xml", directory, index)) << 'x';
+  const int64_t id = store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0)->id();
+  auto files = world.run_task(list_watched_files(loop, directory, {})).value();
+  sample_files(directory, {}, 0, files);
+  ++files.at(1).sample_hash;
+  ASSERT_TRUE(store->offer_files(id, files, 0, 0));
+  QueuedJob job = store->read_job(1).value();
+  job.set_state(QueuedJob::SAVED);
+  ASSERT_TRUE(store->exchange_reports({job}));
+  tasks.spawn(watcher.run_watches());
+  world.run_for(1min);
+  ASSERT_THAT(list_states(), ElementsAre(QueuedJob::SAVED, QueuedJob::SAVED));
+  EXPECT_EQ(store->read_job(2)->file_count(), 1);
+}
+
+TEST_F(UploadQueueTest, WatchJobReleasesTheFilesOfAnExchangedCard) {
+  const std::string directory = write_card("CARD", 1);
+  const int64_t id = store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0)->id();
+  auto files = world.run_task(list_watched_files(loop, directory, {})).value();
+  files.at(0).sample_hash = 1;
+  ASSERT_TRUE(store->offer_files(id, files, 0, 0));
+  world.run_for(1min);
+  EXPECT_THAT(list_states(), ElementsAre(QueuedJob::CANCELLED));
+  EXPECT_FALSE(store->list_file_versions(id)->contains(files[0]));
+}
+
+TEST_F(UploadQueueTest, CancelledJobCountsAPaymentWhoseAnswerACrashHasLost) {
+  const int64_t id = add_job(write_card("CARD", 1, 3 * kMiB));
+  laptop.transports.drops_payment_answers = true;
+  world.run_for(10s);
+  crash_daemon();
+  laptop.transports.drops_payment_answers = false;
+  ASSERT_GT(fetch_spent_amount(), Amount());
+  ASSERT_EQ(store->control_job(id, JobCommand::kCancel, 0)->paid_amount(), 0);
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_queue();
+    world.run_for(10s);
+    EXPECT_EQ(store->read_job(id)->paid_amount(), fetch_spent_amount().value);
+    crash_daemon();
+  }
+  const int64_t next_id = add_job(write_card("CARD", 1, 3 * kMiB));
+  start_queue();
+  world.run_for(1min);
+  EXPECT_THAT(list_states(), ElementsAre(QueuedJob::CANCELLED, QueuedJob::SAVED));
+  EXPECT_EQ(store->read_job(id)->paid_amount() + store->read_job(next_id)->paid_amount(),
+            fetch_spent_amount().value);
+}
+
+TEST_F(UploadQueueTest, CopiedJobReadsItsCardWhileTheDriveOfItsCopyIsAbsent) {
+  const std::filesystem::path mount_point = drive.get_path() / "SSD";
+  std::filesystem::create_directory(mount_point);
+  wire::UploadOptions options;
+  options.add_copy_directories(mount_point / "Film");
+  options.set_should_verify(true);
+  options.set_trusts_cache(true);
+  laptop.host.is_online = false;
+  const int64_t id = add_job(write_card("CARD", 1), options);
+  world.run_for(10s);
+  ASSERT_TRUE(store->read_job(id)->is_copied());
+  crash_daemon();
+  std::filesystem::rename(mount_point, drive.get_path() / "unplugged");
+  laptop.host.is_online = true;
+  start_queue();
+  world.run_for(2min);
+  EXPECT_TRUE(store->read_job(id)->is_safe_to_erase()) << store->read_job(id)->error().message();
+  EXPECT_TRUE(is_absent(mount_point));
 }
 
 TEST(QueuedJobTest, CommandOutlastsAReportUnlessTheSourceIsSaved) {

@@ -4,6 +4,7 @@
 #include "catalog/state_owner.hpp"
 #include "core/check.hpp"
 #include "home/team_files.hpp"
+#include "upload/job_charges.hpp"
 
 namespace larkspur {
 namespace {
@@ -50,11 +51,21 @@ void add_payment_hooks(StateDatabase& state, const std::shared_ptr<JobBudgets>& 
   options.prepare_payments = [&state, budgets](const std::string& batch_id,
                                                const Addresses& addresses) {
     std::erase_if(*budgets, [](const auto& item) { return item.second.expired(); });
-    for (const auto& [key, budget] : *budgets) record_remaining_limit(state, key, *budget.lock());
+    std::vector<JobPayment> payments;
+    for (const auto& [key, pointer] : *budgets) {
+      const auto budget = pointer.lock();
+      record_remaining_limit(state, key, *budget);
+      for (const ChunkAddress& address : addresses) {
+        if (budget->unconfirmed_addresses.contains(address))
+          payments.push_back({address, batch_id, key});
+      }
+    }
+    add_job_payments(state, std::move(payments));
     return record_payment_batch(state, batch_id, addresses, false).wait_for_result();
   };
   options.on_payments_answered = [&state](const std::string& batch_id, const Addresses& addresses) {
     record_payment_batch(state, batch_id, addresses, true);
+    remove_job_payments(state, batch_id, addresses);
   };
 }
 

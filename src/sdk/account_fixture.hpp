@@ -13,19 +13,24 @@
 // Runs Account, with real files and a real home, on a simulated network.
 namespace larkspur {
 
-// Gets only the addresses of `absent_records` from the ledger, as after a restore.
+// Gets only the addresses of `absent_records` from the ledger, as after a restore. It can also
+// lose the answers to payments.
 class RecordDroppingTransport final : public ForwardingTransport {
  public:
   RecordDroppingTransport(std::unique_ptr<Transport> transport,
-                          const std::set<ChunkAddress>& absent_records)
+                          const std::set<ChunkAddress>& absent_records,
+                          const bool& drops_payment_answers)
       : ForwardingTransport(*transport),
         owned_transport_(std::move(transport)),
-        absent_records_(absent_records) {}
+        absent_records_(absent_records),
+        drops_payment_answers_(drops_payment_answers) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
     CO_ASSIGN_OR_RETURN(CallResult result, co_await ForwardingTransport::call(
                                                destination, method, std::move(request), options));
+    if (method == Rpc<wire::PayRequest>::kMethod && drops_payment_answers_)
+      co_return make_error(ErrorCode::kTimeout, "the answer is lost");
     if (method != Rpc<wire::SyncCatalogRequest>::kMethod) co_return result;
     CO_ASSIGN_OR_RETURN(auto page, parse_message<wire::SyncCatalogResponse>(result.message.body));
     for (wire::CatalogRecord& record : *page.mutable_records()) {
@@ -38,6 +43,7 @@ class RecordDroppingTransport final : public ForwardingTransport {
  private:
   std::unique_ptr<Transport> owned_transport_;
   const std::set<ChunkAddress>& absent_records_;
+  const bool& drops_payment_answers_;
 };
 
 class SimulatedTransports final : public TransportFactory {
@@ -49,11 +55,12 @@ class SimulatedTransports final : public TransportFactory {
     return std::make_unique<RecordDroppingTransport>(
         std::make_unique<sim::SimulatedTransport>(world_.get_network(), host_, key_pair.public_key,
                                                   std::nullopt),
-        absent_records);
+        absent_records, drops_payment_answers);
   }
   ClientOptions make_client_options() const override { return {}; }
 
   std::set<ChunkAddress> absent_records;
+  bool drops_payment_answers = false;
 
  private:
   sim::World& world_;

@@ -38,9 +38,17 @@ std::vector<LocalCopy> list_copies(const PutOptions& options, const CopiedSource
   return copies;
 }
 
+bool has_failed_copy(const std::vector<LocalCopy>& copies) {
+  return std::ranges::any_of(copies, [](const LocalCopy& copy) { return copy.error.has_value(); });
+}
+
 bool needs_card(const std::vector<LocalCopy>& copies) {
-  return std::ranges::none_of(copies, &LocalCopy::is_verified) ||
-         std::ranges::any_of(copies, [](const LocalCopy& copy) { return copy.error.has_value(); });
+  return std::ranges::none_of(copies, &LocalCopy::is_verified) || has_failed_copy(copies);
+}
+
+bool is_copy_drive_absent(const PutOptions& options) {
+  return options.is_copy_drive_absent ||
+         !std::ranges::all_of(options.copy_directories, is_reachable, get_parent_directory);
 }
 
 class SourceOpener {
@@ -57,16 +65,23 @@ class SourceOpener {
     if (item_.argument == "-") co_return {};
 
     std::shared_ptr<CopiedSource> copied;
+    bool is_record_current = false;
     const bool knows_card =
         options_.expected_identity && !options_.expected_identity->fingerprint.empty();
     if (knows_card) {
       CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
-      if (copied && !needs_card(list_copies(options_, *copied)) &&
-          !open_store(job_, options_, copied->get_record().root)
-               .is_marked_changed(copied->get_record()))
+      is_record_current = copied && !open_store(job_, options_, copied->get_record().root)
+                                         .is_marked_changed(copied->get_record());
+      if (is_record_current && !needs_card(list_copies(options_, *copied)))
         co_return resume_from_copies(copied);
     }
     const Result<> result = co_await scan_tree();
+    // The card supplies the bytes of its record while the drive of its copy is away.
+    if (result && is_record_current && is_copy_drive_absent(options_) &&
+        !has_failed_copy(list_copies(options_, *copied))) {
+      item_.copies = list_copies(options_, *copied);
+      use_copies(copied);
+    }
     if (result || !item_.is_device_absent) co_return result;
     if (!knows_card) {
       CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
@@ -75,6 +90,12 @@ class SourceOpener {
   }
 
   Task<Result<>> make_copies() {
+    if (options_.is_copy_drive_absent) {
+      item_.is_device_absent = true;
+      co_return make_error(ErrorCode::kNotFound,
+                           "'{}' must be copied again, but the drive of a copy is absent",
+                           source_.path);
+    }
     const SourceSnapshot& snapshot = *source_.snapshot;
     std::optional<SourceIdentity> identity = options_.expected_identity;
     if (!identity || identity->fingerprint.empty()) {

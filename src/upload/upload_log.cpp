@@ -5,6 +5,7 @@
 #include "core/file.hpp"
 #include "core/random.hpp"
 #include "upload/evidence_dictionary.hpp"
+#include "upload/job_charges.hpp"
 #include "upload/receipt_archive.hpp"
 
 namespace larkspur {
@@ -67,14 +68,6 @@ Result<> remove_upload(Database& database, int64_t upload_id) {
 struct UploadLog::Run {
   std::string encode_options() const {
     return upload.options.value_or(wire::UploadOptions()).SerializeAsString();
-  }
-
-  Result<> add_job_charge(Database& database, Amount amount) const {
-    if (upload.charge_key.empty()) return {};
-    return database.execute(
-        "INSERT INTO job_charges VALUES (?1, ?2, NULL) ON CONFLICT DO UPDATE SET amount = amount + "
-        "?2",
-        {upload.charge_key, amount.value});
   }
 
   // Returns the id of the upload's row. Another process may have finished or merged the previous
@@ -267,7 +260,8 @@ void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool i
           old_price = {row.get_integer(1)};
         }));
     if (!is_charged && price == old_price) return {};
-    if (is_charged) RETURN_IF_ERROR(run->add_job_charge(database, price));
+    if (is_charged)
+      RETURN_IF_ERROR(add_job_charge(database, run->upload.charge_key, address, price));
     // A concurrent upload of the same chunk may have taken this charge for its own. The price
     // differs if a restored ledger has lost the earlier charge.
     RETURN_IF_ERROR(add_paid_amount(database, payer_id, Amount() - old_price));
@@ -302,7 +296,6 @@ Task<Result<>> UploadLog::record_transfer(const ChunkAddress& address) const {
                                             "address FROM unanswered_payments) RETURNING price",
                                             {id, address}));
     if (!price) return {};
-    RETURN_IF_ERROR(run->add_job_charge(database, {*price}));
     return add_paid_amount(database, id, {*price});
   };
   return state_->submit_mutation(std::move(update)).wait_for_result();
@@ -373,31 +366,6 @@ SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_
           {address, Blob{batch_id}}));
     }
     return {};
-  });
-}
-
-Task<Result<JobCharge>> read_job_charge(StateDatabase& state, std::string charge_key) {
-  const auto charge = std::make_shared<JobCharge>();
-  // As a mutation, it follows the records of the payments.
-  auto select = [key = std::move(charge_key), charge](Database& database) {
-    return database.for_each_row("SELECT amount, remaining_limit FROM job_charges WHERE key = ?",
-                                 {key}, [&](const Row& row) {
-                                   charge->paid_amount = {row.get_integer(0)};
-                                   if (!row.is_null(1))
-                                     charge->remaining_limit = Amount{row.get_integer(1)};
-                                 });
-  };
-  CO_RETURN_IF_ERROR(co_await state.submit_mutation(std::move(select)).wait_for_result());
-  co_return *charge;
-}
-
-void record_remaining_limit(StateDatabase& state, std::string charge_key, const Budget& budget) {
-  if (!budget.max_total) return;
-  const Amount amount = *budget.max_total - budget.paid_amount - budget.unconfirmed_amount;
-  state.submit_mutation([key = std::move(charge_key), amount](Database& database) {
-    return database.execute(
-        "INSERT INTO job_charges VALUES (?1, 0, ?2) ON CONFLICT DO UPDATE SET remaining_limit = ?2",
-        {key, amount.value});
   });
 }
 

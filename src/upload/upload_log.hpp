@@ -82,18 +82,6 @@ class UploadLog {
 SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_id,
                                         std::vector<ChunkAddress> addresses, bool is_answered);
 
-// Of all jobs with one JobOptions::charge_key.
-struct JobCharge {
-  // A payment whose answer a crash has lost counts once a later run has reached its chunk.
-  Amount paid_amount;
-  // What is left of Budget::max_total if the ledger has made every payment that was sent.
-  std::optional<Amount> remaining_limit;
-};
-
-Task<Result<JobCharge>> read_job_charge(StateDatabase& state, std::string charge_key);
-// Has no effect without `budget.max_total`.
-void record_remaining_limit(StateDatabase& state, std::string charge_key, const Budget& budget);
-
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
 // Returns whether the home had an unfinished upload of `source`.
 Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source);
