@@ -124,6 +124,12 @@ class LayoutMatcher {
   std::optional<bool> ignores_times_;
 };
 
+bool skip_dropped_entry(const EarlierLayout& layout, TreeCursor& cursor, const TreeEntry& stored) {
+  if (!layout.dropped_paths.contains(stored.path)) return false;
+  if (stored.entry.metadata.type == EntryType::kDirectory) cursor.skip_directory();
+  return true;
+}
+
 std::optional<Payload> read_if_unchanged(const std::filesystem::path& path, const Entry& stored) {
   const auto status = platform::get_status(path, platform::FollowLink::kNo);
   if (!status || status->type != platform::FileType::kRegular ||
@@ -164,10 +170,7 @@ Task<Result<std::optional<SourceEntry>>> LayoutCursor::read_before(
       co_return std::nullopt;
     const TreeEntry stored = *std::exchange(next_, {});
     const Metadata& metadata = stored.entry.metadata;
-    if (layout_.dropped_paths.contains(stored.path)) {
-      if (metadata.type == EntryType::kDirectory) cursor_.skip_directory();
-      continue;
-    }
+    if (skip_dropped_entry(layout_, cursor_, stored)) continue;
     if (local && local->relative_path == stored.path) {
       if (layout_.is_complete && metadata.type == EntryType::kDirectory)
         local->metadata.modification_time = metadata.modification_time;
