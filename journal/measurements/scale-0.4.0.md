@@ -37,3 +37,6 @@ Neither run had a gigabit client. With the ledger on one core, [1,260 payments a
 **Do 64 sections, the bootstrap nodes, the ledger and one client's dials hold together, through the storm and 1,260 chunks a second?** One machine carries about 1,200 nodes.
 A smaller cluster cannot say either: the ledger's and the bootstrap nodes' load grows with the node count, and only at the full size does nearly every chunk of a gigabit client need new connections.
 The scenario names 760 node hosts, 16 client hosts and one for the ledger, and lasts 36 minutes.
+
+The first attempt did not start: 777 machines were refused, since at most 500 were available. So the nodes run on 400 hosts of two cores. That is about the planned
+number of nodes per core, but **75 per machine instead of 30 to 50**.
