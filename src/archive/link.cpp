@@ -1,5 +1,7 @@
 #include "archive/link.hpp"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "archive/word_codec.hpp"
@@ -55,6 +57,21 @@ std::vector<std::string> split_path(std::string_view path) {
   for (const auto name : std::views::split(path, '/')) names.emplace_back(name.begin(), name.end());
   std::erase_if(names, [](const std::string& name) { return name.empty() || name == "."; });
   return names;
+}
+
+std::string join_path(std::span<const std::string> names) {
+  return fmt::to_string(fmt::join(names, "/"));
+}
+
+std::string find_common_path(std::string_view left, std::string_view right) {
+  std::vector<std::string> names = split_path(left);
+  const std::vector<std::string> other_names = split_path(right);
+  names.erase(std::ranges::mismatch(names, other_names).in1, names.end());
+  return join_path(names);
+}
+
+bool is_within_path(std::string_view path, std::string_view directory) {
+  return split_path(find_common_path(path, directory)) == split_path(directory);
 }
 
 }  // namespace larkspur

@@ -27,5 +27,10 @@ struct LinkPath {
 
 // Returns the names in `path`, without empty ones and ".".
 std::vector<std::string> split_path(std::string_view path);
+std::string join_path(std::span<const std::string> names);
+// Returns the deepest path that is at or above both.
+std::string find_common_path(std::string_view left, std::string_view right);
+// Returns whether `path` is `directory` or below it.
+bool is_within_path(std::string_view path, std::string_view directory);
 
 }  // namespace larkspur

@@ -68,6 +68,7 @@ std::string encode_record(const Entry& entry) {
     message.set_modification_time_ns(metadata.modification_time->nanoseconds);
   }
   message.set_link_target(metadata.link_target);
+  message.set_attributes(metadata.attributes);
   message.set_height(entry.height);
   encode_spans(entry.spans, message);
   const std::string body = message.SerializeAsString();
@@ -141,7 +142,8 @@ Result<Metadata> decode_metadata(const wire::ManifestEntry& message) {
   Metadata metadata{.name = message.name(),
                     .type = static_cast<EntryType>(message.type()),
                     .mode = message.mode(),
-                    .link_target = message.link_target()};
+                    .link_target = message.link_target(),
+                    .attributes = message.attributes()};
   if (message.has_modification_time_s()) {
     metadata.modification_time = {message.modification_time_s(), message.modification_time_ns()};
   }
@@ -225,6 +227,10 @@ Result<> check_metadata(const Metadata& metadata) {
   if (metadata.mode > 0777 ||
       metadata.modification_time.value_or(FileTime()).nanoseconds >= kNanosecondsPerSecond) {
     return make_manifest_error("'{}' has a malformed mode or modification time", metadata.name);
+  }
+  if (metadata.attributes.size() > kMaxAttributeSize) {
+    return make_manifest_error("'{}' has over {} bytes of attributes", metadata.name,
+                               kMaxAttributeSize);
   }
   const std::string& target = metadata.link_target;
   if ((metadata.type == EntryType::kSymbolicLink) == target.empty() || target.contains('\0') ||

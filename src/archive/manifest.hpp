@@ -21,6 +21,8 @@ inline constexpr size_t kMaxProjectPathDepth = 16;
 inline constexpr size_t kMaxTreeDepth = kMaxProjectPathDepth + 1 + kMaxSourceDepth;
 // In bytes. The 255 characters of exFAT and NTFS take up to 765, and FUSE allows 1,024.
 inline constexpr size_t kMaxNameSize = 1024;
+// Release 0.3.0 accepts this much unknown data in a record.
+inline constexpr size_t kMaxAttributeSize = 1920;
 inline constexpr uint64_t kMaxEntryCount = 100'000'000;
 
 // In a record that is being written: the chunk that will hold the record, whose address depends on
@@ -98,6 +100,7 @@ struct Metadata {
   uint32_t mode = 0;                          // The nine permission bits.
   std::optional<FileTime> modification_time;  // Absent for a stream.
   std::string link_target;
+  std::string attributes{};  // A wire::EntryAttributes.
 
   bool operator==(const Metadata&) const = default;
 };

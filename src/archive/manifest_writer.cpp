@@ -7,6 +7,8 @@ namespace {
 constexpr size_t kMaxInlineSpanCount = 16;
 constexpr size_t kIndexSpanCount = 1024;
 constexpr size_t kPackSize = 512 * kKiB;
+// Changes to 64 such blocks fit into one pack.
+constexpr size_t kMaxSmallBlockSize = 12 * kKiB;
 
 // Upper bounds of the encoded sizes, without names. A span includes the reference to its stripe.
 constexpr size_t kSpanOverhead = 232;
@@ -31,7 +33,22 @@ Task<Result<Stripe>> resolve_stripe(const WrittenStripe& written) {
   co_return stripe;
 }
 
+template <typename Item>
+std::vector<Item> take_front(std::vector<Item>& items, size_t kept_count) {
+  const auto end = items.end() - static_cast<ptrdiff_t>(kept_count);
+  std::vector<Item> front(std::make_move_iterator(items.begin()), std::make_move_iterator(end));
+  items.erase(items.begin(), end);
+  return front;
+}
+
 }  // namespace
+
+size_t ManifestWriter::PendingEntry::estimate_size() const {
+  size_t size = kEntryOverhead + metadata.name.size() + metadata.link_target.size() +
+                metadata.attributes.size();
+  for (const PendingSpan& pending : spans) size += kSpanOverhead + pending.span.first_name.size();
+  return size;
+}
 
 Task<Result<>> ManifestWriter::add_entry(Metadata metadata, size_t depth) {
   CO_RETURN_IF_ERROR(check_metadata(metadata));
@@ -64,6 +81,16 @@ Task<Result<>> ManifestWriter::add_stored_entry(Entry entry, size_t depth) {
   co_return {};
 }
 
+Task<Result<>> ManifestWriter::add_stored_span(Span span, uint32_t height, size_t depth) {
+  CO_RETURN_IF_ERROR(count_entries(span.totals.entry_count));
+  CO_RETURN_IF_ERROR(co_await close_entries_from(depth));
+  CO_RETURN_IF_ERROR(co_await flush_children());
+  auto& levels = open_entries_.back().levels;
+  levels.resize(std::max<size_t>(levels.size(), height));
+  for (size_t lower = 0; lower < height; ++lower) CO_RETURN_IF_ERROR(co_await flush_level(lower));
+  co_return co_await add_span(height, {std::move(span)});
+}
+
 Task<Result<>> ManifestWriter::add_piece(PendingDataChunk chunk, size_t piece_index,
                                          uint32_t offset, uint32_t length) {
   const Span span{.slice = {.offset = offset, .length = length}, .totals = {.size = length}};
@@ -84,13 +111,11 @@ Task<Result<>> ManifestWriter::close_entries_from(size_t depth) {
   while (open_entries_.size() > depth) {
     CO_ASSIGN_OR_RETURN(PendingEntry entry, co_await close_entry());
     OpenEntry& parent = open_entries_.back();
-    parent.children_size +=
-        kEntryOverhead + entry.metadata.name.size() + entry.metadata.link_target.size();
-    for (const PendingSpan& pending : entry.spans) {
-      parent.children_size += kSpanOverhead + pending.span.first_name.size();
-    }
+    parent.children_size += entry.estimate_size();
     parent.children.push_back(std::move(entry));
-    if (parent.children_size >= kMaxEntryBlockSize) {
+    if (has_small_blocks_ && parent.children_size >= kMaxSmallBlockSize) {
+      CO_RETURN_IF_ERROR(co_await flush_children(parent.children.size() / 2));
+    } else if (parent.children_size >= kMaxEntryBlockSize) {
       CO_RETURN_IF_ERROR(co_await flush_children());
       co_await close_pack();
     }
@@ -115,18 +140,21 @@ Task<Result<>> ManifestWriter::add_span(size_t height, PendingSpan span) {
   if (height == levels.size()) levels.emplace_back();
   levels[height].push_back(std::move(span));
   size_t name_size = 0;
-  if (open_entries_.back().metadata.type == EntryType::kDirectory) {
+  const bool is_directory = open_entries_.back().metadata.type == EntryType::kDirectory;
+  if (is_directory) {
     for (const PendingSpan& pending : levels[height]) name_size += pending.span.first_name.size();
   }
   if (levels[height].size() < kIndexSpanCount && name_size < kMaxIndexNameSize) co_return {};
+  if (has_small_blocks_ && is_directory)
+    co_return co_await flush_level(height, levels[height].size() / 2);
   CO_RETURN_IF_ERROR(co_await flush_level(height));
   // A full block ends its chunk, so a random read fetches little besides the block that it needs.
   co_await close_pack();
   co_return {};
 }
 
-Task<Result<>> ManifestWriter::flush_level(size_t height) {
-  auto pending_spans = std::exchange(open_entries_.back().levels[height], {});
+Task<Result<>> ManifestWriter::flush_level(size_t height, size_t kept_count) {
+  auto pending_spans = take_front(open_entries_.back().levels[height], kept_count);
   if (pending_spans.empty()) co_return {};
   CO_RETURN_IF_ERROR(co_await write_stripe_blocks(pending_spans));
   if (pack_.size() >= kPackSize) co_await close_pack();
@@ -136,12 +164,12 @@ Task<Result<>> ManifestWriter::flush_level(size_t height) {
                                spans.front().first_name));
 }
 
-Task<Result<>> ManifestWriter::flush_children() {
+Task<Result<>> ManifestWriter::flush_children(size_t kept_count) {
   OpenEntry& directory = open_entries_.back();
   if (directory.children.empty()) co_return {};
-  directory.children_size = 0;
-  CO_ASSIGN_OR_RETURN(PendingSpan span,
-                      co_await write_entry_block(std::exchange(directory.children, {})));
+  std::vector<PendingEntry> children = take_front(directory.children, kept_count);
+  for (const PendingEntry& child : children) directory.children_size -= child.estimate_size();
+  CO_ASSIGN_OR_RETURN(PendingSpan span, co_await write_entry_block(std::move(children)));
   co_return co_await add_span(0, std::move(span));
 }
 

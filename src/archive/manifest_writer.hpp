@@ -20,10 +20,16 @@ class ManifestWriter {
         pack_chunk_(loop),
         pack_mirror_(loop) {}
 
+  // Precedes the calls below. Directories then get small blocks that split in half, as in a B-tree,
+  // so that a later change of one entry rewrites little.
+  void enable_small_blocks() { has_small_blocks_ = true; }
+
   // The first entry is the root, at depth 0. Returns kInvalidManifest for what a reader refuses.
   Task<Result<>> add_entry(Metadata metadata, size_t depth);
   // Adds an entry of any stored manifest, whose spans stay as they are.
   Task<Result<>> add_stored_entry(Entry entry, size_t depth);
+  // Adds, at `depth`, all entries below a span of `height` of any stored directory.
+  Task<Result<>> add_stored_span(Span span, uint32_t height, size_t depth);
   // Appends a piece to the most recent entry, which is a file.
   Task<Result<>> add_piece(PendingDataChunk chunk, size_t piece_index, uint32_t offset,
                            uint32_t length);
@@ -43,6 +49,8 @@ class ManifestWriter {
     Metadata metadata;
     uint32_t height = 0;
     std::vector<PendingSpan> spans;
+
+    size_t estimate_size() const;
   };
   struct OpenEntry {
     Metadata metadata;
@@ -57,8 +65,9 @@ class ManifestWriter {
   Task<Result<>> close_entries_from(size_t depth);
   Task<Result<PendingEntry>> close_entry();
   Task<Result<>> add_span(size_t height, PendingSpan span);
-  Task<Result<>> flush_level(size_t height);
-  Task<Result<>> flush_children();
+  // Both write a block of all but the last `kept_count` items.
+  Task<Result<>> flush_level(size_t height, size_t kept_count = 0);
+  Task<Result<>> flush_children(size_t kept_count = 0);
   Task<Result<PendingSpan>> write_entry_block(std::vector<PendingEntry> pending_entries);
   Task<Result<>> write_stripe_blocks(const std::vector<PendingSpan>& pending_spans);
   Task<Result<Slice>> resolve_slice(const PendingSpan& pending);
@@ -70,6 +79,7 @@ class ManifestWriter {
   EventLoop& loop_;
   ChunkWriter& chunks_;
   CipherKey secret_key_;
+  bool has_small_blocks_ = false;
   std::vector<OpenEntry> open_entries_;  // From the root to the most recent entry.
   uint64_t entry_count_ = 0;             // Without the root.
   std::string pack_;

@@ -40,7 +40,7 @@ Task<Result<Link>> add_stored_tree(TreeWriter& writer, ArchiveReader& reader, En
     if (!item) break;
     if (is_file_with_parity(item->entry)) {
       on_progress(item->entry.get_totals().size);
-      co_await writer.add_stored_file(std::move(item->entry), item->depth);
+      co_await writer.add_stored_entry(std::move(item->entry), item->depth);
       continue;
     }
     const auto entry = std::make_shared<const Entry>(std::move(item->entry));

@@ -60,11 +60,12 @@ Task<> TreeWriter::add_entry(Metadata metadata, size_t depth, uint64_t size,
   co_await add_tail({file, tail_offset, tail_size, version_id});
 }
 
-Task<> TreeWriter::add_stream_piece(PayloadBuffer piece) {
+Task<PendingChunk> TreeWriter::add_stream_piece(PayloadBuffer piece) {
   const uint32_t size = piece.get_span().size();
   const PendingDataChunk chunk(loop_);
   co_await stripes_.start_data_chunk(return_piece(std::move(piece)), {size}, chunk);
   co_await add_step(manifest_.add_piece(chunk, 0, 0, size));
+  co_return chunk.chunk;
 }
 
 Task<> TreeWriter::finish_content() {

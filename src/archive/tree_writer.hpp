@@ -25,6 +25,8 @@ class TreeWriter {
 
   // Precedes the calls below. finish_manifest then only waits for the data, and its link is empty.
   void omit_manifest() { has_manifest_ = false; }
+  // Likewise; see ManifestWriter.
+  void enable_small_blocks() { manifest_.enable_small_blocks(); }
 
   // Runs `task`, which makes the calls below, and ends at the first error of any chunk.
   Task<Result<Link>> run_task(Task<Result<Link>> task);
@@ -33,12 +35,15 @@ class TreeWriter {
   // `version_id`, which changes with that content.
   Task<> add_entry(Metadata metadata, size_t depth, uint64_t size, std::shared_ptr<const void> file,
                    uint64_t version_id = 0);
-  // Adds the next entry in walk order, a file that keeps its chunks and their parity.
-  Task<> add_stored_file(Entry file, size_t depth) {
-    return add_step(manifest_.add_stored_entry(std::move(file), depth));
+  // Adds the next entry in walk order, which keeps its chunks and their parity.
+  Task<> add_stored_entry(Entry entry, size_t depth) {
+    return add_step(manifest_.add_stored_entry(std::move(entry), depth));
+  }
+  Task<> add_stored_span(Span span, uint32_t height, size_t depth) {
+    return add_step(manifest_.add_stored_span(std::move(span), height, depth));
   }
   // Appends a chunk of one piece to the most recent entry, whose size was not known.
-  Task<> add_stream_piece(PayloadBuffer piece);
+  Task<PendingChunk> add_stream_piece(PayloadBuffer piece);
   // Returns once all content is read and paid.
   Task<> finish_content();
   // Follows finish_content. Stores the root, and returns its link once every chunk is saved.

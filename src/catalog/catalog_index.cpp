@@ -190,11 +190,14 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     successor = std::max(successor, {entry.revision(), entry.link()});
     entry.clear_replaced_link();
   }
-  if (entry.has_charge()) {
-    Amount& amount = counted_charges_[entry.charge().token()];
-    amount = std::max(amount, Amount{entry.charge().amount()});
-    entry.clear_charge();
+  if (entry.has_charge()) *entry.add_further_charges() = entry.charge();
+  for (const wire::UploadCharge& charge : entry.further_charges()) {
+    Amount& amount = counted_charges_[charge.token()];
+    amount = std::max(amount, Amount{charge.amount()});
   }
+  entry.clear_charge();
+  entry.clear_further_charges();
+  entry.clear_edit();
   if (entry.verdict().result() == "safe_to_erase") {
     verified_links_[entry.verdict().path()].insert(entry.link());
   }

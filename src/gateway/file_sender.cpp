@@ -7,7 +7,7 @@
 #include "core/scope_exit.hpp"
 #include "gateway/media_type.hpp"
 #include "gateway/responses.hpp"
-#include "http/syntax.hpp"
+#include "http/conditional_request.hpp"
 
 namespace larkspur::gateway {
 namespace {
@@ -30,28 +30,6 @@ http::Response make_file_response(const Entry& file, const std::string& entity_t
   return response;
 }
 
-// Returns 412, 304 or 200, in the order of RFC 9110, section 13.2.2.
-unsigned evaluate_preconditions(const http::Request& request, const std::string& entity_tag,
-                                std::optional<int64_t> modification_time_s) {
-  const auto is_modified_since = [&](const std::string& header) -> std::optional<bool> {
-    const std::optional<int64_t> time_s = http::parse_http_date(header);
-    if (!time_s || !modification_time_s) return std::nullopt;
-    return *modification_time_s > *time_s;
-  };
-  if (request.get_header("if-match").empty()
-          ? is_modified_since(request.get_header("if-unmodified-since")).value_or(false)
-          : !http::matches_entity_tag(request.get_header("if-match"), entity_tag,
-                                      http::TagComparison::kStrong)) {
-    return 412;
-  }
-  const bool is_modified =
-      request.get_header("if-none-match").empty()
-          ? is_modified_since(request.get_header("if-modified-since")).value_or(true)
-          : !http::matches_entity_tag(request.get_header("if-none-match"), entity_tag,
-                                      http::TagComparison::kWeak);
-  return is_modified ? 200 : 304;
-}
-
 }  // namespace
 
 Task<Result<>> FileSender::send_file(http::Connection& connection, const http::Request& request,
@@ -65,25 +43,17 @@ Task<Result<>> FileSender::send_file(http::Connection& connection, const http::R
   response.headers.push_back(
       make_disposition_header(is_download ? "attachment" : "inline", file.metadata.name));
   response.content_length = size;
-  response.status = evaluate_preconditions(request, entity_tag, time_s);
+  response.status = http::evaluate_preconditions(request, entity_tag, time_s);
   if (response.status == 412) return send_status(connection, 412, "the file is another version");
   if (response.status == 304 || request.method == "HEAD") return connection.write_header(response);
 
-  const bool is_current = request.get_header("if-range").empty() ||
-                          request.get_header("if-range") == entity_tag ||
-                          request.get_header("if-range") == date;
-  const auto range =
-      is_current ? http::parse_range(request.get_header("range"), size) : std::nullopt;
+  const auto range = http::select_range(request, size, entity_tag, date);
   if (!range) return send_range(connection, std::move(response), location, file, 0);
   if (range->length == 0) {
     return send_status(connection, 416, fmt::format("the file has {} bytes", size),
                        {{"Content-Range", fmt::format("bytes */{}", size)}});
   }
-  response.status = 206;
-  response.content_length = range->length;
-  response.headers.emplace_back(
-      "Content-Range",
-      fmt::format("bytes {}-{}/{}", range->offset, range->offset + range->length - 1, size));
+  http::set_partial_content(response, *range, size);
   return send_range(connection, std::move(response), location, file, range->offset);
 }
 

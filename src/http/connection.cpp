@@ -2,11 +2,12 @@
 
 #include <array>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/beast/http/buffer_body.hpp>
 #include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
 
 #include "core/async.hpp"
 #include "core/bytes.hpp"
+#include "core/payload.hpp"
 #include "core/scope_exit.hpp"
 #include "http/syntax.hpp"
 
@@ -14,12 +15,13 @@ namespace larkspur::http {
 namespace {
 
 namespace beast = boost::beast::http;
-using Parser = beast::request_parser<beast::string_body>;
 
 // A path of 4 KiB, percent-encoded, and the other headers.
 constexpr uint32_t kMaxHeaderSize = 32 * kKiB;
 // The property list of a WebDAV request.
 constexpr uint64_t kMaxBodySize = 64 * kKiB;
+constexpr size_t kHeaderReceiveSize = 4 * kKiB;
+constexpr size_t kBodyReceiveSize = 256 * kKiB;
 constexpr Duration kRequestTimeout = 30s;
 // A paused player stops reading. A Server that needs its slot closes the connection sooner.
 constexpr Duration kSendTimeout = 12h;
@@ -34,7 +36,7 @@ Result<Request> convert_request(const beast::request_header<>& header) {
   Request request{.method = header.method_string(), .host = header[beast::field::host]};
   for (const auto& line : header) {
     std::string& value = request.headers[boost::to_lower_copy(std::string(line.name_string()))];
-    value.append(value.empty() ? "" : ", ").append(line.value());
+    value.append(value.empty() ? "" : ",").append(line.value());
   }
   std::string target = header.target();
   // A target may be a whole URL, whose host then replaces the header.
@@ -48,11 +50,14 @@ Result<Request> convert_request(const beast::request_header<>& header) {
   return request;
 }
 
-bool is_body_readable(const Parser& parser) {
-  return parser.content_length().value_or(0) <= kMaxBodySize;
-}
-
 }  // namespace
+
+struct Connection::Parser : beast::request_parser<beast::buffer_body> {};
+
+Connection::Connection(EventLoop& loop, std::unique_ptr<Socket> socket)
+    : loop_(loop), socket_(std::move(socket)) {}
+Connection::Connection(Connection&&) noexcept = default;
+Connection::~Connection() = default;
 
 template <typename T>
 Task<Result<T>> Connection::wait_for_peer(Duration timeout, Task<Result<T>> operation) {
@@ -75,47 +80,71 @@ Task<> Connection::wait_for_abandonment(Duration timeout) {
            !socket_->has_peer_closed());
 }
 
-Task<Result<Request>> Connection::read_request() {
-  return wait_for_peer(kRequestTimeout, parse_request());
+Task<Result<Request>> Connection::read_request(bool buffers_body) {
+  return wait_for_peer(kRequestTimeout, parse_request(buffers_body));
 }
 
-Task<Result<Request>> Connection::parse_request() {
+Task<Result<size_t>> Connection::read_body(std::span<char> buffer) {
+  return wait_for_peer(kRequestTimeout, parse_body(buffer));
+}
+
+Task<Result<>> Connection::advance_parser(size_t receive_size) {
+  boost::beast::error_code error = beast::error::need_more;
+  if (!input_.empty()) input_.erase(0, parser_->put(boost::asio::buffer(input_), error));
+  if (!error || error == beast::error::need_buffer) co_return {};
+  if (error != beast::error::need_more || input_.size() > kMaxHeaderSize) {
+    co_return make_error(ErrorCode::kInvalidArgument, "malformed request: {}", error.message());
+  }
+  // Such a client sends no body before it gets an answer.
+  if (parser_->is_header_done() && parser_->get().version() >= 11 &&
+      parser_->get().erase(beast::field::expect) > 0) {
+    CO_RETURN_IF_ERROR(co_await send_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+    stall_time_ = loop_.get_time();
+  }
+  co_return co_await receive_bytes(receive_size);
+}
+
+Task<Result<size_t>> Connection::parse_body(std::span<char> buffer) {
+  auto& output = parser_->get().body();
+  output.data = buffer.data();
+  output.size = buffer.size();
+  while (!parser_->is_done() && output.size == buffer.size()) {
+    CO_RETURN_IF_ERROR(
+        co_await advance_parser(std::clamp(buffer.size(), kHeaderReceiveSize, kBodyReceiveSize)));
+  }
+  co_return buffer.size() - output.size;
+}
+
+Task<Result<Request>> Connection::parse_request(bool buffers_body) {
   is_keep_alive_ = is_head_ = accepts_html_ = false;
   request_path_.clear();
-  Parser parser;
-  parser.header_limit(kMaxHeaderSize);
-  while (!parser.is_header_done() || (!parser.is_done() && is_body_readable(parser))) {
-    parser.body_limit(parser.is_header_done() ? kMaxBodySize - parser.get().body().size()
-                                              : std::numeric_limits<uint64_t>::max());
-    boost::beast::error_code error = beast::error::need_more;
-    if (!input_.empty()) input_.erase(0, parser.put(boost::asio::buffer(input_), error));
-    if (!error) continue;
-    if (error != beast::error::need_more || input_.size() > kMaxHeaderSize) {
-      co_return make_error(ErrorCode::kInvalidArgument, "malformed request: {}", error.message());
-    }
-    // Such a client sends no body before it gets an answer.
-    if (parser.is_header_done() && parser.get().version() >= 11 &&
-        parser.get().erase(beast::field::expect) > 0) {
-      CO_RETURN_IF_ERROR(co_await send_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
-      stall_time_ = loop_.get_time();
-    }
-    CO_RETURN_IF_ERROR(co_await receive_bytes());
-  }
-  const auto& message = parser.get();
-  // An unread body would be taken for the next request.
-  is_keep_alive_ = message.keep_alive() && parser.is_done();
+  input_.shrink_to_fit();
+  parser_ = std::make_unique<Parser>();
+  parser_->header_limit(kMaxHeaderSize);
+  parser_->body_limit(std::numeric_limits<uint64_t>::max());
+  while (!parser_->is_header_done()) CO_RETURN_IF_ERROR(co_await advance_parser(kHeaderReceiveSize));
+  const auto& message = parser_->get();
   is_head_ = message.method() == beast::verb::head;
   can_chunk_ = message.version() >= 11;
   CO_ASSIGN_OR_RETURN(Request request, convert_request(message));
+  if (buffers_body && parser_->content_length().value_or(0) <= kMaxBodySize) {
+    parser_->body_limit(kMaxBodySize);
+    request.body.emplace();
+    for (std::array<char, kHeaderReceiveSize> buffer{}; !parser_->is_done();) {
+      CO_ASSIGN_OR_RETURN(const size_t count, co_await parse_body(buffer));
+      request.body->append(buffer.data(), count);
+    }
+  }
+  is_keep_alive_ = message.keep_alive();
   request_path_ = request.path;
   accepts_html_ = request.get_header("accept").contains("html");
-  if (parser.is_done()) request.body = message.body();
   co_return request;
 }
 
 Task<Result<>> Connection::write_header(Response response) {
   is_chunked_ = !response.content_length && can_chunk_;
-  is_keep_alive_ = is_keep_alive_ && (response.content_length || is_chunked_);
+  // An unread body would be taken for the next request.
+  is_keep_alive_ = is_keep_alive_ && parser_->is_done() && (response.content_length || is_chunked_);
   auto& headers = response.headers;
   if (is_chunked_) headers.emplace_back("Transfer-Encoding", "chunked");
   if (response.content_length) {
@@ -127,7 +156,11 @@ Task<Result<>> Connection::write_header(Response response) {
   headers.emplace_back("Connection", is_keep_alive_ ? "keep-alive" : "close");
   std::string text =
       fmt::format("HTTP/1.1 {} {}\r\n", response.status, get_status_text(response.status));
-  for (const auto& [name, value] : headers) text += fmt::format("{}: {}\r\n", name, value);
+  for (const auto& [name, value] : headers) {
+    std::string line = fmt::format("{}: {}", name, value);
+    std::ranges::replace_if(line, [](unsigned char byte) { return byte < ' '; }, ' ');
+    text += line + "\r\n";
+  }
   co_return co_await send_bytes(text + "\r\n");
 }
 
@@ -152,17 +185,17 @@ Task<> Connection::close_gracefully() {
   co_await wait_for_peer(kLingerTimeout, discard_input());
 }
 
-Task<Result<>> Connection::receive_bytes() {
+Task<Result<>> Connection::receive_bytes(size_t max_size) {
   // Each read yields first, because a peer that never stops sending would occupy the loop.
   co_await sleep_for(loop_, 0s);
-  std::array<char, 4096> buffer{};
-  CO_ASSIGN_OR_RETURN(const size_t count, co_await socket_->receive_some(buffer));
-  input_.append(buffer.data(), count);
+  PayloadBuffer buffer(max_size);
+  CO_ASSIGN_OR_RETURN(const size_t count, co_await socket_->receive_some(buffer.get_span()));
+  input_.append(buffer.get_span().data(), count);
   co_return {};
 }
 
 Task<Result<>> Connection::discard_input() {
-  for (;; input_.clear()) CO_RETURN_IF_ERROR(co_await receive_bytes());
+  for (;; input_.clear()) CO_RETURN_IF_ERROR(co_await receive_bytes(kBodyReceiveSize));
 }
 
 Task<Result<>> Connection::send_bytes(std::string_view bytes) {

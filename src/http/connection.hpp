@@ -13,12 +13,15 @@ namespace larkspur::http {
 // no progress.
 class Connection {
  public:
-  Connection(EventLoop& loop, std::unique_ptr<Socket> socket)
-      : loop_(loop), socket_(std::move(socket)) {}
+  Connection(EventLoop& loop, std::unique_ptr<Socket> socket);
+  Connection(Connection&&) noexcept;
+  ~Connection();
 
-  // Reads a small body, and leaves a large one unread. Returns kInvalidArgument for a malformed
-  // request or an oversized header.
-  Task<Result<Request>> read_request();
+  // Returns kInvalidArgument for a malformed request or an oversized header. With `buffers_body`, it
+  // also reads a small body, and leaves a large one unread.
+  Task<Result<Request>> read_request(bool buffers_body = true);
+  // Reads some of the body that read_request has left. Returns 0 only at its end.
+  Task<Result<size_t>> read_body(std::span<char> buffer);
   Task<Result<>> write_header(Response response);
   // Both write nothing in the response to a HEAD request.
   Task<Result<>> write_body(std::string_view bytes);
@@ -43,15 +46,21 @@ class Connection {
   Task<> wait_for_abandonment(Duration timeout);
 
  private:
+  struct Parser;
+
   template <typename T>
   Task<Result<T>> wait_for_peer(Duration timeout, Task<Result<T>> operation);
-  Task<Result<Request>> parse_request();
-  Task<Result<>> receive_bytes();
+  Task<Result<Request>> parse_request(bool buffers_body);
+  Task<Result<size_t>> parse_body(std::span<char> buffer);
+  // Passes input to the parser, or receives up to `receive_size` bytes if it needs more.
+  Task<Result<>> advance_parser(size_t receive_size);
+  Task<Result<>> receive_bytes(size_t max_size);
   Task<Result<>> discard_input();
   Task<Result<>> send_bytes(std::string_view bytes);
 
   EventLoop& loop_;
   std::unique_ptr<Socket> socket_;
+  std::unique_ptr<Parser> parser_;  // Of the current request.
   std::string input_;
   std::string request_path_;
   std::optional<TimePoint> stall_time_;

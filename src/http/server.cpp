@@ -84,7 +84,7 @@ Task<> Server::serve_connection(std::list<Slot>::iterator slot) {
 
 Task<> Server::serve_requests(Connection& connection) {
   do {
-    auto request = co_await connection.read_request();
+    auto request = co_await connection.read_request(options_.buffers_bodies);
     if (!request) {
       if (request.error().code != ErrorCode::kInvalidArgument) co_return;
       co_await handler_.send_refusal(connection, request.error());

@@ -31,6 +31,8 @@ struct ServerOptions {
   size_t max_connection_count = 128;
   // See Connection::wait_for_abandonment.
   Duration abandonment_timeout = 60s;
+  // See Connection::read_request.
+  bool buffers_bodies = true;
 };
 
 // An HTTP/1.1 server on an event loop, with bounded memory.

@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/url/encode.hpp>
+#include <boost/url/pct_string_view.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 #include <charconv>
 #include <ctime>
 #include <iomanip>
@@ -81,17 +85,20 @@ std::optional<std::string> format_http_date(int64_t unix_time_s) {
   return fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(unix_time_s));
 }
 
-std::optional<int64_t> parse_http_date(const std::string& text) {
+std::optional<int64_t> parse_utc_time(const std::string& text, const char* format) {
   using namespace std::chrono;
+  // std::get_time accepts input that ends before the format does, so a character follows.
+  std::istringstream stream(text + "$");
+  std::tm fields{};
+  std::string rest;
+  if (!std::getline(stream >> std::get_time(&fields, format), rest) || rest != "$") return std::nullopt;
+  const sys_days date = year(1900 + fields.tm_year) / (fields.tm_mon + 1) / fields.tm_mday;
+  return to_unix_seconds(date + hours(fields.tm_hour) + minutes(fields.tm_min) + seconds(fields.tm_sec));
+}
+
+std::optional<int64_t> parse_http_date(const std::string& text) {
   for (const char* format : kDateFormats) {
-    // std::get_time accepts input that ends before the format does, so a character follows.
-    std::istringstream stream(text + "$");
-    std::tm fields{};
-    std::string rest;
-    if (!std::getline(stream >> std::get_time(&fields, format), rest) || rest != "$") continue;
-    const sys_days date = year(1900 + fields.tm_year) / (fields.tm_mon + 1) / fields.tm_mday;
-    return to_unix_seconds(date + hours(fields.tm_hour) + minutes(fields.tm_min) +
-                           seconds(fields.tm_sec));
+    if (const auto time_s = parse_utc_time(text, format)) return time_s;
   }
   return std::nullopt;
 }
@@ -109,39 +116,38 @@ std::string_view trim_url_end(std::string_view url) {
 }
 
 std::string encode_percent(std::string_view bytes) {
-  std::string text;
-  for (const char byte : bytes) {
-    const auto value = static_cast<unsigned char>(byte);
-    const bool is_unreserved = std::isalnum(value) != 0 || std::string_view("-._~").contains(byte);
-    text += is_unreserved ? std::string(1, byte) : fmt::format("%{:02X}", value);
-  }
-  return text;
+  return boost::urls::encode(bytes, boost::urls::unreserved_chars);
+}
+
+std::string encode_path(std::string_view bytes) {
+  return boost::urls::encode(bytes, boost::urls::unreserved_chars + '/');
 }
 
 std::optional<std::string> decode_percent(std::string_view text) {
-  std::string bytes;
-  for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] != '%') {
-      bytes += text[index];
-      continue;
-    }
-    const auto byte = decode_hex(text.substr(index + 1, 2));
-    if (!byte || byte->size() != 1) return std::nullopt;
-    bytes += *byte;
-    index += 2;
+  const auto encoded = boost::urls::make_pct_string_view(text);
+  return encoded ? std::optional(encoded->decode()) : std::nullopt;
+}
+
+Parameters parse_parameters(std::string_view query) {
+  // boost::urls::parse_query refuses characters that browsers do not escape, such as "|".
+  const auto decode = [](std::string_view text) {
+    const std::string spaced = boost::replace_all_copy(std::string(text), "+", " ");
+    return decode_percent(spaced).value_or(spaced);
+  };
+  Parameters parameters;
+  for (const auto item : std::views::split(query, '&')) {
+    const std::string_view text(item.begin(), item.end());
+    const std::string_view name = text.substr(0, text.find('='));
+    if (!text.empty())
+      parameters.emplace(decode(name), decode(text.substr(std::min(name.size() + 1, text.size()))));
   }
-  return bytes;
+  return parameters;
 }
 
 std::optional<std::string> find_parameter(std::string_view query, std::string_view name) {
-  for (const auto item : std::views::split(query, '&')) {
-    const std::string_view parameter(item.begin(), item.end());
-    if (parameter.substr(0, parameter.find('=')) != name) continue;
-    std::string value(parameter.substr(std::min(name.size() + 1, parameter.size())));
-    std::ranges::replace(value, '+', ' ');
-    return decode_percent(value).value_or(value);
-  }
-  return std::nullopt;
+  const Parameters parameters = parse_parameters(query);
+  const auto [first, end] = parameters.equal_range(name);
+  return first == end ? std::nullopt : std::optional(first->second);
 }
 
 std::string escape_html(std::string_view text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -33,16 +34,23 @@ bool is_allowed_host(std::string_view header, const std::vector<std::string>& al
 std::optional<std::string> format_http_date(int64_t unix_time_s);
 // Returns the Unix time in seconds of a date in any of HTTP's three formats.
 std::optional<int64_t> parse_http_date(const std::string& text);
+// The same for a `format` of std::get_time.
+std::optional<int64_t> parse_utc_time(const std::string& text, const char* format);
 
 // Removes the white space and invisible characters that a page or mail adds after a URL.
 std::string_view trim_url_end(std::string_view url);
 
 // Encodes every byte but the unreserved ASCII characters.
 std::string encode_percent(std::string_view bytes);
+// The same, but it keeps the slashes.
+std::string encode_path(std::string_view bytes);
 std::optional<std::string> decode_percent(std::string_view text);
 
-// Returns the decoded value of the first parameter of `query` with `name`. A value with a malformed
-// escape is returned as it is.
+using Parameters = std::multimap<std::string, std::string, std::less<>>;
+
+// Decodes the names and values. One with a malformed escape stays as it is.
+Parameters parse_parameters(std::string_view query);
+// Returns the value of the first parameter with `name`.
 std::optional<std::string> find_parameter(std::string_view query, std::string_view name);
 
 std::string escape_html(std::string_view text);

@@ -8,6 +8,7 @@
 #include "sdk/setup.hpp"
 #include "sdk/verification.hpp"
 #include "session/job.hpp"
+#include "upload/edit_outcome.hpp"
 
 namespace larkspur {
 
@@ -84,6 +85,15 @@ class Account {
                                                  std::string new_name);
   // The same, or nullopt if `upload` was the source of an unfinished upload.
   Task<Result<std::optional<wire::CatalogEntry>>> forget_upload(Job& job, std::string upload);
+
+  // These three pay only for the changed directories. Earlier links stay as they are.
+  //
+  // If `destination` is a directory or ends with a slash, `source` moves into it. Nothing is
+  // replaced.
+  Task<Result<EditOutcome>> move_entry(Job& job, std::string source, std::string destination);
+  Task<Result<EditOutcome>> remove_entry(Job& job, std::string location);
+  // Reverts the project's latest move or removal, and keeps what was added since.
+  Task<Result<EditOutcome>> undo_edit(Job& job, std::string upload);
 
   static Task<Result<wire::OpenAccountResponse>> fetch_balance(Job& job);
   // Returns the next entries after `after_id`, which are none at the end.

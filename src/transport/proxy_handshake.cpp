@@ -1,12 +1,11 @@
 #include "transport/proxy_handshake.hpp"
 
-#include <openssl/evp.h>
-
 #include <array>
 #include <utility>
 
 #include "core/bytes.hpp"
 #include "rpc/peer_error.hpp"
+#include "transport/base64.hpp"
 
 namespace larkspur::transport {
 namespace {
@@ -36,14 +35,6 @@ constexpr std::array kSocksReplies = {"success",
                                       "TTL expired",
                                       "command not supported",
                                       "address type not supported"};
-
-std::string encode_base64(std::string_view bytes) {
-  // OpenSSL appends a terminator.
-  std::string text((bytes.size() + 2) / 3 * 4 + 1, '\0');
-  text.resize(EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                              get_unsigned_data(bytes), static_cast<int>(bytes.size())));
-  return text;
-}
 
 std::string prepend_length(const std::string& text) {
   return static_cast<char>(text.size()) + text;

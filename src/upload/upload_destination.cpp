@@ -1,6 +1,7 @@
 #include "upload/upload_destination.hpp"
 
 #include "archive/same_content.hpp"
+#include "catalog/edit_history.hpp"
 #include "core/unicode.hpp"
 #include "mhl/history.hpp"
 
@@ -159,6 +160,7 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
                                                               const wire::UploadCharge& charge) {
   const std::string link = source.link->to_text();
   std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
+  if (!check_not_removed(catalog_.get_index(), {*source.link, ""})) entry.reset();
   // An unreadable record may have given the upload another name.
   const bool needs_name =
       !entry || (renames_upload_ && (entry->name() != source.name ||
@@ -273,14 +275,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   project.set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
   project.set_size(project.size() + added_size);
   project.set_chunk_count(project.chunk_count() + source.chunk_count);
-  // A verdict on a directory does not cover its new entries, but its damage remains.
-  const std::string verified_prefix = project.verdict().path() + "/";
-  const std::string added_prefix = location.path + "/";
-  if (project.verdict().result() != "damaged" &&
-      (verified_prefix == "/" || added_prefix == "/" || added_prefix.starts_with(verified_prefix) ||
-       verified_prefix.starts_with(added_prefix))) {
-    project.clear_verdict();
-  }
+  clear_outdated_verdict(project, location.path);
   co_return project;
 }
 

@@ -1,6 +1,7 @@
 #include "verify/erase_verdict.hpp"
 
 #include "archive/compare.hpp"
+#include "catalog/edit_history.hpp"
 #include "core/units.hpp"
 #include "mhl/tree_hasher.hpp"
 #include "verify/file_hashes.hpp"
@@ -217,6 +218,7 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
+  CO_RETURN_IF_ERROR(check_not_removed(catalog_.get_index(), location_));
   co_return co_await check_unchanged();
 }
 

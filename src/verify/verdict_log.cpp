@@ -18,13 +18,6 @@ bool is_good(const wire::Verdict& verdict) {
   return verdict.result() == "intact" || verdict.result() == "safe_to_erase";
 }
 
-std::string find_common_path(std::string_view left, std::string_view right) {
-  std::vector<std::string> names = split_path(left);
-  const std::vector<std::string> other_names = split_path(right);
-  names.erase(std::ranges::mismatch(names, other_names).in1, names.end());
-  return fmt::to_string(fmt::join(names, "/"));
-}
-
 // Returns false if `previous` stays in place of `verdict`.
 bool merge_verdict(const wire::Verdict& previous, wire::Verdict& verdict, bool is_sampled) {
   if (previous.result() != "damaged") {

@@ -145,6 +145,21 @@ def play_and_share_clip(pages, card):
     pages.browser.switch_to.window(main_window)
 
 
+def edit_project(pages):
+    pages.press_button("All uploads")
+    pages.press_button("Film", "Film")
+    pages.press_button("Edit", "Day03")
+    pages.type_text("path", f"Day04{Keys.ENTER}", "dialog")
+    pages.press_button("Edit", "Day04")
+    pages.wait_for_text("earlier links still reach it")
+    pages.check_width()
+    pages.press_button("Remove")
+    pages.wait_for_text("Nothing here")
+    pages.press_button("Undo the last move or removal")
+    pages.press_button("Day04", "Day04")
+    pages.press_button("CARD A", "CARD A")
+
+
 def test_card_goes_from_an_empty_home_to_safe_to_erase_and_back(devnet, open_pages, tmp_path):
     names = ("CLIPS/A001.mov", MARKUP_NAME, os.fsdecode(b"caf\xe9.xml"))
     card = write_clips(tmp_path / "CARD A", *names, size=2 * MIB)
@@ -169,6 +184,7 @@ def test_card_goes_from_an_empty_home_to_safe_to_erase_and_back(devnet, open_pag
     pages.wait_for_text(MARKUP_NAME)
     pages.check_width()
     play_and_share_clip(pages, card)
+    edit_project(pages)
 
     pages.client.run_command("daemon", "stop")
     pages.wait_for_text("has lost its connection")

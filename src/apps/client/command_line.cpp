@@ -6,6 +6,7 @@
 #include "apps/client/command_builder.hpp"
 #include "apps/client/daemon_commands.hpp"
 #include "apps/client/doctor.hpp"
+#include "apps/client/edit_commands.hpp"
 #include "apps/client/find.hpp"
 #include "apps/client/gateway_command.hpp"
 #include "apps/client/get.hpp"
@@ -296,6 +297,7 @@ void add_commands(Program& program) {
   add_queue_commands(*command_line);
   command_line->add_read_commands();
   command_line->add_catalog_commands();
+  add_edit_commands(*command_line);
   command_line->add_inspection_commands();
   command_line->add_gateway_command();
   command_line->add_mount_command();

@@ -11,6 +11,7 @@ let viewCount = 0;
 
 const makeView = (entry) => ({
   name: entry.name,
+  encodedLocation: entry.encoded_location,
   fetchPage: (encodedFirstName) =>
     callApi("list-entries", { encoded_location: entry.encoded_location, encoded_first_name: encodedFirstName }),
 });
@@ -31,6 +32,27 @@ async function fetchEntry(entry) {
   getElement("downloads").scrollIntoView();
 }
 
+// The project gets a new link, under which `views` are then shown.
+async function editProject(views, method, parameters) {
+  const { link } = await callApi(method, parameters);
+  getElement("edit-dialog").close();
+  await showView([root, ...views.slice(1).map((view) =>
+    makeView({ name: view.name, encoded_location: view.encodedLocation.replace(/^[^/]*/, link) }))]);
+}
+
+function showEditDialog(views, entry) {
+  const form = getElement("move-form");
+  const { encoded_location } = entry;
+  getElement("edit-title").textContent = `Move or remove ${entry.name}`;
+  form.elements.path.value = [...views.slice(2), entry].map((item) => item.name).join("/");
+  setAction(form, () => editProject(views, "move-entry",
+    { encoded_location, destination: `${views[1].encodedLocation}/${form.elements.path.value}` }));
+  setAction(getElement("remove-entry"), () => editProject(views, "remove-entry", { encoded_location }));
+  getElement("edit-dialog").showModal();
+}
+
+const isInProject = (views) => Boolean(views[1]?.encodedLocation);
+
 function createEntryRow(views, entry) {
   const isFile = entry.type === "file";
   if (entry.type === "symlink") return createElement("li", {}, createElement("span", {}, `${entry.name} (symbolic link)`));
@@ -42,6 +64,7 @@ function createEntryRow(views, entry) {
       formatSize(entry.bytes) + (entry.unix_time_s ? ` · ${formatTime(entry.unix_time_s)}` : "")),
     isFile && createElement("a", { className: "button", href, target: "_blank", rel: "noreferrer" },
       MEDIA_NAME.test(entry.name) ? "Play" : "Open"),
+    isInProject(views) && createButton("Edit", () => showEditDialog(views, entry)),
     createButton("Share", () => shareEntry(entry)),
     createButton("Fetch", () => fetchEntry(entry)));
 }
@@ -58,6 +81,8 @@ async function showView(views, encodedFirstName = "") {
   getElement("breadcrumbs").replaceChildren(
     ...views.map((view, index) => createButton(view.name, () => showView(views.slice(0, index + 1)), "plain")));
   setAction(getElement("more-entries"), () => showView(views, page.encoded_next_name)).hidden = !page.encoded_next_name;
+  setAction(getElement("undo-edit"), () => editProject(views.slice(0, 2), "undo-edit", { link: views[1].encodedLocation }))
+    .hidden = !isInProject(views);
   if (document.activeElement === document.body) list.focus({ preventScroll: true });
 }
 

@@ -1,0 +1,77 @@
+#include "catalog/edit_history.hpp"
+
+#include <ranges>
+
+#include "core/unicode.hpp"
+
+namespace larkspur {
+namespace {
+
+bool have_overlap(std::string_view left, std::string_view right) {
+  return is_within_path(left, right) || is_within_path(right, left);
+}
+
+}  // namespace
+
+wire::CatalogEdit describe_removal(std::string path) {
+  constexpr size_t kMaxPathSize = 256;
+  if (path.size() > kMaxPathSize) path.resize(path.rfind('/', kMaxPathSize) + 1);
+  wire::CatalogEdit edit;
+  edit.set_kind(wire::CatalogEdit::KIND_REMOVAL);
+  edit.set_path(join_path(split_path(path)));
+  return edit;
+}
+
+std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::string link,
+                                           const std::string& earliest_link) {
+  std::vector<wire::CatalogEntry> edits;
+  const auto& entries = index.get_first_entries();
+  // The revisions must fall, so that no set of records makes a cycle.
+  for (uint64_t revision = std::numeric_limits<uint64_t>::max(); link != earliest_link;) {
+    const auto found = entries.find(link);
+    if (found == entries.end() || found->second.revision() >= revision) break;
+    const wire::CatalogEntry& entry = found->second;
+    revision = entry.revision();
+    link = entry.replaced_link();
+    if (!entry.has_edit() || entry.edit().upload_id() != compute_upload_id(entry)) continue;
+    if (!entry.edit().is_undo() && !edits.empty() && edits.back().edit().is_undo()) {
+      edits.pop_back();
+    } else {
+      edits.push_back(entry);
+    }
+  }
+  return edits;
+}
+
+Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) {
+  const std::string link = location.link.to_text();
+  const auto project = index.find_link(link);
+  if (!project) return {};
+  // All of the content stays at or below this path.
+  std::string path = normalize_unicode(join_path(split_path(location.path)));
+  const std::vector<wire::CatalogEntry> entries = list_edits(index, project->link(), link);
+  for (const wire::CatalogEntry& entry : entries | std::views::reverse) {
+    wire::CatalogEdit edit = entry.edit();
+    edit.set_path(normalize_unicode(edit.path()));
+    edit.set_new_path(normalize_unicode(edit.new_path()));
+    if (edit.kind() == wire::CatalogEdit::KIND_RESTORATION || !have_overlap(path, edit.path()))
+      continue;
+    if (edit.kind() != wire::CatalogEdit::KIND_MOVE) {
+      return make_error(ErrorCode::kNotFound,
+                        "files in '{}/{}' have been removed since this link; `larkspur undo` or "
+                        "`larkspur put` of the source lists them again",
+                        project->name(), edit.path());
+    }
+    path = is_within_path(path, edit.path())
+               ? edit.new_path() + path.substr(find_common_path(path, edit.path()).size())
+               : find_common_path(path, edit.new_path());
+  }
+  return {};
+}
+
+void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path) {
+  if (project.verdict().result() != "damaged" && have_overlap(path, project.verdict().path()))
+    project.clear_verdict();
+}
+
+}  // namespace larkspur

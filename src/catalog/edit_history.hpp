@@ -1,0 +1,24 @@
+#pragma once
+
+#include "archive/link.hpp"
+#include "catalog/catalog_index.hpp"
+
+// The moves and removals in the chain of a project's links.
+namespace larkspur {
+
+// Returns the edit that removes entries at or below `path`. It shortens a long path, so that the
+// edit fits into a catalog record.
+wire::CatalogEdit describe_removal(std::string path);
+
+// Returns the entries with an edit that have led to `link`, the latest first. It omits each pair of
+// an edit and its undo, and ends at `earliest_link`.
+std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::string link,
+                                           const std::string& earliest_link = "");
+
+// Fails with kNotFound if the project's present link may lack a part of `location`.
+Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
+
+// A verdict on a directory does not cover a change at or below `path`, but its damage remains.
+void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path);
+
+}  // namespace larkspur

@@ -1,0 +1,152 @@
+#include "archive/tree_edits.hpp"
+#include "catalog/edit_history.hpp"
+#include "catalog/location.hpp"
+#include "sdk/account.hpp"
+#include "upload/project_commit.hpp"
+
+namespace larkspur {
+namespace {
+
+using OptionalChange = Result<std::optional<TreeChange>>;
+
+// Of both paths together, which are part of a catalog record.
+constexpr size_t kMaxMovePathSize = 600;
+
+struct ProjectPath {
+  wire::CatalogEntry project;
+  std::string path;
+};
+
+Task<Result<ProjectPath>> resolve_project_path(Job& job, Catalog& catalog, std::string text) {
+  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+  CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));
+  const auto project = catalog.get_index().find_link(location.link.to_text());
+  if (!project)
+    co_return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
+  co_return ProjectPath{*project, location.path};
+}
+
+Task<OptionalChange> apply_move(TreeEditor& editor, Link root, std::vector<std::string> path,
+                                std::vector<std::string> new_path) {
+  wire::CatalogEdit edit;
+  edit.set_kind(wire::CatalogEdit::KIND_MOVE);
+  edit.set_path(join_path(path));
+  edit.set_new_path(join_path(new_path));
+  if (const size_t size = edit.path().size() + edit.new_path().size(); size > kMaxMovePathSize) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the two paths have {} bytes together, but the limit of a move is {}",
+                         size, kMaxMovePathSize);
+  }
+  CO_RETURN_IF_ERROR(co_await move_tree_entry(editor, root, path, new_path));
+  co_return TreeChange{find_common_path(edit.path(), edit.new_path()), edit};
+}
+
+Task<OptionalChange> compute_move(std::string source, std::string destination,
+                                  const wire::CatalogEntry& project, TreeEditor& editor) {
+  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(project.link()));
+  CO_ASSIGN_OR_RETURN(auto path, co_await resolve_stored_names(editor.get_reader(), root, source));
+  CO_ASSIGN_OR_RETURN(auto new_path,
+                      co_await resolve_stored_names(editor.get_reader(), root, destination));
+  CO_ASSIGN_OR_RETURN(const EditedEntry* const target, co_await editor.find_entry(new_path));
+  if (destination.ends_with('/') || (target != nullptr && target->is_directory()))
+    new_path.push_back(path.back());
+  co_return co_await apply_move(editor, root, std::move(path), std::move(new_path));
+}
+
+Task<OptionalChange> compute_removal(std::string typed_path, const wire::CatalogEntry& project,
+                                     TreeEditor& editor) {
+  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(project.link()));
+  CO_ASSIGN_OR_RETURN(const auto path,
+                      co_await resolve_stored_names(editor.get_reader(), root, typed_path));
+  CO_RETURN_IF_ERROR(co_await editor.take_entry(path));
+  co_return TreeChange{join_path(path), describe_removal(join_path(path))};
+}
+
+// Removes the directories above `path` that a move has created and that are empty again.
+Task<Result<>> remove_new_directories(TreeEditor& editor, Link before,
+                                      std::vector<std::string> path) {
+  for (path.pop_back(); !path.empty(); path.pop_back()) {
+    CO_ASSIGN_OR_RETURN(const EditedEntry* const directory, co_await editor.find_entry(path));
+    const Result<Entry> earlier =
+        co_await editor.get_reader().open_entry({before, join_path(path)});
+    if (!directory->is_empty_directory() || earlier || earlier.error().code != ErrorCode::kNotFound)
+      break;
+    CO_RETURN_IF_ERROR(co_await editor.take_entry(path));
+  }
+  co_return {};
+}
+
+Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::CatalogEntry& project,
+                                  TreeEditor& editor) {
+  const std::vector<wire::CatalogEntry> entries = list_edits(index, project.link());
+  if (entries.empty()) {
+    co_return make_error(ErrorCode::kNotFound, "'{}' has no move or removal to undo",
+                         project.name());
+  }
+  const wire::CatalogEdit& edit = entries.front().edit();
+  CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(project.link()));
+  CO_ASSIGN_OR_RETURN(const Link before, Link::from_text(entries.front().replaced_link()));
+  CO_ASSIGN_OR_RETURN(const Link after, Link::from_text(entries.front().link()));
+  const std::vector<std::string> old_names = split_path(edit.path());
+  const std::vector<std::string> moved_names = split_path(edit.new_path());
+  std::optional change = TreeChange{edit.path(), edit};
+  if (edit.kind() == wire::CatalogEdit::KIND_MOVE && !old_names.empty() && !moved_names.empty()) {
+    CO_ASSIGN_OR_RETURN(change, co_await apply_move(editor, root, moved_names, old_names));
+    CO_RETURN_IF_ERROR(co_await remove_new_directories(editor, before, moved_names));
+  } else {
+    CO_RETURN_IF_ERROR(co_await restore_removed_entries(editor, before, after, old_names));
+    change->edit->set_kind(wire::CatalogEdit::KIND_RESTORATION);
+  }
+  change->edit->set_is_undo(true);
+  co_return change;
+}
+
+}  // namespace
+
+Task<Result<EditOutcome>> Account::move_entry(Job& job, std::string source,
+                                              std::string destination) {
+  CO_ASSIGN_OR_RETURN(const auto from, co_await resolve_project_path(job, get_catalog(), source));
+  if (split_path(from.path).empty()) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "expected NAME/PATH; `larkspur rename` changes the name of a whole upload");
+  }
+  CO_ASSIGN_OR_RETURN(const auto to,
+                      co_await resolve_project_path(job, get_catalog(), destination));
+  const auto project = get_catalog().get_index().find_link(from.project.link());
+  if (!project || project->link() != to.project.link()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "a move stays within one project, but the paths are in '{}' and '{}'",
+                         from.project.name(), to.project.name());
+  }
+  co_return co_await commit_project(
+      job, get_catalog(), job.get_reader(),
+      {to.project, std::bind_front(compute_move, from.path, to.path)});
+}
+
+Task<Result<EditOutcome>> Account::remove_entry(Job& job, std::string location) {
+  CO_ASSIGN_OR_RETURN(const auto target,
+                      co_await resolve_project_path(job, get_catalog(), location));
+  if (split_path(target.path).empty()) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "expected NAME/PATH; `larkspur forget` removes a whole upload from the catalog");
+  }
+  co_return co_await commit_project(
+      job, get_catalog(), job.get_reader(),
+      {target.project, std::bind_front(compute_removal, target.path)});
+}
+
+Task<Result<EditOutcome>> Account::undo_edit(Job& job, std::string upload) {
+  CO_ASSIGN_OR_RETURN(const auto target, co_await resolve_project_path(job, get_catalog(), upload));
+  if (!split_path(target.path).empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "an undo reverts the project's latest edit, so it takes no path '{}'",
+                         target.path);
+  }
+  co_return co_await commit_project(
+      job, get_catalog(), job.get_reader(),
+      {target.project, std::bind_front(compute_undo, std::cref(get_catalog().get_index()))});
+}
+
+}  // namespace larkspur

@@ -1,0 +1,124 @@
+#include "sdk/account_fixture.hpp"
+
+namespace larkspur {
+namespace {
+
+using testing::ElementsAre;
+
+class EditTest : public AccountTest {
+ protected:
+  LinkPath add_card(const std::string& name, uint64_t seed, const std::string& project_path) {
+    const PutOutcome outcome =
+        put_sources(laptop, {.paths = {write_card(name, seed)}, .project_path = project_path});
+    return outcome.sources.at(0).location.value();
+  }
+
+  // Returns the files and the empty directories.
+  std::vector<std::string> list_paths(const std::string& upload) {
+    const auto job = laptop.account->create_job();
+    TreeCursor cursor(job->get_reader(),
+                      world.run_task(laptop.account->open_location(*job, upload)).value());
+    std::vector<std::string> paths;
+    while (const auto item = world.run_task(cursor.read_next()).value()) {
+      if (item->entry.get_totals().entry_count == 0) paths.push_back(item->path);
+    }
+    return paths;
+  }
+
+  Result<EditOutcome> move_entry(std::string source, std::string destination) {
+    return run_job(laptop, &Account::move_entry, std::move(source), std::move(destination));
+  }
+  Result<EditOutcome> remove_entry(std::string location) {
+    return run_job(laptop, &Account::remove_entry, std::move(location));
+  }
+  Result<EditOutcome> undo_edit() { return run_job(laptop, &Account::undo_edit, "Film"); }
+};
+
+TEST_F(EditTest, MovePaysOnlyForManifestAndKeepsEarlierLink) {
+  const LinkPath earlier = add_card("A", 1, "Film/Dya1");
+  const wire::CatalogEntry before = list_uploads(laptop).uploads.at(0);
+  const Amount balance = fetch_balance();
+  const EditOutcome outcome = move_entry("Film/Dya1", "Film/Day1").value();
+  EXPECT_EQ(outcome.project.chunk_count() - before.chunk_count(), 2);
+  EXPECT_EQ(outcome.paid_amount, balance - fetch_balance());
+  EXPECT_EQ(outcome.project.cost(), fetch_spent_amount().value);
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov"));
+  EXPECT_THAT(list_paths(earlier.link.to_text()), ElementsAre("Dya1/A/CLIPS/clip.mov"));
+  EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
+}
+
+TEST_F(EditTest, RefusedEditsCostNothing) {
+  add_card("A", 1, "Film/Day1");
+  add_card("A", 2, "Film/Day2");
+  add_card("B", 3, "Other");
+  const Amount balance = fetch_balance();
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day1/A", "Film/Day2")), "already_exists");
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day1", "Film/DAY2")), "already_exists");
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day1", "Film/Day2/A/CLIPS/clip.mov/x")),
+            "already_exists");
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day1", "Film/Day1/A")), "invalid_argument");
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day1", "Film/..")), "invalid_argument");
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day1", "Other/Day1")), "invalid_argument");
+  EXPECT_EQ(get_outcome_name(move_entry("Film/Day9", "Film/Day3")), "not_found");
+  EXPECT_EQ(get_outcome_name(remove_entry("Film")), "invalid_argument");
+  EXPECT_EQ(get_outcome_name(undo_edit()), "not_found");
+  EXPECT_EQ(fetch_balance(), balance);
+  EXPECT_TRUE(is_success(move_entry("Film/Day1", "Film/DAY1")));
+}
+
+TEST_F(EditTest, UndoRevertsEditsInReverseOrderAndKeepsAdditions) {
+  add_card("A", 1, "Film/Day1");
+  add_card("B", 2, "Film/Day1");
+  ASSERT_TRUE(is_success(remove_entry("Film/Day1/A")));
+  ASSERT_TRUE(is_success(move_entry("Film/Day1", "Film/Week1/")));
+  add_card("A", 3, "Film/Week1/Day1");
+
+  Computer desktop(world, kit);
+  ASSERT_TRUE(is_success(run_job(desktop, &Account::undo_edit, "Film")));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov", "Day1/B/CLIPS/clip.mov"));
+  EXPECT_EQ(undo_edit().value().project.size(), 3000);
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip (2).mov", "Day1/A/CLIPS/clip.mov",
+                                              "Day1/B/CLIPS/clip.mov"));
+  EXPECT_EQ(get_outcome_name(undo_edit()), "not_found");
+  EXPECT_THAT(list_names(laptop), ElementsAre("Film"));
+}
+
+TEST_F(EditTest, ConcurrentEditAndAdditionBothTakeEffect) {
+  add_card("A", 1, "Film/Day1");
+  Computer desktop(world, kit);
+  const auto job = desktop.account->create_job();
+  const SharedResult<EditOutcome> moved(desktop.host.loop);
+  TaskScope tasks(desktop.host.loop);
+  tasks.spawn(forward_result(desktop.account->move_entry(*job, "Film/Day1", "Film/Day0"), moved));
+  add_card("B", 2, "Film/Day2");
+  ASSERT_TRUE(is_success(world.run_task(moved.wait_for_result())));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day0/A/CLIPS/clip.mov", "Day2/B/CLIPS/clip.mov"));
+}
+
+TEST_F(EditTest, RemovedCardIsNotSafeToErase) {
+  const LinkPath location = add_card("A", 1, "Film/Day1");
+  const auto is_safe_to_erase = [&] {
+    const auto report =
+        run_job(laptop, &Account::verify_source, location.link.to_text() + "/" + location.path,
+                EraseCheckOptions{.source_path = drive.get_path() / "A", .trusts_cache = true}, ProbeObserver());
+    return report.value().outcome.has_passed();
+  };
+  ASSERT_TRUE(is_success(move_entry("Film/Day1", "Film/Day2")));
+  EXPECT_TRUE(is_safe_to_erase());
+  ASSERT_TRUE(is_success(remove_entry("Film/Day2/A/CLIPS")));
+  EXPECT_FALSE(is_safe_to_erase());
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_TRUE(is_safe_to_erase());
+}
+
+TEST_F(EditTest, RepeatedPutListsRemovedFilesAgain) {
+  const PutOptions options{.paths = {write_card("A", 1)}};
+  const std::string link = put_sources(laptop, options).sources.at(0).location->link.to_text();
+  ASSERT_TRUE(is_success(remove_entry("A/CLIPS/clip.mov")));
+  ASSERT_TRUE(is_success(put_sources(laptop, options).result));
+  EXPECT_THAT(list_uploads(laptop).uploads,
+              testing::Contains(testing::Property(&wire::CatalogEntry::link, link)));
+}
+
+}  // namespace
+}  // namespace larkspur

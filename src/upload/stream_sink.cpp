@@ -1,0 +1,40 @@
+#include "upload/stream_sink.hpp"
+
+#include "upload/source_upload.hpp"
+
+namespace larkspur {
+
+Task<Result<std::shared_ptr<StreamSink>>> StreamSink::open(Job& job, std::string name,
+                                                           Observer on_saved) {
+  CO_ASSIGN_OR_RETURN(VariantPolicy variants, co_await load_variant_policy(job));
+  const Source source{.path = "-", .name = std::move(name)};
+  CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload(job, source));
+  co_return std::make_shared<StreamSink>(job, std::move(variants), std::move(log),
+                                         std::move(on_saved));
+}
+
+StreamSink::StreamSink(Job& job, VariantPolicy variants, UploadLog log, Observer on_saved)
+    : job_(job),
+      variants_(std::move(variants)),
+      sink_(job, variants_, std::move(log), summary_),
+      on_saved_(std::move(on_saved)) {}
+
+Task<Result<ChunkReference>> StreamSink::store_chunk(ChunkAddress address, Payload chunk,
+                                                     ReferenceCallback on_paid) {
+  const bool is_manifest = has_input_ended_;
+  CO_ASSIGN_OR_RETURN(const ChunkReference reference,
+                      co_await sink_.store_chunk(address, chunk, std::move(on_paid)));
+  if (on_saved_) on_saved_(reference, chunk, is_manifest);
+  co_return reference;
+}
+
+void StreamSink::end_input() {
+  has_input_ended_ = true;
+  sink_.end_input();
+}
+
+WriteContext StreamSink::make_write_context() {
+  return {job_.get_loop(), *this, job_.get_secret().derive_archive_key()};
+}
+
+}  // namespace larkspur
