@@ -29,7 +29,7 @@ test: test-unit
 test-unit: release packages-test
 	ctest --preset release --parallel $(JOBS)
 
-test-system: release packages-test
+test-system: release packages-test build/s3-clients/bin/aws
 	$(PYTHON) -m pytest -q --numprocesses $$((($(JOBS) + 3) / 4)) --dist loadfile \
 	  --ignore tests/faults -m 'not slow'
 
@@ -39,6 +39,11 @@ test-sanitize: sanitize
 # Debian 12 does not package these linters.
 build/ruff/bin/ruff build/biome/bin/biome:
 	micromamba create --yes --quiet --prefix $(CURDIR)/build/$(@F) --channel conda-forge $(@F)
+
+# Debian 12's versions predate the checksums that S3 clients now send by default.
+build/s3-clients/bin/aws:
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/s3-clients --channel conda-forge \
+	  awscli rclone restic
 
 lint format: export PATH := $(CURDIR)/build/ruff/bin:$(CURDIR)/build/biome/bin:$(PATH)
 

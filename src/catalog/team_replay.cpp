@@ -37,6 +37,7 @@ wire::CatalogEntry sanitize_entry(const wire::CatalogEntry& original) {
   entry.set_chunk_count(std::min<uint64_t>(original.chunk_count(), kMaxTotal));
   entry.set_cost(std::clamp<int64_t>(original.cost(), 0, kMaxTotal));
   if (original.has_charge()) *entry.mutable_charge() = original.charge();
+  *entry.mutable_further_charges() = original.further_charges();
   if (original.has_verdict() && original.verdict().ByteSizeLong() <= kMaxVerdictSize) {
     *entry.mutable_verdict() = original.verdict();
     entry.mutable_verdict()->set_unix_time_s(clamp_time(original.verdict().unix_time_s()));

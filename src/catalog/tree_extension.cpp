@@ -49,7 +49,10 @@ class ExtensionCheck {
     const bool is_same = has_same_spans(earlier, later);
     if (!is_same && !is_directory) co_return co_await check_chain(earlier, later, path);
     Metadata metadata = later.metadata;
-    if (is_directory) metadata.modification_time = earlier.metadata.modification_time;
+    if (is_directory) {
+      metadata.modification_time = earlier.metadata.modification_time;
+      metadata.attributes = earlier.metadata.attributes;
+    }
     CO_RETURN_IF_ERROR(require_condition(metadata == earlier.metadata && depth <= kMaxTreeDepth));
     if (is_same) co_return {};
     CO_RETURN_IF_ERROR(co_await check_children(earlier, later, path, depth));

@@ -223,7 +223,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
       chunk.set_base_address(order->content->base_address.to_bytes());
     }
     if (!order->agreement) continue;
-    chunk.set_label_number(add_label(request, order->budget->payment_label));
+    chunk.set_label_number(add_label(request, order->label));
     for (const VerifiedQuote& quote : order->agreement->quotes)
       *chunk.add_quotes() = quote.envelope;
   }

@@ -15,6 +15,7 @@ struct PaymentOrder {
   std::optional<Agreement> agreement{};      // Without it, only an earlier payment is looked up.
   std::vector<NodeStatement> quotes{};       // Those of `agreement`.
   std::shared_ptr<Budget> budget = std::make_shared<Budget>();
+  std::string label{};
   PaymentCallback on_paid{};
 };
 

@@ -26,7 +26,6 @@ struct Budget {
   Amount unconfirmed_amount{};  // Of those that were sent, and that the ledger has not answered.
   size_t rank = 0;              // The chunks of a job with a lower rank pass those of the others.
   std::set<ChunkAddress> unconfirmed_addresses{};
-  std::string payment_label{};  // Of the job's current upload; see wire::PayRequest.
 };
 
 // `is_charged` is false if an earlier call or run has paid for the chunk.
@@ -75,6 +74,7 @@ struct VariantPolicy {
 struct SaveOptions {
   VariantPolicy variants{};
   std::shared_ptr<Budget> budget = std::make_shared<Budget>();
+  std::string payment_label{};  // See wire::PayRequest.
   // Gets each verified payment from the ledger, even after save_chunk was cancelled, so it owns
   // what it uses.
   PaymentCallback on_paid{};

@@ -181,6 +181,7 @@ Task<> Uploader::request_payment(ChunkUpload& upload, const ChunkUpload::Context
   const Result<Agreement>& agreement = std::get<ChunkUpload::Paying>(upload.get_state()).agreement;
   PaymentOrder order{.address = upload.get_view().get_address(),
                      .budget = job.options.budget,
+                     .label = job.options.payment_label,
                      .on_paid = job.options.on_paid};
   if (job.may_pay) order.content = upload.get_content().get_identity();
   Duration max_delay = kMinBatchDelay;

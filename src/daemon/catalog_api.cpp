@@ -131,27 +131,35 @@ Task<Result<Json>> format_edit(Task<Result<EditOutcome>> edit) {
 }
 
 Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   co_return co_await format_edit(request.account.move_entry(
       *request.job, arguments.get_text("location"), arguments.get_text("destination")));
 }
 
 Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
-  co_return co_await format_edit(request.account.remove_entry(*request.job, arguments.get_text("location")));
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
+  co_return co_await format_edit(
+      request.account.remove_entry(*request.job, arguments.get_text("location")));
 }
 
 Task<Result<Json>> undo_edit(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
-  co_return co_await format_edit(request.account.undo_edit(*request.job, arguments.get_text("link")));
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
+  co_return co_await format_edit(
+      request.account.undo_edit(*request.job, arguments.get_text("link")));
 }
 
 }  // namespace
 
 ApiMethods list_catalog_methods() {
-  return {{"list-uploads", list_uploads},     {"list-entries", list_entries},
-          {"find-files", find_files},         {"share-entry", share_entry},
-          {"start-download", start_download}, {"remove-download", remove_download}, {"move-entry", move_entry}, {"remove-entry", remove_entry}, {"undo-edit", undo_edit}};
+  return {{"list-uploads", list_uploads},
+          {"list-entries", list_entries},
+          {"find-files", find_files},
+          {"share-entry", share_entry},
+          {"start-download", start_download},
+          {"remove-download", remove_download},
+          {"move-entry", move_entry},
+          {"remove-entry", remove_entry},
+          {"undo-edit", undo_edit}};
 }
 
 }  // namespace larkspur::user_daemon

@@ -14,14 +14,14 @@ unsigned evaluate_preconditions(const Request& request, const std::string& entit
   if (request.get_header("if-match").empty()
           ? is_modified_since(request.get_header("if-unmodified-since")).value_or(false)
           : !matches_entity_tag(request.get_header("if-match"), entity_tag,
-                                      TagComparison::kStrong)) {
+                                TagComparison::kStrong)) {
     return 412;
   }
   const bool is_modified =
       request.get_header("if-none-match").empty()
           ? is_modified_since(request.get_header("if-modified-since")).value_or(true)
           : !matches_entity_tag(request.get_header("if-none-match"), entity_tag,
-                                      TagComparison::kWeak);
+                                TagComparison::kWeak);
   return is_modified ? 200 : 304;
 }
 
@@ -37,7 +37,8 @@ void set_partial_content(Response& response, ByteRange range, uint64_t size) {
   response.status = 206;
   response.content_length = range.length;
   response.headers.emplace_back(
-      "Content-Range", fmt::format("bytes {}-{}/{}", range.offset, range.offset + range.length - 1, size));
+      "Content-Range",
+      fmt::format("bytes {}-{}/{}", range.offset, range.offset + range.length - 1, size));
 }
 
 }  // namespace larkspur::http

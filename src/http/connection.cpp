@@ -122,7 +122,8 @@ Task<Result<Request>> Connection::parse_request(bool buffers_body) {
   parser_ = std::make_unique<Parser>();
   parser_->header_limit(kMaxHeaderSize);
   parser_->body_limit(std::numeric_limits<uint64_t>::max());
-  while (!parser_->is_header_done()) CO_RETURN_IF_ERROR(co_await advance_parser(kHeaderReceiveSize));
+  while (!parser_->is_header_done())
+    CO_RETURN_IF_ERROR(co_await advance_parser(kHeaderReceiveSize));
   const auto& message = parser_->get();
   is_head_ = message.method() == beast::verb::head;
   can_chunk_ = message.version() >= 11;

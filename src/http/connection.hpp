@@ -17,8 +17,8 @@ class Connection {
   Connection(Connection&&) noexcept;
   ~Connection();
 
-  // Returns kInvalidArgument for a malformed request or an oversized header. With `buffers_body`, it
-  // also reads a small body, and leaves a large one unread.
+  // Returns kInvalidArgument for a malformed request or an oversized header. With `buffers_body`,
+  // it also reads a small body, and leaves a large one unread.
   Task<Result<Request>> read_request(bool buffers_body = true);
   // Reads some of the body that read_request has left. Returns 0 only at its end.
   Task<Result<size_t>> read_body(std::span<char> buffer);

@@ -91,9 +91,11 @@ std::optional<int64_t> parse_utc_time(const std::string& text, const char* forma
   std::istringstream stream(text + "$");
   std::tm fields{};
   std::string rest;
-  if (!std::getline(stream >> std::get_time(&fields, format), rest) || rest != "$") return std::nullopt;
+  if (!std::getline(stream >> std::get_time(&fields, format), rest) || rest != "$")
+    return std::nullopt;
   const sys_days date = year(1900 + fields.tm_year) / (fields.tm_mon + 1) / fields.tm_mday;
-  return to_unix_seconds(date + hours(fields.tm_hour) + minutes(fields.tm_min) + seconds(fields.tm_sec));
+  return to_unix_seconds(date + hours(fields.tm_hour) + minutes(fields.tm_min) +
+                         seconds(fields.tm_sec));
 }
 
 std::optional<int64_t> parse_http_date(const std::string& text) {

@@ -1,4 +1,4 @@
-#include "sdk/account_fixture.hpp"
+#include "sdk/team_fixture.hpp"
 
 namespace larkspur {
 namespace {
@@ -100,7 +100,8 @@ TEST_F(EditTest, RemovedCardIsNotSafeToErase) {
   const auto is_safe_to_erase = [&] {
     const auto report =
         run_job(laptop, &Account::verify_source, location.link.to_text() + "/" + location.path,
-                EraseCheckOptions{.source_path = drive.get_path() / "A", .trusts_cache = true}, ProbeObserver());
+                EraseCheckOptions{.source_path = drive.get_path() / "A", .trusts_cache = true},
+                ProbeObserver());
     return report.value().outcome.has_passed();
   };
   ASSERT_TRUE(is_success(move_entry("Film/Day1", "Film/Day2")));
@@ -118,6 +119,21 @@ TEST_F(EditTest, RepeatedPutListsRemovedFilesAgain) {
   ASSERT_TRUE(is_success(put_sources(laptop, options).result));
   EXPECT_THAT(list_uploads(laptop).uploads,
               testing::Contains(testing::Property(&wire::CatalogEntry::link, link)));
+}
+
+TEST_F(TeamTest, OnlyOwnerEditsProject) {
+  ASSERT_TRUE(is_success(put_card(writer, write_card("A", 1))));
+  const Amount spent_amount = fetch_team_spending();
+  for (Member* member : {&writer, &reader}) {
+    EXPECT_EQ(get_outcome_name(run_as(member->get_team(), &Account::remove_entry, "Film/A")),
+              "permission_denied");
+  }
+  EXPECT_EQ(fetch_team_spending(), spent_amount);
+  ASSERT_TRUE(is_success(run_as(owner.get_team(), &Account::move_entry, "Film/A", "Film/Z")));
+  ASSERT_TRUE(is_success(put_card(writer, write_card("B", 2))));
+  EXPECT_THAT(list_files(reader), ElementsAre("Film/B/CLIPS/clip.mov", "Film/Z/CLIPS/clip.mov"));
+  ASSERT_TRUE(is_success(run_as(owner.get_team(), &Account::undo_edit, "Film")));
+  EXPECT_THAT(list_files(reader), ElementsAre("Film/A/CLIPS/clip.mov", "Film/B/CLIPS/clip.mov"));
 }
 
 }  // namespace

@@ -90,9 +90,13 @@ class Committer {
     TreeEditor editor(reader_, std::move(root));
     CO_ASSIGN_OR_RETURN(const auto change, co_await commit_.change_tree(project, editor));
     if (!change) co_return std::nullopt;
+    CO_RETURN_IF_ERROR(check_change_role(job_.get_session(), change->edit.has_value()));
     file_uploads_ = change->uploads;
     if (!sink_) {
-      CO_ASSIGN_OR_RETURN(sink_, co_await StreamSink::open(job_, project.name(), commit_.on_saved));
+      CO_ASSIGN_OR_RETURN(
+          sink_, co_await StreamSink::open(job_, project.name(),
+                                           change->path.empty() ? project.name() : change->path,
+                                           commit_.on_saved));
     }
     CO_ASSIGN_OR_RETURN(const Link link, co_await editor.write_tree(sink_->make_write_context()));
     project.set_replaced_link(project.link());
@@ -123,6 +127,12 @@ class Committer {
 };
 
 }  // namespace
+
+Result<> check_change_role(const Session& session, bool is_edit) {
+  return is_edit
+             ? session.check_role(wire::TEAM_ROLE_OWNER, "moving, replacing or removing an entry")
+             : session.check_role(wire::TEAM_ROLE_WRITER, "adding an entry");
+}
 
 Task<Result<EditOutcome>> commit_project(Job& job, Catalog& catalog, ArchiveReader& reader,
                                          ProjectCommit commit) {

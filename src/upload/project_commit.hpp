@@ -24,6 +24,9 @@ struct ProjectCommit {
   StreamSink::Observer on_saved{};
 };
 
+// In a team, an addition needs a writer, and any other change an owner.
+Result<> check_change_role(const Session& session, bool is_edit);
+
 // Gives a project its next link, and returns once the nodes have its chunks and its catalog record.
 // `catalog` must be synchronized.
 Task<Result<EditOutcome>> commit_project(Job& job, Catalog& catalog, ArchiveReader& reader,

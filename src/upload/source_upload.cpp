@@ -268,7 +268,6 @@ class Upload {
 }  // namespace
 
 Task<Result<UploadLog>> begin_upload(Job& job, const Source& source) {
-  job.get_budget()->payment_label = make_payment_label(job, source);
   return UploadLog::begin_upload(job.get_state(), job.get_random(),
                                  {.source = source.path,
                                   .name = source.name,
@@ -276,7 +275,8 @@ Task<Result<UploadLog>> begin_upload(Job& job, const Source& source) {
                                   .size = source.get_size(),
                                   .options = source.options,
                                   .card_id = source.card_id,
-                                  .charge_key = job.get_options().charge_key},
+                                  .charge_key = job.get_options().charge_key,
+                                  .payment_label = make_payment_label(job, source)},
                                  source.snapshot && source.snapshot->get_entry_count() == 1 &&
                                      source.snapshot->get_file_count() == 1);
 }

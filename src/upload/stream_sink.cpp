@@ -4,10 +4,11 @@
 
 namespace larkspur {
 
-Task<Result<std::shared_ptr<StreamSink>>> StreamSink::open(Job& job, std::string name,
-                                                           Observer on_saved) {
+Task<Result<std::shared_ptr<StreamSink>>> StreamSink::open(Job& job, std::string project_name,
+                                                           std::string name, Observer on_saved) {
   CO_ASSIGN_OR_RETURN(VariantPolicy variants, co_await load_variant_policy(job));
-  const Source source{.path = "-", .name = std::move(name)};
+  Source source{.path = "-", .name = std::move(name)};
+  source.options.set_project_path(project_name);
   CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload(job, source));
   co_return std::make_shared<StreamSink>(job, std::move(variants), std::move(log),
                                          std::move(on_saved));

@@ -12,9 +12,9 @@ class StreamSink final : public ChunkSink {
   // the end of the data.
   using Observer = std::function<void(const ChunkReference&, const Payload&, bool is_manifest)>;
 
-  // `ls` shows `name` until the upload is finished.
-  static Task<Result<std::shared_ptr<StreamSink>>> open(Job& job, std::string name,
-                                                        Observer on_saved);
+  // Statements show both names.
+  static Task<Result<std::shared_ptr<StreamSink>>> open(Job& job, std::string project_name,
+                                                        std::string name, Observer on_saved);
   StreamSink(Job& job, VariantPolicy variants, UploadLog log, Observer on_saved);
 
   Task<Semaphore::Permit> reserve_chunk() override { return sink_.reserve_chunk(); }

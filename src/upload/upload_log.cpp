@@ -169,6 +169,8 @@ struct UploadLog::Run {
   int64_t pause_count = 0;  // Of the pauses of kMaxPauseDuration before this run.
 };
 
+const std::string& UploadLog::get_payment_label() const { return run_->upload.payment_label; }
+
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
                                                 UnfinishedUpload upload, bool is_file) {
   if (upload.source == "-") upload.card_id = random.generate_bytes(8);

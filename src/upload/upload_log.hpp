@@ -27,8 +27,9 @@ struct UnfinishedUpload {
   Amount prepaid_amount;  // For the chunks that are paid but not saved.
   // Absent if a home of version 3 or earlier has recorded the upload.
   std::optional<wire::UploadOptions> options{};
-  std::string card_id{};     // See Source.
-  std::string charge_key{};  // Of the run; see JobOptions.
+  std::string card_id{};        // See Source.
+  std::string charge_key{};     // Of the run; see JobOptions.
+  std::string payment_label{};  // Of the run; see SaveOptions.
 };
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the
@@ -42,6 +43,7 @@ class UploadLog {
   // Returns the price of a chunk that an earlier run of this upload saved, unless the upload has
   // paused for a day since.
   std::optional<Amount> find_saved_chunk(const ChunkAddress& address) const;
+  const std::string& get_payment_label() const;
   EarlierChunks& get_earlier_chunks() const { return *earlier_chunks_; }
 
   // See StripeLog.

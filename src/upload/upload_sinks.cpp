@@ -76,6 +76,7 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   const SaveOptions options{
       .variants = variants_,
       .budget = job_.get_budget(),
+      .payment_label = get_log().get_payment_label(),
       .on_paid = std::bind_front(&Records::record_payment, records_),
       .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &get_log()),
       .on_final_address =

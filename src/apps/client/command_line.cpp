@@ -18,6 +18,7 @@
 #include "apps/client/queue_commands.hpp"
 #include "apps/client/read_commands.hpp"
 #include "apps/client/repair_command.hpp"
+#include "apps/client/serve_command.hpp"
 #include "apps/client/team_commands.hpp"
 #include "apps/client/verify.hpp"
 #include "apps/client/wallet_commands.hpp"
@@ -298,6 +299,7 @@ void add_commands(Program& program) {
   command_line->add_read_commands();
   command_line->add_catalog_commands();
   add_edit_commands(*command_line);
+  add_serve_command(*command_line);
   command_line->add_inspection_commands();
   command_line->add_gateway_command();
   command_line->add_mount_command();

@@ -1,0 +1,4 @@
+find_package(ZLIB REQUIRED)
+larkspur_add_module(s3
+  PUBLIC larkspur_gateway larkspur_upload PkgConfig::pugixml
+  PRIVATE OpenSSL::Crypto ZLIB::ZLIB)

@@ -1,0 +1,169 @@
+#include "s3/commit_queue.hpp"
+
+#include "catalog/edit_history.hpp"
+
+namespace larkspur::s3 {
+namespace {
+
+// A commit holds the catalog's lease while it saves this much content.
+constexpr uint64_t kMaxBatchSize = 64 * kMiB;
+// The charge of each is part of the catalog record.
+constexpr size_t kMaxBatchUploadCount = 16;
+
+// A batch starts once no change has arrived for this long, or for the longer time while fewer are
+// waiting than before.
+constexpr Duration kShortIdleTime = 20ms;
+constexpr Duration kLongIdleTime = 250ms;
+constexpr Duration kMaxBatchDelay = 2s;
+
+// A directory without attributes exists only through the keys below it.
+Task<Result<>> remove_object(TreeEditor& editor, PathNames path) {
+  CO_ASSIGN_OR_RETURN(EditedEntry * entry, co_await editor.find_entry(path));
+  entry->entry.metadata.attributes.clear();
+  while (!path.empty() && entry->entry.metadata.attributes.empty() &&
+         (!entry->is_directory() || entry->is_empty_directory())) {
+    CO_RETURN_IF_ERROR(co_await editor.take_entry(path));
+    path = path.first(path.size() - 1);
+    CO_ASSIGN_OR_RETURN(entry, co_await editor.find_entry(path));
+  }
+  co_return {};
+}
+
+Task<Result<>> write_object(TreeEditor& editor, const ObjectChange& change) {
+  if (!change.object) co_return co_await remove_object(editor, change.key.names);
+  if (!change.key.is_directory)
+    co_return co_await editor.set_entry(change.key.names, *change.object);
+  CO_ASSIGN_OR_RETURN(EditedEntry* const directory,
+                      co_await editor.ensure_directory(change.key.names));
+  directory->entry.metadata.attributes = change.object->entry.metadata.attributes;
+  directory->entry.metadata.modification_time = change.object->entry.metadata.modification_time;
+  co_return {};
+}
+
+}  // namespace
+
+Task<Outcome<bool>> check_change(TreeEditor& editor, const ObjectChange& change) {
+  const PathNames path = change.key.names;
+  const EditedEntry* entry = &editor.get_root();
+  for (size_t depth = 0; entry != nullptr && depth <= path.size(); ++depth) {
+    CO_ASSIGN_OR_RETURN(entry, co_await editor.find_entry(path.first(depth)));
+    const bool is_directory = depth < path.size() || change.key.is_directory;
+    if (entry == nullptr ||
+        entry->entry.metadata.type == (is_directory ? EntryType::kDirectory : EntryType::kFile))
+      continue;
+    if (change.object) {
+      co_return make_failure(kInvalidRequest, "keys are paths, and '{}' exists but is not a {}",
+                             entry->entry.metadata.name, is_directory ? "directory" : "file");
+    }
+    entry = nullptr;
+  }
+  const bool exists = entry != nullptr && (!entry->is_directory() || entry->is_empty_directory() ||
+                                           !entry->entry.metadata.attributes.empty());
+  CO_RETURN_IF_ERROR(change.condition.check_object(exists ? &entry->entry : nullptr));
+  co_return exists;
+}
+
+Task<Outcome<bool>> check_permitted_change(const Session& session, TreeEditor& editor,
+                                           const ObjectChange& change) {
+  CO_ASSIGN_OR_RETURN(const bool exists, co_await check_change(editor, change));
+  CO_RETURN_IF_ERROR(check_change_role(session, exists));
+  co_return exists;
+}
+
+CommitQueue::CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader,
+                         StreamSink::Observer on_saved)
+    : job_(job),
+      catalog_(catalog),
+      reader_(reader),
+      on_saved_(std::move(on_saved)),
+      item_added_(job.get_loop()),
+      batch_finished_(job.get_loop()),
+      tasks_(job.get_loop()) {
+  tasks_.spawn(run_commits());
+}
+
+Task<Outcome<>> CommitQueue::apply_change(wire::CatalogEntry bucket, ObjectChange change) {
+  const auto item = std::make_shared<Item>(std::move(bucket), std::move(change));
+  items_.push_back(item);
+  item_added_.notify_all();
+  while (!item->is_finished) co_await batch_finished_.wait();
+  if (item->failure) co_return std::unexpected(*item->failure);
+  co_return {};
+}
+
+// A tool sends its next requests when it gets the answers of a batch. Without this wait they would
+// split into two alternating batches, each of which costs at least four chunks.
+Task<> CommitQueue::wait_for_batch(size_t expected_count) {
+  while (items_.empty()) co_await item_added_.wait();
+  const TimePoint deadline = job_.get_loop().get_time() + kMaxBatchDelay;
+  while (job_.get_loop().get_time() < deadline) {
+    if (!co_await item_added_.wait_for(items_.size() < expected_count ? kLongIdleTime
+                                                                      : kShortIdleTime))
+      break;
+  }
+}
+
+CommitQueue::Batch CommitQueue::take_batch() {
+  Batch batch;
+  uint64_t size = 0;
+  size_t upload_count = 0;
+  const auto find_present_link = [&](const Item& item) {
+    return catalog_.get_index().find_link(item.bucket.link()).value_or(item.bucket).link();
+  };
+  const std::string link = find_present_link(*items_.front());
+  for (const auto& item : std::exchange(items_, {})) {
+    if (size >= kMaxBatchSize || upload_count == kMaxBatchUploadCount ||
+        find_present_link(*item) != link) {
+      items_.push_back(item);
+      continue;
+    }
+    const ObjectChange& change = item->change;
+    if (change.object && change.object->content) size += change.object->content->get_size();
+    if (change.upload) ++upload_count;
+    batch.push_back(item);
+  }
+  return batch;
+}
+
+Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& batch,
+                                                                 TreeEditor& editor) {
+  std::optional<TreeChange> total;
+  for (const auto& item : batch) {
+    const ObjectChange& change = item->change;
+    const Outcome<bool> exists =
+        co_await check_permitted_change(job_.get_session(), editor, change);
+    item->failure = exists ? std::nullopt : std::optional(exists.error());
+    if (!exists || (!*exists && !change.object)) continue;
+    CO_RETURN_IF_ERROR(co_await write_object(editor, change));
+    const std::string path = join_path(change.key.names);
+    if (!total) total = TreeChange{path};
+    total->path = find_common_path(total->path, path);
+    if (*exists)
+      total->edit =
+          describe_removal(total->edit ? find_common_path(total->edit->path(), path) : path);
+    if (change.upload) total->uploads.push_back(change.upload);
+  }
+  co_return total;
+}
+
+Task<> CommitQueue::run_commits() {
+  for (size_t expected_count = 0;;) {
+    co_await wait_for_batch(expected_count);
+    const Batch batch = take_batch();
+    const auto apply_batch = [&](const wire::CatalogEntry& /*bucket*/, TreeEditor& editor) {
+      return change_tree(batch, editor);
+    };
+    is_committing_ = true;
+    const Result<EditOutcome> outcome = co_await commit_project(
+        job_, catalog_, reader_, {batch.front()->bucket, apply_batch, on_saved_});
+    is_committing_ = false;
+    for (const auto& item : batch) {
+      if (!outcome) item->failure = outcome.error();
+      item->is_finished = true;
+    }
+    batch_finished_.notify_all();
+    expected_count = batch.size() + items_.size();
+  }
+}
+
+}  // namespace larkspur::s3

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "s3/bucket_store.hpp"
+#include "s3/byte_source.hpp"
+
+namespace larkspur::s3 {
+
+// A file that is saved, but in no bucket yet.
+struct SavedContent {
+  Entry file;
+  std::shared_ptr<StreamSink> upload;
+};
+
+// Saves `source` in the chunks that `put` would store for the same bytes. `on_piece_saved` gets its
+// pieces in order, each once the nodes have it.
+Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_name, ObjectKey key,
+                                         ByteSource source, SliceObserver on_piece_saved = {});
+
+}  // namespace larkspur::s3

@@ -1,0 +1,211 @@
+#include "s3/multipart_upload.hpp"
+
+#include "core/scope_exit.hpp"
+
+namespace larkspur::s3 {
+namespace {
+
+// A stream that has waited this long for a part gives its slot to another upload.
+constexpr Duration kIdleStreamTimeout = 1min;
+
+Task<Result<>> run_locked(Semaphore& mutex, Task<Result<>> task) {
+  const Semaphore::Permit lock = co_await mutex.acquire();
+  co_return co_await task;
+}
+
+bool has_same_content(const wire::SpooledPart& left, const wire::SpooledPart& right) {
+  return left.size() == right.size() && left.md5() == right.md5() && left.crc32() == right.crc32();
+}
+
+}  // namespace
+
+MultipartUpload::MultipartUpload(Services services, SpoolDirectory directory,
+                                 SpoolDirectory::Content content)
+    : services_(services),
+      loop_(services.store.get_job().get_loop()),
+      directory_(std::move(directory)),
+      record_(std::move(content.upload)),
+      changed_(loop_),
+      file_mutex_(loop_, 1),
+      file_tasks_(loop_),
+      stream_tasks_(loop_) {
+  for (auto& [number, record] : content.parts) {
+    auto space = services_.space.count_bytes(record.file_name().empty() ? 0 : record.size());
+    parts_[number] = std::make_shared<Part>(number, std::move(record), std::move(space));
+  }
+}
+
+Task<Result<>> MultipartUpload::run_in_turn(Task<Result<>> change) {
+  const SharedResult<void> result(loop_);
+  file_tasks_.spawn(forward_result(run_locked(file_mutex_, std::move(change)), result));
+  return result.wait_for_result();
+}
+
+Task<Result<>> MultipartUpload::write_record(uint32_t number, wire::SpooledPart record,
+                                             std::string obsolete_name) {
+  return run_offloaded(loop_, WorkKind::kBlockingIo,
+                       std::bind_front(&SpoolDirectory::write_part, directory_, number,
+                                       std::move(record), std::move(obsolete_name)));
+}
+
+Task<Outcome<>> MultipartUpload::add_part(uint32_t number, uint64_t size, ByteSource source,
+                                          std::function<std::string()> compute_md5) {
+  // Only a stream frees space. Its failure, such as a lack of funds, is reported once.
+  if (!is_removed_ && (!stream_ || (stream_->result && !*stream_->result))) {
+    const std::shared_ptr<Stream> failed = stream_;
+    restart_stream();
+    if (failed && failed->result->error().code.status == kAccessDenied.status)
+      co_return std::unexpected(failed->result->error());
+  }
+  const auto extends_prefix = [&] {
+    return std::cmp_equal(std::distance(parts_.begin(), parts_.lower_bound(number)), number - 1);
+  };
+  const auto part = std::make_shared<Part>(number);
+  CO_ASSIGN_OR_RETURN(part->space, co_await services_.space.reserve_bytes(size, extends_prefix));
+  Random& random = services_.store.get_job().get_random();
+  std::filesystem::path unrecorded_path =
+      directory_.path / (encode_hex(random.generate_bytes(8)) + ".part");
+  const ScopeExit remove_file([&] {
+    std::error_code ignored;
+    std::filesystem::remove(unrecorded_path, ignored);
+  });
+  const Outcome<wire::SpooledPart> written =
+      co_await write_part_file(loop_, unrecorded_path, std::move(source));
+  if (is_removed_) co_return make_failure(kNoSuchUpload, "the upload has ended");
+  CO_ASSIGN_OR_RETURN(part->record, written);
+  part->record.set_md5(compute_md5());
+  part->record.set_unix_time_s(to_unix_seconds(loop_.get_unix_time()));
+  unrecorded_path.clear();
+  CO_RETURN_IF_ERROR(co_await run_in_turn(record_part(part)));
+  co_return {};
+}
+
+Task<Result<>> MultipartUpload::record_part(PartPointer part) {
+  const PartPointer earlier = parts_.contains(part->number) ? parts_[part->number] : nullptr;
+  // The stream has checked these bytes, or is reading their file.
+  if (earlier && has_same_content(earlier->record, part->record) && stream_ &&
+      (!stream_->result || *stream_->result) &&
+      std::ranges::count(stream_->read_parts, earlier) > 0) {
+    co_return {};
+  }
+  CO_RETURN_IF_ERROR(co_await write_record(part->number, part->record,
+                                           earlier ? earlier->record.file_name() : ""));
+  parts_[part->number] = part;
+  if (stream_ && (stream_->final_parts || std::ranges::count(stream_->read_parts, earlier) > 0))
+    restart_stream();
+  changed_.notify_all();
+  co_return {};
+}
+
+void MultipartUpload::stop_stream() {
+  stream_tasks_.cancel_all();
+  if (stream_ && !stream_->result)
+    stream_->result = make_failure(kSlowDown, "another request has changed the upload");
+  stream_.reset();
+  changed_.notify_all();
+}
+
+void MultipartUpload::restart_stream() {
+  stop_stream();
+  stream_ = std::make_shared<Stream>();
+  stream_tasks_.spawn(run_stream(stream_));
+  stream_tasks_.spawn(release_parts(stream_));
+}
+
+Task<> MultipartUpload::run_stream(std::shared_ptr<Stream> stream) {
+  while (!stream->final_parts && !parts_.contains(1)) co_await changed_.wait();
+  const Semaphore::Permit slot = co_await services_.stream_slots.acquire();
+  const ObjectKey key{split_path(record_.key())};
+  const auto add_piece = [&](const Slice& piece) {
+    if (piece.length == kPieceSize) stream->pieces.push_back(piece);
+    changed_.notify_all();
+  };
+  stream->result = co_await save_content(
+      services_.store, record_.bucket(), key, [&] { return read_stream(*stream); }, add_piece);
+  stream->reader.reset();
+  changed_.notify_all();
+}
+
+Task<Outcome<MultipartUpload::PartPointer>> MultipartUpload::wait_for_next_part(Stream& stream) {
+  const size_t index = stream.read_parts.size();
+  const auto is_known = [&] { return stream.final_parts || parts_.contains(index + 1); };
+  while (!co_await wait_until(loop_, changed_, kIdleStreamTimeout, is_known)) {
+    if (services_.stream_slots.get_waiter_count() > 0)
+      co_return make_failure(kSlowDown, "other uploads needed the stream");
+  }
+  if (!stream.final_parts) co_return parts_.at(index + 1);
+  co_return index < stream.final_parts->size() ? (*stream.final_parts)[index] : nullptr;
+}
+
+Task<Outcome<Payload>> MultipartUpload::read_stream(Stream& stream) {
+  while (true) {
+    if (stream.reader) {
+      CO_ASSIGN_OR_RETURN(Payload bytes, co_await stream.reader->read_next());
+      if (bytes.get_size() > 0) co_return bytes;
+      ++stream.checked_count;
+      changed_.notify_all();
+    }
+    CO_ASSIGN_OR_RETURN(const PartPointer part, co_await wait_for_next_part(stream));
+    if (!part) co_return Payload();
+    stream.read_parts.push_back(part);
+    stream.reader.emplace(services_.store.get_job().get_reader(), directory_.path, *part);
+  }
+}
+
+Task<> MultipartUpload::release_parts(std::shared_ptr<Stream> stream) {
+  for (;; ++stream->released_count) {
+    while (stream->released_count == stream->checked_count) co_await changed_.wait();
+    const PartPointer part = stream->read_parts[stream->released_count];
+    const uint64_t end_offset = stream->first_offset + part->record.size();
+    while (stream->pieces.size() * kPieceSize < end_offset) co_await changed_.wait();
+    wire::SpooledPart record = part->record;
+    record.clear_file_name();
+    record.set_first_offset(std::exchange(stream->first_offset, end_offset % kPieceSize));
+    for (size_t index = 0; index * kPieceSize < end_offset; ++index) {
+      wire::SpooledPart::Piece& piece = *record.add_pieces();
+      piece.set_address(stream->pieces[index].chunk.address.to_bytes());
+      piece.set_variant(stream->pieces[index].chunk.variant);
+      piece.set_key(stream->pieces[index].key.to_bytes());
+    }
+    stream->pieces.erase(stream->pieces.begin(),
+                         stream->pieces.begin() + static_cast<ptrdiff_t>(end_offset / kPieceSize));
+    // After an error the part keeps its space.
+    co_await run_in_turn(release_part(part, std::move(record)));
+  }
+}
+
+Task<Result<>> MultipartUpload::release_part(PartPointer part, wire::SpooledPart record) {
+  if (is_removed_ || parts_.at(part->number) != part || part->record.file_name().empty())
+    co_return {};
+  CO_RETURN_IF_ERROR(co_await write_record(part->number, record, part->record.file_name()));
+  part->record = std::move(record);
+  part->space.reset();
+  // A stream that has started meanwhile may have missed the file.
+  if (stream_ && stream_->checked_count < stream_->read_parts.size() &&
+      stream_->read_parts.back() == part)
+    restart_stream();
+  co_return {};
+}
+
+Task<Outcome<SavedContent>> MultipartUpload::save_parts(std::vector<PartPointer> parts) {
+  if (is_removed_) co_return make_failure(kNoSuchUpload, "the upload has ended");
+  const bool can_continue =
+      stream_ && (!stream_->result || *stream_->result) &&
+      stream_->final_parts.value_or(parts) == parts &&
+      std::ranges::mismatch(stream_->read_parts, parts).in1 == stream_->read_parts.end();
+  if (!can_continue) restart_stream();
+  const std::shared_ptr<Stream> stream = stream_;
+  stream->final_parts = std::move(parts);
+  changed_.notify_all();
+  while (!stream->result) co_await changed_.wait();
+  co_return *stream->result;
+}
+
+Task<Result<>> MultipartUpload::remove_files() {
+  is_removed_ = true;
+  stop_stream();
+  return run_in_turn(run_offloaded(loop_, WorkKind::kBlockingIo,
+                                   std::bind_front(&SpoolDirectory::remove_upload, directory_)));
+}
+
+}  // namespace larkspur::s3

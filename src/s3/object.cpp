@@ -1,0 +1,139 @@
+#include "s3/object.hpp"
+
+#include "archive/tree_update.hpp"
+#include "core/hash.hpp"
+#include "protocol/signing.hpp"
+
+namespace larkspur::s3 {
+namespace {
+
+constexpr size_t kMaxKeySize = 1024;
+// Leaves room for the digest, the checksums and the id of a multipart upload.
+constexpr size_t kMaxHeaderSize = kMaxAttributeSize - 320;
+constexpr std::array<std::string_view, 6> kStoredHeaderNames = {
+    "cache-control",    "content-disposition", "content-encoding",
+    "content-language", "content-type",        "expires"};
+
+}  // namespace
+
+Outcome<ObjectKey> ObjectKey::from_text(std::string_view text) {
+  if (text.size() > kMaxKeySize)
+    return make_failure(kKeyTooLong, "the key has {} bytes, but the limit is {}", text.size(),
+                        kMaxKeySize);
+  const bool is_directory = text.ends_with('/');
+  std::vector<std::string> names =
+      split_text(text.substr(0, text.size() - (is_directory ? 1 : 0)), '/');
+  if (names.empty() || names.size() > kMaxSourceDepth ||
+      !std::ranges::all_of(names,
+                           [](const auto& name) { return is_valid_name(name, kMaxNameSize); })) {
+    return make_failure(kInvalidArgument,
+                        "a key is a path of at most {} names, none of which is empty, '.' or '..'",
+                        kMaxSourceDepth);
+  }
+  return ObjectKey{std::move(names), is_directory};
+}
+
+bool is_object(const Entry& entry) {
+  if (entry.metadata.type != EntryType::kDirectory) return entry.metadata.type == EntryType::kFile;
+  return !entry.metadata.attributes.empty() || entry.spans.empty();
+}
+
+Task<Outcome<Entry>> open_object(ArchiveReader& reader, Entry root, std::string key) {
+  if (root.metadata.type == EntryType::kFile && root.metadata.name == key) co_return root;
+  const Outcome<ObjectKey> path = ObjectKey::from_text(key);
+  std::optional<Entry> entry;
+  if (path) entry = std::move(root);
+  for (size_t index = 0; entry && index < path->names.size(); ++index) {
+    CO_ASSIGN_OR_RETURN(entry, co_await find_exact_child(reader, *entry, path->names[index]));
+  }
+  if (entry && is_object(*entry) &&
+      path->is_directory == (entry->metadata.type == EntryType::kDirectory))
+    co_return *std::move(entry);
+  if (key.size() > kMaxKeySize) co_return std::unexpected(path.error());
+  co_return make_failure(kNoSuchKey, "the bucket has no key '{}'", key);
+}
+
+bool is_stored_header(std::string_view name) {
+  return name.starts_with("x-amz-meta-") || std::ranges::count(kStoredHeaderNames, name) > 0;
+}
+
+Outcome<wire::EntryAttributes> collect_attributes(const Request& request) {
+  constexpr std::string_view kTransportEncoding = "aws-chunked";
+  wire::EntryAttributes attributes;
+  for (auto [name, value] : request.headers) {
+    if (const size_t index = value.find(kTransportEncoding);
+        name == "content-encoding" && index != value.npos) {
+      value.erase(index, kTransportEncoding.size());
+      value.erase(value.find_last_not_of(", ") + 1).erase(0, value.find_first_not_of(", "));
+      if (value.empty()) continue;
+    }
+    if (is_stored_header(name)) add_header(attributes, name, value);
+  }
+  if (attributes.ByteSizeLong() <= kMaxHeaderSize) return attributes;
+  return make_failure(kMetadataTooLarge, "the metadata takes {} bytes, but the limit is {}",
+                      attributes.ByteSizeLong(), kMaxHeaderSize);
+}
+
+void add_header(wire::EntryAttributes& attributes, const std::string& name,
+                const std::string& value) {
+  wire::EntryAttributes::Header& header = *attributes.add_headers();
+  header.set_name(name);
+  header.set_value(value);
+}
+
+wire::EntryAttributes read_attributes(const Entry& entry) {
+  return parse_message<wire::EntryAttributes>(entry.metadata.attributes)
+      .value_or(wire::EntryAttributes());
+}
+
+Metadata make_metadata(const ObjectKey& key, const wire::EntryAttributes& attributes,
+                       int64_t unix_time_s) {
+  return {.name = key.names.back(),
+          .type = key.is_directory ? EntryType::kDirectory : EntryType::kFile,
+          .mode = key.is_directory ? 0755U : 0644U,
+          .modification_time = FileTime{unix_time_s},
+          .attributes = attributes.SerializeAsString()};
+}
+
+std::string format_entity_tag(std::string_view md5, uint32_t part_count) {
+  return fmt::format("\"{}{}\"", encode_hex(md5),
+                     part_count > 0 ? fmt::format("-{}", part_count) : "");
+}
+
+std::string compute_entity_tag(const Entry& entry) {
+  const wire::EntryAttributes attributes = read_attributes(entry);
+  if (!attributes.md5().empty())
+    return format_entity_tag(attributes.md5(), attributes.part_count());
+  // A span's key depends on the content below it.
+  std::string keys;
+  for (const Span& span : entry.spans) keys += span.slice.key.get_view();
+  return format_entity_tag(compute_sha256({"entity tag", keys}).get_view().substr(0, 16), 1);
+}
+
+int64_t get_modification_time_s(const Entry& entry) {
+  return std::max<int64_t>(entry.metadata.modification_time.value_or(FileTime()).seconds, 0);
+}
+
+std::string quote_entity_tag(const std::string& text) {
+  return text.empty() || text == "*" || text.contains('"') ? text : '"' + text + '"';
+}
+
+Outcome<WriteCondition> WriteCondition::from_request(const Request& request) {
+  const std::string excluded_tag = request.get_header("if-none-match");
+  if (!excluded_tag.empty() && excluded_tag != "*")
+    return make_failure(kNotImplemented, "a change supports only 'If-None-Match: *'");
+  return WriteCondition{quote_entity_tag(request.get_header("if-match")), !excluded_tag.empty()};
+}
+
+Outcome<> WriteCondition::check_object(const Entry* object) const {
+  if (requires_absence && object != nullptr)
+    return make_failure(kPreconditionFailed, "the key exists");
+  if (entity_tag.empty()) return {};
+  if (object == nullptr) return make_failure(kNoSuchKey, "the key of If-Match does not exist");
+  if (http::matches_entity_tag(entity_tag, compute_entity_tag(*object),
+                               http::TagComparison::kStrong))
+    return {};
+  return make_failure(kPreconditionFailed, "the object's ETag is not {}", entity_tag);
+}
+
+}  // namespace larkspur::s3

@@ -1,0 +1,94 @@
+#include "gateway/media_type.hpp"
+#include "http/conditional_request.hpp"
+#include "s3/operations.hpp"
+
+namespace larkspur::s3 {
+namespace {
+
+// Evaluates the conditional headers whose names start with `prefix`.
+unsigned evaluate_conditions(const Request& request, const std::string& prefix,
+                             const Entry& object) {
+  http::Request conditions;
+  for (const std::string name : {"if-match", "if-none-match"})
+    conditions.headers[name] = quote_entity_tag(request.get_header(prefix + name));
+  for (const std::string name : {"if-modified-since", "if-unmodified-since"})
+    conditions.headers[name] = request.get_header(prefix + name);
+  return http::evaluate_preconditions(conditions, compute_entity_tag(object),
+                                      get_modification_time_s(object));
+}
+
+std::map<std::string, std::string> list_object_headers(const Request& request, const Entry& object,
+                                                       bool is_whole) {
+  constexpr std::string_view kOverridePrefix = "response-";
+  std::map<std::string, std::string> headers;
+  headers["content-type"] = gateway::get_media_type(object.metadata.name);
+  const bool has_checksums = is_whole && request.get_header("x-amz-checksum-mode") == "ENABLED";
+  const wire::EntryAttributes attributes = read_attributes(object);
+  for (const auto& header : attributes.headers()) {
+    if (is_stored_header(header.name()) || (has_checksums && is_checksum_header(header.name())))
+      headers[header.name()] = header.value();
+  }
+  for (const auto& [name, value] : request.parameters) {
+    if (name.starts_with(kOverridePrefix) && is_stored_header(name.substr(kOverridePrefix.size())))
+      headers[name.substr(kOverridePrefix.size())] = value;
+  }
+  headers["Accept-Ranges"] = "bytes";
+  headers["ETag"] = compute_entity_tag(object);
+  return headers;
+}
+
+}  // namespace
+
+Task<Outcome<>> handle_get_object(Exchange& exchange) {
+  const Request& request = exchange.request;
+  CO_ASSIGN_OR_RETURN(const Entry object,
+                      co_await exchange.state.store.open_object(request.bucket, request.key));
+  const uint64_t size = object.metadata.type == EntryType::kFile ? object.get_totals().size : 0;
+  const unsigned status = evaluate_conditions(request, "", object);
+  if (status == 412) co_return make_failure(kPreconditionFailed, "the object is another version");
+  const auto date = http::format_http_date(get_modification_time_s(object));
+  const auto range = status == 200
+                         ? http::select_range(request, size, compute_entity_tag(object), date)
+                         : std::nullopt;
+  if (range && range->length == 0)
+    co_return make_failure(kInvalidRange, "the object has {} bytes", size);
+
+  const auto headers = list_object_headers(request, object, !range);
+  http::Response response{status, {headers.begin(), headers.end()}, size};
+  if (date) response.headers.emplace_back("Last-Modified", *date);
+  if (range) http::set_partial_content(response, *range, size);
+  if (status == 304 || request.method == "HEAD" || size == 0)
+    co_return co_await exchange.send_header(response);
+
+  const ByteSource source = exchange.open_range(object, range.value_or(http::ByteRange{0, size}));
+  // Reading the first piece before the header lets its failure have a status code.
+  CO_ASSIGN_OR_RETURN(Payload bytes, co_await source());
+  CO_RETURN_IF_ERROR(co_await exchange.send_header(response));
+  while (bytes.get_size() > 0) {
+    CO_RETURN_IF_ERROR(co_await exchange.connection.write_body(bytes.get_bytes()));
+    CO_ASSIGN_OR_RETURN(bytes, co_await source());
+  }
+  co_return {};
+}
+
+Task<Outcome<>> handle_get_object_tagging(Exchange& exchange) {
+  CO_RETURN_IF_ERROR(
+      co_await exchange.state.store.open_object(exchange.request.bucket, exchange.request.key));
+  co_return co_await exchange.send_document(format_root("Tagging", format_parent("TagSet", "")));
+}
+
+Task<Outcome<Entry>> open_copy_source(Exchange& exchange) {
+  const std::string header = exchange.request.get_header("x-amz-copy-source");
+  if (header.contains('?')) co_return make_failure(kNotImplemented, "objects have no version ids");
+  CO_ASSIGN_OR_RETURN(
+      const Request source,
+      Request::from_http({.path = header.starts_with('/') ? header : "/" + header}));
+  CO_ASSIGN_OR_RETURN(Entry object,
+                      co_await exchange.state.store.open_object(source.bucket, source.key));
+  if (evaluate_conditions(exchange.request, "x-amz-copy-source-", object) != 200)
+    co_return make_failure(kPreconditionFailed, "the source is another version");
+  // The object of a directory has no content.
+  co_return object.metadata.type == EntryType::kFile ? object : Entry{.metadata = object.metadata};
+}
+
+}  // namespace larkspur::s3

@@ -1,0 +1,38 @@
+#include "s3/spool_space.hpp"
+
+#include "core/bytes.hpp"
+#include "core/units.hpp"
+
+namespace larkspur::s3 {
+namespace {
+
+constexpr Duration kSpaceTimeout = 1min;
+
+}  // namespace
+
+uint64_t SpoolSpace::get_max_part_size() const { return std::min(capacity_ / 4, 5 * kGiB); }
+
+Task<Outcome<SpoolSpace::Reservation>> SpoolSpace::reserve_bytes(
+    uint64_t size, std::function<bool()> extends_prefix) {
+  // A part stays until the piece with its last byte is saved, which can need the next part.
+  const uint64_t kept_size = 2 * get_max_part_size();
+  while (used_size_ + size + (extends_prefix() ? 0 : kept_size) > capacity_) {
+    if (!co_await changed_.wait_for(kSpaceTimeout)) {
+      co_return make_failure(kSlowDown,
+                             "unfinished multipart uploads take {} of the spool's {}; send their "
+                             "missing parts, abort them, or raise --spool-size",
+                             format_size(used_size_), format_size(capacity_));
+    }
+  }
+  co_return count_bytes(size);
+}
+
+SpoolSpace::Reservation SpoolSpace::count_bytes(uint64_t size) {
+  used_size_ += size;
+  return {this, [size](SpoolSpace* space) {
+            space->used_size_ -= size;
+            space->changed_.notify_all();
+          }};
+}
+
+}  // namespace larkspur::s3

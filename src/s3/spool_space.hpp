@@ -1,0 +1,34 @@
+#pragma once
+
+#include <functional>
+
+#include "core/condition.hpp"
+#include "core/task.hpp"
+#include "s3/failure.hpp"
+
+namespace larkspur::s3 {
+
+// Bounds the bytes of the parts on disk.
+class SpoolSpace {
+ public:
+  // Returns its bytes when its last copy is destroyed.
+  using Reservation = std::shared_ptr<void>;
+
+  SpoolSpace(EventLoop& loop, uint64_t capacity) : capacity_(capacity), changed_(loop) {}
+
+  uint64_t get_max_part_size() const;
+  uint64_t get_used_size() const { return used_size_; }
+
+  // Only the contiguous prefix of an upload drains. So the last of the space is kept for a part for
+  // which `extends_prefix` holds. Fails with kSlowDown if no space is freed for a minute.
+  Task<Outcome<Reservation>> reserve_bytes(uint64_t size, std::function<bool()> extends_prefix);
+  // For bytes that are on disk already.
+  Reservation count_bytes(uint64_t size);
+
+ private:
+  uint64_t capacity_;
+  uint64_t used_size_ = 0;
+  Condition changed_;
+};
+
+}  // namespace larkspur::s3

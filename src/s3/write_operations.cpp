@@ -1,0 +1,132 @@
+#include "core/units.hpp"
+#include "core/utf8.hpp"
+#include "s3/operations.hpp"
+
+namespace larkspur::s3 {
+namespace {
+
+constexpr uint64_t kMaxPutSize = 5 * kGiB;
+// A smaller object waits in memory for the next commit. A larger one has its own parity and
+// manifest.
+constexpr uint64_t kMaxBufferedSize = 8 * kMiB;
+constexpr size_t kMaxDeletionCount = 1000;
+
+// The copy shares the chunks of its source.
+Task<Outcome<std::string>> copy_object(Exchange& exchange, ObjectChange change) {
+  CO_ASSIGN_OR_RETURN(Entry object, co_await open_copy_source(exchange));
+  if (change.key.is_directory && !object.spans.empty())
+    co_return make_failure(kInvalidArgument, "a key that ends with a slash cannot have content");
+  wire::EntryAttributes attributes = read_attributes(object);
+  attributes.clear_multipart_upload_id();
+  if (exchange.request.get_header("x-amz-metadata-directive") == "REPLACE") {
+    CO_ASSIGN_OR_RETURN(wire::EntryAttributes replacement, collect_attributes(exchange.request));
+    attributes.mutable_headers()->Swap(replacement.mutable_headers());
+  }
+  object.metadata = make_metadata(change.key, attributes, exchange.get_unix_time_s());
+  change.object = EditedEntry::from_stored(object);
+  CO_RETURN_IF_ERROR(
+      co_await exchange.state.store.apply_change(exchange.request.bucket, std::move(change)));
+  co_return format_root(
+      "CopyObjectResult",
+      format_element("LastModified", format_utc_time(get_modification_time_s(object))) +
+          format_element("ETag", compute_entity_tag(object)));
+}
+
+Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChange& change) {
+  if (body.get_size() <= kMaxBufferedSize) {
+    const auto permit = std::make_shared<Semaphore::Permit>(
+        co_await exchange.state.buffer_space.acquire(body.get_size()));
+    CO_ASSIGN_OR_RETURN(const Payload content, co_await body.read_all());
+    change.object->content = content.attach_resource(permit);
+    co_return {};
+  }
+  const Semaphore::Permit slot = co_await exchange.state.stream_slots.acquire();
+  CO_ASSIGN_OR_RETURN(SavedContent content,
+                      co_await save_content(exchange.state.store, exchange.request.bucket,
+                                            change.key, [&] { return body.read_next(); }));
+  change.object = EditedEntry::from_stored(std::move(content.file));
+  change.upload = std::move(content.upload);
+  co_return {};
+}
+
+// A key that is no path cannot exist, so its deletion succeeds.
+Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteCondition condition) {
+  Outcome<ObjectKey> path = ObjectKey::from_text(key);
+  if (!path && path.error().code.name == kKeyTooLong.name) co_return std::unexpected(path.error());
+  if (!path) co_return condition.check_object(nullptr);
+  co_return co_await exchange.state.store.apply_change(
+      exchange.request.bucket, {.key = *std::move(path), .condition = std::move(condition)});
+}
+
+}  // namespace
+
+Task<Outcome<ObjectChange>> prepare_change(Exchange& exchange) {
+  if (!is_utf8(exchange.request.key))
+    co_return make_failure(kInvalidArgument, "the key is not UTF-8");
+  ObjectChange change{.object = EditedEntry()};
+  CO_ASSIGN_OR_RETURN(change.key, ObjectKey::from_text(exchange.request.key));
+  CO_ASSIGN_OR_RETURN(change.condition, WriteCondition::from_request(exchange.request));
+  CO_RETURN_IF_ERROR(co_await exchange.state.store.check_change(exchange.request.bucket, change));
+  co_return change;
+}
+
+Task<Outcome<>> handle_put_object(Exchange& exchange) {
+  CO_ASSIGN_OR_RETURN(ObjectChange change, co_await prepare_change(exchange));
+  if (exchange.request.headers.contains("x-amz-copy-source"))
+    co_return co_await exchange.send_slow_document(copy_object(exchange, std::move(change)));
+  CO_ASSIGN_OR_RETURN(wire::EntryAttributes attributes, collect_attributes(exchange.request));
+  CO_ASSIGN_OR_RETURN(BodyReader body,
+                      exchange.open_body(change.key.is_directory ? 0 : kMaxPutSize));
+  CO_RETURN_IF_ERROR(co_await receive_content(exchange, body, change));
+  attributes.set_md5(body.compute_md5());
+  std::vector<http::Header> headers{{"ETag", format_entity_tag(attributes.md5())}};
+  for (const auto& [name, value] : body.get_checksums()) {
+    add_header(attributes, name, value);
+    headers.emplace_back(name, value);
+  }
+  change.object->entry.metadata = make_metadata(change.key, attributes, exchange.get_unix_time_s());
+  CO_RETURN_IF_ERROR(
+      co_await exchange.state.store.apply_change(exchange.request.bucket, std::move(change)));
+  co_return co_await exchange.send_status(200, std::move(headers));
+}
+
+Task<Outcome<>> handle_delete_object(Exchange& exchange) {
+  CO_ASSIGN_OR_RETURN(WriteCondition condition, WriteCondition::from_request(exchange.request));
+  CO_RETURN_IF_ERROR(co_await delete_object(exchange, exchange.request.key, std::move(condition)));
+  co_return co_await exchange.send_status(204);
+}
+
+Task<Outcome<>> handle_delete_objects(Exchange& exchange) {
+  CO_RETURN_IF_ERROR(co_await exchange.state.store.open_bucket(exchange.request.bucket));
+  CO_ASSIGN_OR_RETURN(const pugi::xml_document document, co_await exchange.read_document("Delete"));
+  std::vector<std::string> keys;
+  std::vector<Task<Outcome<>>> deletions;
+  for (const pugi::xml_node object : document.document_element().children("Object")) {
+    for (const pugi::xml_node field : object) {
+      const std::string_view name = field.name();
+      if (name != "Key" && name != "ETag" &&
+          (name != "VersionId" || field.child_value() != std::string_view("null")))
+        co_return make_failure(kNotImplemented, "a deletion does not support {}", name);
+    }
+    keys.emplace_back(object.child_value("Key"));
+    deletions.push_back(
+        delete_object(exchange, keys.back(), {quote_entity_tag(object.child_value("ETag"))}));
+    if (keys.size() > kMaxDeletionCount)
+      co_return make_failure(kMalformedXml, "a request deletes at most {} keys", kMaxDeletionCount);
+  }
+  const std::vector<Outcome<>> outcomes =
+      co_await gather(exchange.get_loop(), std::move(deletions));
+  const bool is_quiet = document.document_element().child("Quiet").text().as_bool();
+  std::string result;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    const std::string key = format_element("Key", keys[index]);
+    if (!outcomes[index]) {
+      result += format_parent("Error", key + format_failure(outcomes[index].error()));
+    } else if (!is_quiet) {
+      result += format_parent("Deleted", key);
+    }
+  }
+  co_return co_await exchange.send_document(format_root("DeleteResult", result));
+}
+
+}  // namespace larkspur::s3
