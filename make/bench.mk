@@ -30,3 +30,7 @@ bench-links: release packages-test $(BASELINE_BIN)
 
 test-mixed-uploads: release packages-test $(BASELINE_BIN)
 	BASELINE_BIN=$(abspath $(BASELINE_BIN)) $(PYTHON) -m pytest tests/upgrade/mixed_uploads.py
+
+.PHONY: bench-s3
+bench-s3: programs packages-test build/s3-clients/bin/aws
+	$(PYTHON) tools/bench_s3.py

@@ -12,7 +12,7 @@ import pytest
 from botocore.exceptions import ClientError
 
 from harness.programs import wait_until
-from harness.s3_endpoint import run_s3_endpoint
+from harness.s3_endpoint import count_paid_chunks, run_s3_endpoint
 
 MIB = 1 << 20
 
@@ -52,11 +52,6 @@ def put_presigned(s3, key, body, headers):
     with closing(http.client.HTTPConnection(url.netloc, timeout=120)) as connection:
         connection.request("PUT", f"{url.path}?{url.query}", body, headers)
         return connection.getresponse().status
-
-
-def count_paid_chunks(client):
-    entries = client.run_command("wallet", "history")["entries"]
-    return sum(entry["chunk_count"] for entry in entries)
 
 
 class Multipart:

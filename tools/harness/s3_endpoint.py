@@ -88,3 +88,7 @@ def run_s3_endpoint(client: Client, *options: object) -> Iterator[S3Endpoint]:
         endpoint.process.terminate()
         endpoint.process.wait()
     assert endpoint.process.returncode == 0, endpoint.log_path.read_text()
+
+
+def count_paid_chunks(client: Client) -> int:
+    return sum(entry["chunk_count"] for entry in client.run_command("wallet", "history")["entries"])
