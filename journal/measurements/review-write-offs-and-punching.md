@@ -7,7 +7,7 @@ A model that wrote none of the code read it, and used the programs of 023374c4 o
 | Case | Result | Cause | Then |
 |---|---|---|---|
 | After `--copy-to`, each clip grows and gets a new header, as a WAV file does. A command sees that, and the card is removed | wrong SAFE TO ERASE | The card was recognized only by a file's first MiB, so it counted as another card | fixed: the middle MiB counts too |
-| The same, but the clips' directory is renamed and a clip is added | wrong SAFE TO ERASE | No file is at its recorded path | open |
+| The same, but the clips' directory is renamed and a clip is added | wrong SAFE TO ERASE | No file is at its recorded path | fixed: clips are also sought by size and time. Open if every clip is both changed and renamed |
 | Two cards at one path with `--copy-to --update`, and the first upload is interrupted | It stayed in `ls`, but could never resume from its copy | A new record finished each other one with the same copies | fixed: only if it has all the files of that one |
 | A mistyped deposit is reversed after a restore without the log; late proofs then overdraw the account | −2,100, no write-off, and no debt in the next `reconcile` | All reversals are subtracted from the overdraft, also those that caused none | open |
 | A lost deposit is repeated after the write-off of the payments that it had covered | a gift of 2,100 | Nothing repays a write-off | open |
@@ -23,6 +23,7 @@ A default of 666 client connections, which an earlier entry mentioned, is not in
 - **Updates.** 50 random trees with colliding names, types and contents, a third of them after a kill. Every file that was called safe was in each later version, and a repeated update added nothing.
 - **Archived receipts**, forced by a row with an id above a million. All 716 chunks kept their proof and three receipts across four kills. An unfinished upload whose rows were archived was paid once, and a repeated one was free.
   A truncated block gave `corrupt_data`, which a repeated `put` mended.
+- **Release 0.3.0.** On its network, all 308 chunks of its home were archived unchanged. An update of its upload with `--copy-to` was safe to erase, and its `get` fetched that.
 - **Write-offs.** Four kills of the ledger as the late proofs arrived, and then a second restore, left the balance and the escrow at 0.
 - **Hole punching**, through Linux NATs that drop, reset, or reject with two kinds of ICMP: each client reached all 7 such nodes, and no punch passed a router that randomizes.
   `get` and `put` finished after their direct paths were dropped, reset or limited to 1,400 bytes a packet, after the router's address changed, and behind a holder's own router.
@@ -31,7 +32,7 @@ A default of 666 client connections, which an earlier entry mentioned, is not in
   Nothing was transferred in an idle hour. On disks 75% full, 42 and 45 of 800 standby copies stayed missing beside 402 surplus ones, which agrees with the [rule of 70%](../../docs/design/replication.md#retention).
 - **The order of relays**, by reading. `SeedList::select_sources` also asks `is_connected` during a sort, which is safe only while a node's transport has one thread.
 
-Not tried: a read at 1 Gbit/s, a full NAT table, older peers, PostgreSQL, and night members on real processes, which need an absence of 3 hours.
+Not tried: a read at 1 Gbit/s, a full NAT table, punches with older peers, PostgreSQL, and night members on real processes, which need an absence of 3 hours.
 
 ## Changed tests (a model's review)
 

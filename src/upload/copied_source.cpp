@@ -24,10 +24,15 @@ SourceSnapshot CopiedSource::make_snapshot(PathPatterns excluded) {
 
 Result<Payload> CopiedSource::read_piece(const fs::path& root, size_t entry_index,
                                          size_t piece_index) const {
+  return read_file_piece(get_copy_path(root, record_.entries[entry_index]), entry_index,
+                         piece_index);
+}
+
+Result<Payload> CopiedSource::read_file_piece(const fs::path& path, size_t entry_index,
+                                              size_t piece_index) const {
   const SourceEntry& entry = record_.entries[entry_index];
   const uint64_t offset = piece_index * kPieceSize;
-  ASSIGN_OR_RETURN(const File file,
-                   File::open(get_copy_path(root, entry), FileAccess::kReadRegular));
+  ASSIGN_OR_RETURN(const File file, File::open(path, FileAccess::kReadRegular));
   PayloadBuffer buffer(std::min(kPieceSize, entry.size - offset));
   ASSIGN_OR_RETURN(const size_t size, file.read_at(offset, buffer.get_span()));
   Payload piece = std::move(buffer).to_payload();
@@ -127,6 +132,26 @@ bool CopiedSource::is_card_present() const {
         (middle_index > 0 && read_piece(record_.root, index, middle_index))) {
       return true;
     }
+  }
+  return has_renamed_clip();
+}
+
+// A rename keeps the size and the modification time. One clip stands for all with equal ones.
+bool CopiedSource::has_renamed_clip() const {
+  std::map<std::pair<uint64_t, int64_t>, size_t> clip_indexes;
+  for (size_t index = 0; index < record_.entries.size(); ++index) {
+    const SourceEntry& entry = record_.entries[index];
+    const FileTime time = entry.metadata.modification_time.value_or(FileTime());
+    if (entry.size >= kPieceSize) clip_indexes[{entry.size, time.seconds}] = index;
+  }
+  std::error_code error;
+  for (fs::recursive_directory_iterator item(record_.root,
+                                             fs::directory_options::skip_permission_denied, error);
+       !error && item != fs::recursive_directory_iterator(); item.increment(error)) {
+    const auto status = platform::get_status(item->path(), platform::FollowLink::kNo);
+    if (!status) continue;
+    const auto clip = clip_indexes.find({status->size, status->modification_time.seconds});
+    if (clip != clip_indexes.end() && read_file_piece(item->path(), clip->second, 0)) return true;
   }
   return false;
 }

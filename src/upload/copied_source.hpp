@@ -31,10 +31,13 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   Result<Payload> read_range(size_t entry_index, uint64_t offset, size_t size);
   Result<Payload> read_piece(const std::filesystem::path& root, size_t entry_index,
                              size_t piece_index) const;
+  Result<Payload> read_file_piece(const std::filesystem::path& path, size_t entry_index,
+                                  size_t piece_index) const;
   // Returns whether `access` to the copy `root` succeeds, and otherwise adds it to `failures_`.
   bool access_copy(const std::filesystem::path& root, const std::function<Result<>()>& access);
   Result<> check_sizes(const std::filesystem::path& root) const;
   bool is_card_present() const;
+  bool has_renamed_clip() const;
 
   const SourceRecord record_;
   mutable std::mutex mutex_;

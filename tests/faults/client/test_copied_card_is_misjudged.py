@@ -42,8 +42,18 @@ def rename_and_add_take(card):
     add_take(card)
 
 
+def extend_and_rename_take(card):
+    extend_take(card)
+    (card / "SOUND").rename(card / "DAY1")
+
+
 @pytest.mark.parametrize(
-    "change_card", [extend_take, pytest.param(rename_and_add_take, marks=pytest.mark.known_bug)]
+    "change_card",
+    [
+        extend_take,
+        rename_and_add_take,
+        pytest.param(extend_and_rename_take, marks=pytest.mark.known_bug),
+    ],
 )
 def test_changed_card_is_taken_for_another_card(client, directory, change_card):
     """In the control, the card only gets a further file."""
