@@ -35,6 +35,7 @@ One file for each bug, named for its symptom.
 - [The client on Windows and macOS](decisions/client-port.md)
 - [Every holder's uplink forwards](decisions/delegated-forwarding.md)
 - [Transient faults of a disk](decisions/disk-outages.md)
+- [Mutable keys on immutable, paid chunks](decisions/edits-and-s3.md)
 - [What SAFE TO ERASE may say](decisions/erase-verdict.md)
 - [A failure detector that busy nodes can run](decisions/failure-detector.md)
 - [The first byte of a range](decisions/first-byte.md)
@@ -135,6 +136,7 @@ One file for each bug, named for its symptom.
 - [The node process's memory and threads](measurements/node-footprint.md)
 - [The promise check before the release](measurements/promise-check.md)
 - [Figures of release 0.1.0](measurements/results-0.1.0.md)
+- [The figures of releases 0.2.0 and 0.3.0](measurements/results-0.3.0.md)
 - [Review of the bank import, the node's store and the test gates](measurements/review-bank-import-and-store.md)
 - [An independent review of the client's verdict, resumption and `get`](measurements/review-client.md)
 - [Review of the ledger's fence and scans, and of the upgrade](measurements/review-ledger-and-upgrade.md)

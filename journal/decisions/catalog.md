@@ -66,7 +66,7 @@ The first version had four gaps, each of which needs two events:
 The cursor alone takes `ls` from 209 requests to one. A column of decrypted entries was planned and proved needless:
 all of `ls` takes 0.26 s of CPU for 10,000 uploads. `find` keeps one row of case-folded names per link, which takes
 it from 3.1 s to 0.36 s of CPU for 200,000 files; that scan is linear. The figures are in
-[results.md](../../docs/results.md#the-catalog-and-cards).
+[the results](../measurements/results-0.3.0.md#the-catalog-and-cards).
 
 ## Cost
 

@@ -1,7 +1,7 @@
 # Release 0.2.0 on real machines
 
 The first CUBIC figures of this release came from commands that were kept nowhere, on dialable nodes only, with `--upload-limit`
-in place of the nodes' links. This entry is about making them scenarios, and about the runs since. [Results](../../docs/results.md) has the current figures.
+in place of the nodes' links. This entry is about making them scenarios, and about the runs since. [The results](results-0.3.0.md) have its final figures.
 
 All hosts were virtual machines in three sites: round trips of 25 ms within a site and of 80, 100 and 160 ms between them,
 with 0.2 to 0.5% loss each way. Their network is a tunnel that runs on their own cores. Processors differ by up to a factor of 2.
