@@ -118,7 +118,7 @@ Task<> CallingConnection::report_progress(const Call& call, std::atomic<uint64_t
 
 void CallingConnection::share_connection() {
   shared_entry_ = get_context().shared_connections.emplace(get_peer_endpoint().address, this);
-  port_check_key_ = PortCheckKey::from_session(get_session());
+  port_check_key_ = get_port_check_key();
 }
 
 std::optional<Duration> CallingConnection::try_keep() {

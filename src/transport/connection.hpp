@@ -128,7 +128,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionContext& get_context() const { return context_; }
   bool has_socket() const { return socket_.has_value(); }
   int get_descriptor() const { return socket_->get_descriptor(); }
-  SSL* get_session() const { return stream_->get_session(); }
+  std::optional<PortCheckKey> get_port_check_key() const { return stream_->get_port_check_key(); }
   bool has_tcp_connection() const {
     return socket_ && !(stream_ && stream_->is_awaiting_tunnel()) &&
            is_established(socket_->get_descriptor());

@@ -40,7 +40,7 @@ class RawPeer {
   }
 
   int get_descriptor() const { return descriptor_; }
-  SSL* get_session() const { return stream_.get_session(); }
+  std::optional<PortCheckKey> get_port_check_key() const { return stream_.get_port_check_key(); }
   uint32_t get_connection_id() const { return stream_.get_connection_id(); }
   bool has_unsent_bytes() const { return stream_.has_unsent_bytes(); }
 

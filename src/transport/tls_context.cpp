@@ -32,6 +32,16 @@ void install_key(SSL_CTX* context, const KeyPair& key_pair) {
   check_invariant(is_installed, "OpenSSL accepts an Ed25519 key");
 }
 
+// `line` has a label, the client random and a secret. libssl has no other way to export the secret.
+void store_traffic_secret(const SSL* session, const char* line) {
+  auto* secrets = static_cast<TrafficSecrets*>(SSL_get_app_data(session));
+  const std::string_view text = line;
+  const auto secret = Digest::from_hex(text.substr(text.rfind(' ') + 1));
+  if (secrets == nullptr || !secret) return;
+  if (text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) secrets->dialler = secret;
+  if (text.starts_with("SERVER_TRAFFIC_SECRET_0 ")) secrets->listener = secret;
+}
+
 // Sets everything that the handshake needs, because openssl.cnf can change each default.
 void configure_context(SSL_CTX* context) {
   const bool is_configured = context != nullptr &&
@@ -47,12 +57,16 @@ void configure_context(SSL_CTX* context) {
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   // Resumption would save little, and would skip the proof of the key.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  // A ticket would also take a record number, and so a nonce, that RecordCipher uses again.
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_keylog_callback(context, store_traffic_secret);
   SSL_CTX_set_max_cert_list(context, kMaxCertificateListSize);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // This replaces only the chain check. OpenSSL still verifies the peer's handshake signature.
   SSL_CTX_set_cert_verify_callback(context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
 }
+
+}  // namespace
 
 std::string_view get_selected_protocol(const SSL* session) {
   const unsigned char* protocol = nullptr;
@@ -60,8 +74,6 @@ std::string_view get_selected_protocol(const SSL* session) {
   SSL_get0_alpn_selected(session, &protocol, &protocol_size);
   return {reinterpret_cast<const char*>(protocol), protocol_size};
 }
-
-}  // namespace
 
 TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
                        const NetworkParameters& parameters,
@@ -83,9 +95,10 @@ TlsContext::TlsContext(const KeyPair& key_pair, const NetworkId& network_id,
   SSL_CTX_set_alpn_select_cb(context_.get(), select_protocol, this);
 }
 
-SslPointer TlsContext::create_session(TlsRole role) const {
+SslPointer TlsContext::create_session(TlsRole role, TrafficSecrets* secrets) const {
   SslPointer session(SSL_new(context_.get()), SSL_free);
   check_invariant(session != nullptr, "OpenSSL allocates a session");
+  SSL_set_app_data(session.get(), secrets);
   if (role == TlsRole::kListener) {
     SSL_set_accept_state(session.get());
   } else {
@@ -110,14 +123,14 @@ std::string_view TlsContext::get_protocol_list() const {
   return list;
 }
 
-Result<> TlsContext::check_version(const SSL* session) const {
-  if (is_refused(get_selected_protocol(session))) return make_version_error();
+Result<> TlsContext::check_version(std::string_view protocol_name) const {
+  if (is_refused(protocol_name)) return make_version_error();
   return {};
 }
 
 Result<PublicKey> TlsContext::get_peer_key(const SSL* session) const {
-  RETURN_IF_ERROR(check_version(session));
   const std::string_view selected = get_selected_protocol(session);
+  RETURN_IF_ERROR(check_version(selected));
   // A listener of any version selects a protocol or sends an alert.
   if (selected.empty() && SSL_is_server(session) == 0) {
     return make_error(ErrorCode::kWrongPeer,

@@ -4,10 +4,12 @@
 
 #include <array>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "core/hash.hpp"
 #include "core/signature.hpp"
 #include "protocol/network_config.hpp"
 
@@ -21,6 +23,15 @@ enum class TlsRole { kDialler, kListener };
 
 using SslPointer = std::unique_ptr<SSL, void (*)(SSL*)>;
 
+// The first application traffic secret of each sender.
+struct TrafficSecrets {
+  std::optional<Digest> dialler;
+  std::optional<Digest> listener;
+};
+
+// Returns the ALPN name, which is empty if the listener has selected none.
+std::string_view get_selected_protocol(const SSL* session);
+
 // The TLS configuration of one key on one network. A certificate only carries a key: the handshake
 // proves that the peer holds it, and the caller decides whether it is the expected one.
 class TlsContext {
@@ -33,10 +44,11 @@ class TlsContext {
 
   // See TlsTransport::follow_parameters.
   void follow_parameters(const NetworkParameters& parameters) { current_parameters_ = &parameters; }
-  // Fails with kUnsupportedVersion if the network no longer allows the version of `session`.
-  Result<> check_version(const SSL* session) const;
+  // Fails with kUnsupportedVersion if the network no longer allows that version.
+  Result<> check_version(std::string_view protocol_name) const;
 
-  SslPointer create_session(TlsRole role) const;
+  // The handshake fills `secrets`, unless that is null.
+  SslPointer create_session(TlsRole role, TrafficSecrets* secrets = nullptr) const;
   // Checks a session whose handshake has finished, and returns the peer's key.
   Result<PublicKey> get_peer_key(const SSL* session) const;
   // Describes, and removes, the OpenSSL error of a failed operation.

@@ -18,7 +18,9 @@ constexpr size_t kMaxCoalescedSize = 4 * kKiB;
 // Fewer bytes arrive in two packets. More would make Linux resize the receive buffer.
 constexpr size_t kMinLowWatermark = 3 * kKiB;
 constexpr size_t kMaxLowWatermark = 32 * kKiB;
-constexpr size_t kMaxUnsentReplySize = 4 * kKiB;
+// The two KeyUpdate messages of RFC 8446 section 4.6.3.
+constexpr std::string_view kKeyUpdate{"\x18\0\0\1\0", 5};
+constexpr std::string_view kKeyUpdateWithRequest{"\x18\0\0\1\1", 5};
 
 }  // namespace
 
@@ -26,7 +28,7 @@ TlsStream::TlsStream(const TlsContext& context, TlsBuffers& buffers, int descrip
     : context_(context),
       buffers_(buffers),
       descriptor_(descriptor),
-      session_(context.create_session(role)) {
+      session_(context.create_session(role, &secrets_)) {
   BIO* bio = BIO_new(get_bio_method());
   check_invariant(bio != nullptr, "OpenSSL allocates a BIO");
   BIO_set_data(bio, this);
@@ -34,28 +36,25 @@ TlsStream::TlsStream(const TlsContext& context, TlsBuffers& buffers, int descrip
   SSL_set_bio(session_.get(), bio, bio);
 }
 
-uint32_t TlsStream::get_connection_id() const {
-  std::array<unsigned char, sizeof(uint32_t)> bytes{};
-  SSL_get_client_random(session_.get(), bytes.data(), bytes.size());
-  return boost::endian::load_big_u32(bytes.data());
-}
-
 Result<size_t> TlsStream::receive() {
-  RETURN_IF_ERROR(context_.check_version(session_.get()));
-  auto& buffer = buffers_.received_ciphertext;
-  const auto size = platform::receive_bytes(descriptor_, buffer);
+  RETURN_IF_ERROR(context_.check_version(protocol_name_));
+  const std::span<char> buffer = buffers_.received_ciphertext;
+  const auto size = platform::receive_bytes(descriptor_, buffer.subspan(partial_record_.size()));
   if (!size && size.error() == std::errc::operation_would_block) return 0;
   if (!size) return make_socket_error(size.error());
   if (*size == 0) return make_error(ErrorCode::kConnectionFailed, "the peer closed the connection");
-  unread_ciphertext_ = {buffer.data(), *size};
+  unread_ciphertext_ = buffer.first(partial_record_.copy(buffer.data(), buffer.size()) + *size);
+  std::string().swap(partial_record_);
+  missing_record_size_ = 0;
   return *size;
 }
 
 Result<std::optional<PublicKey>> TlsStream::continue_handshake() {
   if (tunnel_) {
     // A TLS server waits for the client, so no bytes follow the proxy's last answer.
+    const std::span<char> input = std::exchange(unread_ciphertext_, {});
     ASSIGN_OR_RETURN(const std::string request,
-                     tunnel_->process_input(std::exchange(unread_ciphertext_, {})));
+                     tunnel_->process_input({input.data(), input.size()}));
     buffers_.outgoing_ciphertext += request;
     if (!tunnel_->is_finished()) return std::nullopt;
     tunnel_.reset();
@@ -67,35 +66,68 @@ Result<std::optional<PublicKey>> TlsStream::continue_handshake() {
     const Result<PublicKey> peer_key = context_.get_peer_key(session_.get());
     // The dialler's last flight has its certificate, which a refused peer must not get.
     if (!peer_key) buffers_.outgoing_ciphertext.clear();
+    if (peer_key) finish_handshake();
     return peer_key;
   }
   if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return std::nullopt;
   return context_.take_error();
 }
 
+void TlsStream::finish_handshake() {
+  const SslPointer session = std::move(session_);
+  protocol_name_ = get_selected_protocol(session.get());
+  std::array<unsigned char, sizeof(connection_id_)> random_bytes{};
+  SSL_get_client_random(session.get(), random_bytes.data(), random_bytes.size());
+  connection_id_ = boost::endian::load_big_u32(random_bytes.data());
+  port_check_key_ = PortCheckKey::from_session(session.get());
+
+  check_invariant(secrets_.dialler && secrets_.listener, "OpenSSL reports the traffic secrets");
+  const bool is_listener = SSL_is_server(session.get()) == 1;
+  send_cipher_.emplace(is_listener ? *secrets_.listener : *secrets_.dialler);
+  receive_cipher_.emplace(is_listener ? *secrets_.dialler : *secrets_.listener);
+  for (Digest* secret : {&*secrets_.dialler, &*secrets_.listener})
+    OPENSSL_cleanse(secret->bytes.data(), Digest::kSize);
+}
+
 Result<std::string_view> TlsStream::decrypt() {
-  // The buffer holds a whole record, so OpenSSL never keeps plaintext back.
-  if (unread_ciphertext_.empty()) return {};
-  auto& buffer = buffers_.received_plaintext;
-  size_t size = 0;
-  ERR_clear_error();
-  const int status = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &size);
-  // A read can write an alert or a KeyUpdate, which must not stay in the shared buffer.
-  unsent_reply_size_ += buffers_.outgoing_ciphertext.size();
-  retain_ciphertext();
-  if (unsent_reply_size_ > kMaxUnsentReplySize) {
-    return make_error(ErrorCode::kProtocolError, "the peer requests too many TLS key updates");
+  while (!unread_ciphertext_.empty()) {
+    const std::span<char> bytes = std::exchange(unread_ciphertext_, {});
+    ASSIGN_OR_RETURN(const size_t size, parse_record_size({bytes.data(), bytes.size()}));
+    if (size > bytes.size()) {
+      partial_record_.assign(bytes.data(), bytes.size());
+      missing_record_size_ = size - bytes.size();
+      break;
+    }
+    ASSIGN_OR_RETURN(const RecordContent content,
+                     receive_cipher_->decrypt_record(bytes.first(size)));
+    unread_ciphertext_ = bytes.subspan(size);
+    if (content.type != ContentType::kApplicationData) {
+      RETURN_IF_ERROR(process_control_record(content));
+    } else if (!content.bytes.empty()) {
+      return content.bytes;
+    }
   }
-  if (status == 1) {
-    partial_record_size_ = 0;
-    return std::string_view(buffer.data(), size);
+  return {};
+}
+
+Result<> TlsStream::process_control_record(const RecordContent& content) {
+  const auto [type, bytes] = content;
+  if (type == ContentType::kAlert && bytes.size() == 2) {
+    if (bytes[1] == SSL_AD_CLOSE_NOTIFY)
+      return make_error(ErrorCode::kConnectionFailed, "the peer ended the TLS session");
+    return make_error(ErrorCode::kProtocolError, "TLS failed (alert {})",
+                      SSL_alert_desc_string_long(bytes[1]));
   }
-  if (SSL_get_error(session_.get(), status) == SSL_ERROR_WANT_READ) return {};
-  return context_.take_error();
+  if (type != ContentType::kHandshake || (bytes != kKeyUpdate && bytes != kKeyUpdateWithRequest))
+    return make_error(ErrorCode::kProtocolError, "TLS failed (unexpected message)");
+  receive_cipher_->update_key();
+  is_key_update_requested_ |= bytes == kKeyUpdateWithRequest;
+  return {};
 }
 
 void TlsStream::expect_plaintext(size_t byte_count) {
-  const size_t missing_size = byte_count - std::min(byte_count, partial_record_size_);
+  const size_t missing_size =
+      std::max(missing_record_size_, byte_count - std::min(byte_count, partial_record_.size()));
   const size_t watermark =
       missing_size < kMinLowWatermark ? 1 : std::min(missing_size, kMaxLowWatermark);
   if (std::exchange(low_watermark_, watermark) != watermark)
@@ -116,16 +148,13 @@ Result<size_t> TlsStream::send() {
   std::string_view bytes = buffers_.outgoing_ciphertext;
   if (!unsent_ciphertext_.empty()) bytes = unsent_ciphertext_.append(bytes);
   const auto sent = bytes.empty() ? 0 : platform::send_bytes(descriptor_, bytes);
-  if (!sent && sent.error() != std::errc::operation_would_block) {
-    write_error_ = make_socket_error(sent.error()).error();
-  }
   const size_t sent_size = sent.value_or(0);
   // Unlike an assignment, this frees the old capacity.
   std::string(bytes.substr(sent_size)).swap(unsent_ciphertext_);
   is_blocked_ = !unsent_ciphertext_.empty();
-  if (!is_blocked_) unsent_reply_size_ = 0;
   buffers_.outgoing_ciphertext.clear();
-  if (write_error_) return std::unexpected(*write_error_);
+  if (!sent && sent.error() != std::errc::operation_would_block)
+    return make_socket_error(sent.error());
   return sent_size;
 }
 
@@ -135,18 +164,15 @@ void TlsStream::retain_ciphertext() {
 }
 
 void TlsStream::write_records(std::string_view bytes) {
-  const size_t record_count = 1 + (bytes.size() - 1) / SSL3_RT_MAX_PLAIN_LENGTH;
-  key_record_count_ += record_count;
-  // The write below sends the KeyUpdate first. Each side updates the key of its own direction.
-  if (key_record_count_ > kMaxRecordCountPerKey) {
-    key_record_count_ = record_count;
-    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
-      write_error_ = context_.take_error().error();
+  std::string& output = buffers_.outgoing_ciphertext;
+  for (size_t offset = 0; offset < bytes.size(); offset += kMaxRecordContentSize) {
+    if (std::exchange(is_key_update_requested_, false) ||
+        send_cipher_->get_record_count() >= kMaxRecordCountPerKey) {
+      send_cipher_->append_record({ContentType::kHandshake, kKeyUpdate}, output);
+      send_cipher_->update_key();
     }
-  }
-  size_t size = 0;
-  if (SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &size) != 1) {
-    write_error_ = context_.take_error().error();
+    send_cipher_->append_record(
+        {ContentType::kApplicationData, bytes.substr(offset, kMaxRecordContentSize)}, output);
   }
 }
 
@@ -171,11 +197,10 @@ const BIO_METHOD* TlsStream::get_bio_method() {
 
 int TlsStream::read_ciphertext(BIO* bio, char* data, size_t size, size_t* read_size) {
   TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
-  std::string_view& unread = stream.unread_ciphertext_;
+  std::span<char>& unread = stream.unread_ciphertext_;
   BIO_clear_retry_flags(bio);
-  *read_size = unread.copy(data, size);
-  unread.remove_prefix(*read_size);
-  stream.partial_record_size_ += *read_size;
+  *read_size = std::string_view(unread.data(), unread.size()).copy(data, size);
+  unread = unread.subspan(*read_size);
   if (*read_size == 0) BIO_set_retry_read(bio);
   return *read_size > 0 ? 1 : 0;
 }

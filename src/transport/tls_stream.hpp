@@ -6,7 +6,9 @@
 #include <optional>
 #include <string>
 
+#include "transport/port_check.hpp"
 #include "transport/proxy_handshake.hpp"
+#include "transport/record_cipher.hpp"
 #include "transport/tls_context.hpp"
 
 namespace larkspur::transport {
@@ -20,16 +22,15 @@ inline constexpr size_t kMaxRecordCountPerKey = 65'536;
 // Working memory that all streams of one event loop share, so that an idle one holds none.
 struct TlsBuffers {
   std::array<char, kMaxBatchSize> received_ciphertext;
-  std::array<char, 16 * kKiB> received_plaintext;
   // Small writes, which share a TLS record.
   std::string outgoing_plaintext;
   std::string outgoing_ciphertext;
 };
 
-// TLS on a non-blocking socket that it does not own. OpenSSL alone would make a system call per
-// 16 KiB record, so records pass through TlsBuffers in batches. A caller therefore finishes a batch
-// before it uses another stream: receive() and then decrypt() until that returns nothing, or
-// encrypt() and then send().
+// TLS on a non-blocking socket that it does not own. libssl makes the handshake, and is then
+// replaced by two RecordCiphers. Records pass through TlsBuffers in batches, which share a system
+// call. A caller therefore finishes a batch before it uses another stream: receive() and then
+// decrypt() until that returns nothing, or encrypt() and then send().
 class TlsStream {
  public:
   TlsStream(const TlsContext& context, TlsBuffers& buffers, int descriptor, TlsRole role);
@@ -40,11 +41,11 @@ class TlsStream {
   void set_tunnel(ProxyHandshake handshake) {
     tunnel_ = std::make_unique<ProxyHandshake>(std::move(handshake));
   }
-  SSL* get_session() const { return session_.get(); }
   bool is_awaiting_tunnel() const { return tunnel_ != nullptr; }
 
-  // Both ends get the same random value, once the handshake has finished.
-  uint32_t get_connection_id() const;
+  // Both ends get the same random values, once the handshake has finished.
+  uint32_t get_connection_id() const { return connection_id_; }
+  const std::optional<PortCheckKey>& get_port_check_key() const { return port_check_key_; }
 
   // Reads from the socket once, and returns the byte count. The end of the stream is an error.
   Result<size_t> receive();
@@ -68,23 +69,31 @@ class TlsStream {
   static const BIO_METHOD* get_bio_method();
   static int read_ciphertext(BIO* bio, char* data, size_t size, size_t* read_size);
   static int write_ciphertext(BIO* bio, const char* data, size_t size, size_t* written_size);
+  void finish_handshake();
+  Result<> process_control_record(const RecordContent& content);
   void write_records(std::string_view bytes);
   void write_buffered_plaintext();
 
   const TlsContext& context_;
   TlsBuffers& buffers_;
   int descriptor_;
-  SslPointer session_;
+  TrafficSecrets secrets_;
+  SslPointer session_;  // Is null after the handshake.
   std::unique_ptr<ProxyHandshake> tunnel_;
-  std::string_view unread_ciphertext_;
+  std::string protocol_name_;
+  uint32_t connection_id_ = 0;
+  std::optional<PortCheckKey> port_check_key_;
+  std::optional<RecordCipher> receive_cipher_;
+  std::optional<RecordCipher> send_cipher_;
+
+  std::span<char> unread_ciphertext_;
+  // The start of a record that the last batch did not complete, and the size of its rest.
+  std::string partial_record_;
+  size_t missing_record_size_ = 0;
   std::string unsent_ciphertext_;
-  size_t unsent_reply_size_ = 0;  // The unsent ciphertext that OpenSSL wrote during reads.
-  size_t partial_record_size_ =
-      0;  // The ciphertext that OpenSSL has read since its last plaintext.
   size_t low_watermark_ = 1;
-  size_t key_record_count_ = 0;
+  bool is_key_update_requested_ = false;
   bool is_blocked_ = false;
-  std::optional<Error> write_error_;
 };
 
 }  // namespace larkspur::transport

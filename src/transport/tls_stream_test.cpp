@@ -69,6 +69,41 @@ class PlainPeerTest : public testing::Test {
     return {};
   }
 
+  // Returns the ciphertext that `write` makes the peer produce, instead of sending it.
+  std::string capture_records(const std::function<void()>& write) const {
+    BIO* output = BIO_new(BIO_s_mem());
+    SSL_set0_wbio(peer.get(), output);
+    write();
+    std::string records(BIO_ctrl_pending(output), '\0');
+    BIO_read(output, records.data(), static_cast<int>(records.size()));
+    return records;
+  }
+
+  std::string encrypt_as_peer(std::string_view text) const {
+    return capture_records(
+        [&] { SSL_write(peer.get(), text.data(), static_cast<int>(text.size())); });
+  }
+
+  Result<std::string> deliver_ciphertext(std::string_view bytes, size_t part_size = 10'000) {
+    std::string plaintext;
+    for (size_t offset = 0; offset < bytes.size(); offset += part_size) {
+      EXPECT_TRUE(platform::send_bytes(descriptors[1], bytes.substr(offset, part_size)));
+      RETURN_IF_ERROR(stream->receive());
+      while (true) {
+        ASSIGN_OR_RETURN(const std::string_view part, stream->decrypt());
+        if (part.empty()) break;
+        plaintext += part;
+      }
+    }
+    return plaintext;
+  }
+
+  void expect_error(std::string_view ciphertext, ErrorCode code) {
+    const Result<std::string> result = deliver_ciphertext(ciphertext);
+    ASSERT_FALSE(result);
+    EXPECT_EQ(result.error().code, code);
+  }
+
   std::array<int, 2> descriptors{};
   TlsContext context{get_ed25519_scheme().derive_key_pair({}), {}, {}};
   std::unique_ptr<TlsBuffers> buffers = std::make_unique<TlsBuffers>();
@@ -88,6 +123,50 @@ TEST_F(PlainPeerTest, KeyUpdateRepliesStayOnTheirStream) {
   ASSERT_TRUE(stream->send());
   char byte = 0;
   EXPECT_EQ(SSL_read(peer.get(), &byte, 1), 1);
+}
+
+TEST_F(PlainPeerTest, ExchangesRecordsOfAnySizeAndSplitWithLibssl) {
+  ASSERT_TRUE(run_handshake());
+  SSL_set_block_padding(peer.get(), 64);
+  for (const size_t size : {1, 15, 4097, 16'384, 16'385, 50'000}) {
+    std::string expected(size, '\0');
+    for (size_t index = 0; index + 1 < size; ++index)
+      expected[index] = static_cast<char>(index % 251);
+    for (const size_t part_size : {3, 1400, 60'000})
+      EXPECT_EQ(deliver_ciphertext(encrypt_as_peer(expected), part_size), expected);
+
+    stream->encrypt(expected);
+    ASSERT_TRUE(stream->send());
+    std::string received(size, 'x');
+    for (size_t offset = 0, count = 0; offset < size; offset += count)
+      ASSERT_EQ(SSL_read_ex(peer.get(), &received[offset], size - offset, &count), 1);
+    EXPECT_EQ(received, expected);
+    SSL_key_update(peer.get(), SSL_KEY_UPDATE_REQUESTED);
+  }
+}
+
+TEST_F(PlainPeerTest, RejectsAModifiedRecord) {
+  ASSERT_TRUE(run_handshake());
+  std::string record = encrypt_as_peer("frames");
+  record[kRecordHeaderSize] ^= 1;
+  expect_error(record, ErrorCode::kProtocolError);
+}
+
+TEST_F(PlainPeerTest, RejectsAReplayedRecord) {
+  ASSERT_TRUE(run_handshake());
+  const std::string record = encrypt_as_peer("frames");
+  EXPECT_EQ(deliver_ciphertext(record), "frames");
+  expect_error(record, ErrorCode::kProtocolError);
+}
+
+TEST_F(PlainPeerTest, RejectsAnOversizedRecordAtItsHeader) {
+  ASSERT_TRUE(run_handshake());
+  expect_error("\x17\x03\x03\x41\x01", ErrorCode::kProtocolError);
+}
+
+TEST_F(PlainPeerTest, ACloseNotifyAlertEndsTheStream) {
+  ASSERT_TRUE(run_handshake());
+  expect_error(capture_records([&] { SSL_shutdown(peer.get()); }), ErrorCode::kConnectionFailed);
 }
 
 TEST_F(PlainPeerTest, AServerWithoutProtocolGetsNoCertificate) {

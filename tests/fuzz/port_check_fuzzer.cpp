@@ -25,7 +25,7 @@ class Harness {
   }
 
   bool send_challenge(std::string bytes) {
-    const auto key = PortCheckKey::from_session(peer_.get_session());
+    const auto key = peer_.get_port_check_key();
     check_invariant(key.has_value(), "the connection has a key");
     const PortCheckKey::Exchange exchange = key->make_exchange(++nonce_);
     for (size_t index = 0; index < std::min(bytes.size(), exchange.challenge.size()); ++index)
