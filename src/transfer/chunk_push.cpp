@@ -110,6 +110,8 @@ class Push {
     CO_ASSIGN_OR_RETURN(auto response,
                         parse_message<wire::StoreChunkResponse>(result.message.body));
     if (response.is_complete()) response_ = std::move(response);
+    // The transport samples a call's progress once a second, and most blocks take less.
+    if (options_.progress_count) ++*options_.progress_count;
     if (options_.on_progress) options_.on_progress();
     co_return {};
   }
