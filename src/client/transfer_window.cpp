@@ -28,10 +28,24 @@ constexpr double kProbeCountPerChunk = 8;
 
 }  // namespace
 
+// The sizes are from journal/measurements/scale-0.4.0.md.
+uint64_t compute_gigabit_memory(int section_depth, uint64_t connection_count) {
+  constexpr uint64_t kBytesPerSection = kMiB;
+  // The caches of records hold no more sections than this depth has.
+  constexpr int kMaxCachedDepth = 7;
+  constexpr uint64_t kBytesPerConnection = 20 * kKiB;
+  constexpr uint64_t kSpareBytes = 32 * kMiB;
+  const uint64_t peer_bytes = (kBytesPerSection << std::min(section_depth, kMaxCachedDepth)) +
+                              connection_count * kBytesPerConnection;
+  return kGigabitMemoryBytes + kSpareBytes -
+         std::clamp(peer_bytes, kSpareBytes, kGigabitMemoryBytes / 2);
+}
+
 TransferWindow::TransferWindow(const NetworkContext& context, const ClientOptions& options,
                                QueueProbe& probe, ByteCounter payload_bytes)
     : loop_(context.loop),
       transport_(context.transport),
+      parameters_(context.network.parameters),
       probe_(probe),
       payload_bytes_(payload_bytes),
       max_memory_bytes_(options.max_memory_bytes),
@@ -137,7 +151,9 @@ Task<> TransferWindow::sample_link() {
                  count_chunks(kLeadDuration + kLeadRoundTripCount * estimate_path_rtt())));
     memory_.set_capacity(std::clamp<uint64_t>(
         count_chunks(kMemoryDuration + kMemoryRoundTripCount * estimate_path_rtt()) * kMaxChunkSize,
-        kMinMemoryBytes, compute_memory_limit(kGigabitMemoryBytes)));
+        kMinMemoryBytes,
+        compute_memory_limit(compute_gigabit_memory(
+            parameters_.section_depth, transport_.get_statistics().connection_count))));
     spdlog::debug(
         "link at {:.2f} s: {:.1f} Mbit/s, queue {} ms, {}+{} of {} flows, {} waiting, {} MiB held",
         to_seconds(loop_.get_time().time_since_epoch()),

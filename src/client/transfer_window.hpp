@@ -8,6 +8,10 @@
 
 namespace larkspur::client {
 
+// Returns the memory for an upload's chunks that keeps the process under 512 MiB, beside the nodes'
+// records and connections.
+uint64_t compute_gigabit_memory(int section_depth, uint64_t connection_count);
+
 // Admits chunks to one direction of the client's link, as its ConcurrencyController allows. A chunk
 // passes three bounds, all of which follow the link's rate: memory, the lead, and a transfer slot.
 class TransferWindow {
@@ -66,6 +70,7 @@ class TransferWindow {
 
   EventLoop& loop_;
   Transport& transport_;
+  const NetworkParameters& parameters_;
   QueueProbe& probe_;
   ByteCounter payload_bytes_;
   uint64_t max_memory_bytes_;
