@@ -90,18 +90,24 @@ struct Ledger::Components final : RequestHandler {
              const LedgerOptions& options)
       : administrator_key(options.administrator_key),
         transport(network, key_pair),
-        finder(transport.make_context()),
+        background_transport(
+            {network, network.network,
+             options.background_transport ? *options.background_transport : network.transport,
+             network.records},
+            key_pair),
+        finder(background_transport.make_context()),
         log(transport.make_context(), key_pair.seed, std::move(database),
             {.list_seed_hosts = std::bind_front(list_seed_hosts, std::cref(network.network),
                                                 options.initial_replicas),
              .locate_node = std::bind_front(&Components::locate_node, this),
              .get_forced_term = make_forced_term_reader(network.network)}),
-        context{transport.make_context(), key_pair, log, finder},
+        context{background_transport.make_context(), key_pair, log, finder},
         network_files(context, options.on_network_update),
         census(context, registry, network_files, options.write_peer_cache),
         auditor(context, options, registry, beacons, census),
         background(network.loop) {
     transport.list_known_records = [this] { return finder.sample_cached(); };
+    background_transport.list_known_records = transport.list_known_records;
     if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
       spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
     }
@@ -115,10 +121,10 @@ struct Ledger::Components final : RequestHandler {
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());
     background.spawn(ledger::run_epochs(context, publisher, checkpoint_import));
-    context.transport.set_handler(this);
+    transport.set_handler(this);
   }
 
-  ~Components() override { context.transport.set_handler(nullptr); }
+  ~Components() override { transport.set_handler(nullptr); }
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
     if (request.peer_key == administrator_key) return gate.handle_request(request);
@@ -135,6 +141,7 @@ struct Ledger::Components final : RequestHandler {
 
   std::optional<PublicKey> administrator_key;
   PeerTransport transport;
+  PeerTransport background_transport;
   GroupFinder finder;
   ledger::ReplicatedDatabase log;
   ledger::Context context;

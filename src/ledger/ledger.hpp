@@ -41,6 +41,9 @@ struct LedgerOptions {
   std::function<void(std::string)> write_peer_cache{};  // Runs on a blocking thread.
   // Replaces the bootstrap nodes in list_seed_hosts.
   std::vector<HostPort> initial_replicas{};
+  // If set, it carries the calls to nodes other than those of the log, so that the handshakes of a
+  // census do not delay payments.
+  std::shared_ptr<Transport> background_transport{};
 };
 
 // Returns the nodes that a ledger asks for its log. If none has one, they become the first

@@ -14,10 +14,10 @@ using transport::TransportThread;
 
 constexpr size_t kThreadCount = 2;
 
-class ThreadedTransport final : public Transport {
+class TransportPool final : public ThreadedTransport {
  public:
-  ThreadedTransport(AsioLoop& loop, std::shared_ptr<Proxy> proxy,
-                    std::vector<std::unique_ptr<TransportThread>> threads)
+  TransportPool(AsioLoop& loop, std::shared_ptr<Proxy> proxy,
+                std::vector<std::unique_ptr<TransportThread>> threads)
       : resolver_(loop, std::move(proxy)), threads_(std::move(threads)) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
@@ -39,6 +39,10 @@ class ThreadedTransport final : public Transport {
 
   Task<Result<std::vector<Endpoint>>> resolve_host(HostPort host_port) override {
     return resolver_.resolve_host(std::move(host_port));
+  }
+
+  void set_parameters(const NetworkParameters& parameters) override {
+    for (const auto& thread : threads_) thread->set_parameters(parameters);
   }
 
   void set_handler(RequestHandler* /*handler*/) override {}
@@ -110,8 +114,8 @@ void divide_limits(TransportLimits& limits, size_t share_count) {
 
 }  // namespace
 
-Result<std::unique_ptr<Transport>> create_threaded_transport(AsioLoop& loop,
-                                                             TransportOptions options) {
+Result<std::unique_ptr<ThreadedTransport>> create_threaded_transport(AsioLoop& loop,
+                                                                     TransportOptions options) {
   check_invariant(!options.listen_endpoint, "a threaded transport does not listen");
   // A divided rate limit would not be reached while one of the threads is idle.
   const bool is_rate_limited =
@@ -122,7 +126,7 @@ Result<std::unique_ptr<Transport>> create_threaded_transport(AsioLoop& loop,
   for (auto& thread : threads) {
     ASSIGN_OR_RETURN(thread, TransportThread::start(loop, options));
   }
-  return std::make_unique<ThreadedTransport>(loop, options.proxy, std::move(threads));
+  return std::make_unique<TransportPool>(loop, options.proxy, std::move(threads));
 }
 
 }  // namespace larkspur

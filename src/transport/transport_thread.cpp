@@ -86,6 +86,10 @@ TransportStatistics TransportThread::get_statistics() const {
   return published_statistics_;
 }
 
+void TransportThread::set_parameters(const NetworkParameters& parameters) {
+  loop_.post([this, parameters] { transport_->follow_parameters(parameters_ = parameters); });
+}
+
 void TransportThread::run_loop() {
   Timer refresh_timer(loop_);
   while (!is_stopped_) {

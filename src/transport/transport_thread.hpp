@@ -28,6 +28,7 @@ class TransportThread {
   double get_dial_budget() const;
   void disconnect(const PublicKey& key);
   TransportStatistics get_statistics() const;
+  void set_parameters(const NetworkParameters& parameters);
 
  private:
   struct PendingCall;
@@ -56,6 +57,7 @@ class TransportThread {
 
   // Only the thread uses these, except to post to the loop.
   AsioLoop loop_;
+  NetworkParameters parameters_;
   std::unique_ptr<TlsTransport> transport_;
   std::map<uint64_t, Task<>> running_calls_;
   bool is_stopped_ = false;

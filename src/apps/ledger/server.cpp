@@ -8,6 +8,7 @@
 #include "core/file.hpp"
 #include "ledger/replicated_database.hpp"
 #include "ledger/upgrade.hpp"
+#include "transport/threaded_transport.hpp"
 #include "transport/tls_transport.hpp"
 
 namespace larkspur::ledger_app {
@@ -87,12 +88,14 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   // One more blocking thread resolves names and writes files.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
                  .blocking_io_thread_count = ledger::ReplicatedDatabase::kThreadCount + 1});
+  const TransportOptions dialing_options{.key_pair = key_pair,
+                                         .network_id = network.id,
+                                         .network_parameters = network.parameters,
+                                         .limits = TransportLimits::make_for_ledger()};
   const auto create_transport = [&] {
-    return TlsTransport::create(loop, {.key_pair = key_pair,
-                                       .network_id = network.id,
-                                       .network_parameters = network.parameters,
-                                       .listen_endpoint = endpoint,
-                                       .limits = TransportLimits::make_for_ledger()});
+    TransportOptions listening_options = dialing_options;
+    listening_options.listen_endpoint = endpoint;
+    return TlsTransport::create(loop, listening_options);
   };
   auto created = create_transport();
   // The default address is dual-stack, which a kernel without IPv6 refuses.
@@ -107,6 +110,14 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   RecordVerifier records({signatures, network}, network.parameters, kRecordCacheSize);
   LedgerOptions ledger_options = make_ledger_options(directory, options, network);
   ledger_options.administrator_key = administrator_key;
+  ASSIGN_OR_RETURN(const std::shared_ptr background_transport,
+                   create_threaded_transport(loop, dialing_options));
+  ledger_options.background_transport = background_transport;
+  ledger_options.on_network_update =
+      [&, adopt_update = ledger_options.on_network_update](const NetworkConfig& update) {
+        adopt_update(update);
+        background_transport->set_parameters(network.parameters);
+      };
   for (const std::string& address : options.initial_replicas) {
     ASSIGN_OR_RETURN(ledger_options.initial_replicas.emplace_back(), HostPort::from_text(address));
   }
