@@ -40,3 +40,43 @@ The scenario names 760 node hosts, 16 client hosts and one for the ledger, and l
 
 The first attempt did not start: 777 machines were refused, since at most 500 were available. So the nodes run on 400 hosts of two cores. That is about the planned
 number of nodes per core, but **75 per machine instead of 30 to 50**.
+
+## The full size
+
+`full-scale` ran once, unchanged, at `023374c4`, on the paths of `two-sections`. The ledger had 4 cores, the two gigabit clients 8, the other client hosts 6, and the hosts with bootstrap nodes 3.
+Each host sent an empty datagram to every other one each 20 s, which keeps the tunnel's paths open. It took 703 core-hours. [Results](../../docs/results.md#30000-nodes) has the figures.
+
+**The run is valid, and failed two checks.** It also showed a limit that no check covers.
+
+### A gigabit upload needed more than 512 MiB
+
+| Upload | Descriptors | Peak, MiB |
+|---|---|---|
+| 8 GB at 100 Mbit/s, the largest of 40 | | 483 |
+| 80 GB with default options | 277 | 514 |
+| 80 GB with `--nat-entries 200000` | 4,118 | 588 |
+
+Chunks may take 384 MiB. The last two rows give 20 KiB for a connection. I attribute about 60 MiB to the records of 30,000 nodes, which was not profiled. The chunks now get that much less, beyond a spare 32 MiB.
+**That has not run at this size**, so its cost in goodput is unknown.
+
+### Five chunks were repaired late, by the checker's clock
+
+Three hosts were lost without a plan. The checker dates such a loss to the end of the host's log, and I had copied the logs only every nine or ten minutes.
+
+| Host | Its log ends, s | Others evicted its nodes from | Chunks | They were on their groups at the sample of |
+|---|---|---|---|---|
+| 167 | 1,350 | 1,480 | | |
+| 207 | 1,350 | 1,900 | 3 | 1,921 and 1,951 |
+| 66 | 1,861 | 2,020 | 2 | 2,071 |
+
+Each of the five had lost two holders in the storm, and had a third on such a host. So the network repaired them within a minute of noticing the loss, while the checker counted minutes in which the host still ran.
+They also show that a standby that becomes a member is not replaced for at least ten minutes.
+
+### A census slowed the payments
+
+The 120 uploads of the peak saved about 550 chunks a second from 1,740 s on, and 1,400 from 1,800 s on. The ledger's census ran from about 1,620 to 1,793 s, and took 0.6 cores before any payment.
+Its 30,000 handshakes ran on the event loop that also serves payments, on a host that lost a third of its time to other tenants. The coincidence is the only evidence; the ledger was not profiled.
+
+Its calls to nodes, other than those of the log, now run on two threads of their own. For a start and a census of 120 local nodes, in three alternating runs, the event loop's CPU time fell from 185-219 to 74-79 ms.
+
+The ledger also took 1.1 ms of CPU and, with its log, 460 bytes for each of the 697,482 payments, because real clients sent small batches.
