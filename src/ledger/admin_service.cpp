@@ -11,6 +11,7 @@
 #include "ledger/accounting/status.hpp"
 #include "ledger/chunk_health.hpp"
 #include "ledger/replica_admin_service.hpp"
+#include "ledger/sql/damage.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -147,8 +148,8 @@ Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
 Task<Result<wire::CheckBooksResponse>> AdminService::check_accounts(
     const wire::CheckBooksRequest& request, IncomingRequest& /*incoming*/) {
   return context_.log.get_queue().scan([request](sql::Connection& connection) {
-    return request.is_paged() ? accounting::check_page(connection, request)
-                              : accounting::check_accounts(connection);
+    return sql::expose_damage(request.is_paged() ? accounting::check_page(connection, request)
+                                                 : accounting::check_accounts(connection));
   });
 }
 

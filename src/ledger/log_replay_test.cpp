@@ -46,6 +46,17 @@ TEST_F(LogReplayTest, CorrectedDepositAndLabelOfNewAccountOutliveRestore) {
               testing::Contains(testing::Property(&wire::AccountSummary::label, "Lee")));
 }
 
+TEST_F(LogReplayTest, CheckReportsNoTotalsOfTheBackupDuringAReplay) {
+  for (int index = 0; index < 20; ++index) ASSERT_THAT(call(payer, make_batch(100)), succeeds());
+  const int64_t expected_count = get_totals().payment_count();
+  for (sim::LogReplica& replica : replicas) replica.host.link.up_bytes_per_second = 20e3;
+  restore_backup();
+  int refusal_count = 0;
+  while (!call(administrator, wire::CheckBooksRequest()) && refusal_count < 100) ++refusal_count;
+  EXPECT_GT(refusal_count, 0);
+  EXPECT_EQ(get_totals().payment_count(), expected_count);
+}
+
 TEST_F(LogReplayTest, LargeImportOutlivesRestartsOfReplicasAndDryRunDoesNot) {
   for (int batch_index = 0; batch_index < 4; ++batch_index) {
     wire::ImportDepositsRequest request;

@@ -61,6 +61,11 @@ Task<Result<Message>> RequestGate::handle_request(IncomingRequest& request) {
 Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
   const MethodId method = request.method;
   auto term = co_await publisher_.wait_until_current();
+  // During a replay, the totals are those of the backup.
+  const ledger_log::WriterState state = context_.log.get_writer().get_state();
+  if (is_any_of<wire::CheckBooksRequest>(method) &&
+      (state == ledger_log::WriterState::kRecovering || state == ledger_log::WriterState::kWriting))
+    CO_RETURN_IF_ERROR(term);
   if (is_diagnostic(method)) co_return co_await inner_.handle_request(request);
   if (term == 0U && !may_precede_replicas(method)) {
     CO_RETURN_IF_ERROR(co_await context_.log.wait_for_quorum());

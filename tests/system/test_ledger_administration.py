@@ -232,16 +232,16 @@ def test_updated_backup_has_later_changes_and_network_file(network, tmp_path):
     assert not list((tmp_path / "other").iterdir())
 
 
-@pytest.mark.parametrize("name", ["account_keys", "journal_debits"])
-def test_check_finds_damaged_page_of_any_table_or_index(network, name):
+def test_check_finds_damaged_page_of_any_table_or_index(network):
     network.start_ledgers()
     network.stop_ledgers()
     path = network.ledger_directory / "ledger.sqlite"
-    [(page_number,)] = execute_sql(path, "SELECT rootpage FROM sqlite_schema WHERE name = ?", name)
-    with path.open("r+b") as file:
-        file.seek((page_number - 1) * 4096)
-        file.write(bytes(4096))
-    assert network.try_command("check", "--offline").get_error_code() == "corrupt_data"
+    pages = execute_sql(path, "SELECT name, rootpage FROM sqlite_schema WHERE rootpage > 0")
+    intact = path.read_bytes()
+    for name, page_number in [*pages, ("the schema", 1)]:
+        end = page_number * 4096
+        path.write_bytes(intact[: end - 4096] + bytes(4096) + intact[end:])
+        assert network.try_command("check", "--offline").get_error_code() == "corrupt_data", name
 
 
 def test_check_resumes_from_its_progress_file(network, tmp_path):

@@ -4,6 +4,7 @@
 #include "apps/ledger/backup.hpp"
 #include "apps/ledger/formatting.hpp"
 #include "apps/ledger/resumable_scan.hpp"
+#include "ledger/sql/damage.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -49,14 +50,20 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
     ASSIGN_OR_RETURN(client, AdminClient::create(admin));
   }
   ResumableScan scan(options.scan, fmt::format("check {} {}", network.id.to_hex(), url));
-  ASSIGN_OR_RETURN(const auto response,
-                   check_pages(scan, [&](const wire::CheckBooksRequest& request) {
-                     return client ? client->call_long_running(request)
-                                   : check_database(directory, options.database_url, request);
-                   }));
+  ASSIGN_OR_RETURN(
+      const auto response, check_pages(scan, [&](const wire::CheckBooksRequest& request) {
+        return client
+                   ? client->call_long_running(request)
+                   : sql::expose_damage(check_database(directory, options.database_url, request));
+      }));
 
   Json result = describe_totals(response.totals());
   result["is_balanced"] = response.has_cursor() ? Json() : Json(response.problems().empty());
+  if (client) {
+    // Unless it is "writing", the totals may lack changes that only the log has.
+    ASSIGN_OR_RETURN(const auto replicas, client->call(wire::ListReplicasRequest()));
+    result["log_state"] = replicas.log().state();
+  }
   CommandOutput output = make_record_output(result, network.parameters.currency);
   if (response.has_cursor()) {
     output.error = {

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <thread>
 
+#include "ledger/sql/damage.hpp"
 #include "ledger/sql/drivers.hpp"
 #include "platform/socket.hpp"
 
@@ -44,6 +45,15 @@ constexpr std::string_view kReplicationQuery = R"(
 
 std::unexpected<Error> make_database_error(std::string_view cause) {
   return make_error(ErrorCode::kUnavailable, "PostgreSQL: {}", trim_text(cause));
+}
+
+std::unexpected<Error> make_statement_error(const PGresult* result) {
+  const char* field = PQresultErrorField(result, PG_DIAG_SQLSTATE);
+  const std::string_view state = field == nullptr ? "" : field;
+  // These are data_corrupted and index_corrupted.
+  return state == "XX001" || state == "XX002"
+             ? make_damage_error(trim_text(PQresultErrorMessage(result)))
+             : make_database_error(PQresultErrorMessage(result));
 }
 
 struct Parameter {
@@ -245,7 +255,7 @@ class PostgresqlConnection final : public Connection {
       const ExecStatusType type = PQresultStatus(result.get());
       if (!status || type == PGRES_COMMAND_OK || type == PGRES_TUPLES_OK) continue;
       status = type == PGRES_SINGLE_TUPLE ? visit(decode_row(result.get()))
-                                          : make_database_error(PQresultErrorMessage(result.get()));
+                                          : make_statement_error(result.get());
     }
   }
 

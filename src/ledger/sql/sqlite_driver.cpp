@@ -1,3 +1,4 @@
+#include "ledger/sql/damage.hpp"
 #include "ledger/sql/drivers.hpp"
 #include "storage/sqlite/database.hpp"
 
@@ -5,6 +6,7 @@ namespace larkspur::sql {
 namespace {
 
 std::unexpected<Error> make_database_error(const Error& cause) {
+  if (cause.code == ErrorCode::kCorruptData) return make_damage_error(cause.message);
   return make_error(ErrorCode::kUnavailable, "{}", cause.message);
 }
 
