@@ -156,6 +156,45 @@ TEST_P(LostLogTest, RestoreKeepsBalancesAndPaysOutNoDeposit) {
   }
 }
 
+// The earnings since the backup return to the escrow, unless a payout proves them.
+TEST_P(LostLogTest, RestoreKeepsExactlyTheEarningsThatPayoutsProve) {
+  for (int restore_index = 0; restore_index < kRestoreCount && !HasFailure(); ++restore_index) {
+    SCOPED_TRACE(fmt::format("restore {}", restore_index));
+    // A payout's file does not prove the earnings that only cover a debt of the backup.
+    for (size_t index = 0; index < kAccountCount; ++index) {
+      while (get_balances()[index] < 0) make_deposit(index);
+    }
+    const auto backup = copy_database(*database);
+    paid_amounts = {};
+    Amounts earned_amounts = get_payable_amounts();
+    Amounts unproved_amounts{};
+    for (int step = 0; step < kOperationCount; ++step) {
+      const size_t earner_index = draw_below(kAccountCount);
+      const int64_t amount = (get_totals().escrow() + 999) / 1000;
+      close_epoch(earner_index);
+      earned_amounts[earner_index] += amount;
+      unproved_amounts[earner_index] += amount;
+      const Amounts earlier_amounts = paid_amounts;
+      apply_random_operation();
+      for (size_t index = 0; index < kAccountCount; ++index) {
+        if (paid_amounts[index] > earlier_amounts[index]) unproved_amounts[index] = 0;
+      }
+    }
+    Amounts expected_balances = get_balances();
+    int64_t expected_escrow = get_totals().escrow();
+
+    ASSERT_NO_FATAL_FAILURE(restore_without_log(backup));
+    for (size_t index = 0; index < kAccountCount; ++index) {
+      expected_balances[index] -= unproved_amounts[index];
+      expected_escrow += unproved_amounts[index];
+      EXPECT_LE(get_payable_amounts()[index],
+                earned_amounts[index] - unproved_amounts[index] - paid_amounts[index]);
+    }
+    EXPECT_EQ(get_balances(), expected_balances);
+    EXPECT_EQ(get_totals().escrow(), expected_escrow);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, LostLogTest, testing::Range<uint64_t>(1, kSeedCount + 1));
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -22,6 +21,15 @@ class WriteOffTest : public LedgerTest {
     request.set_destination_account(AccountId{nodes[0].key_pair.public_key}.to_text());
     request.set_amount(amount);
     request.set_reference("gift");
+    ASSERT_THAT(call(administrator, request), succeeds());
+  }
+
+  void repeat_deposit(int64_t amount, const std::string& reference) {
+    wire::DepositRequest request;
+    request.set_account(AccountId{payer}.to_text());
+    request.set_amount(amount);
+    request.set_reference(reference);
+    request.set_is_repeated(true);
     ASSERT_THAT(call(administrator, request), succeeds());
   }
 
@@ -72,7 +80,7 @@ TEST_F(WriteOffTest, CorrectedDepositDoesNotPreventWriteOff) {
   ASSERT_THAT(call(administrator, reversal), succeeds());
   transfer_amount(kBalance);
   recover_payment(300);
-  EXPECT_KNOWN_BUG(get_balance(payer) == 0);
+  EXPECT_EQ(get_balance(payer), 0);
 }
 
 TEST_F(WriteOffTest, LateRepeatedDepositRepaysWriteOff) {
@@ -80,13 +88,22 @@ TEST_F(WriteOffTest, LateRepeatedDepositRepaysWriteOff) {
   finish_restore();
   transfer_amount(kBalance);
   recover_payment(300);
-  wire::DepositRequest request;
-  request.set_account(AccountId{payer}.to_text());
-  request.set_amount(300);
-  request.set_reference("forgotten");
-  request.set_is_repeated(true);
-  ASSERT_THAT(call(administrator, request), succeeds());
-  EXPECT_KNOWN_BUG(get_balance(payer) == 0);
+  repeat_deposit(100, "forgotten");
+  EXPECT_EQ(get_balance(payer), 0);
+  for (int count = 0; count < 2; ++count) repeat_deposit(250, "also forgotten");
+  EXPECT_EQ(get_balance(payer), 50);
+  EXPECT_EQ(get_totals().escrow(), 300);
+  recover_payment(80);
+  EXPECT_EQ(get_balance(payer), 0);
+}
+
+TEST_F(WriteOffTest, LateRepeatedDepositFirstCoversTheDebt) {
+  finish_restore();
+  transfer_amount(100);
+  recover_payment(kBalance + 300);
+  EXPECT_EQ(get_balance(payer), -300);
+  repeat_deposit(300, "forgotten");
+  EXPECT_EQ(get_balance(payer), 0);
 }
 
 }  // namespace

@@ -30,3 +30,13 @@ For the second case, the restored ledger and all nodes are in the same state whe
 The write-off is limited to the smaller of the recovered payments and the new spending, and excludes reversals. Without that limit a deposit that the
 treasurer repeats late would have been a gift. `reconcile`, which every payout waits for, says what the ledger cannot know, and counts the remaining debts.
 Tests: the two above, and `WriteOffTest`.
+
+## Three corrections
+
+- *Any* reversal reduced the write-off, even that of an unspent typing error. The amount is now the overlap of the two histories: with the account's real funds F,
+  it is min(recovered payments, F) + min(new spending, F) − F.
+- A deposit that was repeated after its write-off was a gift. A `--repeated` credit now computes that overlap again, and returns the excess to the escrow.
+- A `--repeated` transfer of earnings from after the backup was refused, because those are back in the escrow. Its receiver lost confirmed money. During a restore, the payout account
+  of a node may now overdraw by such a transfer, up to the escrow, as it does by its recovered payments. `LostLogTest` found this on all six seeds once it closed epochs after the backup.
+
+A payout's file does not prove earnings that only covered a debt of the backup. That debt returns, with the earnings in the escrow, as in release 0.3.0's model.

@@ -180,7 +180,8 @@ Result<> charge_entry(Connection& connection, std::string_view name, size_t valu
     SELECT CAST(SUM(amount) AS BIGINT) FROM (
       SELECT amount FROM journal WHERE credit_account = $1 AND kind <> 'payment' AND kind <> 'refund'
       UNION ALL
-      SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment') AS postings)";
+      SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment' AND kind <> 'refund'
+    ) AS postings)";
   ASSIGN_OR_RETURN(const int64_t credited_amount,
                    connection.query_integer(kNetCreditQuery, {name}));
   if (credited_amount <= 0) {

@@ -4,6 +4,7 @@
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/text.hpp"
+#include "ledger/accounting/write_off.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -24,7 +25,21 @@ Result<> post_credit(Connection& connection, const Transfer& transfer, bool is_r
   if (!is_correction) RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.credit_account));
   if (is_repeated)
     RETURN_IF_ERROR(mark_next_credit_repeated(connection, transfer.credit_account, is_correction));
-  return post_with_reference(connection, transfer, alternative_reference);
+  RETURN_IF_ERROR(post_with_reference(connection, transfer, alternative_reference));
+  return is_repeated ? repay_write_off(connection, transfer) : Result<>();
+}
+
+// Returns how much higher the balance may have been at a transfer that the running restore has
+// lost. The lost earnings of a volunteer are back in the escrow.
+Result<Amount> compute_repetition_allowance(Connection& connection, const std::string& account) {
+  ASSIGN_OR_RETURN(const Amount later_amount, sum_recovered_payments(connection, account));
+  constexpr std::string_view kQuery = R"(
+    SELECT CAST(SUM(balance) AS BIGINT) FROM accounts, books
+    WHERE account = $1 AND restore_state <> 'none'
+      AND EXISTS (SELECT 1 FROM nodes WHERE payout_account = $2))";
+  ASSIGN_OR_RETURN(const int64_t escrow,
+                   connection.query_integer(kQuery, {kEscrowAccount, account}));
+  return later_amount + Amount{escrow};
 }
 
 // Returns what `transfer` is to the `earlier` entries with its reference, or kAlreadyExists.
@@ -220,11 +235,11 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
   if (response.is_new()) {
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
-    ASSIGN_OR_RETURN(const Amount later_amount,
+    ASSIGN_OR_RETURN(const Amount allowance,
                      request.is_repeated()
-                         ? sum_recovered_payments(connection, transfer.debit_account)
+                         ? compute_repetition_allowance(connection, transfer.debit_account)
                          : Amount{});
-    RETURN_IF_ERROR(check_spendable({.balance = source.balance + later_amount}, transfer.amount));
+    RETURN_IF_ERROR(check_spendable({.balance = source.balance + allowance}, transfer.amount));
     RETURN_IF_ERROR(post_credit(connection, transfer, request.is_repeated()));
     RETURN_IF_ERROR(deduct_spent_earnings(connection, transfer.debit_account));
   }

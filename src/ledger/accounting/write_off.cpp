@@ -7,12 +7,13 @@
 namespace larkspur::accounting {
 namespace {
 
-// Returns, since the restored backup: the recovered payments, the other spending, the reversals and
-// the write-offs.
+// Returns, since the restored backup: the recovered payments, the other spending, the repaid
+// write-offs and all write-offs.
 constexpr std::string_view kTotalsQuery = R"(
   SELECT CAST(SUM(amount) FILTER (WHERE is_recovered) AS BIGINT),
-         CAST(SUM(amount) FILTER (WHERE NOT is_recovered AND kind <> 'reversal') AS BIGINT),
-         CAST(SUM(amount) FILTER (WHERE kind = 'reversal') AS BIGINT),
+         CAST(SUM(amount) FILTER (WHERE NOT is_recovered AND kind NOT IN ('reversal', 'refund'))
+              AS BIGINT),
+         CAST(SUM(amount) FILTER (WHERE kind = 'refund') AS BIGINT),
          (SELECT CAST(SUM(amount) AS BIGINT) FROM journal
           WHERE credit_account = $1 AND id > (SELECT backup_journal_id FROM books)
             AND kind <> 'payment' AND kind = 'refund' AND reference = 'write-off')
@@ -21,17 +22,48 @@ constexpr std::string_view kTotalsQuery = R"(
           AND substr(debit_account, 1, 8) = substr($1, 1, 8)
           AND NOT EXISTS (SELECT 1 FROM recovered_entries WHERE journal_id = id)) AS debits)";
 
+struct WriteOffTotals {
+  Amount twice_spent_amount;
+  Amount written_off_amount;
+};
+
+// Each history can spend only the account's real funds. Whatever exceeds those is a debt.
+Result<WriteOffTotals> compute_totals(Connection& connection, const std::string& account,
+                                      Amount balance) {
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state != RestoreState::kNone) return WriteOffTotals();
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kTotalsQuery, {account}));
+  const auto get_total = [&](size_t index) { return Amount{rows.at(0)[index].get_integer()}; };
+  const Amount recovered = get_total(0);
+  const Amount spent = get_total(1);
+  const Amount written_off = get_total(3) - get_total(2);
+  const Amount funds = balance + recovered + spent - written_off;
+  return WriteOffTotals{
+      std::max(std::min(recovered, funds) + std::min(spent, funds) - funds, Amount{}), written_off};
+}
+
 }  // namespace
+
+Result<> repay_write_off(Connection& connection, const Transfer& credit) {
+  const std::string& account = credit.credit_account;
+  ASSIGN_OR_RETURN(const Account stored, get_account(connection, account));
+  ASSIGN_OR_RETURN(const auto totals, compute_totals(connection, account, stored.balance));
+  const Amount amount =
+      std::min(totals.written_off_amount - totals.twice_spent_amount, credit.amount);
+  if (amount <= Amount{}) return {};
+  const Transfer repayment{
+      credit.unix_time_s, TransferKind::kRefund, account, std::string(kEscrowAccount), amount,
+      "write-off"};
+  RETURN_IF_ERROR(post_transfers(connection, {&repayment, 1}));
+  return {};
+}
 
 Result<> write_off_overdraft(Connection& connection, const std::string& account,
                              int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const Account stored, get_account(connection, account));
-  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  if (stored.balance >= Amount{} || state != RestoreState::kNone) return {};
-  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kTotalsQuery, {account}));
-  const auto get_total = [&](size_t index) { return Amount{rows.at(0)[index].get_integer()}; };
-  const Amount twice_spent = std::min(get_total(0), get_total(1)) - get_total(3);
-  const Amount amount = std::min(twice_spent, Amount{} - stored.balance - get_total(2));
+  if (stored.balance >= Amount{}) return {};
+  ASSIGN_OR_RETURN(const auto totals, compute_totals(connection, account, stored.balance));
+  const Amount amount = totals.twice_spent_amount - totals.written_off_amount;
   if (amount <= Amount{}) return {};
   spdlog::warn("the escrow pays {} units of lost payments, which account {} has spent again",
                amount.value, account);
