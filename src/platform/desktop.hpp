@@ -30,4 +30,7 @@ struct UserService {
 SystemResult<UserService> describe_user_service(const std::string& name, CommandLine command_line,
                                                 const std::string& detach_option);
 
+// Returns false where the user types commands into cmd.exe or PowerShell.
+bool has_posix_shell();
+
 }  // namespace larkspur::platform

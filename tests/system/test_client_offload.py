@@ -10,7 +10,7 @@ import pytest
 from harness.drive_image import can_mount_image, mount_image
 from harness.footage import MIB, describe_tree, write_card, write_clips, write_random_file
 from harness.fuse_drive import can_mount_drive, mount_drive
-from harness.programs import wait_until
+from harness.programs import IS_WINDOWS_CLIENT, wait_until
 from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
 requires_images = pytest.mark.skipif(not can_mount_image(), reason="needs loop devices")
@@ -120,7 +120,8 @@ def test_full_or_unmounted_drive_is_refused_at_once(client, tmp_path):
     with mount_image(tmp_path / "drive", "ext4") as drive:
         arguments = ("put", card, "--copy-to", drive.mount_point / "Film")
         assert client.try_command(*arguments).get_error_code() == "disk_full"
-    assert client.try_command(*arguments).get_error_code() == "not_found"
+    # Wine shows a Linux mount point as an ordinary directory.
+    assert IS_WINDOWS_CLIENT or client.try_command(*arguments).get_error_code() == "not_found"
     assert not list(drive.mount_point.iterdir()) and not client.run_command("ls")["entries"]
 
 

@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from harness.footage import MIB, describe_tree, write_clips, write_random_file
-from harness.programs import wait_until
+from harness.programs import IS_WINDOWS_CLIENT, wait_until
 from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
 
 
@@ -136,7 +136,9 @@ def test_api_needs_the_token_and_its_own_origin(client):
     with run_client_daemon(client):
         assert client.try_command("daemon").get_error_code() == "busy"
         api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
-        assert (client.home / "daemon.json").stat().st_mode & 0o077 == 0
+        # Wine gives the group the bits of the user.
+        foreign_bits = 0o007 if IS_WINDOWS_CLIENT else 0o077
+        assert (client.home / "daemon.json").stat().st_mode & foreign_bits == 0
         account = api.call_method("get-state")[1]["account"]
         for status, headers in [
             (401, {"Authorization": ""}),

@@ -6,9 +6,11 @@ import subprocess
 
 from harness.footage import write_clips
 from harness.formats import execute_sql
-from harness.programs import wait_until
+from harness.programs import IS_WINDOWS_CLIENT, WINDOWS_CLIENT, to_client_path, wait_until
 
 PRIVATE_NAMES = ("private.mov", "-it's $HOME.mov", "two\nlines's.mov")
+if IS_WINDOWS_CLIENT:
+    PRIVATE_NAMES = ("private.mov", "-it's A&B.mov", "take (2)^!.mov")
 
 
 def interrupt_upload(client, card, *options):
@@ -48,12 +50,17 @@ def test_hint_keeps_exclusions_and_project(client, tmp_path):
     options += ["--verify", "--max-total", "100000"]
     entry = interrupt_upload(client, card, *options)
     script = f"{shlex.join(map(str, client.build_command()))} {read_hint(client)}"
-    resumed = subprocess.run(["bash", "-c", script], capture_output=True, text=True, check=True)
+    command = ["bash", "-c", script]
+    if IS_WINDOWS_CLIENT:
+        prefix = f'"{to_client_path(WINDOWS_CLIENT)}" --home "{client.home}"'
+        (tmp_path / "resume.bat").write_text(f"{prefix} {read_hint(client)}\r\n")
+        command = ["wine", "cmd", "/c", to_client_path(tmp_path / "resume.bat")]
+    resumed = subprocess.run(command, capture_output=True, text=True, check=True)
     assert "SAFE TO ERASE" in resumed.stdout
     paths = [item["path"] for item in client.run_command("ls", "Film/Day09")["entries"]]
     assert paths == ["A001", "A001/clip.mov"]
     assert [item["state"] for item in client.run_command("ls")["entries"]] == ["saved"]
-    assert entry["resume_arguments"] == ["put", str(card), *options]
+    assert entry["resume_arguments"] == ["put", to_client_path(card), *options]
 
 
 def test_unknown_options_give_no_command(client, tmp_path):
@@ -66,7 +73,8 @@ def test_unknown_options_give_no_command(client, tmp_path):
 def test_upload_without_options_has_plain_hint(client, tmp_path):
     card = write_card(tmp_path / "card")
     interrupt_upload(client, card)
-    assert read_hint(client) == f"put '{card}'"
+    quote = '"' if IS_WINDOWS_CLIENT else "'"
+    assert read_hint(client) == f"put {quote}{to_client_path(card)}{quote}"
 
 
 def test_later_exclusion_withdraws_the_earlier_command(client, tmp_path):

@@ -13,6 +13,7 @@ from harness.devnet import Client, LinuxClient, run_devnet
 from harness.footage import MIB, describe_tree, write_random_file
 from harness.programs import (
     IS_WINDOWS_CLIENT,
+    WINDOWS_CLIENT,
     build_command,
     run_program,
     wait_until,
@@ -163,7 +164,7 @@ def test_output_of_a_command_is_saved_only_if_it_succeeds(clients, tmp_path):
     card = write_named_files(tmp_path / "card", [name])
     link = clients["linux"].run_command("put", card)["link"]
     windows = clients["windows"]
-    program = Path(os.environ["WINEPREFIX"]).parents[1] / "bin/larkspur.exe"
+    program = WINDOWS_CLIENT
     put = ("put", "--stdin-from-command", "--")
     result = windows.run_command(*put, program, "--home", windows.home, "cat", f"{link}/{name}")
     windows.run_command("get", "-", tmp_path / "copy", stdin=f"{result['link']}\r\n".encode())

@@ -16,7 +16,12 @@ ln -sf "$LARKSPUR_LINUX_BIN"/larkspur-* "$LARKSPUR_BIN"
 cat > "$LARKSPUR_BIN/larkspur" << EOF
 #!/bin/sh
 [ "\$1" = devnet ] && exec "$LARKSPUR_LINUX_BIN/larkspur" "\$@"
-exec /usr/lib/wine/wine64 "$PWD/build/windows/bin/larkspur.exe" "\$@"
+set -- /usr/lib/wine/wine64 "$PWD/build/windows/bin/larkspur.exe" "\$@"
+case " \$* " in *" ui "* | *" install "*) ;; *) exec "\$@" ;; esac
+# Every child inherits Wine's descriptor 2, so the daemon would keep a test's pipe open.
+log=\$(mktemp)
+trap 'cat "\$log" >&2; rm "\$log"' EXIT
+"\$@" 2> "\$log"
 EOF
 chmod +x "$LARKSPUR_BIN/larkspur"
 

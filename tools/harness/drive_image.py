@@ -10,6 +10,7 @@ from pathlib import Path
 from harness.devnet import Client
 from harness.footage import MIB
 from harness.fuse_drive import can_mount_drive
+from harness.programs import wait_until
 
 OTHER_USER_ID = 4321
 FORMAT_COMMANDS = {
@@ -41,7 +42,9 @@ class DriveImage:
 
     def remount(self) -> None:
         """Makes the driver forget what it has not stored."""
-        _run_tool("umount", self.mount_point)
+        # wineserver closes a program's files only after its exit.
+        command = ["umount", str(self.mount_point)]
+        wait_until(lambda: subprocess.run(command).returncode == 0, 10, "the drive is unmounted")
         _run_tool(*self.mount_command)
 
     def damage_content(self, prefix: bytes) -> None:

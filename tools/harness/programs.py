@@ -14,6 +14,7 @@ PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_BIN", REPOSITORY / "build/rele
 # The two differ if the client in PROGRAM_DIRECTORY is larkspur.exe under Wine.
 LINUX_PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_LINUX_BIN", PROGRAM_DIRECTORY))
 IS_WINDOWS_CLIENT = LINUX_PROGRAM_DIRECTORY != PROGRAM_DIRECTORY
+WINDOWS_CLIENT = Path(__file__).parents[2] / "build/windows/bin/larkspur.exe"
 COMMAND_TIMEOUT_S = 600
 
 Json = dict[str, Any]
@@ -69,3 +70,8 @@ def wait_until(
             raise TimeoutError(f"not within {timeout_s} s: {description}")
         time.sleep(interval_s)
     return value
+
+
+def to_client_path(path: Path) -> str:
+    """Returns the absolute `path` as the client under test prints it."""
+    return "Z:" + str(path).replace("/", "\\") if IS_WINDOWS_CLIENT else str(path)

@@ -1,12 +1,13 @@
 #include "apps/client/resume_hint.hpp"
 
 #include "core/utf8.hpp"
+#include "platform/desktop.hpp"
 
 namespace larkspur::client_app {
 namespace {
 
 // escape_text leaves the result unchanged, so that a printed pattern matches the same names.
-std::string quote_argument(std::string_view argument) {
+std::string quote_for_posix(std::string_view argument) {
   const bool needs_escapes = escape_text(argument) != argument;
   std::string text = needs_escapes ? "$'" : "'";
   for (const char character : argument) {
@@ -17,6 +18,18 @@ std::string quote_argument(std::string_view argument) {
     }
   }
   return escape_text(text) + "'";
+}
+
+// Returns nullopt if cmd.exe and PowerShell have no common way to quote `argument`.
+std::optional<std::string> quote_argument(const std::string& argument) {
+  if (platform::has_posix_shell()) return quote_for_posix(argument);
+  // PowerShell also ends a string at typographic quotation marks.
+  for (const char* special : {"\"", "$", "%", "`", "\u201c", "\u201d", "\u201e"}) {
+    if (argument.contains(special)) return std::nullopt;
+  }
+  if (escape_text(argument) != argument) return std::nullopt;
+  // Only the backslashes before a quotation mark are doubled.
+  return '"' + argument + argument.substr(argument.find_last_not_of('\\') + 1) + '"';
 }
 
 struct Option {
@@ -61,11 +74,17 @@ std::string format_resume_hint(const UnfinishedUpload& upload) {
     return fmt::format(
         "repeat the command for {} with the options that it needs; they were not "
         "recorded, or a later run has added an --exclude",
-        quote_argument(upload.source));
+        quote_for_posix(upload.source));
   }
-  std::string text = "put " + quote_argument(upload.source);
-  for (const auto& [flag, value] : list_options(*upload.options)) {
-    text += fmt::format(" {}{}", flag, value ? " " + quote_argument(*value) : "");
+  std::vector<Option> options = list_options(*upload.options);
+  options.insert(options.begin(), {"put", upload.source});
+  std::string text;
+  for (const auto& [flag, value] : options) {
+    text += fmt::format("{}{}", text.empty() ? "" : " ", flag);
+    if (!value) continue;
+    const auto quoted = quote_argument(*value);
+    if (!quoted) return "repeat the command; `ls --json` has its resume_arguments";
+    text += " " + *quoted;
   }
   return text;
 }

@@ -9,4 +9,6 @@ std::filesystem::path get_user_directory() {
   return directory == nullptr ? "/" : directory;
 }
 
+bool has_posix_shell() { return true; }
+
 }  // namespace larkspur::platform

@@ -38,4 +38,6 @@ SystemResult<UserService> describe_user_service(const std::string& name, Command
                      .start_command = std::move(command_line)};
 }
 
+bool has_posix_shell() { return false; }
+
 }  // namespace larkspur::platform
