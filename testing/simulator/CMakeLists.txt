@@ -1,6 +1,6 @@
 larkspur_add_module(simulator
   PUBLIC larkspur_cli larkspur_cluster
-  PRIVATE larkspur_accounting larkspur_dishonest larkspur_placement
+  PRIVATE larkspur_accounting larkspur_dishonest larkspur_placement larkspur_sdk larkspur_test_support
   TEST larkspur_accounting)
 
 add_executable(larkspur-sim main.cpp)
@@ -16,6 +16,7 @@ else()
   set(shard_size 10)
   add_test(NAME simulator.SharedCoreStorm COMMAND larkspur-sim run shared-core-storm --nodes 500)
   add_test(NAME simulator.nights-short COMMAND larkspur-sim run nights-short)
+  add_test(NAME simulator.card COMMAND larkspur-sim campaign --scenario card --seeds 4 --jobs 1)
   foreach(scenario IN ITEMS restart-all restart-half split)
     add_test(NAME simulator.${scenario} COMMAND larkspur-sim run ${scenario} --nodes 60)
   endforeach()

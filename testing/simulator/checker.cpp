@@ -74,7 +74,10 @@ void Checker::check_events() {
   repair_traffic_.removed_bytes += removed_addresses.size() * kMaxChunkSize;
   truth_.update_state(removed_addresses);
   for (NodeMachine& node : fleet_.nodes) {
-    for (const Transfer& transfer : node.take_transfers()) check_transfer(transfer);
+    for (Transfer& transfer : node.take_transfers()) {
+      transfer.is_transit = false;  // Only a client chooses a coordinator.
+      check_transfer(transfer);
+    }
   }
 
   for (ClientMachine& client : fleet_.clients) {

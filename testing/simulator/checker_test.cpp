@@ -328,6 +328,28 @@ TEST_F(CheckerTest, AChunkThatIsFetchedByAnOutsiderFails) {
   expect_failure(Check::kRecipients);
 }
 
+TEST_F(CheckerTest, ATicketForAnOutsiderFails) {
+  wire::StoreChunkRequest request;
+  request.set_address(upload.address.to_bytes());
+  request.mutable_ticket()->set_payload_size(kMiB);
+  std::ignore =
+      simulation.world.run_task(call_rpc(get_member().get_process().transport,
+                                         get_destination(*get_outsider().get_record()), request));
+  checker.check_events();
+  expect_failure(Check::kRecipients);
+}
+
+TEST_F(CheckerTest, ANodeThatClaimsTransitForAnOutsiderFails) {
+  wire::StoreChunkRequest request;
+  request.set_address(upload.address.to_bytes());
+  request.set_allows_transit(true);
+  get_member().observe_payload_send(get_destination(*get_outsider().get_record()),
+                                    Rpc<wire::StoreChunkRequest>::kMethod,
+                                    {request.SerializeAsString(), make_chunk(1)});
+  checker.check_events();
+  expect_failure(Check::kRecipients);
+}
+
 TEST_F(CheckerTest, ARepeatedRepairTransferFails) {
   checker.reset_repair_traffic();
   const Transfer transfer{upload.address, get_member().identity.key_pair.public_key, kMiB, true};

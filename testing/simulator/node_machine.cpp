@@ -121,6 +121,7 @@ std::string NodeMachine::get_name() const {
 }
 
 void NodeMachine::observe_request(const IncomingRequest& request) {
+  observe_ticket(request, identity.key_pair.public_key);
   if (request.method != Rpc<wire::FetchChunkRequest>::kMethod) return;
   const std::pair key(parse_address<wire::FetchChunkRequest>(request.body),
                       request.peer_endpoint.address);

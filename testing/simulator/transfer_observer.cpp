@@ -5,6 +5,18 @@
 #include "rpc/replication_rpc.hpp"
 
 namespace larkspur::simulator {
+namespace {
+
+constexpr MethodId kStoreMethod = Rpc<wire::StoreChunkRequest>::kMethod;
+
+// Returns the method and the body that a relay delivers, or else the arguments.
+std::pair<MethodId, std::string> unwrap_request(MethodId method, const std::string& body) {
+  if (method != Rpc<wire::DeliverRequest>::kMethod) return {method, body};
+  const auto delivered = parse_message<wire::DeliverRequest>(body).value();
+  return {static_cast<MethodId>(delivered.method()), delivered.body()};
+}
+
+}  // namespace
 
 void TransferObserver::observe_response(const IncomingRequest& request, const Message& response) {
   const size_t size = response.payload.get_size();
@@ -26,15 +38,21 @@ void TransferObserver::observe_answer(const AnsweredCall& call) {
                         call.response_payload_size, true});
 }
 
-void TransferObserver::observe_payload_send(const Destination& destination, MethodId method,
+void TransferObserver::observe_ticket(const IncomingRequest& request, const PublicKey& own_key) {
+  if (request.method != kStoreMethod && request.method != Rpc<wire::DeliverRequest>::kMethod)
+    return;
+  const auto [method, body] = unwrap_request(request.method, request.body);
+  if (method != kStoreMethod) return;
+  const auto store = parse_message<wire::StoreChunkRequest>(body);
+  if (!store || !store->has_ticket()) return;
+  transfers_.push_back(
+      {parse_address<wire::StoreChunkRequest>(body), own_key, store->ticket().payload_size()});
+}
+
+void TransferObserver::observe_payload_send(const Destination& destination, MethodId outer_method,
                                             const Message& request) {
-  if (method == Rpc<wire::RelayRequest>::kMethod) return;
-  std::string body = request.body;
-  if (method == Rpc<wire::DeliverRequest>::kMethod) {
-    const auto delivered = parse_message<wire::DeliverRequest>(body).value();
-    method = static_cast<MethodId>(delivered.method());
-    body = delivered.body();
-  }
+  if (outer_method == Rpc<wire::RelayRequest>::kMethod) return;
+  const auto [method, body] = unwrap_request(outer_method, request.body);
   const bool is_repair = method == Rpc<wire::PushChunkRequest>::kMethod;
   const bool is_transit =
       !is_repair && parse_message<wire::StoreChunkRequest>(body).value().allows_transit();

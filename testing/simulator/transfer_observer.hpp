@@ -38,6 +38,8 @@ class TransferObserver : public sim::RequestObserver {
 
  protected:
   virtual void observe_answer(const AnsweredCall& call);
+  // Records the payload that `request` asks this host, which has `own_key`, to pull.
+  void observe_ticket(const IncomingRequest& request, const PublicKey& own_key);
 
  private:
   std::vector<Transfer> transfers_;
