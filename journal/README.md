@@ -135,6 +135,7 @@ One file for each bug, named for its symptom.
 - [The nodes' CPU time per saved chunk](measurements/node-cpu.md)
 - [The node process's memory and threads](measurements/node-footprint.md)
 - [The promise check before the release](measurements/promise-check.md)
+- [Tests that reviews had found weaker](measurements/restored-tests.md)
 - [Figures of release 0.1.0](measurements/results-0.1.0.md)
 - [The figures of releases 0.2.0 and 0.3.0](measurements/results-0.3.0.md)
 - [Review of the bank import, the node's store and the test gates](measurements/review-bank-import-and-store.md)

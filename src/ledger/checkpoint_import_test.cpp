@@ -53,20 +53,39 @@ class CheckpointImportTest : public NetworkTest {
         .body;
   }
 
-  // Stores on `node` a deposit of 50 units and a checkpoint, which the database lacks.
-  void store_lost_deposit(const sim::NodeHost& node) {
+  wire::Change make_transfer(int64_t amount, const std::string& reference,
+                             const std::string& debit_account = "system:deposits") {
     wire::Change change;
-    change.mutable_transfer()->set_debit_account("system:deposits");
+    change.mutable_transfer()->set_debit_account(debit_account);
     change.mutable_transfer()->set_credit_account(AccountId{payer}.to_text());
-    change.mutable_transfer()->set_amount(50);
-    change.mutable_transfer()->set_reference("lost");
-    std::string content = change.SerializeAsString();
-    const std::string_view secret = world.get_ledger_key_pair().seed.get_view();
-    const std::string tag = compute_hmac(secret, "change tag" + content).to_bytes();
-    apply_keystream(CipherKey{compute_hmac(secret, "change key" + tag).bytes}, content,
-                    content.data());
+    change.mutable_transfer()->set_amount(amount);
+    change.mutable_transfer()->set_reference(reference);
+    return change;
+  }
+
+  static wire::Change make_freeze(const PublicKey& account, bool is_frozen) {
+    wire::Change change;
+    change.mutable_freeze()->set_account(AccountId{account}.to_text());
+    change.mutable_freeze()->set_is_frozen(is_frozen);
+    return change;
+  }
+
+  void store_lost_deposit(const sim::NodeHost& node) {
+    store_lost_changes(node, {make_transfer(50, "lost")});
+  }
+
+  // Stores on `node` the `changes` and a checkpoint, which the database lacks.
+  void store_lost_changes(const sim::NodeHost& node, const std::vector<wire::Change>& changes) {
     wire::AppendChangesRequest append;
-    append.add_sealed_changes(tag + content);
+    for (wire::Change change : changes) {
+      change.set_version(append.sealed_changes_size());
+      std::string content = change.SerializeAsString();
+      const std::string_view secret = world.get_ledger_key_pair().seed.get_view();
+      const std::string tag = compute_hmac(secret, "change tag" + content).to_bytes();
+      apply_keystream(CipherKey{compute_hmac(secret, "change key" + tag).bytes}, content,
+                      content.data());
+      append.add_sealed_changes(tag + content);
+    }
     append.set_cursor("unknown");
     call_node(node, append);
 
@@ -87,6 +106,72 @@ TEST_F(CheckpointImportTest, ReadsChangeOfSingleSlowHolderBeforeFirstAnswer) {
   upgrade_and_serve(database);
   EXPECT_FALSE(deposit(payer, 50, "lost").value().is_new());
   EXPECT_TRUE(get_status().books().is_restore_pending());
+}
+
+TEST_F(CheckpointImportTest, ImportsCorrectionsTransfersLabelsAndFreezesOnce) {
+  std::vector changes = {make_transfer(500, "bank-1"),
+                         make_transfer(500, "bank-1"),
+                         make_transfer(50, "bank-1"),
+                         make_transfer(7, "gift", AccountId{user.account_key.public_key}.to_text()),
+                         make_freeze(payer, true),
+                         make_freeze(payer, false),
+                         make_freeze(payer, true)};
+  changes[1].mutable_transfer()->set_is_reversed(true);
+  for (const char* text : {"Lea", "Lee"}) {
+    wire::LabelChange& label = *changes.emplace_back().mutable_label();
+    label.set_account(AccountId{payer}.to_text());
+    label.set_label(text);
+  }
+  for (int index = 0; index < 200; ++index)
+    changes.push_back(make_transfer(1000, fmt::format("row-{}", index)));
+  store_lost_changes(hosts[5], changes);
+  // A holder that lacks the latest changes is read last.
+  changes.resize(6);
+  store_lost_changes(hosts[6], changes);
+  hosts[6].host.link.latency = 100ms;
+  const auto backup = copy_database(*database);
+  for (const auto& copy : {database, backup}) {
+    upgrade_and_serve(copy);
+    world.run_for(1min);
+    const auto state = call(payer, wire::OpenAccountRequest()).value();
+    EXPECT_EQ(state.balance(), kBalance + 200'058);
+    EXPECT_TRUE(state.is_frozen());
+    EXPECT_EQ(get_balance(user.account_key.public_key), kBalance - 507);
+    EXPECT_FALSE(deposit(payer, 50, "BANK-1").value().is_new());
+    EXPECT_THAT(call(administrator, wire::ListAccountsRequest()).value().items(),
+                testing::Contains(testing::Property(&wire::AccountSummary::label, "Lee")));
+  }
+}
+
+TEST_F(CheckpointImportTest, ImportsKeysRegistrationsAndRevocations) {
+  const PublicKey assigned_key = world.generate_key_pair().public_key;
+  const PublicKey rotated_key = world.generate_key_pair().public_key;
+  const auto new_id = world.get_random().generate_id<NodeId>();
+  std::vector changes = {make_freeze(payer, true), make_freeze(payer, false)};
+  changes[1].mutable_freeze()->set_assigned_key(assigned_key.to_bytes());
+  changes[1].mutable_freeze()->set_key_generation(1);
+  wire::RotationChange& rotation = *changes.emplace_back().mutable_rotation();
+  rotation.set_account(user.account_key.public_key.to_bytes());
+  rotation.set_public_key(rotated_key.to_bytes());
+  rotation.set_generation(1);
+  rotation.set_catalog_value("key record");
+  wire::RegistrationChange& registration = *changes.emplace_back().mutable_registration();
+  registration.set_node_id(new_id.to_bytes());
+  registration.set_public_key(world.generate_key_pair().public_key.to_bytes());
+  registration.set_payout_account(payer.to_bytes());
+  registration.set_position_limit(4);
+  wire::Revocation& revocation = *changes.emplace_back().mutable_sanction();
+  revocation.set_node_id(nodes[0].id.to_bytes());
+  revocation.set_sequence(1);
+  store_lost_changes(hosts[6], changes);
+  upgrade_and_serve(database);
+  world.run_for(1min);
+  EXPECT_EQ(get_balance(assigned_key), kBalance + 1);
+  EXPECT_EQ(get_balance(rotated_key), kBalance - 500);
+  for (const PublicKey& key : {payer, user.account_key.public_key})
+    EXPECT_THAT(call(key, wire::OpenAccountRequest()), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(get_summary(new_id).payout_account(), AccountId{payer}.to_text());
+  EXPECT_TRUE(get_summary(nodes[0].id).is_revoked());
 }
 
 TEST_F(CheckpointImportTest, PayoutNamesAbsentHolderUntilItIsWaived) {

@@ -126,7 +126,25 @@ TEST_F(LeaveVerdict, IsWithdrawnWithinOneSweepForCorruptionThatNoHolderHasRead) 
   for (size_t index = 0; index < 6; ++index)
     network.nodes[index].get_replicas().at(address).is_corrupt = true;
   const int64_t batch_count = std::ssize(network.addresses) / int64_t{kMaxProvedAddressCount} + 2;
-  EXPECT_TRUE(wait_for_verdict(false, batch_count * kHandoffInterval));
+  ASSERT_TRUE(wait_for_verdict(false, batch_count * kHandoffInterval));
+  expect_new_handoff();
+}
+
+TEST(LeaveVerdictOfOneBatch, IsWithdrawnAtTheNextCheckForCorruptionThatNoHolderHasRead) {
+  TestNetwork network(7);
+  network.seed_chunks(kMaxProvedAddressCount - 1);
+  Machine& leaver = network.nodes[6];
+  leaver.host.link.up_bytes_per_second = 2e6;
+  leaver.get_replicator().start_leaving();
+  for (const ChunkAddress& address : network.addresses) {
+    ASSERT_TRUE(network.world.run_until([&] { return is_safe_to_switch_off(leaver); }, 5min));
+    for (size_t index = 0; index < 6; ++index) {
+      if (network.nodes[index].has_chunk(address))
+        network.nodes[index].get_replicas().at(address).is_corrupt = true;
+    }
+    ASSERT_TRUE(
+        network.world.run_until([&] { return !is_safe_to_switch_off(leaver); }, 50s, 100ms));
+  }
 }
 
 TEST_F(LeaveVerdict, IsWithheldForALastCopyThatReadsAsCorrupt) {

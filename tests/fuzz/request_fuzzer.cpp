@@ -65,7 +65,7 @@ std::vector<std::string> generate_seeds() {
   }
   std::ranges::copy(construct_requests(tapped), std::back_inserter(samples));
   // A node accepts these only from its relay, for a RequestDialBack or a RequestPunch, or with the
-  // random id of its own running forward.
+  // random id of its own running forward, which pull_fuzzer has.
   std::map<MethodId, bool> has_seed = {{Rpc<wire::DialBackRequest>::kMethod, true},
                                        {Rpc<wire::PunchRequest>::kMethod, true},
                                        {Rpc<wire::PullPayloadRequest>::kMethod, true}};

@@ -39,6 +39,10 @@ def check_imports(directory: Path, cases: list[ImportCase]) -> None:
             client = network.create_client(f"client{index}")
             code = client.run_command("wallet", "balance")["payment_code"]
             path, statuses = directory / "export.csv", []
+            path.write_bytes(case.exports[0].replace("CODE", code).encode(case.encoding))
+            first_import = network.try_command("deposit", "--csv", path)
+            if first_import.exit_status == 0 or client.get_balance() != 0:
+                failures.append(f"{case.name}: imported without a profile")
             sample = case.sample or case.exports[0]
             path.write_bytes(sample.replace("CODE", code).encode(case.encoding))
             saved = network.try_command(

@@ -1,15 +1,18 @@
-"""O3: a restore replays `freeze` and `unfreeze --key`, and leaves the account unfrozen.
+"""O3: a replay or repetition of `freeze` and `unfreeze --key` leaves the account unfrozen.
 
 The owner has rotated the assigned key once more. In the control, the owner has not.
 """
 
-from harness.administration import restore_in_place
+import pytest
+
+from harness.administration import erase_log, restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def test_restore_keeps_key_assignment(stack, directory):
+@pytest.mark.parametrize("procedure", ["replay", "replay_and_repeat", "lose_log_and_repeat"])
+def test_restore_keeps_key_assignment(stack, directory, procedure):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     account = client.get_account()
@@ -23,7 +26,18 @@ def test_restore_keeps_key_assignment(stack, directory):
         # The output of the previous command advises this.
         client.run_command("key", "rotate")
 
+    if procedure == "lose_log_and_repeat":
+        erase_log(network)
     restore_in_place(network, backup)
+    if procedure != "replay":
+        # This request returns once the ledger has caught up.
+        client.get_balance()
+        network.run_command("freeze", account)
+        repetition = network.try_command(*unfreeze)
+    if procedure == "replay_and_repeat" and not IS_CONTROL:
+        # After a complete replay the freeze is a new one, and a thief may have made the rotation.
+        assert_no_bug(repetition.exit_status == 0, "unfreeze with a replaced key is not refused")
+        network.run_command("unfreeze", account)
     network.run_command("reconcile", "--no-payouts")
     outcome = client.try_command("put", write_random_file(directory / "clip"))
     assert_no_bug(
