@@ -68,6 +68,11 @@ Task<Outcome<wire::CatalogEntry>> BucketStore::find_bucket(std::string name) {
     co_return found->second;
   CO_ASSIGN_OR_RETURN(const auto bucket, index.find_name(name));
   if (!bucket) co_return make_failure(kNoSuchBucket, "the catalog has no project '{}'", name);
+  // A tool that synchronizes a new bucket "film" would delete the files of the project "Film".
+  if (bucket->name() != name && !has_upload_id(name)) {
+    co_return make_failure(kNoSuchBucket, "the catalog has a project '{}', but no '{}'",
+                           bucket->name(), name);
+  }
   co_return found_buckets_[name] = *bucket;
 }
 
@@ -93,8 +98,13 @@ Task<Outcome<>> BucketStore::create_bucket(std::string name) {
     co_return make_failure(kInvalidBucketName, "'{}' cannot be the name of a project", name);
   ProjectCommit commit{.change_tree = create_root, .on_saved = make_chunk_observer()};
   commit.project.set_name(name);
-  CO_RETURN_IF_ERROR(co_await commit_project(job_, catalog_, reader_, std::move(commit)));
-  co_return {};
+  CO_ASSIGN_OR_RETURN(const EditOutcome outcome,
+                      co_await commit_project(job_, catalog_, reader_, std::move(commit)));
+  if (outcome.project.name() == name) co_return {};
+  co_return make_failure(
+      kBucketAlreadyExists,
+      "`larkspur` would take '{}' for the project '{}'; use that exact name, or another one", name,
+      outcome.project.name());
 }
 
 Task<Outcome<>> BucketStore::delete_bucket(std::string name) {

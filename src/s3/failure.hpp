@@ -13,6 +13,7 @@ struct FailureCode {
 inline constexpr FailureCode kAccessDenied{403, "AccessDenied"};
 inline constexpr FailureCode kAuthorizationHeaderMalformed{400, "AuthorizationHeaderMalformed"};
 inline constexpr FailureCode kBadDigest{400, "BadDigest"};
+inline constexpr FailureCode kBucketAlreadyExists{409, "BucketAlreadyExists"};
 inline constexpr FailureCode kBucketNotEmpty{409, "BucketNotEmpty"};
 inline constexpr FailureCode kContentSha256Mismatch{400, "XAmzContentSHA256Mismatch"};
 inline constexpr FailureCode kEntityTooLarge{400, "EntityTooLarge"};

@@ -105,6 +105,11 @@ void MultipartUpload::stop_stream() {
   changed_.notify_all();
 }
 
+void MultipartUpload::resume_stream() {
+  const auto has_file = [](const auto& item) { return !item.second->record.file_name().empty(); };
+  if (!stream_ && std::ranges::any_of(parts_, has_file)) restart_stream();
+}
+
 void MultipartUpload::restart_stream() {
   stop_stream();
   stream_ = std::make_shared<Stream>();

@@ -30,6 +30,8 @@ class MultipartUpload {
                            std::function<std::string()> compute_md5);
   // Saves the concatenation of `parts`. That continues if the Task is cancelled.
   Task<Outcome<SavedContent>> save_parts(std::vector<PartPointer> parts);
+  // Starts the stream unless this process has done so before.
+  void resume_stream();
   Task<Result<>> remove_files();
 
  private:

@@ -55,7 +55,7 @@ Spool::Spool(BucketStore& store, std::filesystem::path path, uint64_t capacity, 
       loop_(store.get_job().get_loop()),
       path_(std::move(path)),
       lock_(std::move(lock)),
-      space_(loop_, capacity),
+      space_(loop_, capacity, std::bind_front(&Spool::resume_uploads, this)),
       stream_slots_(loop_, kMaxStreamCount),
       tasks_(loop_) {
   tasks_.spawn(expire_uploads());
@@ -65,6 +65,10 @@ void Spool::add_upload(const std::string& id, SpoolDirectory::Content content) {
   uploads_[id] =
       std::make_shared<MultipartUpload>(MultipartUpload::Services{store_, space_, stream_slots_},
                                         SpoolDirectory{path_ / id}, std::move(content));
+}
+
+void Spool::resume_uploads() {
+  for (const auto& [id, upload] : uploads_) upload->resume_stream();
 }
 
 Task<Outcome<std::string>> Spool::create_upload(wire::SpooledUpload record) {

@@ -27,6 +27,9 @@ class Spool {
 
  private:
   void add_upload(const std::string& id, SpoolDirectory::Content content);
+  // A tool may never return to an upload of an earlier process. Resuming one reads its saved parts
+  // from the network, so that waits until its space is needed.
+  void resume_uploads();
   Task<> expire_uploads();
 
   BucketStore& store_;

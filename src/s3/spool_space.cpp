@@ -17,6 +17,7 @@ Task<Outcome<SpoolSpace::Reservation>> SpoolSpace::reserve_bytes(
   // A part stays until the piece with its last byte is saved, which can need the next part.
   const uint64_t kept_size = 2 * get_max_part_size();
   while (used_size_ + size + (extends_prefix() ? 0 : kept_size) > capacity_) {
+    on_shortage_();
     if (!co_await changed_.wait_for(kSpaceTimeout)) {
       co_return make_failure(kSlowDown,
                              "unfinished multipart uploads take {} of the spool's {}; send their "

@@ -14,7 +14,9 @@ class SpoolSpace {
   // Returns its bytes when its last copy is destroyed.
   using Reservation = std::shared_ptr<void>;
 
-  SpoolSpace(EventLoop& loop, uint64_t capacity) : capacity_(capacity), changed_(loop) {}
+  // Calls `on_shortage` whenever a reservation has to wait.
+  SpoolSpace(EventLoop& loop, uint64_t capacity, std::function<void()> on_shortage)
+      : capacity_(capacity), on_shortage_(std::move(on_shortage)), changed_(loop) {}
 
   uint64_t get_max_part_size() const;
   uint64_t get_used_size() const { return used_size_; }
@@ -27,6 +29,7 @@ class SpoolSpace {
 
  private:
   uint64_t capacity_;
+  std::function<void()> on_shortage_;
   uint64_t used_size_ = 0;
   Condition changed_;
 };

@@ -138,6 +138,14 @@ def test_refused_requests_change_and_cost_nothing(client, s3):
     assert client.get_balance() == balance
 
 
+def test_bucket_name_must_match_project_exactly(client, s3, tmp_path):
+    (tmp_path / "clip.mov").write_bytes(b"clip")
+    client.run_command("put", tmp_path / "clip.mov", "--into", "Trailer")
+    assert get_error_code(s3.create_bucket, Bucket="trailer") == "BucketAlreadyExists"
+    assert get_error_code(s3.delete_object, Bucket="trailer", Key="clip.mov") == "NoSuchBucket"
+    assert get_error_code(s3.head_object, Bucket="Trailer", Key="clip.mov") is None
+
+
 def test_one_conditional_write_wins(s3):
     def race_writers(headers):
         bodies = [os.urandom(8) for _ in range(8)]
@@ -209,3 +217,19 @@ def test_aborted_upload_frees_spool(client, s3):
     s3.abort_multipart_upload(**upload.names)
     assert get_error_code(s3.list_parts, **upload.names) == "NoSuchUpload"
     assert list_part_files(client) == []
+
+
+def test_upload_abandoned_before_restart_does_not_block_spool(client):
+    with run_s3_endpoint(client, "--spool-size", "24M", "--bwlimit", "100K") as endpoint:
+        s3 = endpoint.create_sdk_client()
+        s3.create_bucket(Bucket="film")
+        abandoned = Multipart(s3, "clip.mov")
+        for number in range(1, 5):
+            abandoned.send_part(number, os.urandom(5 * MIB))
+    with run_s3_endpoint(client, "--spool-size", "24M") as endpoint:
+        s3 = endpoint.create_sdk_client()
+        upload = Multipart(s3, "clip.mov")
+        for number, content in abandoned.contents.items():
+            upload.send_part(number, content)
+        assert upload.complete_upload(range(1, 5)) == read_object(s3, "clip.mov")
+    assert count_paid_chunks(client) == 20 + 1 + 6
