@@ -65,9 +65,10 @@ bool has_same_spans(const Entry& left, const Entry& right) {
 
 // Adds all of `entry` at the first free one of its numbered names.
 Task<Result<>> restore_whole_entry(TreeEditor& editor, const Entry& entry,
-                                   std::vector<std::string>& path) {
+                                   std::vector<std::string>& path, std::string& numbered_path) {
   for (int number = 1;; ++number) {
     path.back() = format_numbered_name(entry.metadata, number);
+    if (number > 1) numbered_path = join_path(path);
     CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
     if (present == nullptr)
       co_return co_await editor.set_entry(path, EditedEntry::from_stored(entry));
@@ -79,12 +80,12 @@ Task<Result<>> restore_whole_entry(TreeEditor& editor, const Entry& entry,
 }
 
 Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Entry> after,
-                             std::vector<std::string> path) {
+                             std::vector<std::string> path, std::string& numbered_path) {
   if (after && has_same_spans(before, *after)) co_return {};
   CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
   if (before.metadata.type != EntryType::kDirectory || present == nullptr ||
       !present->is_directory())
-    co_return co_await restore_whole_entry(editor, before, path);
+    co_return co_await restore_whole_entry(editor, before, path, numbered_path);
   path.emplace_back();
   DirectoryCursor cursor(editor.get_reader(), before);
   while (true) {
@@ -96,7 +97,7 @@ Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Ent
       CO_ASSIGN_OR_RETURN(child_after,
                           co_await find_exact_child(editor.get_reader(), *after, path.back()));
     }
-    CO_RETURN_IF_ERROR(co_await restore_entry(editor, *child, child_after, path));
+    CO_RETURN_IF_ERROR(co_await restore_entry(editor, *child, child_after, path, numbered_path));
   }
 }
 
@@ -133,13 +134,15 @@ Task<Result<>> move_tree_entry(TreeEditor& editor, Link root, PathNames path, Pa
   co_return co_await editor.set_entry(new_path, std::move(entry));
 }
 
-Task<Result<>> restore_removed_entries(TreeEditor& editor, Link before, Link after,
-                                       PathNames path) {
+Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link before, Link after,
+                                                  PathNames path) {
   CO_ASSIGN_OR_RETURN(auto removed, co_await find_exact_entry(editor.get_reader(), before, path));
   CO_ASSIGN_OR_RETURN(auto kept, co_await find_exact_entry(editor.get_reader(), after, path));
-  if (!removed) co_return {};
-  co_return co_await restore_entry(editor, *std::move(removed), std::move(kept),
-                                   {path.begin(), path.end()});
+  std::string numbered_path;
+  if (!removed) co_return numbered_path;
+  CO_RETURN_IF_ERROR(co_await restore_entry(editor, *std::move(removed), std::move(kept),
+                                            std::vector(path.begin(), path.end()), numbered_path));
+  co_return numbered_path;
 }
 
 }  // namespace larkspur

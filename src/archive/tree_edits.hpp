@@ -14,7 +14,9 @@ Task<Result<std::vector<std::string>>> resolve_stored_names(ArchiveReader& reade
 Task<Result<>> move_tree_entry(TreeEditor& editor, Link root, PathNames path, PathNames new_path);
 
 // Adds the entries at or below `path` that `before` has and `after` lacks or has replaced. One
-// whose name now has other content becomes "NAME (2)".
-Task<Result<>> restore_removed_entries(TreeEditor& editor, Link before, Link after, PathNames path);
+// whose name now has other content becomes "NAME (2)". Returns the path of the last such entry, if
+// any.
+Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link before, Link after,
+                                                  PathNames path);
 
 }  // namespace larkspur

@@ -186,6 +186,7 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     item.listing_revision = std::max(item.listing_revision, entry.revision());
   entry.clear_amendment_revision();
   if (!entry.replaced_link().empty()) {
+    replacements_.try_emplace({entry.link(), entry.revision()}, entry);
     auto& successor = successors_[entry.replaced_link()];
     successor = std::max(successor, {entry.revision(), entry.link()});
     entry.clear_replaced_link();
@@ -205,6 +206,13 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     item.address = address;
     item.entry = std::move(entry);
   }
+}
+
+const wire::CatalogEntry* CatalogIndex::find_replacement(const std::string& link,
+                                                         uint64_t revision) const {
+  const auto next = replacements_.lower_bound({link, revision});
+  if (next == replacements_.begin() || std::prev(next)->first.first != link) return nullptr;
+  return &std::prev(next)->second;
 }
 
 const CatalogIndex::Item* CatalogIndex::find_successor(const Item& item) const {

@@ -77,6 +77,8 @@ class CatalogIndex {
   const std::map<std::string, wire::CatalogEntry>& get_first_entries() const {
     return first_entries_;
   }
+  // Returns the latest entry before `revision` in which `link` has replaced another link, or null.
+  const wire::CatalogEntry* find_replacement(const std::string& link, uint64_t revision) const;
   // Returns the upload that has exactly `link`, in any state.
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
@@ -116,6 +118,8 @@ class CatalogIndex {
   std::map<ChunkAddress, std::string> undecrypted_records_;
   std::map<std::string, Item> items_;                        // By link.
   std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.
+  // By link and revision. An addition of release 0.3.0 can repeat a link from before a removal.
+  std::map<std::pair<std::string, uint64_t>, wire::CatalogEntry> replacements_;
   // By replaced link: the revision and the link of the replacement.
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.

@@ -13,6 +13,10 @@ bool have_overlap(std::string_view left, std::string_view right) {
 
 }  // namespace
 
+bool has_numbered_entry(const wire::CatalogEdit& edit) {
+  return edit.kind() == wire::CatalogEdit::KIND_RESTORATION && !edit.new_path().empty();
+}
+
 wire::CatalogEdit describe_removal(std::string path) {
   constexpr size_t kMaxPathSize = 256;
   if (path.size() > kMaxPathSize) path.resize(path.rfind('/', kMaxPathSize) + 1);
@@ -25,16 +29,16 @@ wire::CatalogEdit describe_removal(std::string path) {
 std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::string link,
                                            const std::string& earliest_link) {
   std::vector<wire::CatalogEntry> edits;
-  const auto& entries = index.get_first_entries();
   // The revisions must fall, so that no set of records makes a cycle.
   for (uint64_t revision = std::numeric_limits<uint64_t>::max(); link != earliest_link;) {
-    const auto found = entries.find(link);
-    if (found == entries.end() || found->second.revision() >= revision) break;
-    const wire::CatalogEntry& entry = found->second;
+    const wire::CatalogEntry* const found = index.find_replacement(link, revision);
+    if (found == nullptr) break;
+    const wire::CatalogEntry& entry = *found;
     revision = entry.revision();
     link = entry.replaced_link();
     if (!entry.has_edit() || entry.edit().upload_id() != compute_upload_id(entry)) continue;
-    if (!entry.edit().is_undo() && !edits.empty() && edits.back().edit().is_undo()) {
+    if (!entry.edit().is_undo() && !edits.empty() && edits.back().edit().is_undo() &&
+        (earliest_link.empty() || !has_numbered_entry(edits.back().edit()))) {
       edits.pop_back();
     } else {
       edits.push_back(entry);

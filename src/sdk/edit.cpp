@@ -94,7 +94,9 @@ Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::Catalog
     CO_ASSIGN_OR_RETURN(change, co_await apply_move(editor, root, moved_names, old_names));
     CO_RETURN_IF_ERROR(co_await remove_new_directories(editor, before, moved_names));
   } else {
-    CO_RETURN_IF_ERROR(co_await restore_removed_entries(editor, before, after, old_names));
+    CO_ASSIGN_OR_RETURN(const std::string numbered_path,
+                        co_await restore_removed_entries(editor, before, after, old_names));
+    change->edit->set_new_path(numbered_path.substr(0, kMaxMovePathSize / 2));
     change->edit->set_kind(wire::CatalogEdit::KIND_RESTORATION);
   }
   change->edit->set_is_undo(true);

@@ -1,3 +1,4 @@
+#include "catalog/edit_history.hpp"
 #include "sdk/team_fixture.hpp"
 
 namespace larkspur {
@@ -110,6 +111,42 @@ TEST_F(EditTest, RemovedCardIsNotSafeToErase) {
   EXPECT_FALSE(is_safe_to_erase());
   ASSERT_TRUE(is_success(undo_edit()));
   EXPECT_TRUE(is_safe_to_erase());
+}
+
+TEST_F(EditTest, ClipRemovedUnderItsNumberedNameIsNotSafeToErase) {
+  const LinkPath location = add_card("A", 1, "Film");
+  add_card("B", 2, "Film");
+  ASSERT_TRUE(is_success(remove_entry("Film/A")));
+  const std::filesystem::path other_clip = drive.get_path() / "B/CLIPS/clip.mov";
+  ASSERT_TRUE(is_success(
+      put_sources(laptop, {.paths = {other_clip}, .project_path = "Film/A/CLIPS"}).result));
+  ASSERT_TRUE(is_success(undo_edit()));
+  ASSERT_TRUE(is_success(remove_entry("Film/A/CLIPS/clip (2).mov")));
+  const auto report = run_job(
+      laptop, &Account::verify_source, location.link.to_text() + "/A/CLIPS/clip.mov",
+      EraseCheckOptions{.source_path = drive.get_path() / "A/CLIPS/clip.mov", .trusts_cache = true},
+      ProbeObserver());
+  EXPECT_FALSE(report.value().outcome.has_passed());
+}
+
+TEST_F(EditTest, HistorySurvivesRepeatedLink) {
+  const LinkPath first = add_card("A", 1, "Film");
+  const LinkPath second = add_card("B", 2, "Film");
+  ASSERT_TRUE(is_success(remove_entry("Film/B")));
+  const std::string link = remove_entry("Film/A").value().project.link();
+  // Release 0.3.0 writes this entry when it adds the first card again.
+  const auto repeat_link = [&](wire::CatalogEntry& entry) -> Result<> {
+    entry.set_replaced_link(link);
+    entry.set_link(first.link.to_text());
+    return {};
+  };
+  const auto job = laptop.account->create_job();
+  Catalog& catalog = laptop.account->get_catalog();
+  ASSERT_TRUE(is_success(world.run_task(catalog.modify_upload(*job, link, repeat_link))));
+  EXPECT_EQ(get_outcome_name(check_not_removed(catalog.get_index(), second)), "not_found");
+  ASSERT_TRUE(is_success(undo_edit()));
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov", "B/CLIPS/clip.mov"));
 }
 
 TEST_F(EditTest, RepeatedPutListsRemovedFilesAgain) {

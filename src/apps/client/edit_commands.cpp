@@ -3,6 +3,7 @@
 #include "apps/cli/options.hpp"
 #include "apps/client/link_argument.hpp"
 #include "apps/client/path_output.hpp"
+#include "catalog/edit_history.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -18,6 +19,11 @@ std::string describe_edit(const std::string& name, const wire::CatalogEdit& edit
   const std::string path = escape_text(name + "/" + edit.path());
   if (edit.kind() == wire::CatalogEdit::KIND_MOVE)
     return fmt::format("Moved '{}' to '{}'.", path, escape_text(name + "/" + edit.new_path()));
+  if (has_numbered_entry(edit)) {
+    return fmt::format(
+        "Restored what was removed at '{}'. A name that is in use got a number: '{}'.", path,
+        escape_text(name + "/" + edit.new_path()));
+  }
   if (edit.is_undo()) return fmt::format("Restored what was removed at '{}'.", path);
   return fmt::format(
       "Removed the entry from '{}'. Its chunks stay on the network, nothing is refunded,\nand "
