@@ -1,5 +1,5 @@
 # The ledger; see docs/design/payments.md and docs/guide/ledger-replication.md.
-.PHONY: ledger-cluster bench-ledger accounts-campaign suspension-campaign test-ledger-failover
+.PHONY: ledger-cluster bench-ledger accounts-campaign suspension-campaign team-campaign test-ledger-failover
 
 ledger-cluster: release packages-test
 	$(PYTHON) tools/ledger_cluster.py
@@ -16,6 +16,10 @@ test-ledger-failover: release packages-test
 # with a slow node.
 suspension-campaign: release
 	seq 3 | xargs -P 3 -I SEED build/release/test/ledger_campaign --gtest_filter='*/SEED:-ModelTest.*'
+
+# A team's week under 100 seeds.
+team-campaign: release
+	build/release/test/sdk_campaign --gtest_filter='*TeamWeek*' --gtest_brief=1
 
 # The model of the accounts under 10,000 seeded sequences of faults. It takes about two CPU hours.
 ACCOUNTS_JOBS ?= $(shell nproc)

@@ -40,7 +40,11 @@ Task<Result<bool>> has_same_bytes(ArchiveReader& reader, const Entry& left, cons
       if (piece.length == kPieceSize) co_return false;
       break;
     }
-    if (piece != right_pieces[index]) CO_RETURN_IF_ERROR(co_await reader.read_piece(piece));
+    if (piece == right_pieces[index]) continue;
+    // A team's writer can give the right key to other bytes.
+    CO_ASSIGN_OR_RETURN(const Payload left_bytes, co_await reader.read_piece(piece));
+    CO_ASSIGN_OR_RETURN(const Payload right_bytes, co_await reader.read_piece(right_pieces[index]));
+    if (left_bytes.get_bytes() != right_bytes.get_bytes()) co_return false;
   }
   CO_ASSIGN_OR_RETURN(const std::string left_tail,
                       co_await read_tail(reader, std::span(left_pieces).subspan(index)));

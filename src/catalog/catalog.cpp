@@ -137,7 +137,7 @@ Task<Result<>> Catalog::update_index(Job& job) {
   if (const auto version = log_->take_roster_version();
       version && *version != team->get_roster().version())
     CO_RETURN_IF_ERROR(co_await synchronize_team(job));
-  team_validator_.add_records(job, log_->take_new_records());
+  team_validator_.add_records(job, log_->take_new_records(), log_->get_replicated_addresses());
   indexing_ = co_await team_validator_.update_index(job, index_);
   co_return indexing_;
 }

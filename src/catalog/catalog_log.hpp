@@ -24,6 +24,7 @@ class CatalogLog {
   // Returns the records of which only the address is known.
   const std::set<ChunkAddress>& get_absent_addresses() const { return absent_addresses_; }
 
+  const std::set<ChunkAddress>& get_replicated_addresses() const { return replicated_addresses_; }
   // Returns the version of a team's roster, if the ledger has named it since the last call.
   std::optional<int64_t> take_roster_version() { return std::exchange(roster_version_, {}); }
 

@@ -120,6 +120,8 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
       find_listed(entry.replaced_link().empty() ? entry.link() : entry.replaced_link());
   if (successor && (!base || successor->link() != base->link()))
     return refuse_action("listing a link twice");
+  // A repeated `put --name` asks again for the name to which its first run added a number.
+  if (base && base->name().starts_with(entry.name() + " (")) entry.set_name(base->name());
   if (base && base->name() != entry.name()) return refuse_action("renaming an upload");
   const bool is_amendment = base && base->link() == entry.link();
   entry.set_amendment_revision(is_amendment ? entry.revision() : 0);

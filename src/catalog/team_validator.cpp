@@ -42,11 +42,15 @@ Result<ExtensionResults> read_results(const std::vector<Replacement>& replacemen
 
 }  // namespace
 
-void TeamValidator::add_records(Job& job, const std::map<ChunkAddress, std::string>& records) {
+void TeamValidator::add_records(Job& job, const std::map<ChunkAddress, std::string>& records,
+                                const std::set<ChunkAddress>& verified_addresses) {
   const Session& session = job.get_session();
   for (const auto& [address, value] : records) {
-    if (auto record = verify_team_record(session.get_codec(), session.get_team()->get_id(), value))
-      encrypted_records_.emplace(address, *std::move(record));
+    auto record =
+        verified_addresses.contains(address)
+            ? parse_message<wire::TeamRecord>(value)
+            : verify_team_record(session.get_codec(), session.get_team()->get_id(), value);
+    if (record) encrypted_records_.emplace(address, *std::move(record));
   }
 }
 

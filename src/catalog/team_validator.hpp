@@ -9,8 +9,10 @@ namespace larkspur {
 // needs, and keeps the results in the home. Calls must not overlap.
 class TeamValidator {
  public:
-  // Skips the records that the ledger has not signed for this team.
-  void add_records(Job& job, const std::map<ChunkAddress, std::string>& records);
+  // Skips the records that the ledger has not signed for this team. An earlier command has verified
+  // those in `verified_addresses`.
+  void add_records(Job& job, const std::map<ChunkAddress, std::string>& records,
+                   const std::set<ChunkAddress>& verified_addresses);
   // Replaces `index` if anything has changed since the last call. Fails with kUnsupportedVersion,
   // but only for an owner's record.
   Task<Result<>> update_index(Job& job, CatalogIndex& index);

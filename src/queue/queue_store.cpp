@@ -216,6 +216,12 @@ Result<wire::Watch> QueueStore::add_watch(wire::Watch watch, int64_t unix_time_s
     }
     ASSIGN_OR_RETURN(const auto previous, read_records<wire::Watch>(kSelectWatch, {*id}));
     watch.set_id(*id);
+    if (previous.front().revision() > 0 &&
+        previous.front().options().team() != watch.options().team()) {
+      return make_error(
+          ErrorCode::kAlreadyExists,
+          "watch {} saves that directory for another account or team; remove it first", *id);
+    }
     watch.set_revision(previous.front().revision() + 1);
     RETURN_IF_ERROR(cancel_open_jobs(*id, unix_time_s));
     RETURN_IF_ERROR(

@@ -27,6 +27,7 @@ Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::str
 
 Task<Result<wire::CatalogEntry>> resolve_upload(Job& job, Catalog& catalog, std::string text) {
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
+  CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "a change of an upload"));
   // A new entry for a link that a missing record has replaced would list that link again.
   CO_RETURN_IF_ERROR(co_await catalog.wait_until_current(job));
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));

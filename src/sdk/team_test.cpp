@@ -1,3 +1,4 @@
+#include "ledger/accounting/payments.hpp"
 #include "sdk/team_fixture.hpp"
 
 namespace larkspur {
@@ -66,7 +67,9 @@ TEST_F(TeamTest, WriterUpdatesDirectoryButRenamesNothing) {
             "permission_denied");
   EXPECT_EQ(get_outcome_name(run_as(writer.get_team(), &Account::forget_upload, "Film")),
             "permission_denied");
-  ASSERT_TRUE(is_success(put_card(writer, write_card("film", 2), std::nullopt)));
+  const PutOptions named{.paths = {write_card("B001", 2)}, .name = "film"};
+  for (int attempt = 0; attempt < 2; ++attempt)
+    ASSERT_TRUE(is_success(run_as(writer.get_team(), &Account::put_sources, named).result));
   EXPECT_THAT(list_files(reader),
               ElementsAre("Film/A001/CLIPS/clip.mov", "Film/A001/CLIPS/second.mov",
                           "film (2)/CLIPS/clip.mov"));
@@ -115,6 +118,27 @@ TEST_F(TeamTest, StatementHasOneRowForEachUpload) {
             first_cost - fetch_team_spending());
   EXPECT_EQ(fetch(writer, {}).get_total(), Amount() - first_cost);
   EXPECT_TRUE(fetch(reader, {}).rows.empty());
+}
+
+TEST_F(TeamTest, StatementOfSeveralPagesAddsUp) {
+  constexpr int64_t kDay = 24h / 1s;
+  const auto pay_daily = [&](sql::Connection& connection) -> Result<> {
+    for (int64_t index = 0; index < 2400; ++index) {
+      const accounting::PaymentOrder order{compute_chunk_address(std::to_string(index)), Amount{1}};
+      RETURN_IF_ERROR(
+          accounting::charge_batch(connection, {team_id, "batch", index / 2 * kDay, {order}}));
+    }
+    return {};
+  };
+  ASSERT_TRUE(is_success(cluster.get_database().run_transaction(sql::Access::kWrite, pay_daily)));
+  const AccountStatement all =
+      run_as(owner.get_team(), fetch_statement, StatementOptions()).value();
+  EXPECT_EQ(all.rows.size(), 1201);
+  EXPECT_EQ(all.get_total(), all.closing_balance);
+  const AccountStatement part =
+      run_as(owner.get_team(), fetch_statement, StatementOptions{100 * kDay, 1150 * kDay}).value();
+  EXPECT_EQ(part.get_total(), Amount{-2100});
+  EXPECT_EQ(part.closing_balance, Amount{-2300});
 }
 
 }  // namespace

@@ -117,6 +117,7 @@ class Upload {
 
   Task<Result<LinkPath>> label_copy(UploadDestination& destination, LinkPath location,
                                     bool is_verified, std::shared_ptr<UploadSummary> summary) {
+    CO_RETURN_IF_ERROR(job_.get_session().check_role(wire::TEAM_ROLE_OWNER, "renaming a copy"));
     CO_ASSIGN_OR_RETURN(const Entry copy, co_await job_.get_reader().open_entry(location));
     CO_ASSIGN_OR_RETURN(const auto lock, lock_source());
     CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload(job_, source_));

@@ -26,8 +26,8 @@ Result<Actor> resolve_actor(Connection& connection, const Credential& credential
   ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, team));
   if (stored.is_outdated) {
     return make_error(ErrorCode::kUnavailable,
-                      "a restore has lost the last change of the team's members; the owner who "
-                      "has made it must run `larkspur team list` in the same home");
+                      "a restore has lost the last change of the team's members; a member who "
+                      "has used the team since must run `larkspur team list` in that home");
   }
   const wire::TeamMember* member = find_member(stored.roster, key.account);
   if (member == nullptr) {
