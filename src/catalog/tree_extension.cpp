@@ -9,6 +9,7 @@ namespace {
 
 // An upload has at most a million files, but a few shared blocks can describe a hundred million.
 constexpr uint64_t kMaxComparedEntryCount = 4'000'000;
+constexpr uint64_t kMaxComparedSpanCount = 500'000;
 
 bool is_same_slice(const Slice& left, const Slice& right) {
   if (left != right || left.mirror != right.mirror) return false;
@@ -16,12 +17,36 @@ bool is_same_slice(const Slice& left, const Slice& right) {
   return *left.stripe == *right.stripe && left.stripe->mirror == right.stripe->mirror;
 }
 
+bool is_same_span(const Span& left, const Span& right) {
+  return is_same_slice(left.slice, right.slice) && left.totals == right.totals &&
+         left.first_name == right.first_name;
+}
+
 bool has_same_spans(const Entry& left, const Entry& right) {
-  return left.height == right.height &&
-         std::ranges::equal(left.spans, right.spans, [](const Span& first, const Span& second) {
-           return is_same_slice(first.slice, second.slice) && first.totals == second.totals &&
-                  first.first_name == second.first_name;
-         });
+  return left.height == right.height && std::ranges::equal(left.spans, right.spans, is_same_span);
+}
+
+// Erases from both lists the inner blocks of each run that they share. The two ends of a run stay,
+// because they show whether its names are in order with those of its neighbors.
+void erase_shared_blocks(std::vector<Span>& earlier, std::vector<Span>& later) {
+  std::vector<Span> kept_earlier;
+  std::vector<Span> kept_later;
+  size_t run_length = 0;
+  for (std::span left(earlier), right(later); !left.empty() || !right.empty();) {
+    const bool has_both = !left.empty() && !right.empty();
+    const bool is_shared = has_both && is_same_span(left[0], right[0]);
+    const bool is_left_first = has_both ? left[0].first_name < right[0].first_name : right.empty();
+    run_length = is_shared ? run_length + 1 : 0;
+    const auto keep_block = [&](std::span<Span>& blocks, std::vector<Span>& kept) {
+      if (run_length > 2) kept.pop_back();
+      kept.push_back(blocks[0]);
+      blocks = blocks.subspan(1);
+    };
+    if (is_shared || is_left_first) keep_block(left, kept_earlier);
+    if (is_shared || !is_left_first) keep_block(right, kept_later);
+  }
+  earlier = std::move(kept_earlier);
+  later = std::move(kept_later);
 }
 
 // Each method returns kInvalidManifest for a difference.
@@ -55,8 +80,31 @@ class ExtensionCheck {
     }
     CO_RETURN_IF_ERROR(require_condition(metadata == earlier.metadata && depth <= kMaxTreeDepth));
     if (is_same) co_return {};
-    CO_RETURN_IF_ERROR(co_await check_children(earlier, later, path, depth));
-    co_return co_await check_index(later);
+    Entry earlier_part{.metadata = earlier.metadata};
+    Entry later_part{.metadata = later.metadata};
+    CO_RETURN_IF_ERROR(co_await list_blocks(earlier.spans, earlier.height, earlier_part.spans));
+    CO_RETURN_IF_ERROR(co_await list_blocks(later.spans, later.height, later_part.spans));
+    erase_shared_blocks(earlier_part.spans, later_part.spans);
+    CO_RETURN_IF_ERROR(co_await check_children(earlier_part, later_part, path, depth));
+    co_return co_await check_lookups(later, later_part.spans);
+  }
+
+  // Appends the entry blocks below the `spans` of a directory to `blocks`.
+  Task<Result<>> list_blocks(const std::vector<Span>& spans, uint32_t height,
+                             std::vector<Span>& blocks) {
+    for (const Span& span : spans) {
+      CO_RETURN_IF_ERROR(require_condition(++span_count_ <= kMaxComparedSpanCount));
+      if (height == 0) {
+        blocks.push_back(span);
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const auto children,
+                          co_await reader_.read_index_block(span, EntryType::kDirectory));
+      CO_RETURN_IF_ERROR(
+          require_condition(!children.empty() && children.front().first_name == span.first_name));
+      CO_RETURN_IF_ERROR(co_await list_blocks(children, height - 1, blocks));
+    }
+    co_return {};
   }
 
   Task<Result<>> check_children(const Entry& earlier, const Entry& later, const std::string& path,
@@ -77,11 +125,9 @@ class ExtensionCheck {
 
   // A wrong Span::first_name hides entries from a lookup, although a listing has them. A lookup
   // that finds the last name of a block finds all of its names.
-  Task<Result<>> check_index(const Entry& directory) {
-    for (LeafCursor blocks(reader_, directory);;) {
-      CO_ASSIGN_OR_RETURN(const auto leaf, co_await blocks.read_next());
-      if (!leaf) co_return {};
-      CO_ASSIGN_OR_RETURN(const EntryBlock block, co_await reader_.read_entry_block(leaf->span));
+  Task<Result<>> check_lookups(const Entry& directory, const std::vector<Span>& blocks) {
+    for (const Span& span : blocks) {
+      CO_ASSIGN_OR_RETURN(const EntryBlock block, co_await reader_.read_entry_block(span));
       CO_RETURN_IF_ERROR(require_condition(!block->empty()));
       // A listing skips an entry that repeats its predecessor's name, also in the next block.
       for (const Entry* entry : {&block->front(), &block->back()}) {
@@ -90,6 +136,7 @@ class ExtensionCheck {
         CO_RETURN_IF_ERROR(require_condition(found && found->record == entry->record));
       }
     }
+    co_return {};
   }
 
   Task<Result<>> check_chain(const Entry& earlier, const Entry& later, const std::string& path) {
@@ -106,6 +153,7 @@ class ExtensionCheck {
 
   ArchiveReader& reader_;
   uint64_t entry_count_ = 0;
+  uint64_t span_count_ = 0;
 };
 
 }  // namespace

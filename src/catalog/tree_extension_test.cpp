@@ -2,6 +2,7 @@
 
 #include "archive/archive_fixture.hpp"
 #include "archive/same_content.hpp"
+#include "archive/tree_editor.hpp"
 
 namespace larkspur {
 namespace {
@@ -70,6 +71,44 @@ TEST_F(TreeExtensionTest, RefusesIndexThatHidesNameFromLookups) {
   spans[1].first_name = "b";
   ASSERT_EQ(get_outcome(open_entry(store_project(spans), "A001/b.mov")), "not_found");
   EXPECT_EQ(is_extension(store_project(spans)), false);
+}
+
+TEST_F(TreeExtensionTest, ReadsOnlyEndsOfSharedBlocks) {
+  const auto store_name = [&](const std::string& name) {
+    return store_block({{.metadata = {.name = name}}});
+  };
+  std::vector<Span> spans;
+  for (const char name : std::string("bcdefg")) spans.push_back(store_name({name}));
+  const Link earlier_link = store_project(spans);
+  for (ptrdiff_t index = 0; index < std::ssize(spans); ++index) {
+    std::vector changed = spans;
+    changed.erase(changed.begin() + index);
+    EXPECT_EQ(compare_links(earlier_link, store_project(changed)), false) << index;
+    changed = spans;
+    changed.insert(changed.begin() + index, store_name("z"))->first_name = "a";
+    EXPECT_EQ(compare_links(earlier_link, store_project(changed)), false) << index;
+  }
+  for (const Span& span : std::span(spans).subspan(1, 4))
+    network.chunks.erase(span.slice.chunk.address);
+  spans.push_back(store_name("h"));
+  EXPECT_EQ(compare_links(earlier_link, store_project(spans)), true);
+}
+
+TEST_F(TreeExtensionTest, AcceptsAdditionsToIndexedDirectory) {
+  ArchiveReader reader(loop, network);
+  std::optional<Link> link;
+  for (const int count : {30'000, 1, 5, 500}) {
+    TreeEditor editor(reader, link ? EditedEntry::from_stored(*open_entry(*link))
+                                   : EditedEntry::make_directory("Film"));
+    for (int index = 0; index < count; ++index) {
+      const std::vector path{encode_hex(random.generate_bytes(100))};
+      ASSERT_TRUE(loop.run_task(editor.set_entry(path, EditedEntry::from_stored(files[0]))));
+    }
+    const auto earlier_link =
+        std::exchange(link, loop.run_task(editor.write_tree({loop, network, secret_key})).value());
+    ASSERT_GT(open_entry(*link)->height, 0);
+    if (earlier_link) EXPECT_EQ(compare_links(*earlier_link, *link), true);
+  }
 }
 
 TEST_F(TreeExtensionTest, ForgedCopyDoesNotPassForLaterCard) {

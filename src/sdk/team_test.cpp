@@ -67,6 +67,13 @@ TEST_F(TeamTest, WriterUpdatesDirectoryButRenamesNothing) {
             "permission_denied");
   EXPECT_EQ(get_outcome_name(run_as(writer.get_team(), &Account::forget_upload, "Film")),
             "permission_denied");
+  const Amount spending = fetch_team_spending();
+  EXPECT_EQ(get_outcome_name(run_as(writer.get_team(), &Account::remove_entry, "Film/A001")),
+            "permission_denied");
+  EXPECT_EQ(
+      get_outcome_name(run_as(writer.get_team(), &Account::move_entry, "Film/A001", "Film/B")),
+      "permission_denied");
+  EXPECT_EQ(fetch_team_spending(), spending);
   const PutOptions named{.paths = {write_card("B001", 2)}, .name = "film"};
   for (int attempt = 0; attempt < 2; ++attempt)
     ASSERT_TRUE(is_success(run_as(writer.get_team(), &Account::put_sources, named).result));

@@ -44,6 +44,26 @@ class TeamWeekTest : public TeamTest, public testing::WithParamInterface<uint64_
     ASSERT_TRUE(world.run_until([&] { return (tasks.is_done() && ...); }, 1h));
   }
 
+  // Renames the directory of the previous day, removes one of its cards, and undoes the removal.
+  Task<> edit_previous_day(int day) {
+    if (day == 1) co_return;
+    Account& team = owner.get_team();
+    const auto job = team.create_job();
+    co_await sleep_for(job->get_loop(), 1ms * (random() % 2000));
+    const std::string directory = fmt::format("Film/Day{}", day - 1);
+    const std::string new_directory = fmt::format("Film/Done/Day{}", day - 1);
+    EXPECT_TRUE(is_success(co_await team.move_entry(*job, directory, new_directory)));
+    std::string card_path;
+    for (Card& card : cards) {
+      if (card.directory != directory) continue;
+      card.directory = new_directory;
+      card_path = new_directory + "/" + card.name;
+    }
+    EXPECT_TRUE(is_success(co_await team.remove_entry(*job, card_path)));
+    EXPECT_TRUE(is_success(co_await team.undo_edit(*job, "Film")));
+    reported_amounts[owner.get_id().to_text()] += job->get_budget()->paid_amount;
+  }
+
   Task<> remove_freelancer_while_paying() {
     const auto job = owner.get_team().create_job();
     const int64_t balance = (co_await Account::fetch_balance(*job)).value().balance();
@@ -98,7 +118,7 @@ inline void TeamWeekTest::run_week(Duration day_duration) {
     const Card shared_card = record_card(day);
     run_concurrently(save_card(writer, shared_card),
                      save_card(day < 5 ? freelancer : owner, shared_card),
-                     save_card(owner, record_card(day)));
+                     save_card(owner, record_card(day)), edit_previous_day(day));
     EXPECT_EQ(list_files(reader).size(), cards.size());
     world.run_for(day_duration);
   }
@@ -106,14 +126,15 @@ inline void TeamWeekTest::run_week(Duration day_duration) {
   EXPECT_EQ(get_generation(get_known_team(reader).get_roster()), 2);
 
   // Besides its data, a card has a parity chunk, and two manifest chunks with their mirrors.
-  std::map<std::string, uint64_t> expected_counts;
+  // An edit has one such pair.
+  std::map<std::string, uint64_t> expected_counts{{"edits", 6 * 3 * 2}};
   for (const Card& card : cards) expected_counts[card.name] = (card.content.size() - 1) / kMiB + 6;
   const AccountStatement statement =
       run_as(owner.get_team(), fetch_statement, StatementOptions()).value();
   std::map<std::string, uint64_t> paid_counts;
   std::map<std::string, Amount> paid_amounts;
   for (const StatementRow& row : std::span(statement.rows).subspan(1)) {
-    paid_counts[row.name] += row.chunk_count;
+    paid_counts[expected_counts.contains(row.name) ? row.name : "edits"] += row.chunk_count;
     paid_amounts[row.member] -= row.amount;
   }
   EXPECT_EQ(paid_counts, expected_counts);
