@@ -4,10 +4,13 @@
 
 #include "core/async.hpp"
 #include "core/utf8.hpp"
+#include "ledger/accounting/node_contacts.hpp"
 #include "ledger/accounting/node_versions.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/chunk_health.hpp"
+#include "ledger/node_alert.hpp"
+#include "protocol/node_contact.hpp"
 #include "rpc/inspection_rpc.hpp"
 #include "rpc/replication_rpc.hpp"
 
@@ -33,7 +36,8 @@ constexpr uint64_t kMaxNodeBytes = 256 * kKiB * kGiB;
 struct Answers {
   wire::Census census;
   std::vector<RecordPtr> records;
-  std::vector<accounting::NodeContact> contacts;
+  std::vector<accounting::NodeObservation> observations;
+  accounting::ContactMap contacts;
   NodeMap recertified_nodes;
   std::map<NodeId, Amount> prices;
   std::vector<NodeId> upgrading_ids;
@@ -97,13 +101,17 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
   const bool is_syncing = record->syncing_mask != 0 || record->state == NodeState::kSyncing ||
                           record->state == NodeState::kProbing;
-  answers.contacts.push_back({record->id, std::string(get_state_name(record->state)),
-                              escape_text(usage.version().substr(0, kMaxVersionSize)), is_syncing});
+  answers.observations.push_back({record->id, std::string(get_state_name(record->state)),
+                                  escape_text(usage.version().substr(0, kMaxVersionSize)),
+                                  is_syncing});
+  answers.contacts[record->id] = parse_node_contact(usage.contact()).value_or("");
   const auto clamp = [](uint64_t count) {
     return static_cast<int64_t>(std::min(count, kMaxNodeBytes));
   };
   wire::Census& census = answers.census;
   census.set_reachable_node_count(census.reachable_node_count() + 1);
+  ++(*census.mutable_version_node_counts())[parse_release_number(usage.version()) ? usage.version()
+                                                                                  : "other"];
   census.set_capacity_bytes(census.capacity_bytes() + clamp(usage.capacity_bytes()));
   census.set_stored_bytes(census.stored_bytes() + clamp(usage.stored_bytes()));
   census.set_stored_chunk_count(census.stored_chunk_count() + clamp(usage.chunk_count()));
@@ -134,6 +142,19 @@ Result<int64_t> measure_activity(sql::Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t node_count, accounting::count_nodes(connection));
   ASSIGN_OR_RETURN(const int64_t payment_count, accounting::count_payments(connection));
   return node_count + payment_count;
+}
+
+Task<Result<>> update_contacts(const Context& context, accounting::ContactMap reported) {
+  const int64_t unix_time_s = context.get_unix_seconds();
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        const auto changed,
+        co_await context.read_database(accounting::select_changed_contacts, reported, unix_time_s));
+    if (changed.empty()) co_return {};
+    CO_RETURN_IF_ERROR(
+        co_await context.write_database(accounting::store_contacts, changed, unix_time_s));
+    for (const auto& [id, contact] : changed) reported.erase(id);
+  }
 }
 
 Task<Result<>> wait_for_tasks(TaskScope& scope) {
@@ -275,8 +296,9 @@ Task<Result<wire::Census>> Census::run_census() {
            (nodes.contains(id) && nodes[id]->sequence >= record->sequence);
   });
   co_await visit_nodes(context_, registry_, sources, kConcurrency, inspect);
-  CO_RETURN_IF_ERROR(co_await context_.write_unlogged(
-      accounting::record_contacts, std::move(answers.contacts), context_.get_unix_seconds()));
+  CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::record_observations,
+                                                      std::move(answers.observations),
+                                                      context_.get_unix_seconds()));
   if (answers.records.empty()) {
     snapshot_ = nullptr;
     CO_RETURN_IF_ERROR(search);
@@ -286,6 +308,7 @@ Task<Result<wire::Census>> Census::run_census() {
   store_snapshot(std::move(answers.records), std::move(answers.prices));
   // Logged writes fail without a majority of the replicas, and the next run repeats them.
   std::ignore = co_await record_returned_nodes(departed_ids);
+  std::ignore = co_await update_contacts(context_, std::move(answers.contacts));
   summarize_bands(*snapshot_, answers);
   CO_RETURN_IF_ERROR(co_await count_older_nodes(answers.upgraded_ids, answers.census));
   CO_RETURN_IF_ERROR(co_await exchange_certificates(std::move(answers.recertified_nodes)));

@@ -2,10 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/file.hpp"
+#include "ledger/access_control.hpp"
 #include "ledger/account_service.hpp"
 #include "ledger/accounting/schema.hpp"
 #include "ledger/admin_service.hpp"
+#include "ledger/alert_service.hpp"
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
 #include "ledger/catalog_service.hpp"
@@ -31,11 +34,6 @@ std::function<ledger_log::Term()> make_forced_term_reader(const NetworkConfig& n
       term = ledger::ForcedSet::from_network(network).term;
     return term;
   };
-}
-
-Task<Result<Message>> refuse_caller() {
-  co_return make_error(ErrorCode::kPermissionDenied,
-                       "this request needs the administrator's key of this network");
 }
 
 }  // namespace
@@ -105,6 +103,7 @@ struct Ledger::Components final : RequestHandler {
         network_files(context, options.on_network_update),
         census(context, registry, network_files, options.write_peer_cache),
         auditor(context, options, registry, beacons, census),
+        alerts(context, census, options.alerts),
         background(network.loop) {
     transport.list_known_records = [this] { return finder.sample_cached(); };
     background_transport.list_known_records = transport.list_known_records;
@@ -128,7 +127,6 @@ struct Ledger::Components final : RequestHandler {
 
   Task<Result<Message>> handle_request(IncomingRequest& request) override {
     if (request.peer_key == administrator_key) return gate.handle_request(request);
-    if (request.method >= kFirstAdminMethod) return refuse_caller();
     return admission.handle_request(request);
   }
 
@@ -155,7 +153,8 @@ struct Ledger::Components final : RequestHandler {
   ledger::NetworkPublisher publisher{context, server, network_files, census, checkpoint_import};
   ledger::PaymentRecovery recovery{context,           registry,      census,
                                    checkpoint_import, network_files, publisher};
-  ledger::RequestGate gate{context, publisher, checkpoint_import, recovery, server};
+  ledger::AccessControl access{context, administrator_key, server};
+  ledger::RequestGate gate{context, publisher, checkpoint_import, recovery, access};
   ledger::RequestAdmission admission{context, gate};
   ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};
@@ -166,6 +165,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::PayoutService payouts{context, server, census, network_files};
   ledger::ReplicaAdminService replicas{context, server};
   ledger::Auditor auditor;
+  ledger::AlertService alerts;
   TaskScope background;
 };
 
@@ -174,5 +174,11 @@ Ledger::Ledger(NetworkContext context, const KeyPair& key_pair, std::shared_ptr<
     : components_(std::make_unique<Components>(context, key_pair, std::move(database), options)) {}
 
 Ledger::~Ledger() = default;
+
+Task<> Ledger::finish_alerts(Duration timeout) {
+  // The next process repeats the deliveries that outlast the timeout.
+  std::ignore = co_await run_with_timeout(components_->context.loop, timeout,
+                                          components_->alerts.finish_deliveries());
+}
 
 }  // namespace larkspur

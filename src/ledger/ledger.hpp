@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "ledger/node_alert.hpp"
 #include "rpc/network_file_exchange.hpp"
 
 namespace larkspur {
@@ -29,7 +30,7 @@ Result<std::shared_ptr<Database>> open_ledger_database(
 Result<> upgrade_database(Database& database);
 
 struct LedgerOptions {
-  // The only caller that may send administrative requests.
+  // It may send every administrative request, and gives other keys their roles.
   std::optional<PublicKey> administrator_key{};
   // The time between two audit samples. By default it follows from the node count and the epoch.
   std::optional<Duration> audit_interval{};
@@ -44,6 +45,7 @@ struct LedgerOptions {
   // If set, it carries the calls to nodes other than those of the log, so that the handshakes of a
   // census do not delay payments.
   std::shared_ptr<Transport> background_transport{};
+  ledger::AlertOptions alerts{};
 };
 
 // Returns the nodes that a ledger asks for its log. If none has one, they become the first
@@ -59,6 +61,9 @@ class Ledger {
   Ledger(NetworkContext context, const KeyPair& key_pair, std::shared_ptr<Database> database,
          LedgerOptions options = {});
   ~Ledger();
+
+  // Before a shutdown: waits for the alerts that are being delivered, and starts no others.
+  Task<> finish_alerts(Duration timeout);
 
  private:
   struct Components;

@@ -55,7 +55,11 @@ TEST_F(QuorumTest, NoAnswerRevealsUnconfirmedPayment) {
 
 TEST_F(QuorumTest, ChangeThatReachedNoReplicaIsNotConfirmed) {
   const auto snapshot = snapshot_database(*database);
-  set_ledger_isolated(true);
+  // An earlier partition would stop the deposit at its entry in the audit log.
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return &source == &ledger_host && &target != &caller_host &&
+           query_integer("SELECT COUNT(*) FROM journal WHERE reference = 'lost'") == 1;
+  });
   for (int attempt = 0; attempt < 2; ++attempt)
     EXPECT_THAT(deposit(payer, 1, "lost"), fails_with(ErrorCode::kUnavailable));
   ledger.reset();

@@ -15,11 +15,12 @@ constexpr size_t kMaxCountPerKey = 64;
 constexpr Duration kKeyLoadInterval = 30s;
 
 Result<std::set<PublicKey>> list_known_keys(sql::Connection& connection) {
-  ASSIGN_OR_RETURN(
-      const auto key_rows,
-      connection.query_rows("SELECT public_key FROM nodes UNION ALL "
-                            "SELECT public_key FROM account_keys "
-                            "WHERE account IN (SELECT account FROM accounts WHERE balance > 0)"));
+  ASSIGN_OR_RETURN(const auto key_rows,
+                   connection.query_rows(
+                       "SELECT public_key FROM nodes UNION ALL "
+                       "SELECT public_key FROM admin_keys WHERE removal_unix_time_s = 0 UNION ALL "
+                       "SELECT public_key FROM account_keys "
+                       "WHERE account IN (SELECT account FROM accounts WHERE balance > 0)"));
   ASSIGN_OR_RETURN(const auto account_rows,
                    connection.query_rows("SELECT account FROM accounts WHERE balance > 0"));
   std::set<PublicKey> keys;

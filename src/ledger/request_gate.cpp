@@ -1,5 +1,6 @@
 #include "ledger/request_gate.hpp"
 
+#include "rpc/access_rpc.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
 
@@ -29,10 +30,11 @@ bool is_diagnostic(MethodId method) {
 
 // With these, a new network gets the nodes that become its first replicas. None moves money.
 bool may_precede_replicas(MethodId method) {
-  return is_any_of<wire::CreateInvitationsRequest, wire::RevokeInvitationRequest,
-                   wire::ListInvitationsRequest, wire::RegisterNodeRequest,
-                   wire::OpenAccountRequest, wire::ListAccountsRequest, wire::GetBeaconRequest,
-                   wire::PublishNetworkRequest>(method);
+  return is_any_of<
+      wire::CreateInvitationsRequest, wire::RevokeInvitationRequest, wire::ListInvitationsRequest,
+      wire::RegisterNodeRequest, wire::OpenAccountRequest, wire::ListAccountsRequest,
+      wire::GetBeaconRequest, wire::PublishNetworkRequest, wire::AddAdminKeyRequest,
+      wire::RemoveAdminKeyRequest, wire::ListAdminKeysRequest, wire::ListAuditLogRequest>(method);
 }
 
 bool accepts_unknown_state(const IncomingRequest& request) {
@@ -101,8 +103,8 @@ Task<Result<>> RequestGate::check_complete(MethodId method) {
     co_return {};
   if (!may_precede_replicas(method) || is_any_of<wire::OpenAccountRequest>(method))
     CO_RETURN_IF_ERROR(co_await checkpoint_import_.wait_until_imported(kRecoveryTimeout));
-  const bool needs_payments = method < kFirstAdminMethod ||
-                              is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
+  const bool needs_payments =
+      !is_admin_method(method) || is_any_of<wire::RevokeNodeRequest, wire::TransferRequest>(method);
   if (!needs_payments || !context_.log.has_replica_set()) co_return {};
   co_return co_await recovery_.wait_for_payments(kRecoveryTimeout);
 }

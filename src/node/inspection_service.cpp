@@ -20,13 +20,15 @@ int64_t get_sequence(const wire::Signed& certificate) {
 InspectionService::InspectionService(NetworkContext context, const Membership& membership,
                                      ChunkStore& store, StateStore& state,
                                      std::function<Amount()> get_price,
-                                     uint64_t uplink_bytes_per_second, RpcServer& server)
+                                     uint64_t uplink_bytes_per_second, std::string contact,
+                                     RpcServer& server)
     : context_(context),
       membership_(membership),
       store_(store),
       state_(state),
       get_price_(std::move(get_price)),
-      uplink_bytes_per_second_(uplink_bytes_per_second) {
+      uplink_bytes_per_second_(uplink_bytes_per_second),
+      contact_(std::move(contact)) {
   server.add_method(this, &InspectionService::find_stored_chunks);
   server.add_method(this, &InspectionService::get_usage);
   server.add_method(this, &InspectionService::list_proofs);
@@ -46,6 +48,7 @@ Task<Result<wire::GetUsageResponse>> InspectionService::get_usage(
   response.set_version(LARKSPUR_VERSION);
   response.set_protocol_version(kProtocolVersion);
   response.set_uplink_bytes_per_second(uplink_bytes_per_second_);
+  response.set_contact(contact_);
   response.set_price(get_price_().value);
   response.set_record(membership_.get_own_record()->encoded);
   response.set_network_sequence(context_.network.sequence);

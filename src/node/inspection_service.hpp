@@ -14,7 +14,7 @@ class InspectionService {
  public:
   InspectionService(NetworkContext context, const Membership& membership, ChunkStore& store,
                     StateStore& state, std::function<Amount()> get_price,
-                    uint64_t uplink_bytes_per_second, RpcServer& server);
+                    uint64_t uplink_bytes_per_second, std::string contact, RpcServer& server);
 
  private:
   Task<Result<wire::GetUsageResponse>> get_usage(const wire::GetUsageRequest& request,
@@ -35,6 +35,7 @@ class InspectionService {
   StateStore& state_;
   std::function<Amount()> get_price_;
   uint64_t uplink_bytes_per_second_;
+  std::string contact_;
   Semaphore certificate_mutex_{context_.loop, 1};
   std::optional<wire::Signed> certificate_;  // Its body is empty if the node has stored none.
 };

@@ -21,7 +21,8 @@ struct Node::Components {
                 chunk_store,          statistics, forward_links, options.is_metered},
         inspection_service(
             router.get_context(), router, replicator.get_store(), state_store,
-            [this] { return replicator.get_price(); }, options.uplink_bytes_per_second, server),
+            [this] { return replicator.get_price(); }, options.uplink_bytes_per_second,
+            options.contact, server),
         checkpoint_service(router.get_context(), state_store, server),
         log_replica(network_context, network_context.network.ledger_key, log_store, server),
         network_file_gossip(router.get_context(), router, options.on_network_update, server) {}

@@ -21,6 +21,7 @@ struct NodeOptions {
   // The volunteer has limited the traffic, so the node does not attract chunks that it does not
   // hold.
   bool is_metered = false;
+  std::string contact{};  // Only the ledger learns it.
   NetworkUpdateHandler on_network_update{};
 };
 

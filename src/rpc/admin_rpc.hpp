@@ -9,6 +9,12 @@ namespace larkspur {
 inline constexpr size_t kMaxAdminBatchSize = 1000;
 
 inline constexpr MethodId kFirstAdminMethod = 80;
+inline constexpr MethodId kLastAdminMethod = 119;
+
+// Each of these needs a rule in ledger/admin_rules.cpp.
+constexpr bool is_admin_method(MethodId method) {
+  return method >= kFirstAdminMethod && method <= kLastAdminMethod;
+}
 
 LARKSPUR_DEFINE_RPC(CreateInvitations, 80);
 LARKSPUR_DEFINE_RPC(RevokeInvitation, 81);

@@ -1,5 +1,8 @@
 """What a node reports when the rest of the network is gone."""
 
+import http.client
+from contextlib import closing
+
 from prometheus_client.parser import text_string_to_metric_families
 from selenium.webdriver.common.by import By
 
@@ -15,11 +18,20 @@ def count_problems(node):
     return family.samples[0].value
 
 
+def fetch_health(node):
+    address = node.status_url.removeprefix("http://")
+    with closing(http.client.HTTPConnection(address, timeout=30)) as connection:
+        connection.request("GET", "/healthz")
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
 def test_every_report_shows_the_loss_of_all_peers_and_of_the_ledger(browser, tmp_path):
     with run_devnet(tmp_path / "net", 3) as devnet, prepare_extra_node(devnet, tmp_path) as node:
         node.start()
         node.wait_for_state("active")
         wait_until(lambda: count_problems(node) == 0, 60, "no problem")
+        assert fetch_health(node) == (200, "ok\n")
 
         devnet.run_command("down")
         node.wait_for_status(lambda status: status["peer_count"] == 0, "no peer")
@@ -29,6 +41,9 @@ def test_every_report_shows_the_loss_of_all_peers_and_of_the_ledger(browser, tmp
         assert (verdicts["reachability"], verdicts["ledger"]) == ("failed", "warning")
         assert outcome.exit_status != 0
         assert count_problems(node) == 2
+        status, reason = fetch_health(node)
+        assert status == 503
+        assert reason.startswith("reachability: ")
 
         browser.get(node.status_url)
         banner = browser.find_element(By.ID, "banner")

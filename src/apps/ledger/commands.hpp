@@ -60,6 +60,8 @@ CLI::Option* add_repeated_flag(CLI::App& command, bool& is_repeated);
 
 void add_setup_commands(CommandLine& command_line);
 void add_node_commands(CommandLine& command_line);
+void add_nodes_command(CommandLine& command_line);
+void add_access_commands(CommandLine& command_line);
 void add_replica_commands(CommandLine& command_line);
 void add_deposit_commands(CommandLine& command_line);
 void add_account_commands(CommandLine& command_line);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/units.hpp"
+#include "ledger/bank/csv_table.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -28,6 +29,17 @@ std::string format_value(std::string_view key, const Json& value, const Currency
   if (value.is_string()) return value;
   if (value.is_boolean()) return value ? "yes" : "no";
   return value.is_null() ? "unknown" : format_json(value);
+}
+
+std::string format_csv_cell(const Json& value) {
+  if (value.is_null()) return "";
+  if (value.is_structured()) return bank::format_text_cell(format_json(value));
+  if (!value.is_string()) return format_json(value);
+  // Ids, versions and times stay as they are, so that a script can use them.
+  const auto& text = value.get_ref<const std::string&>();
+  const bool is_plain = !text.starts_with('-') &&
+                        text.find_first_not_of("0123456789abcdefTZ.:-") == std::string::npos;
+  return is_plain ? text : bank::format_text_cell(text);
 }
 
 std::string align_columns(const std::vector<TextRow>& rows) {
@@ -73,6 +85,18 @@ CommandOutput make_table_output(const std::string& name, const Json& rows,
       line.push_back(format_value(member.key(), member.value(), currency));
   }
   return {json, align_columns(lines)};
+}
+
+std::string format_csv(const Json& sample_row, const Json& rows) {
+  TextRow cells;
+  for (const auto& member : sample_row.items()) cells.push_back(member.key());
+  std::string text = fmt::format("{}\n", fmt::join(cells, ","));
+  for (const Json& row : rows) {
+    cells.clear();
+    for (const Json& value : row) cells.push_back(format_csv_cell(value));
+    text += fmt::format("{}\n", fmt::join(cells, ","));
+  }
+  return text;
 }
 
 Json describe_totals(const wire::BookTotals& totals) {

@@ -19,6 +19,9 @@ CommandOutput make_record_output(const Json& object, const Currency& currency = 
 CommandOutput make_table_output(const std::string& name, const Json& rows,
                                 const Currency& currency = {});
 
+// Returns `rows` as CSV whose columns are the members of `sample_row`. No cell is a formula.
+std::string format_csv(const Json& sample_row, const Json& rows);
+
 Json describe_totals(const wire::BookTotals& totals);
 
 }  // namespace larkspur::ledger_app

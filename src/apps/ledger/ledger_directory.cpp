@@ -70,10 +70,9 @@ Result<NetworkConfig> LedgerDirectory::create_network(NetworkConfig network) con
   return network;
 }
 
-Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
-                                       Overwrite overwrite) const {
+Result<> LedgerDirectory::copy_network_file(const LedgerDirectory& destination,
+                                            Overwrite overwrite) const {
   ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
-  RETURN_IF_ERROR(read_ledger_key(network));
   RETURN_IF_ERROR(ensure_directory(destination.path_));
   RETURN_IF_ERROR(
       copy_small_file(get_network_file(), destination.get_network_file(), 0644, overwrite));
@@ -82,6 +81,25 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
     return make_error(ErrorCode::kInvalidDataDirectory, "'{}' belongs to another network",
                       destination.path_.string());
   }
+  return {};
+}
+
+Result<KeyPair> LedgerDirectory::export_admin_access(const LedgerDirectory& destination,
+                                                     Overwrite overwrite) const {
+  RETURN_IF_ERROR(copy_network_file(destination, Overwrite::kNo));
+  const fs::path key_path = destination.path_ / kAdminKeyName;
+  if (overwrite == Overwrite::kNo && !is_absent(key_path)) return destination.read_admin_key();
+  // create_key reports a file that remains.
+  std::error_code ignored_error;
+  fs::remove(key_path, ignored_error);
+  return create_key(key_path, "admin");
+}
+
+Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
+                                       Overwrite overwrite) const {
+  ASSIGN_OR_RETURN(const NetworkConfig network, read_network());
+  RETURN_IF_ERROR(read_ledger_key(network));
+  RETURN_IF_ERROR(copy_network_file(destination, overwrite));
   // The fault that has damaged the ledger tables may have damaged a key too.
   const std::array<std::pair<const char*, bool>, 3> keys = {
       {{kLedgerKeyName, is_damaged(destination.read_ledger_key(network))},

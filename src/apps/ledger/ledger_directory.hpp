@@ -24,6 +24,10 @@ class LedgerDirectory {
   // Copies the network file and the keys. `destination` may already hold the same ones.
   Result<> copy_network(const LedgerDirectory& destination,
                         Overwrite overwrite = Overwrite::kNo) const;
+  // Gives `destination` the network file and an admin.key of its own, which it returns. Without
+  // `overwrite`, it keeps an existing key.
+  Result<KeyPair> export_admin_access(const LedgerDirectory& destination,
+                                      Overwrite overwrite) const;
 
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
   std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }
@@ -41,6 +45,8 @@ class LedgerDirectory {
   Result<> record_database_url(const std::string& url) const;
 
  private:
+  Result<> copy_network_file(const LedgerDirectory& destination, Overwrite overwrite) const;
+
   std::filesystem::path path_;
 };
 

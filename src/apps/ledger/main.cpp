@@ -6,6 +6,7 @@ int main(int argument_count, char** arguments) {
   add_setup_commands(command_line);
   add_node_commands(command_line);
   add_replica_commands(command_line);
+  add_access_commands(command_line);
   add_deposit_commands(command_line);
   add_account_commands(command_line);
   add_payout_commands(command_line);

@@ -87,34 +87,6 @@ Result<CommandOutput> run_revoke_invitation(const AdminOptions& admin,
   return make_record_output({{"id", request.id()}, {"is_revoked", true}});
 }
 
-Result<CommandOutput> run_nodes(const AdminOptions& admin, const NoOptions& /*options*/) {
-  ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
-  // This starts a census, which updates the nodes' states.
-  RETURN_IF_ERROR(client->call(wire::GetLedgerStatusRequest()));
-  const auto advance = [](auto& request, const auto& item) {
-    request.set_after_node_id(item.node_id());
-  };
-  ASSIGN_OR_RETURN(const auto items, client->list_items(wire::ListNodesRequest(), advance));
-  Json rows = Json::array();
-  for (const wire::NodeSummary& item : items) {
-    const bool has_been_seen = item.last_seen_unix_time_s() != 0;
-    rows.push_back(
-        {{"node_id", encode_hex(item.node_id())},
-         {"state", item.state()},
-         {"version", has_been_seen ? Json(item.version()) : Json()},
-         {"last_seen_unix_time_s", has_been_seen ? Json(item.last_seen_unix_time_s()) : Json()},
-         {"recent_audits", item.recent_audits()},
-         {"earned_amount", item.earned_amount()},
-         {"passed_audit_count", item.passed_audit_count()},
-         {"failed_audit_count", item.failed_audit_count()},
-         {"is_revoked", item.is_revoked()},
-         {"registered", format_unix_time(item.registration_unix_time_s())},
-         {"payout_account", item.payout_account()},
-         {"invitation_id", item.invitation_id()}});
-  }
-  return make_table_output("nodes", rows, client->get_currency());
-}
-
 Result<CommandOutput> run_revoke_node(const AdminOptions& admin, const NodeOptions& options) {
   wire::RevokeNodeRequest request;
   request.set_is_forced(options.is_forced);
@@ -176,9 +148,7 @@ void add_node_commands(CommandLine& command_line) {
                                "lsi_5f0c...", run_revoke_invitation);
   revoke_invitation.add_option("INVITATION", invitation.subject, "The token or its id")->required();
 
-  command_line.add_command("nodes",
-                           "List the registered nodes with their states, audits and earnings",
-                           "--json", run_nodes);
+  add_nodes_command(command_line);
   const auto [revoke_node, revocation] = add_node_argument(command_line.add_command(
       "revoke-node", "Exclude a node from the network, permanently", "9a41...", run_revoke_node));
   revoke_node.add_flag("--force", revocation.is_forced,

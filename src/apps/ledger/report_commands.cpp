@@ -85,6 +85,10 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
       {"network_sequence", network.sequence},
       {"outdated_node_count", get_if_counted(census.outdated_node_count())},
       {"version_2_node_count", get_if_counted(census.version_2_node_count())},
+      {"version_node_counts",
+       get_if_counted(std::map<std::string, int64_t>(census.version_node_counts().begin(),
+                                                     census.version_node_counts().end()))},
+      {"pending_alert_count", accounts.pending_alert_count()},
       {"section_depth", network.parameters.section_depth},
       {"largest_section_node_count", get_if_counted(census.largest_section_node_count())},
       {"splitting_node_count", get_if_counted(census.splitting_node_count())},
@@ -116,6 +120,12 @@ std::string format_metrics(const Json& status) {
   for (size_t copy_count = 0; copy_count < histogram.size(); ++copy_count) {
     text += fmt::format("larkspur_ledger_copy_histogram{{copies=\"{}\"}} {}\n", copy_count,
                         format_json(histogram[copy_count]));
+  }
+  const Json& versions = status["version_node_counts"];
+  if (!versions.empty()) text += "# TYPE larkspur_ledger_version_node_count gauge\n";
+  for (const auto& member : versions.items()) {
+    text += fmt::format("larkspur_ledger_version_node_count{{version=\"{}\"}} {}\n", member.key(),
+                        format_json(member.value()));
   }
   return text;
 }

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "apps/ledger/alert_command.hpp"
 #include "core/async.hpp"
 #include "core/file.hpp"
 #include "ledger/replicated_database.hpp"
@@ -17,6 +18,8 @@ namespace {
 constexpr size_t kRecordCacheSize = 32768;
 constexpr size_t kMaxPeerCacheSize = 64 * kMiB;
 constexpr Duration kMinAuditInterval = 1ms;
+// Half of the time after which a container engine kills a process that it stops.
+constexpr Duration kAlertDrainTimeout = 5s;
 
 Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkConfig& network) {
   const HostPort listen =
@@ -79,6 +82,8 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   if (options.audit_interval && options.audit_interval < kMinAuditInterval) {
     return make_error(ErrorCode::kInvalidArgument, "--audit-interval must be at least 0.001s");
   }
+  if (options.alerts.delivery_timeout < 1s || options.alerts.delivery_timeout > 1h)
+    return make_error(ErrorCode::kInvalidArgument, "--alert-timeout must be from 1s to 1h");
   ASSIGN_OR_RETURN(NetworkConfig network, directory.read_network());
   ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
   ASSIGN_OR_RETURN(const PublicKey administrator_key, directory.read_admin_public_key());
@@ -118,6 +123,11 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
         adopt_update(update);
         background_transport->set_parameters(network.parameters);
       };
+  ledger_options.alerts = options.alerts;
+  if (!options.alert_command.empty()) {
+    ledger_options.alerts.deliver_alert = std::bind_front(
+        run_alert_command, std::ref(loop), options.alert_command, options.alerts.min_release);
+  }
   for (const std::string& address : options.initial_replicas) {
     ASSIGN_OR_RETURN(ledger_options.initial_replicas.emplace_back(), HostPort::from_text(address));
   }
@@ -128,9 +138,10 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
                                      wait_for_stop(loop, is_stopped))));
   if (is_stopped) return {};
   RETURN_IF_ERROR(upgrade_database(*database));
-  const Ledger ledger(context, key_pair, std::move(database), std::move(ledger_options));
+  Ledger ledger(context, key_pair, std::move(database), std::move(ledger_options));
   spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
   spdlog::info("stopping on signal {}", loop.run_task(loop.wait_for_stop_signal()));
+  loop.run_task(ledger.finish_alerts(kAlertDrainTimeout));
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "apps/ledger/ledger_directory.hpp"
+#include "ledger/node_alert.hpp"
 
 namespace larkspur::ledger_app {
 
@@ -13,6 +14,8 @@ struct ServeOptions {
   std::optional<Duration> audit_interval;
   std::optional<Duration> suspension_grace_period;
   std::vector<std::string> initial_replicas;
+  std::string alert_command;
+  ledger::AlertOptions alerts;  // Without deliver_alert.
 };
 
 // Runs a ledger process until SIGINT or SIGTERM.

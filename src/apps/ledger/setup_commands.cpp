@@ -180,6 +180,24 @@ void add_init_command(CommandLine& command_line) {
                    "Let nodes of one subnet share a group, and lift the rate limits");
 }
 
+void add_alert_options(CLI::App& command, ServeOptions& options) {
+  command
+      .add_option("--alert-command", options.alert_command,
+                  "A shell command that runs once when a node becomes absent, fails its audits or "
+                  "is outdated. It gets the variables LARKSPUR_ALERT_EVENT, _NODE_ID, _CONTACT, "
+                  "_MESSAGE, _VERSION, _LAST_SEEN, _PAYOUT_ACCOUNT and _ID")
+      ->type_name("COMMAND")
+      ->envname("LARKSPUR_ALERT_COMMAND");
+  add_duration_option(command, "--alert-after", options.alerts.min_absence,
+                      "How long a node must be offline to count as absent (default: 18h)");
+  add_parsed_option(command, "--alert-older-than", options.alerts.min_release,
+                    ledger::parse_release_number,
+                    "The oldest release that is not outdated (default: that of this program)")
+      ->type_name("VERSION");
+  add_duration_option(command, "--alert-timeout", options.alerts.delivery_timeout,
+                      "When to kill the command, which then runs again later (default: 60s)");
+}
+
 void add_serve_command(CommandLine& command_line) {
   auto [command, options] =
       command_line.add_command("serve", "Run a ledger process until SIGINT or SIGTERM",
@@ -197,6 +215,7 @@ void add_serve_command(CommandLine& command_line) {
                   "The nodes to ask for the log, which become its first replicas if there is none "
                   "(default: the bootstrap nodes)")
       ->type_name("HOST:PORT");
+  add_alert_options(command, options);
 }
 
 void add_backup_options(AddedCommand<BackupOptions> added) {

@@ -3,13 +3,11 @@
 namespace larkspur::node_app {
 namespace {
 
-// A status page must not wait for a ledger that is down.
-constexpr Duration kMaxWaitDuration = 1s;
 constexpr Duration kMaxRetryDelay = 1min;
 
 }  // namespace
 
-Task<std::optional<Earnings>> EarningsCache::get_earnings(Duration max_age) {
+Task<std::optional<Earnings>> EarningsCache::get_earnings(Duration max_age, Duration timeout) {
   const bool has_failed = refresh_time_ && !earnings_;
   if (has_failed) max_age = std::min(max_age, kMaxRetryDelay);
   const auto is_current = [&] {
@@ -17,7 +15,7 @@ Task<std::optional<Earnings>> EarningsCache::get_earnings(Duration max_age) {
   };
   if (!is_current()) {
     if (tasks_.get_task_count() == 0) tasks_.spawn(refresh_earnings());
-    if (!has_failed) co_await refreshed_.wait_for(kMaxWaitDuration);
+    if (!has_failed) co_await refreshed_.wait_for(timeout);
   }
   co_return is_current() ? earnings_ : std::nullopt;
 }

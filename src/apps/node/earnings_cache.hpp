@@ -28,12 +28,15 @@ class EarningsCache {
  public:
   using FetchFunction = std::function<Task<Result<Earnings>>()>;
 
+  // A status page must not wait for a ledger that is down.
+  static constexpr Duration kDefaultTimeout = 1s;
+
   EarningsCache(EventLoop& loop, FetchFunction fetch)
       : loop_(loop), fetch_(std::move(fetch)), refreshed_(loop), tasks_(loop) {}
 
   // Returns an answer that is at most `max_age` old, or nothing. If it has none, it asks the
-  // ledger, and waits a moment unless the previous request failed.
-  Task<std::optional<Earnings>> get_earnings(Duration max_age);
+  // ledger, and waits up to `timeout` unless the previous request failed.
+  Task<std::optional<Earnings>> get_earnings(Duration max_age, Duration timeout = kDefaultTimeout);
   // Returns the amount in the last answer, of any age.
   std::optional<Amount> get_last_amount() const { return last_amount_; }
 

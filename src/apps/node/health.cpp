@@ -170,4 +170,15 @@ std::vector<Finding> assess_health(const ReportedStatus& status) {
   return findings;
 }
 
+std::optional<Finding> find_outage(const ReportedStatus& status) {
+  // A failed disk withdraws the positions, so it would otherwise be reported by its effect.
+  if (status.has_disk_failed) return check_disk(status);
+  for (const Finding& finding : assess_health(status)) {
+    const bool is_handing_off =
+        finding.check == "state" && status.is_leaving && !status.is_safe_to_switch_off;
+    if (finding.verdict == Verdict::kFailed && !is_handing_off) return finding;
+  }
+  return std::nullopt;
+}
+
 }  // namespace larkspur::node_app

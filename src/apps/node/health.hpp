@@ -28,5 +28,8 @@ bool is_traffic_exhausted(const ReportedStatus& status);
 bool has_positions(const ReportedStatus& status);
 
 std::vector<Finding> assess_health(const ReportedStatus& status);
+// Returns why the node does not store and serve, or nothing if it does. One that catches up does,
+// and so does one that leaves, which a supervisor must not restart in the middle of its handoff.
+std::optional<Finding> find_outage(const ReportedStatus& status);
 
 }  // namespace larkspur::node_app

@@ -39,6 +39,19 @@ TEST_F(HealthTest, ANodeThatCannotEarnFailsUnlessItIsCatchingUp) {
   EXPECT_THAT(list_problems(), ElementsAre("state failed", "ledger failed"));
 }
 
+TEST_F(HealthTest, OutageIsAFailedDiskButNeitherACatchUpNorAHandoffNorASilentLedger) {
+  status.earnings.reset();
+  status.position_count = 0;
+  status.syncing_position_count = 16;
+  EXPECT_FALSE(find_outage(status));
+  status.is_leaving = true;
+  EXPECT_FALSE(find_outage(status));
+  status.is_safe_to_switch_off = true;
+  EXPECT_EQ(find_outage(status).value().check, "state");
+  status.has_disk_failed = true;
+  EXPECT_EQ(find_outage(status).value().check, "disk");
+}
+
 TEST_F(HealthTest, ANodeWhoseCatchUpHasStalledFails) {
   status.is_fetching_stalled = true;
   EXPECT_THAT(list_problems(), testing::IsEmpty());

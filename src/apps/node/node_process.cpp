@@ -194,6 +194,7 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   options.replication.position_count = count_positions();
   const uint64_t uplink = config.uplink.value_or(config.upload_limit.value_or(0));
   options.uplink_bytes_per_second = std::min(uplink, config.upload_limit.value_or(uplink));
+  options.contact = config.contact;
   options.is_metered = config.monthly_traffic_limit.has_value();
   RecordVerifier records({get_ed25519_scheme(), network}, network.parameters, kRecordCacheSize);
   const NetworkContext context{host.get_environment(), network, host.get_transport(), records};

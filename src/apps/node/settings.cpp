@@ -7,6 +7,7 @@
 #include "apps/cli/options.hpp"
 #include "core/unicode.hpp"
 #include "protocol/network_config.hpp"
+#include "protocol/node_contact.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -141,6 +142,10 @@ const std::vector<Setting>& list_settings() {
        "The node's share of the address space, from 1 to 256 (default: derived from the capacity, "
        "the links and the limits)",
        assign_member<&NodeConfig::position_count, parse_ordinal<kMaxPositionCount>>},
+      {"contact", "TEXT", "you@example.org",
+       "Where the administrator tells you that the node is absent, fails its audits or is "
+       "outdated; only the ledger learns it",
+       assign_member<&NodeConfig::contact, parse_node_contact>},
       {"node_id", "ID", "", "Refuse to start unless the data directory holds this identity",
        assign_member<&NodeConfig::node_id, parse_node_id>},
       {"invite", "TOKEN", "", "The invitation token, for the first start only",

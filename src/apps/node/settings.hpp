@@ -35,6 +35,7 @@ struct NodeConfig {
   std::optional<uint64_t> monthly_traffic_limit;
   unsigned traffic_reset_day = 1;
   std::optional<size_t> position_count;
+  std::string contact;
   std::optional<NodeId> node_id;
   std::string invitation_token;
   std::optional<AccountId> payout_account;

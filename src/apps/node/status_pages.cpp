@@ -2,6 +2,7 @@
 
 #include "apps/cli/options.hpp"
 #include "apps/node/dashboard_assets.hpp"
+#include "apps/node/health.hpp"
 #include "http/syntax.hpp"
 #include "ledger_log/sqlite_log_store.hpp"
 #include "platform/server_process.hpp"
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kChunkPageSize = 2000;
 // Bounds the load on the ledger from nodes whose metrics are scraped.
 constexpr Duration kMaxEarningsAge = 15min;
+// The default timeout of a Kubernetes probe is 1 s.
+constexpr Duration kProbeLedgerTimeout = 500ms;
 
 Page make_json_page(const Json& json) { return {"application/json", format_json(json) + "\n"}; }
 
@@ -25,18 +28,32 @@ Json add_positions(Json json, const NodeRecord& record, const http::Request& req
   return json;
 }
 
+Page make_health_page(const ReportedStatus& status) {
+  const std::optional<Finding> outage = find_outage(status);
+  if (!outage) return {"text/plain; charset=utf-8", "ok\n"};
+  return {"text/plain; charset=utf-8", fmt::format("{}: {}\n", outage->check, outage->message),
+          503};
+}
+
 }  // namespace
 
 Task<Result<Page>> StatusPages::get_page(http::Request request) {
   if (request.path == "/status" || request.path == "/metrics") {
     status_requested.notify_all();
-    CO_ASSIGN_OR_RETURN(const ProcessStatus process, co_await get_process_status(request));
+    CO_ASSIGN_OR_RETURN(const ProcessStatus process,
+                        co_await get_process_status(request, EarningsCache::kDefaultTimeout));
     co_await sources_.departure.wait_for_report();
     const NodeStatus status = sources_.node.get_status();
     if (request.path == "/status")
       co_return make_json_page(
           add_positions(format_status(status, process), *status.record, request));
     co_return Page{"text/plain; version=0.0.4", format_metrics(status, process)};
+  }
+  if (request.path == "/healthz") {
+    CO_ASSIGN_OR_RETURN(const ProcessStatus process,
+                        co_await get_process_status(request, kProbeLedgerTimeout));
+    co_return make_health_page(
+        *ReportedStatus::from_json(format_status(sources_.node.get_status(), process)));
   }
   if (request.path == "/peers") co_return make_json_page(describe_peers());
   if (request.path == "/history") co_return make_json_page(sources_.history.to_json());
@@ -48,18 +65,21 @@ Task<Result<Page>> StatusPages::get_page(http::Request request) {
       co_return Page{std::string(asset.content_type), std::string(asset.content)};
     }
   }
-  co_return make_error(ErrorCode::kNotFound,
-                       "the paths are /, /status, /peers, /chunks, /history and /metrics");
+  co_return make_error(
+      ErrorCode::kNotFound,
+      "the paths are /, /status, /peers, /chunks, /history, /healthz and /metrics");
 }
 
 // The parameter max_age lowers the age, in seconds, that the ledger's figures may have.
-Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request& request) {
+Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request& request,
+                                                            Duration ledger_timeout) {
   Duration max_age = std::min<Duration>(context_.get_parameters().epoch_duration, kMaxEarningsAge);
   if (const auto text = http::find_parameter(request.query, "max_age")) {
     CO_ASSIGN_OR_RETURN(const int64_t seconds, parse_decimal(*text));
     max_age = std::max<int64_t>(1, std::min<int64_t>(seconds, max_age / 1s)) * 1s;
   }
-  const std::optional<Earnings> earnings = co_await sources_.earnings.get_earnings(max_age);
+  const std::optional<Earnings> earnings =
+      co_await sources_.earnings.get_earnings(max_age, ledger_timeout);
   co_return ProcessStatus{
       .uptime = context_.loop.get_time() - start_time_,
       .port_mapping = sources_.port_mapper.get_description(),

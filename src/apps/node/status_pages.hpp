@@ -36,7 +36,8 @@ class StatusPages final : public PageSource {
   Condition status_requested;
 
  private:
-  Task<Result<ProcessStatus>> get_process_status(const http::Request& request);
+  Task<Result<ProcessStatus>> get_process_status(const http::Request& request,
+                                                 Duration ledger_timeout);
   Json describe_peers() const;
   Task<Result<Page>> list_chunks(std::string after_text);
 

@@ -9,9 +9,9 @@ namespace {
 constexpr size_t kMaxConnectionCount = 32;
 constexpr Duration kPageTimeout = 10s;
 
-Task<Result<>> send_page(http::Connection& connection, unsigned status, Page page) {
+Task<Result<>> send_page(http::Connection& connection, Page page) {
   return connection.write_response(
-      {.status = status,
+      {.status = page.status,
        .headers = {{"Content-Type", page.content_type},
                    {"Allow", "GET, HEAD"},
                    {"Cache-Control", "no-store"},
@@ -20,8 +20,8 @@ Task<Result<>> send_page(http::Connection& connection, unsigned status, Page pag
       std::move(page.body));
 }
 
-Page make_error_page(const Error& error) {
-  return {"application/json", format_json({{"error", format_error(error)}})};
+Page make_error_page(const Error& error, unsigned status) {
+  return {"application/json", format_json({{"error", format_error(error)}}), status};
 }
 
 }  // namespace
@@ -47,16 +47,16 @@ std::string StatusServer::get_url() const { return make_local_url(server_->get_e
 Task<Result<>> StatusServer::handle_request(http::Connection& connection, http::Request request) {
   if (request.method != "GET" && request.method != "HEAD") {
     co_return co_await send_page(
-        connection, 405,
-        make_error_page({ErrorCode::kPermissionDenied, "the server is read-only"}));
+        connection,
+        make_error_page({ErrorCode::kPermissionDenied, "the server is read-only"}, 405));
   }
   auto page = co_await run_with_timeout(loop_, kPageTimeout, pages_.get_page(std::move(request)));
   if (!page) co_return co_await send_refusal(connection, page.error());
-  co_return co_await send_page(connection, 200, std::move(*page));
+  co_return co_await send_page(connection, std::move(*page));
 }
 
 Task<Result<>> StatusServer::send_refusal(http::Connection& connection, Error error) {
-  return send_page(connection, http::get_error_status(error.code), make_error_page(error));
+  return send_page(connection, make_error_page(error, http::get_error_status(error.code)));
 }
 
 std::string make_local_url(HostPort endpoint) {

@@ -11,6 +11,7 @@ namespace larkspur::node_app {
 struct Page {
   std::string content_type;
   std::string body;
+  unsigned status = 200;
 };
 
 class PageSource {

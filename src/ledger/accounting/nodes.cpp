@@ -64,6 +64,44 @@ Result<> check_new_installation(Connection& connection, const Registration& regi
       row->front().get_id<NodeId>().to_hex());
 }
 
+Result<wire::ListNodesResponse> select_summaries(Connection& connection,
+                                                 std::string_view comparison,
+                                                 const std::string& id_bytes) {
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id, payout_account, invitation_id, registration_unix_time_s,
+           COALESCE((SELECT kind FROM sanctions WHERE sanctions.node_id = nodes.node_id
+                     ORDER BY sequence DESC LIMIT 1), $3),
+           earned_amount, passed_audit_count, failed_audit_count, state, version,
+           last_seen_unix_time_s, COALESCE(recent_audits, ''), COALESCE(contact, ''),
+           failure_unix_time_s, has_departed
+    FROM nodes LEFT JOIN earnings USING (node_id) LEFT JOIN node_contacts USING (node_id)
+    WHERE node_id {} $1 ORDER BY node_id LIMIT $2)";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(fmt::format(kQuery, comparison),
+                                                          {sql::Blob{id_bytes}, kPageSize,
+                                                           wire::SANCTION_KIND_REINSTATED}));
+  wire::ListNodesResponse response;
+  for (const sql::Row& row : rows) {
+    wire::NodeSummary& item = *response.add_items();
+    item.set_node_id(row[0].get_bytes());
+    item.set_payout_account(row[1].get_text());
+    item.set_invitation_id(row[2].get_text());
+    item.set_registration_unix_time_s(row[3].get_integer());
+    item.set_is_revoked(row[4].get_integer() == wire::SANCTION_KIND_REVOKED);
+    item.set_earned_amount(row[5].get_integer());
+    item.set_passed_audit_count(row[6].get_integer());
+    item.set_failed_audit_count(row[7].get_integer());
+    item.set_state(item.is_revoked() ? "revoked" : row[8].get_text());
+    if (row[4].get_integer() == wire::SANCTION_KIND_SUSPENDED) item.set_state("suspended");
+    item.set_version(row[9].get_text());
+    item.set_last_seen_unix_time_s(row[10].get_integer());
+    item.set_recent_audits(row[11].get_text());
+    item.set_contact(row[12].get_text());
+    item.set_failure_unix_time_s(row[13].get_integer());
+    item.set_has_departed(row[14].get_integer() != 0);
+  }
+  return response;
+}
+
 }  // namespace
 
 Result<std::vector<Registration>> find_registrations(Connection& connection,
@@ -188,6 +226,12 @@ Result<bool> has_seen_node(Connection& connection) {
   return row.has_value();
 }
 
+Result<int64_t> get_last_census_time(Connection& connection) {
+  // A census gives all nodes that it reaches one time.
+  return connection.query_integer(
+      "SELECT last_seen_unix_time_s FROM nodes WHERE state <> 'offline' ORDER BY node_id LIMIT 1");
+}
+
 Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
   ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(id_bytes, "node_id"));
   ASSIGN_OR_RETURN(const auto registrations, find_registrations(connection, {&id, 1}));
@@ -195,10 +239,10 @@ Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
   return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
 }
 
-Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
-                         int64_t unix_time_s) {
+Result<> record_observations(Connection& connection, std::span<const NodeObservation> observations,
+                             int64_t unix_time_s) {
   std::vector<sql::Row> rows;
-  for (const auto& [id, state, version, is_syncing] : contacts)
+  for (const auto& [id, state, version, is_syncing] : observations)
     rows.push_back({id, state, version, unix_time_s, is_syncing});
   RETURN_IF_ERROR(
       connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
@@ -206,7 +250,7 @@ Result<> record_contacts(Connection& connection, std::span<const NodeContact> co
   RETURN_IF_ERROR(connection.insert_rows(
       "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4, "
       "is_upgrading = is_upgrading * column5, failure_unix_time_s = 0 "
-      "FROM (VALUES {}) AS contacts WHERE node_id = column1",
+      "FROM (VALUES {}) AS observations WHERE node_id = column1",
       rows));
   return connection.execute(
       "UPDATE nodes SET failure_unix_time_s = $1 "
@@ -239,35 +283,13 @@ Result<int64_t> count_nodes(Connection& connection) {
 
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,
                                            const wire::ListNodesRequest& request) {
-  constexpr std::string_view kQuery = R"(
-    SELECT node_id, payout_account, invitation_id, registration_unix_time_s,
-           COALESCE((SELECT kind FROM sanctions WHERE sanctions.node_id = nodes.node_id
-                     ORDER BY sequence DESC LIMIT 1), $3),
-           earned_amount, passed_audit_count, failed_audit_count, state, version,
-           last_seen_unix_time_s, COALESCE(recent_audits, '')
-    FROM nodes LEFT JOIN earnings USING (node_id)
-    WHERE node_id > $1 ORDER BY node_id LIMIT $2)";
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows(kQuery, {sql::Blob{request.after_node_id()}, kPageSize,
-                                                  wire::SANCTION_KIND_REINSTATED}));
-  wire::ListNodesResponse response;
-  for (const sql::Row& row : rows) {
-    wire::NodeSummary& item = *response.add_items();
-    item.set_node_id(row[0].get_bytes());
-    item.set_payout_account(row[1].get_text());
-    item.set_invitation_id(row[2].get_text());
-    item.set_registration_unix_time_s(row[3].get_integer());
-    item.set_is_revoked(row[4].get_integer() == wire::SANCTION_KIND_REVOKED);
-    item.set_earned_amount(row[5].get_integer());
-    item.set_passed_audit_count(row[6].get_integer());
-    item.set_failed_audit_count(row[7].get_integer());
-    item.set_state(item.is_revoked() ? "revoked" : row[8].get_text());
-    if (row[4].get_integer() == wire::SANCTION_KIND_SUSPENDED) item.set_state("suspended");
-    item.set_version(row[9].get_text());
-    item.set_last_seen_unix_time_s(row[10].get_integer());
-    item.set_recent_audits(row[11].get_text());
-  }
-  return response;
+  return select_summaries(connection, ">", request.after_node_id());
+}
+
+Result<wire::NodeSummary> get_node_summary(Connection& connection, const NodeId& id) {
+  ASSIGN_OR_RETURN(const auto page, select_summaries(connection, "=", id.to_bytes()));
+  if (!page.items().empty()) return page.items(0);
+  return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
 }
 
 Result<std::vector<PublicKey>> list_recent_nodes(Connection& connection, int64_t min_unix_time_s) {

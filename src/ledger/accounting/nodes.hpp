@@ -50,17 +50,17 @@ Result<> recover_payout_account(Connection& connection, const Registration& regi
 Result<std::vector<NodeId>> list_recertified_nodes(Connection& connection);
 
 // What a census has learned about a node.
-struct NodeContact {
+struct NodeObservation {
   NodeId id;
   std::string state;
   std::string version;
   bool is_syncing = false;
 };
 
-// Records `contacts`, and every other node as offline. Those have also failed, unless `contacts` is
-// empty: the ledger itself may then be disconnected.
-Result<> record_contacts(Connection& connection, std::span<const NodeContact> contacts,
-                         int64_t unix_time_s);
+// Records `observations`, and every other node as offline. Those have also failed, unless
+// `observations` is empty: the ledger itself may then be disconnected.
+Result<> record_observations(Connection& connection, std::span<const NodeObservation> observations,
+                             int64_t unix_time_s);
 // Clears the node's failure time if it `has_answered`, and otherwise sets it unless it has one.
 Result<> record_probe(Connection& connection, const NodeId& id, bool has_answered,
                       int64_t unix_time_s);
@@ -81,7 +81,11 @@ Result<bool> has_seen_node(Connection& connection);
 // revoked.
 Result<std::vector<PublicKey>> list_recent_nodes(Connection& connection, int64_t min_unix_time_s);
 
+// Returns the Unix time of the last census, or 0 if that has reached no node.
+Result<int64_t> get_last_census_time(Connection& connection);
+
 Result<int64_t> count_nodes(Connection& connection);
+Result<wire::NodeSummary> get_node_summary(Connection& connection, const NodeId& id);
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,
                                            const wire::ListNodesRequest& request);
 

@@ -282,6 +282,35 @@ Result<> convert_version_2_rows(Connection& connection) {
 }
 
 constexpr std::array kVersion4Tables = {
+    Table{"admin_keys", R"(
+      public_key BYTEA PRIMARY KEY CHECK (length(public_key) = 32),
+      name TEXT NOT NULL,
+      key_role BIGINT NOT NULL,
+      addition_unix_time_s BIGINT NOT NULL,
+      removal_unix_time_s BIGINT NOT NULL DEFAULT 0)"},
+    Table{"audit_log", R"(
+      sequence BIGINT PRIMARY KEY,
+      unix_time_s BIGINT NOT NULL,
+      name TEXT NOT NULL,
+      key_role BIGINT NOT NULL,
+      source_address TEXT NOT NULL,
+      action_name TEXT NOT NULL,
+      details TEXT NOT NULL,
+      outcome TEXT NOT NULL,
+      request_hash BIGINT NOT NULL)"},
+    Table{"node_contacts", R"(
+      node_id BYTEA PRIMARY KEY CHECK (length(node_id) = 32),
+      contact TEXT NOT NULL,
+      quota_unix_time_s BIGINT NOT NULL)"},
+    Table{"node_alerts", R"(
+      node_id BYTEA NOT NULL CHECK (length(node_id) = 32),
+      kind BIGINT NOT NULL,
+      is_open BIGINT NOT NULL,
+      subject TEXT NOT NULL,
+      change_unix_time_s BIGINT NOT NULL,
+      due_unix_time_s BIGINT NOT NULL,
+      attempt_count BIGINT NOT NULL DEFAULT 0,
+      PRIMARY KEY (node_id, kind))"},
     Table{"log_entries", R"(
       log_index BIGINT PRIMARY KEY,
       term BIGINT NOT NULL,
@@ -353,6 +382,8 @@ constexpr std::array kVersion4Tables = {
 };
 
 constexpr std::array kVersion4Statements = {
+    "CREATE INDEX audit_log_requests ON audit_log (request_hash, unix_time_s)",
+    "CREATE INDEX node_alerts_due ON node_alerts (due_unix_time_s) WHERE due_unix_time_s > 0",
     "CREATE INDEX log_entries_control ON log_entries (log_index) WHERE kind = 0",
     "CREATE INDEX log_entries_expiring ON log_entries (unix_time_s) WHERE kind = 2",
     R"(INSERT INTO deposit_origins (journal_id, account, amount)

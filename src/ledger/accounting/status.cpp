@@ -1,6 +1,7 @@
 #include "ledger/accounting/status.hpp"
 
 #include "ledger/accounting/accounts.hpp"
+#include "ledger/accounting/node_alerts.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/sanctions.hpp"
 
@@ -67,6 +68,8 @@ Result<wire::BooksStatus> get_status(Connection& connection, int64_t unix_time_s
   status.set_registered_node_count((*counts)[1].get_integer());
   status.set_revoked_node_count((*counts)[2].get_integer());
   status.set_suspended_node_count((*counts)[3].get_integer());
+  ASSIGN_OR_RETURN(const int64_t alert_count, count_pending_alerts(connection));
+  status.set_pending_alert_count(alert_count);
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
   status.set_is_restore_pending(state != RestoreState::kNone);
   RETURN_IF_ERROR(add_epoch_statistics(connection, unix_time_s, status));
