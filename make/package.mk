@@ -1,4 +1,4 @@
-.PHONY: package image arm64-programs test-deployment
+.PHONY: package image portable arm64-programs test-deployment
 
 # ARCH=arm64 cross-builds.
 PACKAGE_BUILD := build/$(if $(filter arm64,$(ARCH)),arm64,release)
@@ -21,8 +21,16 @@ image: package packages-image
 	packaging/create_image.sh $(PACKAGE_BUILD)/packages/larkspur.oci.tar \
 	  $(PACKAGE_BUILD)/packages/larkspur_*.deb $(PACKAGE_BUILD)/packages/larkspur-node_*.deb
 
-# Runs the image's programs, and the arm64 packages under QEMU. Needs root.
-test-deployment: packages-test
+# Writes static programs to build/portable/bin, and an archive of them to build/portable.
+portable: $(if $(filter arm64,$(ARCH)),arm64-programs,programs) packages-portable
+	JOBS=$(JOBS) packaging/portable/build_libraries.sh $(or $(ARCH),amd64) $(PACKAGE_BUILD)/portable
+	cmake --build $(PACKAGE_BUILD) --target portable
+	packaging/portable/create_archive.sh $(or $(ARCH),amd64) $(PACKAGE_BUILD)
+
+# Runs the image's programs, the arm64 packages under QEMU, and the portable programs. Needs root.
+test-deployment: packages-test packages-deployment
+	$(MAKE) portable ARCH=arm64
+	$(MAKE) portable
 	$(MAKE) image
 	$(MAKE) package ARCH=arm64
-	$(PYTHON) -m pytest -q tests/deployment/test_deployment.py
+	$(PYTHON) -m pytest -q tests/deployment/test_*.py

@@ -43,6 +43,8 @@ install(FILES ${PROJECT_SOURCE_DIR}/deploy/gateway.nginx.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/doc/larkspur/examples COMPONENT larkspur)
 install(PROGRAMS node/larkspur-node-setup TYPE SBIN COMPONENT larkspur-node)
 
+add_subdirectory(portable EXCLUDE_FROM_ALL)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Larkspur collective")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Peer-to-peer storage for raw footage")

@@ -56,19 +56,6 @@ set(ENV{PKG_CONFIG_LIBDIR} "$prefix/lib/pkgconfig")
 EOF
 }
 
-# Arguments: PACKAGE. Uses an index of its own, so that the system's apt sources stay unchanged.
-fetch_source() {
-  local apt_directory=$cross_directory/apt
-  local options=(-qq -o "Dir::Etc::SourceList=$apt_directory/sources.list" -o Dir::Etc::SourceParts=-
-                 -o "Dir::State::Lists=$apt_directory/lists" -o "Dir::Cache=$apt_directory/cache")
-  mkdir -p "$apt_directory"/{lists/partial,cache} "$cross_directory/sources"
-  apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) main' 'Origin: Debian' |
-    sort -u > "$apt_directory/sources.list"
-  apt-get "${options[@]}" update
-  apt-get "${options[@]}" source "$1"
-  mv "$1"-*/ "$cross_directory/sources/$1"
-}
-
 # Arguments: SOURCE_DIRECTORY [OPTION]...
 configure_with_cmake() {
   "$prefix/bin/cmake" -S "$1" -B . -G Ninja --toolchain "$prefix/toolchain.cmake" \
@@ -151,8 +138,8 @@ for package in cli11 fmtlib nlohmann-json3 pugixml spdlog utf8proc xxhash protob
   rm -rf "$prefix/build"
   mkdir "$prefix/build"
   (
+    tools/cross/fetch_source.sh "$package"
     cd "$prefix/build"
-    [ -d "$cross_directory/sources/$package" ] || fetch_source "$package"
     install_package "$package" "$cross_directory/sources/$package"
   ) > "$prefix/$package.log" 2>&1
   # The archive needs the license, which also marks the package as built.
