@@ -164,13 +164,15 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: ExitStack
         shaper.set_link(READER_ADDRESS, Link(50, link_mbit, 10, 0, 0.05, 100))
         for footage in uploads:
             size = sum(path.stat().st_size for path in footage.source.iterdir())
-            elapsed_s = READERS[reader](footage, directory / "output")
-            shutil.rmtree(directory / "output")
-            share = size * 8e-6 / elapsed_s / link_mbit
-            print(
-                f"{reader:7}{footage.source.name:7}{elapsed_s:6.1f} s {share:6.1%} of {link_mbit}",
-                flush=True,
-            )
+            for cache_state in ("cold", "warm"):
+                elapsed_s = READERS[reader](footage, directory / "output")
+                shutil.rmtree(directory / "output")
+                share = size * 8e-6 / elapsed_s / link_mbit
+                label = f"{reader:7}{footage.source.name:7}{cache_state:5}"
+                print(f"{label}{elapsed_s:6.1f} s {share:6.1%} of {link_mbit}", flush=True)
+                if reader == "get":
+                    break
+            shutil.rmtree(client.home / "cache", ignore_errors=True)
     counters = shaper.read_counters()
     late_count, packet_count = (
         counters[name] - upload_counters[name] for name in ("late_packet_count", "packet_count")

@@ -13,22 +13,22 @@ std::string_view get_first_component(std::string_view text) {
   return text.substr(0, text.find('/'));
 }
 
+}  // namespace
+
 bool resembles_link(std::string_view text) {
   const std::string_view word = get_first_component(text);
   return text.contains("://") || (word.size() > kMaxQuotedWordLength && word.contains("lark"));
 }
 
-Task<Result<LinkPath>> resolve_link(Job& job, std::string text) {
+Task<Result<LinkPath>> resolve_link(ArchiveReader& reader, std::string text) {
   CO_ASSIGN_OR_RETURN(const LinkPath trimmed, parse_pasted_link(text));
   CO_ASSIGN_OR_RETURN(LinkPath untrimmed, parse_untrimmed_link(text));
-  co_return co_await trim_absent_path(job.get_reader(), std::move(untrimmed), trimmed.path.size());
+  co_return co_await trim_absent_path(reader, std::move(untrimmed), trimmed.path.size());
 }
-
-}  // namespace
 
 Task<Result<LinkPath>> resolve_location(Job& job, Catalog* catalog, std::string text) {
   auto location = parse_pasted_link(text);
-  if (location || catalog == nullptr) co_return co_await resolve_link(job, text);
+  if (location || catalog == nullptr) co_return co_await resolve_link(job.get_reader(), text);
   const Result<> synchronized = co_await catalog->synchronize(job);
   if (synchronized) co_return co_await resolve_in_catalog(job, *catalog, text);
   if (resembles_link(text)) co_return location;
@@ -40,7 +40,7 @@ Task<Result<LinkPath>> resolve_location(Job& job, Catalog* catalog, std::string 
 
 Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::string text) {
   auto location = parse_pasted_link(text);
-  if (location) co_return co_await resolve_link(job, text);
+  if (location) co_return co_await resolve_link(job.get_reader(), text);
   const std::string_view name = get_first_component(text);
   const auto match = catalog.get_index().find_name(name);
   if (match && !match->has_value() && resembles_link(text)) co_return location;

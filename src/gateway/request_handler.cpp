@@ -39,10 +39,10 @@ std::string format_href(const http::Request& request, const std::string& path) {
 }
 
 // The result has no final slash.
-std::string format_url(const std::string& root_url, const LinkPath& location) {
-  std::string url = root_url + location.link.to_text();
-  for (const std::string& name : split_path(location.path)) url += "/" + http::encode_percent(name);
-  return url;
+std::string format_url(const std::string& root_url, std::string_view path) {
+  std::vector<std::string> names = split_path(path);
+  for (std::string& name : names) name = http::encode_percent(name);
+  return fmt::format("{}{}", root_url, fmt::join(names, "/"));
 }
 
 // Players, download tools and a page's own <video> element accept no XHTML.
@@ -113,7 +113,21 @@ Task<Result<>> RequestHandler::redirect_to_pasted_link(http::Connection& connect
   const size_t trimmed_size = http::trim_url_end(location.path).size();
   const auto target = co_await trim_absent_path(reader_, std::move(location), trimmed_size);
   if (!target) co_return co_await send_error(connection, target.error());
-  co_return co_await send_status(connection, 303, "", {{"Location", format_url("./", *target)}});
+  co_return co_await send_status(
+      connection, 303, "",
+      {{"Location", format_url("./", target->link.to_text() + "/" + target->path)}});
+}
+
+Task<Result<LinkPath>> RequestHandler::resolve_path(const http::Request& request,
+                                                    std::string text) {
+  if (auto location = LinkPath::from_text(text); location || !resolve_name_) co_return location;
+  // Unlike a link, a name can be guessed by any page that the user's browser shows.
+  if (request.get_header("sec-fetch-site").ends_with("-site") &&
+      request.get_header("sec-fetch-dest") != "document") {
+    co_return make_error(ErrorCode::kPermissionDenied,
+                         "another site can embed a link, but no name");
+  }
+  co_return co_await resolve_name_(request, std::move(text));
 }
 
 Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
@@ -122,7 +136,7 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
   if (!path || !request.path.starts_with('/')) {
     co_return co_await send_status(connection, 400, "the path is malformed");
   }
-  const auto location = LinkPath::from_text(path->substr(1));
+  const auto location = co_await resolve_path(request, path->substr(1));
   if (!location) co_return co_await send_error(connection, location.error());
   const bool has_waiting_page = is_browser_navigation(request) && request.query.empty();
   Task<Result<Entry>> opening = has_waiting_page
@@ -140,7 +154,7 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
   if (!entry) {
     co_return co_await send_error(
         connection, entry.error(),
-        format_url(format_root_url(request.path), {.link = location->link}));
+        format_url(format_root_url(request.path), path->substr(0, path->find('/', 1))));
   }
   if (request.method == "PROPFIND") {
     co_return co_await send_properties(connection, request, reader_, format_href(request, *path),
@@ -167,8 +181,11 @@ Task<Result<>> RequestHandler::serve_directory(http::Connection& connection,
     return send_status(connection, 400, "the only format of a directory is zip");
   }
   if (request.path.ends_with('/')) return serve_page(connection, request, location, directory);
-  return send_status(connection, 301, "",
-                     {{"Location", format_url(format_root_url(request.path), location) + "/"}});
+  // The address keeps a name, since its link could not be revoked.
+  return send_status(
+      connection, 301, "",
+      {{"Location",
+        format_url(format_root_url(request.path), *http::decode_percent(request.path)) + "/"}});
 }
 
 Task<Result<>> RequestHandler::serve_page(http::Connection& connection,

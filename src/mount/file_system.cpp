@@ -9,7 +9,8 @@ namespace larkspur::mount {
 namespace {
 
 // Nothing behind a link ever changes.
-constexpr double kCacheTimeoutSeconds = 1e9;
+constexpr double kImmutableCacheTimeoutSeconds = 1e9;
+constexpr double kMutableCacheTimeoutSeconds = 3;
 constexpr uint64_t kSectorSize = 512;
 // More than one reply holds, of which the kernel may use only a part.
 constexpr size_t kMaxRetainedEntryCount = 256;
@@ -48,9 +49,8 @@ struct stat make_attributes(const Inode& inode) {
 }
 
 // Without an inode, the entry lets the kernel remember that a name does not exist.
-fuse_entry_param make_entry(const InodePtr& inode) {
-  fuse_entry_param entry{.attr_timeout = kCacheTimeoutSeconds,
-                         .entry_timeout = kCacheTimeoutSeconds};
+fuse_entry_param make_entry(const InodePtr& inode, double cache_timeout_s) {
+  fuse_entry_param entry{.attr_timeout = cache_timeout_s, .entry_timeout = cache_timeout_s};
   if (inode) {
     entry.ino = inode->number;
     entry.attr = make_attributes(*inode);
@@ -74,8 +74,16 @@ void reply_usage(fuse_req_t request, const Totals& totals) {
 
 }  // namespace
 
-FileSystem::FileSystem(ArchiveReader& reader, Entry root)
-    : reader_(reader), files_(reader), tasks_(reader.get_loop()) {
+FileSystem::FileSystem(ArchiveReader& reader, Entry root, bool is_mutable)
+    : reader_(reader),
+      cache_timeout_s_(is_mutable ? kMutableCacheTimeoutSeconds : kImmutableCacheTimeoutSeconds),
+      files_(reader),
+      tasks_(reader.get_loop()) {
+  set_root(std::move(root));
+}
+
+void FileSystem::set_root(Entry root) {
+  only_entry_.reset();
   if (root.metadata.type != EntryType::kDirectory) {
     only_entry_ = std::exchange(root, {.metadata = {.type = EntryType::kDirectory, .mode = 0555}});
   }
@@ -101,7 +109,7 @@ fuse_lowlevel_ops FileSystem::get_operations() {
   };
   operations.getattr = [](fuse_req_t request, fuse_ino_t number, fuse_file_info*) {
     const struct stat status = make_attributes(*get_file_system(request).get_inode(number));
-    fuse_reply_attr(request, &status, kCacheTimeoutSeconds);
+    fuse_reply_attr(request, &status, get_file_system(request).cache_timeout_s_);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t number) {
     const Inode& inode = *get_file_system(request).get_inode(number);
@@ -150,21 +158,44 @@ void FileSystem::reply_error(Request request, const Inode& inode, const Error& e
   fuse_reply_err(request.release(), EIO);
 }
 
+Task<Result<InodePtr>> FileSystem::update_directory(InodePtr directory) {
+  const InodePtr root = get_inode(FUSE_ROOT_ID);
+  const Inode* ancestor = directory.get();
+  while (ancestor->parent) ancestor = ancestor->parent.get();
+  if (ancestor == root.get()) co_return directory;
+  if (!directory->parent) co_return root;
+  CO_ASSIGN_OR_RETURN(const InodePtr parent, co_await update_directory(directory->parent));
+  const Metadata& metadata = directory->entry.metadata;
+  CO_ASSIGN_OR_RETURN(auto entry, co_await reader_.find_child(parent->entry, metadata.name));
+  if (!entry || entry->metadata.type != EntryType::kDirectory) entry = Entry{.metadata = metadata};
+  InodePtr updated = make_child_inode(parent, *std::move(entry));
+  if (const auto known = inodes_.find(updated->number); known != inodes_.end())
+    known->second.inode = updated;
+  co_return updated;
+}
+
+Task<Result<InodePtr>> FileSystem::open_directory(InodePtr directory) {
+  CO_ASSIGN_OR_RETURN(directory, co_await update_directory(directory));
+  CO_RETURN_IF_ERROR(check_depth(*directory));
+  co_return directory;
+}
+
 Task<> FileSystem::look_up_name(Request request, InodePtr parent, std::string name) {
-  if (const Result<> result = check_depth(*parent); !result) {
-    co_return reply_error(std::move(request), *parent, result.error());
-  }
+  const Result<InodePtr> opened = co_await request.run_interruptibly(open_directory(parent));
+  if (!opened) co_return reply_error(std::move(request), *parent, opened.error());
+  parent = *opened;
   auto child = co_await request.run_interruptibly(reader_.find_child(parent->entry, name));
   if (!child) co_return reply_error(std::move(request), *parent, child.error());
   if (only_entry_ && only_entry_->metadata.name == name) *child = only_entry_;
   const InodePtr inode = *child ? make_child_inode(parent, std::move(**child)) : nullptr;
   if (inode) count_lookup(inode);
-  const fuse_entry_param reply = make_entry(inode);
+  const fuse_entry_param reply = make_entry(inode, cache_timeout_s_);
   fuse_reply_entry(request.release(), &reply);
 }
 
 void FileSystem::count_lookup(const InodePtr& inode) {
-  ++inodes_.try_emplace(inode->number, inode).first->second.lookup_count;
+  KnownInode& known = inodes_[inode->number];
+  known = {inode, known.lookup_count + 1};
 }
 
 void FileSystem::forget_inode(fuse_ino_t number, uint64_t lookup_count) {
@@ -211,9 +242,11 @@ Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, ui
 
 Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t handle,
                                   off_t offset, size_t size) {
-  if (const Result<> result = check_depth(*directory); !result) {
-    co_return reply_error(std::move(request), *directory, result.error());
-  }
+  const Result<InodePtr> opened = co_await request.run_interruptibly(open_directory(directory));
+  if (!opened) co_return reply_error(std::move(request), *directory, opened.error());
+  directory = *opened;
+  // A listing continues in the version in which it has started.
+  if (offset == 0) directories_.erase(handle);
   // An entry takes more than 128 bytes.
   std::string buffer(std::min(size, 128 * kMaxRetainedEntryCount), '\0');
   size_t used_size = 0;
@@ -232,7 +265,7 @@ Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t 
     if (!*child) break;
     const std::string name =
         offset < kDotEntryCount ? std::string(offset + 1, '.') : (*child)->entry.metadata.name;
-    const fuse_entry_param entry = make_entry(*child);
+    const fuse_entry_param entry = make_entry(*child, cache_timeout_s_);
     const size_t free_size = buffer.size() - used_size;
     const size_t entry_size = fuse_add_direntry_plus(request.get(), &buffer[used_size], free_size,
                                                      name.c_str(), &entry, offset + 1);

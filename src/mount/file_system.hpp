@@ -17,7 +17,11 @@ using playback::InodePtr;
 // the only entry of one.
 class FileSystem {
  public:
-  FileSystem(ArchiveReader& reader, Entry root);
+  FileSystem(ArchiveReader& reader, Entry root, bool is_mutable);
+
+  // Requires `is_mutable`, with which the kernel asks for each name again within seconds. An open
+  // file keeps its content.
+  void set_root(Entry root);
 
   // The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
@@ -46,6 +50,10 @@ class FileSystem {
   static void reply_error(Request request, const Inode& inode, const Error& error);
   const InodePtr& get_inode(fuse_ino_t number) const { return inodes_.at(number).inode; }
 
+  // Returns the directory at the same path below the present root. One that has vanished is empty.
+  Task<Result<InodePtr>> update_directory(InodePtr directory);
+  // The same, within the limit on the depth.
+  Task<Result<InodePtr>> open_directory(InodePtr directory);
   Task<> look_up_name(Request request, InodePtr parent, std::string name);
   void count_lookup(const InodePtr& inode);
   void forget_inode(fuse_ino_t number, uint64_t lookup_count);
@@ -57,6 +65,7 @@ class FileSystem {
   Task<Result<InodePtr>> get_child(InodePtr directory, OpenDirectory& state, off_t index);
 
   ArchiveReader& reader_;
+  const double cache_timeout_s_;
   playback::FileReader files_;
   std::optional<Entry> only_entry_;
   std::unordered_map<fuse_ino_t, KnownInode> inodes_;

@@ -11,7 +11,8 @@ using InodePtr = std::shared_ptr<const Inode>;
 
 // An entry with the path by which a reader has reached it.
 struct Inode {
-  // A hash of the path, so each lookup gives the same number.
+  // A hash of the path, and of a file's content. So each lookup gives the same number, but a file
+  // that has replaced another gets none of its cached bytes.
   uint64_t number = 0;
   Entry entry;
   InodePtr parent;  // Null for the root.

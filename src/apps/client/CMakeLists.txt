@@ -1,5 +1,5 @@
 larkspur_add_module(client_app
-  PUBLIC larkspur_cli larkspur_daemon larkspur_s3)
+  PUBLIC larkspur_cache larkspur_cli larkspur_daemon larkspur_s3)
 larkspur_add_program(larkspur client_app)
 
 if(LINUX)

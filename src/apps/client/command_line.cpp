@@ -8,11 +8,10 @@
 #include "apps/client/doctor.hpp"
 #include "apps/client/edit_commands.hpp"
 #include "apps/client/find.hpp"
-#include "apps/client/gateway_command.hpp"
 #include "apps/client/get.hpp"
 #include "apps/client/key_rotation.hpp"
 #include "apps/client/link_argument.hpp"
-#include "apps/client/mount_command.hpp"
+#include "apps/client/playback_commands.hpp"
 #include "apps/client/put_command.hpp"
 #include "apps/client/put_options.hpp"
 #include "apps/client/queue_commands.hpp"
@@ -199,40 +198,6 @@ class CommandLine : public CommandBuilder {
                     "LINK --json", [this] { return run(Access::kAccount, run_receipts, link_); });
   }
 
-  void add_gateway_command() {
-    CLI::App& gateway = add_action(
-        get_root(), "gateway", "Serve /LINK[/PATH] over HTTP to players, editors and browsers",
-        "--listen 127.0.0.1:8080", [this] {
-          return run_server(Access::kReader, 20s, [&](CommandContext& context) {
-            return run_gateway(context, gateway_);
-          });
-        });
-    add_endpoint_option(gateway, "--listen", gateway_.listen_address, "The address to listen on")
-        ->default_str(gateway_.listen_address.to_text());
-    gateway
-        .add_option("--allow-host", gateway_.allowed_hosts,
-                    "A further host name by which requests may address the gateway")
-        ->type_name("NAME");
-    add_transfer_options(gateway);
-    gateway.get_option("--retry-for")
-        ->description("How long a request keeps trying without progress (default: 20s)");
-  }
-
-  void add_mount_command() {
-    CLI::App& mount = add_link_action(
-        "mount", "Show a link as a read-only file system, until Ctrl-C (Linux only)",
-        "LINK ~/footage", [this] {
-          return run_server(
-              choose_access(get_options(), link_), 2min,
-              [&](CommandContext& context) { return run_mount(context, link_, mount_); });
-        });
-    mount.add_option("DIR", mount_.directory, "An empty or new directory")->required();
-    mount.add_flag("--allow-other", mount_.allows_other_users,
-                   "Let all users of this computer read the files");
-    mount.get_option("--retry-for")
-        ->description("How long a read keeps trying without progress (default: 2m)");
-  }
-
  private:
   Result<CommandOutput> run_put_command() {
     if (put_.project_path == "-") {
@@ -271,8 +236,6 @@ class CommandLine : public CommandBuilder {
   std::string kit_copy_;
   PutOptions put_;
   bool runs_command_ = false;  // `put_.paths` is a command line.
-  GatewayOptions gateway_;
-  MountArguments mount_;
   std::string link_;
   std::optional<std::string> listed_link_;
   UploadState listed_state_ = UploadState::kListed;
@@ -301,8 +264,7 @@ void add_commands(Program& program) {
   add_edit_commands(*command_line);
   add_serve_command(*command_line);
   command_line->add_inspection_commands();
-  command_line->add_gateway_command();
-  command_line->add_mount_command();
+  add_playback_commands(*command_line);
 }
 
 }  // namespace larkspur::client_app

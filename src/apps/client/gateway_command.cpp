@@ -7,10 +7,38 @@
 #include "session/connectivity_monitor.hpp"
 
 namespace larkspur::client_app {
+namespace {
 
-Task<Result<>> run_gateway(CommandContext& context, GatewayOptions options) {
+Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, bool allows_proxies,
+                                    const http::Request& request, std::string text) {
+  if (!workspace.is_name(text)) co_return LinkPath::from_text(text);
+  for (const char* header : {"forwarded", "via", "x-forwarded-for", "x-forwarded-prefix"}) {
+    if (!allows_proxies && !request.get_header(header).empty())
+      co_return make_error(ErrorCode::kPermissionDenied, "through a proxy, names need --names");
+  }
+  co_return co_await workspace.resolve_text(std::move(text));
+}
+
+}  // namespace
+
+Access choose_gateway_access(const AccountOptions& account, const GatewayOptions& options) {
+  if (options.serves_names) return *options.serves_names ? Access::kAccount : Access::kReader;
+  const std::string& host = options.listen_address.host;
+  const bool is_loopback = host == "localhost" || host == "::1" ||
+                           (host.starts_with("127.") && IpAddress::from_text(host));
+  const bool is_personal =
+      is_loopback && options.allowed_hosts.empty() && account.network_file.empty();
+  return is_personal ? choose_access(account, "") : Access::kReader;
+}
+
+Task<Result<>> run_gateway(GatewayOptions options, CommandContext& context,
+                           cache::Workspace& workspace) {
   context.progress.stop();
-  gateway::RequestHandler handler(context.job.get_reader(), parse_untrimmed_link);
+  gateway::RequestHandler::NameResolver resolve_name;
+  if (context.job.get_session().has_secret())
+    resolve_name =
+        std::bind_front(resolve_path, std::ref(workspace), options.serves_names.has_value());
+  gateway::RequestHandler handler(workspace.get_reader(), parse_untrimmed_link, resolve_name);
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(context.loop, handler,
                                            {.endpoint = options.listen_address,
@@ -18,7 +46,7 @@ Task<Result<>> run_gateway(CommandContext& context, GatewayOptions options) {
                                             .allowed_hosts_setting = "--allow-host"}));
   const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
   context.report.get_output().json = {{"url", url}};
-  spdlog::info("serving {}LINK[/PATH]", url);
+  spdlog::info("serving {}LINK[/PATH]{}", url, resolve_name ? " and /NAME[/PATH]" : "");
   TaskScope monitor(context.job.get_loop());
   monitor.spawn(log_delay_causes(context.transports, context.job));
   co_await server->run_accept_loop();

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "apps/client/command_context.hpp"
+#include "cache/workspace.hpp"
 
 namespace larkspur::client_app {
 
@@ -11,7 +12,8 @@ struct MountArguments {
   bool allows_other_users = false;
 };
 
-// Serves `link` as a file system until that is unmounted or the Task is cancelled.
-Task<Result<>> run_mount(CommandContext& context, std::string link, MountArguments arguments);
+// Serves `upload` as a file system until that is unmounted or the Task is cancelled.
+Task<Result<>> run_mount(std::string upload, MountArguments arguments, CommandContext& context,
+                         cache::Workspace& workspace);
 
 }  // namespace larkspur::client_app

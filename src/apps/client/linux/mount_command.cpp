@@ -6,22 +6,29 @@
 namespace larkspur::client_app {
 namespace {
 
-Task<Result<>> open_root(CommandContext& context, std::string link, Entry& root) {
-  CO_ASSIGN_OR_RETURN(root, co_await context.account.open_location(context.job, std::move(link)));
+Task<Result<>> open_root(cache::Workspace& workspace, std::string upload, LinkPath& location,
+                         Entry& root) {
+  CO_ASSIGN_OR_RETURN(location, co_await workspace.resolve_text(std::move(upload)));
+  CO_ASSIGN_OR_RETURN(root, co_await workspace.get_reader().open_entry(location));
   co_return {};
 }
 
 }  // namespace
 
-Task<Result<>> run_mount(CommandContext& context, std::string link, MountArguments arguments) {
+Task<Result<>> run_mount(std::string upload, MountArguments arguments, CommandContext& context,
+                         cache::Workspace& workspace) {
+  LinkPath location;
   Entry root;
   CO_RETURN_IF_ERROR(co_await run_with_diagnosis(context.transports, context.job,
-                                                 open_root(context, std::move(link), root)));
+                                                 open_root(workspace, upload, location, root)));
   context.progress.stop();
   TaskScope monitor(context.job.get_loop());
   monitor.spawn(log_delay_causes(context.transports, context.job));
-  co_return co_await serve_mount(context.loop, context.job.get_reader(), std::move(root),
-                                 {arguments.directory, arguments.allows_other_users});
+  MountOptions options{arguments.directory, arguments.allows_other_users};
+  if (workspace.is_name(upload))
+    options.wait_for_root = [&] { return workspace.wait_for_change(location); };
+  co_return co_await serve_mount(context.loop, workspace.get_reader(), std::move(root),
+                                 std::move(options));
 }
 
 }  // namespace larkspur::client_app

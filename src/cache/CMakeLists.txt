@@ -1,0 +1,1 @@
+larkspur_add_module(cache PUBLIC larkspur_catalog)

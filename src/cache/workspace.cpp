@@ -1,0 +1,204 @@
+#include "cache/workspace.hpp"
+
+#include "catalog/location.hpp"
+#include "home/pasted_text.hpp"
+
+namespace larkspur::cache {
+namespace {
+
+// Longer than one attempt to read the ledger's catalog.
+constexpr Duration kPinnedNameTimeout = 7s;
+
+std::optional<HomeRecords> open_records(const std::optional<std::filesystem::path>& home) {
+  return home.transform([](const std::filesystem::path& path) { return HomeRecords(path); });
+}
+
+CacheSettings update_settings(const std::optional<HomeRecords>& records,
+                              const CacheOptions& options) {
+  if (!records) {
+    return {options.directory.value_or(""),
+            options.directory ? options.capacity_bytes.value_or(kDefaultCapacityBytes) : 0};
+  }
+  CacheSettings settings = records->read_settings(options);
+  if (options.directory || options.capacity_bytes) {
+    if (const Result<> written = records->write_settings(settings); !written)
+      spdlog::warn("{}", written.error().message);
+  }
+  for (const PinRecord& pin : records->list_pins()) {
+    if (pin.cache_directory == settings.directory) continue;
+    spdlog::warn("'{}' is pinned in another cache, '{}'; pin it again to have it in this one",
+                 escape_text(pin.name), pin.cache_directory.string());
+  }
+  return settings;
+}
+
+Result<std::shared_ptr<DiskCache>> open_disk(const CacheSettings& settings,
+                                             const CacheOptions& options) {
+  if (settings.capacity_bytes == 0)
+    return make_error(ErrorCode::kInvalidArgument, "the cache is off; pass --cache-size");
+  if (options.directory) RETURN_IF_ERROR(ensure_directory(settings.directory));
+  return DiskCache::open(settings);
+}
+
+std::string normalize_path(std::string_view path) {
+  return fmt::to_string(fmt::join(split_path(path), "/"));
+}
+
+// The suffix keeps a pinned link from answering for a project that has the name of its root.
+std::string describe_link(const Entry& root, const LinkPath& location) {
+  wire::CatalogEntry upload;
+  upload.set_link(location.link.to_text());
+  return fmt::format("{}@{}/{}", root.metadata.name, compute_upload_id(upload), location.path);
+}
+
+bool is_at_or_below(const std::string& path, const std::string& ancestor) {
+  return ancestor.empty() || (path + "/").starts_with(ancestor + "/");
+}
+
+}  // namespace
+
+Workspace::Workspace(Job& job, const std::optional<std::filesystem::path>& home, Catalog* catalog,
+                     const CacheOptions& options)
+    : job_(job),
+      catalog_(catalog),
+      records_(open_records(home)),
+      settings_(update_settings(records_, options)),
+      disk_(open_disk(settings_, options)),
+      source_(job.get_loop(), job, disk_.value_or(nullptr)),
+      reader_(job.get_loop(), source_) {
+  if (catalog != nullptr) follower_.emplace(job.get_session(), *catalog);
+  if (!disk_) {
+    if (settings_.capacity_bytes > 0)
+      spdlog::warn("the cache is unusable: {}", disk_.error().message);
+    return;
+  }
+  // The next write reports a failure.
+  job.get_loop().offload_work(
+      WorkKind::kBlockingIo, [disk = *disk_] { std::ignore = disk->evict_excess(); }, [] {});
+  if (!records_) return;
+  pinner_.emplace(job.get_loop(), source_, *disk_, *records_);
+  if (follower_) versions_.emplace(job.get_reader(), *follower_, *pinner_);
+}
+
+bool Workspace::is_name(const std::string& text) const {
+  return follower_ && !parse_pasted_link(text) && !resembles_link(text);
+}
+
+Task<Result<LinkPath>> Workspace::resolve_text(std::string text) {
+  if (!is_name(text)) co_return co_await resolve_link(reader_, std::move(text));
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_name(std::move(text)));
+  location.link = co_await find_readable_version(location.link);
+  co_return location;
+}
+
+// Without the network, a catalog may be unable to validate the home's records.
+Task<Result<LinkPath>> Workspace::resolve_name(std::string text) {
+  if (follower_->is_synchronized()) co_return co_await follower_->resolve_name(std::move(text));
+  const std::string name = text.substr(0, text.find('/'));
+  const std::vector<PinRecord> pins = co_await list_pins();
+  const auto pin = std::ranges::find_if(pins, [&](const PinRecord& record) {
+    return record.is_complete && record.account == get_account() && !name.empty() &&
+           is_at_or_below(record.name, name);
+  });
+  if (pin == pins.end()) co_return co_await follower_->resolve_name(std::move(text));
+  const auto location =
+      co_await run_with_timeout(job_.get_loop(), kPinnedNameTimeout, follower_->resolve_name(text));
+  if (location || !is_temporary(location.error().code)) co_return location;
+  co_return LinkPath::from_text(pin->offline_link.to_text() + text.substr(name.size()));
+}
+
+std::string Workspace::get_account() const {
+  return job_.get_secret().derive_account_id().to_text();
+}
+
+Task<Entry> Workspace::wait_for_change(LinkPath& location) {
+  while (true) {
+    co_await sleep_for(job_.get_loop(), 1s);
+    const Link link = co_await find_readable_version(location.link);
+    if (link == location.link) continue;
+    const Result<Entry> entry = co_await reader_.open_entry({link, location.path});
+    if (!entry && entry.error().code != ErrorCode::kNotFound) continue;
+    location.link = link;
+    co_return entry.value_or(Entry{.metadata = {.type = EntryType::kDirectory, .mode = 0555}});
+  }
+}
+
+Task<Link> Workspace::find_readable_version(Link link) {
+  if (follower_) link = follower_->find_current_link(link);
+  if (versions_) link = co_await versions_->select_version(link);
+  co_return link;
+}
+
+Task<std::vector<PinRecord>> Workspace::list_pins() const {
+  return run_offloaded(job_.get_loop(), WorkKind::kBlockingIo,
+                       std::bind_front(&HomeRecords::list_pins, *records_));
+}
+
+Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
+  CO_RETURN_IF_ERROR(disk_);
+  // Unlike resolve_text, it never gives an outdated version.
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(job_, catalog_, text));
+  location.path = normalize_path(location.path);
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await reader_.open_entry({.link = location.link}));
+  CO_ASSIGN_OR_RETURN(const Entry entry, co_await reader_.open_entry(location));
+  PinRecord pin{.id = encode_hex(job_.get_random().generate_bytes(16)),
+                .account = get_account(),
+                .name = normalize_path(is_name(text) ? text : describe_link(root, location)),
+                .location = location,
+                .offline_link = location.link,
+                .cache_directory = settings_.directory,
+                .size = entry.get_totals().size};
+  std::vector<PinRecord> replaced_pins;
+  for (const PinRecord& other : co_await list_pins()) {
+    if (other.location.path != location.path || !is_same_upload(other.location.link, location.link))
+      continue;
+    if (other.location.link == location.link && other.cache_directory == pin.cache_directory) {
+      pin.id = other.id;
+      pin.is_complete = other.is_complete;
+    } else {
+      replaced_pins.push_back(other);
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await pinner_->create_pin(pin, job_.get_progress()));
+  CO_RETURN_IF_ERROR(co_await release_pins(std::move(replaced_pins)));
+  pin.is_complete = true;
+  co_return pin;
+}
+
+Task<Result<std::vector<PinRecord>>> Workspace::unpin_path(std::string text) {
+  const std::vector<PinRecord> pins = co_await list_pins();
+  // The recorded name needs no catalog, and also finds the pin of a forgotten upload.
+  const std::string name = normalize_path(text);
+  std::vector<PinRecord> matches = pins;
+  std::erase_if(matches, [&](const PinRecord& pin) {
+    return name.empty() || pin.account != get_account() || !is_at_or_below(pin.name, name);
+  });
+  if (matches.empty()) {
+    CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_text(text));
+    std::ranges::copy_if(pins, std::back_inserter(matches), [&](const PinRecord& pin) {
+      return is_same_upload(pin.location.link, location.link) &&
+             is_at_or_below(pin.location.path, normalize_path(location.path));
+    });
+  }
+  if (matches.empty()) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "no pin is at or below this path; `larkspur pin` lists the pins");
+  }
+  CO_RETURN_IF_ERROR(co_await release_pins(matches));
+  co_return matches;
+}
+
+bool Workspace::is_same_upload(const Link& left, const Link& right) const {
+  return left == right ||
+         (follower_ && follower_->find_current_link(left) == follower_->find_current_link(right));
+}
+
+Task<Result<>> Workspace::release_pins(std::vector<PinRecord> pins) {
+  for (const PinRecord& pin : pins) {
+    CO_RETURN_IF_ERROR(co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo,
+                                              std::bind_front(release_pin, *records_, pin)));
+  }
+  co_return {};
+}
+
+}  // namespace larkspur::cache

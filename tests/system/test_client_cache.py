@@ -1,0 +1,170 @@
+"""The cache of `mount` and `gateway`, pins, and projects by name."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from harness.devnet import run_devnet
+from harness.footage import MIB, write_random_file
+from harness.gateway import serve_link
+from harness.mount import mount_link
+from harness.programs import IS_WINDOWS_CLIENT, wait_until
+
+needs_fuse = pytest.mark.skipif(
+    IS_WINDOWS_CLIENT or os.geteuid() != 0 or not os.path.exists("/dev/fuse"),
+    reason="a FUSE mount needs Linux and root",
+)
+
+
+@pytest.fixture(scope="module")
+def devnet(tmp_path_factory):
+    with run_devnet(tmp_path_factory.mktemp("devnet"), 5) as network:
+        yield network
+
+
+def add_card(client, directory, size, *options):
+    """Adds a card with one clip to Film/day1, and returns the clip's bytes."""
+    directory.mkdir()
+    content = write_random_file(directory / "clip.mov", size).read_bytes()
+    client.run_command("put", directory, "--into", "Film/day1", *options)
+    return content
+
+
+def play_clip(client, upload, clip, *options):
+    """Reads `clip` in a new mount of its directory. Returns its bytes and the mount's report."""
+    with client.start_command("mount", upload, clip.parent, *options) as process:
+        try:
+            wait_until(clip.parent.is_mount, 60, "the project is mounted")
+            content = clip.read_bytes()
+        finally:
+            process.terminate()
+        return content, json.load(process.stdout)
+
+
+def list_names(directory):
+    return sorted(path.name for path in directory.iterdir())
+
+
+def list_files(directory):
+    return [path for path in directory.rglob("*") if path.is_file()]
+
+
+@needs_fuse
+def test_second_playback_fetches_nothing_and_damage_costs_one_more_fetch(client, tmp_path):
+    expected = add_card(client, tmp_path / "A", 5 * MIB + 1000)
+
+    def count_fetched_bytes():
+        content, report = play_clip(client, "Film/day1/A", tmp_path / "mount/clip.mov")
+        assert content == expected
+        return report["fetched_bytes"]
+
+    assert count_fetched_bytes() >= len(expected)
+    assert count_fetched_bytes() == 0
+    for index, path in enumerate(list_files(client.home / "cache")):
+        path.write_bytes(os.urandom(path.stat().st_size // (1 + index % 2)))
+    assert count_fetched_bytes() >= len(expected)
+    assert count_fetched_bytes() == 0
+
+
+@needs_fuse
+def test_full_disk_costs_only_time(client, tmp_path):
+    expected = add_card(client, tmp_path / "A", 5 * MIB)
+    disk = tmp_path / "disk"
+    disk.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=3m", "tmpfs", disk], check=True)
+    try:
+        for filler_size in (3 * MIB, 0):
+            (disk / "filler").write_bytes(bytes(filler_size))
+            clip = tmp_path / "mount/clip.mov"
+            assert play_clip(client, "Film/day1/A", clip, "--cache-dir", disk)[0] == expected
+            assert client.try_command("pin", "Film").get_error_code() == "disk_full"
+    finally:
+        subprocess.run(["umount", disk], check=True)
+
+
+@needs_fuse
+@pytest.mark.parametrize("team", [(), pytest.param(("--team", "Crew"), marks=pytest.mark.slow)])
+def test_pinned_clip_plays_by_name_without_nodes_and_ledger(tmp_path, team):
+    cache, mount = tmp_path / "cache", tmp_path / "mount"
+    with run_devnet(tmp_path / "net", 5) as devnet:
+        client = devnet.client
+        if team:
+            account = client.run_command("team", "create", "Crew")["account"]
+            client.run_command("wallet", "transfer", account, 10**6, "--reference=1")
+        pinned = add_card(client, tmp_path / "A", 3 * MIB + 1000, *team)
+        other = add_card(client, tmp_path / "B", 12 * MIB, *team)
+        client.run_command(
+            "pin", "Film/day1/A/clip.mov", "--cache-dir", cache, "--cache-size=8M", *team
+        )
+        assert client.try_command("pin", "Film/day1/B", *team).get_error_code() == "disk_full"
+        assert play_clip(client, "Film/day1/B", mount / "clip.mov", *team)[0] == other
+        assert sum(path.stat().st_size for path in list_files(cache)) <= 8 * MIB
+        # The home's catalog now names a version of which the cache has nothing.
+        add_card(client, tmp_path / "C", 1000, *team)
+
+    with (
+        mount_link(client, "Film", mount, *team),
+        serve_link(client, tmp_path, "Film", *team) as site,
+    ):
+        assert (mount / "day1/A/clip.mov").read_bytes() == pinned
+        assert list_names(mount / "day1/B") == ["clip.mov"]
+        assert site.send_request("/day1/A/clip.mov")[2] == pinned
+    assert [pin["name"] for pin in client.run_command("pin")["pins"]] == ["Film/day1/A/clip.mov"]
+    client.run_command("unpin", "Film/day1", *team)
+    assert not list(cache.rglob("*.pinned"))
+    assert not client.run_command("pin")["pins"]
+
+
+@needs_fuse
+def test_project_follows_an_addition_and_its_link_does_not(client, tmp_path):
+    add_card(client, tmp_path / "A", 1000)
+    link = client.run_command("ls")["entries"][0]["link"]
+    by_name, by_link = tmp_path / "by-name", tmp_path / "by-link"
+    with (
+        mount_link(client, "Film", by_name),
+        mount_link(client, link, by_link),
+        serve_link(client, tmp_path, "Film") as site,
+    ):
+        assert not (by_name / "day1/B").exists()
+        assert site.send_request("/day1/B/clip.mov")[0] == 404
+        expected = add_card(client, tmp_path / "B", MIB + 1)
+        wait_until(
+            lambda: (by_name / "day1/B").exists() and site.send_request("/day1/B/")[0] == 200,
+            30,
+            "the new card appears",
+        )
+        assert (by_name / "day1/B/clip.mov").read_bytes() == expected
+        assert list_names(by_name / "day1") == ["A", "B"]
+        assert list_names(by_link / "day1") == ["A"]
+
+
+@needs_fuse
+def test_open_file_keeps_its_bytes_while_another_takes_its_name(client, tmp_path):
+    first = add_card(client, tmp_path / "A", 3 * MIB)
+    second = add_card(client, tmp_path / "B", 3 * MIB)
+    mount = tmp_path / "mount"
+    clip = mount / "day1/A/clip.mov"
+    with mount_link(client, "Film", mount), clip.open("rb", buffering=0) as open_file:
+        assert open_file.read(1000) == first[:1000]
+        client.run_command("rm", "Film/day1/A")
+        client.run_command("mv", "Film/day1/B", "Film/day1/A")
+        wait_until(lambda: list_names(mount / "day1") == ["A"], 30, "the move appears")
+        wait_until(lambda: clip.read_bytes() != first, 10, "the name has another file")
+        assert clip.read_bytes() == second
+        assert open_file.read() == first[1000:]
+
+
+def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path):
+    add_card(client, tmp_path / "A", 1000)
+    link = client.run_command("ls")["entries"][0]["link"]
+    with serve_link(client, tmp_path, "Film") as site:
+        for path, status in (("", 301), ("/day1/", 200), ("/absent", 404)):
+            response = site.send_request(path, Accept="text/html,application/xhtml+xml")
+            assert response[0] == status
+            assert link not in f"{response[1]}{response[2]}"
+        assert site.send_request("/day1/A/clip.mov", Sec_Fetch_Site="cross-site")[0] == 403
+        assert site.send_request("/day1/A/clip.mov", X_Forwarded_For="192.0.2.1")[0] == 403
+    with serve_link(client, tmp_path, "Film", "--allow-host=gateway.example.org") as site:
+        assert site.send_request("/day1/A/clip.mov")[0] == 400
