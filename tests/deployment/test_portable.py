@@ -19,6 +19,11 @@ from harness.postgresql import run_postgresql
 from harness.programs import REPOSITORY, run_json_command, wait_until
 
 EMULATOR = "/usr/bin/qemu-aarch64-static"
+# As in a container, the root is a mount with /proc and /sys, where the erase verdict finds devices.
+ENTER_ROOT_SCRIPT = """mount --bind "$0" "$0"
+for name in proc sys; do mount --mkdir --rbind "/$name" "$0/$name"; done
+exec chroot "$0" "$@" """
+ENTER_ROOT = ("unshare", "--mount", "sh", "-ec", ENTER_ROOT_SCRIPT)
 
 
 @pytest.fixture(scope="module", params=["amd64", "arm64"])
@@ -45,7 +50,7 @@ def test_ledger_node_and_client_run_the_main_job(root, architecture, tmp_path):
     def build_command(program, *arguments):
         launcher = [EMULATOR] if architecture == "arm64" else []
         words = [str(argument).replace(str(root), "") for argument in arguments]
-        return ["chroot", str(root), *launcher, f"/usr/local/bin/{program}", *words]
+        return [*ENTER_ROOT, str(root), *launcher, f"/usr/local/bin/{program}", *words]
 
     def run_command(*words):
         return run_json_command(build_command(*words)).require_success()

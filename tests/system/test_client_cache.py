@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -13,7 +14,7 @@ from harness.mount import mount_link
 from harness.programs import IS_WINDOWS_CLIENT, wait_until
 
 needs_fuse = pytest.mark.skipif(
-    IS_WINDOWS_CLIENT or os.geteuid() != 0 or not os.path.exists("/dev/fuse"),
+    IS_WINDOWS_CLIENT or os.geteuid() != 0 or not Path("/dev/fuse").exists(),
     reason="a FUSE mount needs Linux and root",
 )
 
