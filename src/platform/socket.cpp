@@ -16,8 +16,10 @@ constexpr int kListenBacklog = 4096;
 constexpr size_t kV4Offset = 12;
 constexpr AddressBytes kV4Prefix = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 constexpr uint64_t kUnsentMicroseconds = 20'000;
-constexpr uint64_t kBulkUnsentMicroseconds = 250'000;
-constexpr uint64_t kBulkUnsentLimit = 64 * 1024;
+constexpr uint64_t kShortUnsentMicroseconds = 100'000;
+constexpr uint64_t kShortUnsentLimit = 64 * 1024;
+constexpr uint64_t kBulkUnsentMicroseconds = 400'000;
+constexpr uint64_t kBulkUnsentLimit = 256 * 1024;
 constexpr uint64_t kMinUnsentLimit = 16 * 1024;
 constexpr uint64_t kMaxUnsentLimit = 512 * 1024;
 
@@ -232,14 +234,31 @@ void set_receive_low_watermark(Socket socket, size_t byte_count) {
   set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(byte_count));
 }
 
-size_t compute_unsent_limit(bool is_bulk, uint64_t window_size, uint64_t round_trip_us) {
-  const auto count_bytes = [&](uint64_t duration_us) {
-    return window_size * duration_us / std::max<uint64_t>(round_trip_us, 1);
-  };
-  const uint64_t size =
-      std::max(count_bytes(kUnsentMicroseconds),
-               is_bulk ? std::min(count_bytes(kBulkUnsentMicroseconds), kBulkUnsentLimit) : 0);
+size_t reserve_receive_buffer(Socket socket, size_t max_size) {
+  // Linux grows the buffer to fit a watermark. Half of the buffer is its overhead.
+  set_receive_low_watermark(socket, 4 * max_size);
+  set_receive_low_watermark(socket, 1);
+  int buffer_size = 0;
+  socklen_t size = sizeof(buffer_size);
+  getsockopt(socket, SOL_SOCKET, SO_RCVBUF, reinterpret_cast<char*>(&buffer_size), &size);
+  return std::min<size_t>(buffer_size / 4, max_size);
+}
+
+size_t compute_unsent_watermark(uint64_t window_size, uint64_t round_trip_us) {
+  const uint64_t size = window_size * kUnsentMicroseconds / std::max<uint64_t>(round_trip_us, 1);
   return std::bit_floor(std::clamp(size, kMinUnsentLimit, kMaxUnsentLimit));
+}
+
+size_t compute_unsent_limit(bool is_bulk, uint64_t window_size, uint64_t round_trip_us,
+                            uint64_t acknowledged_size) {
+  const uint64_t size = window_size *
+                        (is_bulk ? kBulkUnsentMicroseconds : kShortUnsentMicroseconds) /
+                        std::max<uint64_t>(round_trip_us, 1);
+  const uint64_t max_size = is_bulk
+                                ? std::clamp(acknowledged_size, kShortUnsentLimit, kBulkUnsentLimit)
+                                : std::min(acknowledged_size, kShortUnsentLimit);
+  return std::max<uint64_t>(compute_unsent_watermark(window_size, round_trip_us),
+                            std::min(size, max_size));
 }
 
 }  // namespace larkspur::platform

@@ -59,6 +59,11 @@ void enable_keepalive(Socket socket, int idle_seconds);
 // system may report it earlier.
 void set_receive_low_watermark(Socket socket, size_t byte_count);
 
+// Enlarges the receive buffer where the system can do that without ending its automatic tuning.
+// Returns the largest low watermark, up to `max_size`, that leaves the peer's window open.
+// Resets the watermark to one byte.
+size_t reserve_receive_buffer(Socket socket, size_t max_size);
+
 SocketAddress get_local_address(Socket socket);
 // Returns and clears the socket's pending error, such as that of a refused dial.
 SystemResult<> take_socket_error(Socket socket);
@@ -94,9 +99,12 @@ class SendWindow {
   // A kernel that hides its counters makes the result less exact, but never zero.
   // With `is_bulk` the result is larger on a slow path, which saves wake-ups.
   size_t measure_capacity(Socket socket, bool is_bulk = false);
+  // Is called after the write. The socket then becomes writable only when few bytes are unsent.
+  void lower_watermark(Socket socket);
 
  private:
   size_t applied_limit_ = 0;
+  [[maybe_unused]] size_t low_watermark_ = 0;
 };
 
 }  // namespace larkspur::platform

@@ -21,8 +21,11 @@ void delay_acknowledgements(Socket socket);
 // An option only tunes the socket, so a kernel that refuses one is not an error.
 void set_option(Socket socket, int level, int name, int value);
 // Returns about 20 ms of the rate that a congestion window of `window_size` bytes permits.
-// With `is_bulk`, it is at least the lesser of 250 ms and 64 KiB.
-size_t compute_unsent_limit(bool is_bulk, uint64_t window_size, uint64_t round_trip_us);
+size_t compute_unsent_watermark(uint64_t window_size, uint64_t round_trip_us);
+// Returns at least that, and up to 100 ms of the rate, or 400 ms with `is_bulk`. The window of a
+// new connection says little about its path, so `acknowledged_size` also bounds the result.
+size_t compute_unsent_limit(bool is_bulk, uint64_t window_size, uint64_t round_trip_us,
+                            uint64_t acknowledged_size);
 // Sets the peer of `socket`.
 SystemResult<> connect_socket(Socket socket, const SocketAddress& peer);
 

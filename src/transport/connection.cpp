@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxUrgentBatchSize = 8 * kKiB;
 // Only a peer that provokes refusals and does not read them reaches this.
 constexpr size_t kMaxQueuedControlSize = 32 * kKiB;
+// Bounds how long received bytes stay in the kernel, unseen by the checks of a transfer's progress.
+constexpr Duration kMaxReceiveDelay = 900ms;
 
 }  // namespace
 
@@ -85,6 +87,7 @@ void Connection::close(const Error& error) {
   repair_credit_queue_.waiter.unlink();
   upload_waiter_.unlink();
   send_timer_.cancel();
+  receive_timer_.cancel();
   on_closed(error);
 }
 
@@ -149,7 +152,12 @@ Result<> Connection::receive_batch() {
     }
   }
   if (is_closed_) return {};
-  stream_->expect_plaintext(parser_.get_remaining_data_size());
+  // The PathMonitor would take the wait for a whole batch for silence.
+  if (stream_->expect_plaintext(parser_.get_remaining_data_size(), !context_.path_monitor)) {
+    receive_timer_.schedule(kMaxReceiveDelay, bind_step(&Connection::receive_batch));
+  } else {
+    receive_timer_.cancel();
+  }
   socket_->watch_readable();
   return {};
 }
@@ -233,6 +241,7 @@ Result<> Connection::send_batch() {
   if (!send_queue_.has_urgent()) encrypt_bulk_items();
   const uint64_t previous_sent_bytes = counters_.sent_bytes;
   RETURN_IF_ERROR(send_ciphertext());
+  send_window_.lower_watermark(get_descriptor());
   if (counters_.sent_bytes > previous_sent_bytes) {
     context_.contacts.record_contact(peer_endpoint_.address, context_.loop.get_time());
   }

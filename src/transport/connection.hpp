@@ -194,6 +194,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   TlsRole role_ = TlsRole::kDialler;
   std::optional<TlsStream> stream_;
   FrameParser parser_;
+  Timer receive_timer_{context_.loop};
   CreditQueue client_credit_queue_{*this};
   CreditQueue repair_credit_queue_{*this};
 

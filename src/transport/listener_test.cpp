@@ -60,6 +60,20 @@ TEST_F(ListenerTest, ClosesConnectionOnInvalidFrames) {
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
+TEST_F(ListenerTest, ReadsTheBytesOfAnUnfinishedFrameAfterADelay) {
+  start_server();
+  const auto peer = connect_raw_peer();
+  std::string frame_head;
+  append_frame(DataFrame{0, std::string(kMaxBatchSize, 'x')}, frame_head);
+  peer->send_bytes(frame_head);
+  run_for(20ms);
+  const uint64_t previous_bytes = server->get_statistics().received_bytes;
+  const std::string part(40 * kKiB, 'x');
+  peer->send_bytes(part);
+  EXPECT_TRUE(wait_until(
+      [&] { return server->get_statistics().received_bytes >= previous_bytes + part.size(); }));
+}
+
 TEST_F(ListenerTest, SkipsHandshakeOfDiallerThatHasGivenUp) {
   start_server();
   // The server's loop does not run until the peer has sent its ClientHello and closed its side.

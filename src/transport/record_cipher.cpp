@@ -12,7 +12,7 @@ namespace {
 constexpr uint16_t kKeySize = 16;
 constexpr uint16_t kIvSize = 12;
 constexpr size_t kTagSize = 16;
-constexpr size_t kRecordOverheadSize = kRecordHeaderSize + sizeof(ContentType) + kTagSize;
+static_assert(kRecordOverheadSize == kRecordHeaderSize + sizeof(ContentType) + kTagSize);
 // The type and the version of every protected record.
 constexpr std::string_view kHeaderPrefix = "\x17\x03\x03";
 

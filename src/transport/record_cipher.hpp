@@ -11,6 +11,7 @@
 namespace larkspur::transport {
 
 inline constexpr size_t kRecordHeaderSize = 5;
+inline constexpr size_t kRecordOverheadSize = 22;
 inline constexpr size_t kMaxRecordContentSize = 16 * kKiB;
 inline constexpr size_t kMaxRecordSize = kRecordHeaderSize + kMaxRecordContentSize + 256;
 

@@ -21,7 +21,7 @@ bool SendQueue::has_bulk_payload() const {
   return std::ranges::any_of(
       std::array{Priority::kClient, Priority::kUrgentRepair}, [&](Priority priority) {
         const MessageList& messages = payloads_.get_list(priority);
-        return !messages.empty() && messages.front().payload_.size() > kMaxShortPayloadSize;
+        return !messages.empty() && messages.front().payload_size_ > kMaxShortPayloadSize;
       });
 }
 

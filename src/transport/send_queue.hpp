@@ -16,6 +16,7 @@ class OutgoingMessage : public ListHook {
       : head_(head),
         body_(message.body),
         payload_(message.payload.get_bytes()),
+        payload_size_(payload_.size()),
         priority_(priority),
         credit_(credit) {}
 
@@ -29,6 +30,7 @@ class OutgoingMessage : public ListHook {
   // The bytes that remain to be sent.
   std::string_view body_;
   std::string_view payload_;
+  size_t payload_size_;
   Priority priority_;
   size_t credit_;
   bool has_started_ = false;
@@ -59,7 +61,7 @@ class SendQueue {
   bool has_long_body() const { return !long_bodies_.empty(); }
   bool has_payload() const { return !payloads_.is_empty(); }
   Priority get_top_payload_priority() const { return payloads_.get_top_priority(); }
-  // Returns whether the next foreground payload is far from its end.
+  // Returns whether the next foreground payload is longer than a block.
   bool has_bulk_payload() const;
 
   // Each requires that the corresponding predicate holds, and that `max_size` is positive.

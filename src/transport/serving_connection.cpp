@@ -251,8 +251,12 @@ Result<> ServingConnection::check_progress() {
   const Counters& current = get_counters();
   const Counters previous = *std::exchange(counters_at_check_, std::nullopt);
   if (has_requests()) schedule_check();
+  // After a drop of the rate, the kernel may need a whole interval for the bytes of one write.
+  const uint64_t previous_bytes =
+      std::exchange(acknowledged_bytes_at_check_, count_acknowledged_bytes());
   const bool is_sending_slowly =
-      current.sent_bytes - previous.sent_bytes < limits.min_progress_bytes &&
+      std::max(current.sent_bytes - previous.sent_bytes,
+               acknowledged_bytes_at_check_ - previous_bytes) < limits.min_progress_bytes &&
       !was_upload_throttled_since(previous);
   for (const auto& [stream_id, request] : requests_) {
     RETURN_IF_ERROR(request->check_progress(

@@ -46,6 +46,7 @@ class ServingConnection : public Connection {
   // The requests that the throttle has refused since the last progress check.
   size_t throttled_bytes_ = 0;
   std::optional<Counters> counters_at_check_;  // Is set while a check is scheduled.
+  uint64_t acknowledged_bytes_at_check_ = 0;
   Timer check_timer_;
   std::map<StreamId, std::unique_ptr<Request>> requests_;
 };

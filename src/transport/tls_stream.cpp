@@ -15,9 +15,10 @@ namespace {
 
 // Copying fewer bytes than this costs less than a TLS record of their own.
 constexpr size_t kMaxCoalescedSize = 4 * kKiB;
-// Fewer bytes arrive in two packets. More would make Linux resize the receive buffer.
+// Fewer bytes arrive in two packets.
 constexpr size_t kMinLowWatermark = 3 * kKiB;
-constexpr size_t kMaxLowWatermark = 32 * kKiB;
+// Fits the receive buffer of a new socket.
+constexpr size_t kSmallLowWatermark = 32 * kKiB;
 // The two KeyUpdate messages of RFC 8446 section 4.6.3.
 constexpr std::string_view kKeyUpdate{"\x18\0\0\1\0", 5};
 constexpr std::string_view kKeyUpdateWithRequest{"\x18\0\0\1\1", 5};
@@ -125,13 +126,22 @@ Result<> TlsStream::process_control_record(const RecordContent& content) {
   return {};
 }
 
-void TlsStream::expect_plaintext(size_t byte_count) {
+bool TlsStream::expect_plaintext(size_t byte_count, bool may_await_batch) {
+  byte_count +=
+      (byte_count + kMaxRecordContentSize - 1) / kMaxRecordContentSize * kRecordOverheadSize;
   const size_t missing_size =
       std::max(missing_record_size_, byte_count - std::min(byte_count, partial_record_.size()));
+  if (may_await_batch && missing_size > kSmallLowWatermark && !max_low_watermark_) {
+    max_low_watermark_ = platform::reserve_receive_buffer(descriptor_, kMaxBatchSize);
+    low_watermark_ = 1;
+  }
   const size_t watermark =
-      missing_size < kMinLowWatermark ? 1 : std::min(missing_size, kMaxLowWatermark);
+      missing_size < kMinLowWatermark
+          ? 1
+          : std::min(missing_size, std::max(kSmallLowWatermark, max_low_watermark_.value_or(0)));
   if (std::exchange(low_watermark_, watermark) != watermark)
     platform::set_receive_low_watermark(descriptor_, watermark);
+  return watermark > kSmallLowWatermark;
 }
 
 void TlsStream::encrypt(std::string_view bytes) {

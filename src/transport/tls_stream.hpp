@@ -55,7 +55,9 @@ class TlsStream {
   Result<std::string_view> decrypt();
   // Says that the peer has committed to `byte_count` more bytes. The socket then does not become
   // readable for each packet of them, which on a slow path costs more than the bytes do.
-  void expect_plaintext(size_t byte_count);
+  // With `may_await_batch` it may wait for more bytes than a slow peer sends within a timeout. The
+  // result says that it does, and the caller then also calls receive() from a timer.
+  bool expect_plaintext(size_t byte_count, bool may_await_batch);
 
   void encrypt(std::string_view bytes);
   // Writes to the socket once, keeps what it does not take, and returns the byte count.
@@ -92,6 +94,7 @@ class TlsStream {
   size_t missing_record_size_ = 0;
   std::string unsent_ciphertext_;
   size_t low_watermark_ = 1;
+  std::optional<size_t> max_low_watermark_;
   bool is_key_update_requested_ = false;
   bool is_blocked_ = false;
 };

@@ -49,6 +49,11 @@ tcp_info get_tcp_info(Socket socket) {
   return info;
 }
 
+void set_unsent_watermark(Socket socket, size_t size, size_t& current_size) {
+  if (std::exchange(current_size, size) != size)
+    set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(size));
+}
+
 }  // namespace
 
 Socket create_socket(int family) {
@@ -110,11 +115,12 @@ uint32_t get_accept_delay_ms(Socket socket) {
 
 size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   const tcp_info info = get_tcp_info(socket);
-  const size_t limit = compute_unsent_limit(
-      is_bulk, uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss, info.tcpi_rtt);
-  if (std::exchange(applied_limit_, limit) != limit) {
-    set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(limit));
-  }
+  const uint64_t window_size = uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const size_t limit =
+      compute_unsent_limit(is_bulk, window_size, info.tcpi_rtt, info.tcpi_bytes_acked);
+  low_watermark_ = compute_unsent_watermark(window_size, info.tcpi_rtt);
+  // Linux also refuses a write beyond the watermark. The margin is for the framing.
+  set_unsent_watermark(socket, limit > low_watermark_ ? 2 * limit : limit, applied_limit_);
   int64_t capacity = static_cast<int64_t>(limit) - info.tcpi_notsent_bytes;
 
   // What the kernel would not take would have to be buffered in this process. Emulators such as
@@ -126,6 +132,10 @@ size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
     capacity = std::min(capacity, (buffer_size - memory[SK_MEMINFO_WMEM_QUEUED]) * 7 / 8);
   }
   return std::max<int64_t>(capacity, 0);
+}
+
+void SendWindow::lower_watermark(Socket socket) {
+  set_unsent_watermark(socket, low_watermark_, applied_limit_);
 }
 
 }  // namespace larkspur::platform

@@ -66,7 +66,7 @@ bool is_peer_window_closed(Socket socket) {
 size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   const tcp_connection_info info = get_tcp_info(socket);
   const size_t limit =
-      compute_unsent_limit(is_bulk, info.tcpi_snd_cwnd, uint64_t{info.tcpi_srtt} * 1000);
+      compute_unsent_limit(is_bulk, info.tcpi_snd_cwnd, uint64_t{info.tcpi_srtt} * 1000, 0);
   if (std::exchange(applied_limit_, limit) != limit) {
     set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, static_cast<int>(limit));
   }
@@ -75,5 +75,7 @@ size_t SendWindow::measure_capacity(Socket socket, bool is_bulk) {
   const int64_t unsent_size = info.tcpi_snd_sbbytes - in_flight_size;
   return std::max(static_cast<int64_t>(limit) - unsent_size, kMinCapacity);
 }
+
+void SendWindow::lower_watermark(Socket /*socket*/) {}
 
 }  // namespace larkspur::platform

@@ -120,4 +120,6 @@ size_t SendWindow::measure_capacity(Socket socket, bool /*is_bulk*/) {
   return kWriteSize;
 }
 
+void SendWindow::lower_watermark(Socket /*socket*/) {}
+
 }  // namespace larkspur::platform
