@@ -1,11 +1,17 @@
 #include "archive/read_log.hpp"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "core/semaphore.hpp"
 
 namespace larkspur {
 namespace {
+
+// As many as in the first reading, which keeps a card or hard disk nearly sequential.
+constexpr size_t kConcurrentCheckCount = 3;
 
 Result<> check_range(const SourceEntry& file, const ReadLog::Record& record) {
   PayloadBuffer buffer(record.size);
@@ -14,18 +20,29 @@ Result<> check_range(const SourceEntry& file, const ReadLog::Record& record) {
   return current.checksum == record.checksum ? Result<>() : make_changed_error(file);
 }
 
+// Stores the first error in `outcome`.
+Task<> run_check(EventLoop& loop, SourceEntry file, ReadLog::Record record,
+                 Semaphore::Permit /*slot*/, Result<>& outcome) {
+  auto check = [file = std::move(file), record] { return check_range(file, record); };
+  Result<> result = co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(check));
+  if (outcome) outcome = std::move(result);
+}
+
 }  // namespace
 
 ReadLog::Record ReadLog::make_record(size_t entry_index, uint64_t offset,
                                      std::span<const char> bytes) {
   return {static_cast<uint32_t>(entry_index), static_cast<uint32_t>(bytes.size()), offset,
-          std::hash<std::string_view>()({bytes.data(), bytes.size()})};
+          XXH3_64bits(bytes.data(), bytes.size())};
 }
 
 Task<Result<>> ReadLog::check_unchanged(EventLoop& loop, const SourceSnapshot& snapshot) {
   std::ranges::sort(records_, {}, [](const Record& record) {
     return std::pair(record.entry_index, record.offset);
   });
+  Result<> outcome;
+  Semaphore slots(loop, kConcurrentCheckCount);
+  TaskScope checks(loop);
   SourceWalker walker(loop, snapshot, WalkMode::kTrackWrites);
   for (uint32_t index = 0;; ++index) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
@@ -34,10 +51,13 @@ Task<Result<>> ReadLog::check_unchanged(EventLoop& loop, const SourceSnapshot& s
     if (entry->has_reliable_times && snapshot.get_findings().has_reliable_times) continue;
     for (const Record& record :
          std::ranges::equal_range(records_, index, {}, &Record::entry_index)) {
-      auto check = [file = *entry, record] { return check_range(file, record); };
-      CO_RETURN_IF_ERROR(co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(check)));
+      Semaphore::Permit slot = co_await slots.acquire();
+      CO_RETURN_IF_ERROR(outcome);
+      checks.spawn(run_check(loop, *entry, record, std::move(slot), outcome));
     }
   }
+  co_await checks.wait_for_all();
+  CO_RETURN_IF_ERROR(outcome);
   // That walk may itself have made the system update a file's times.
   co_return co_await snapshot.check_unchanged(loop);
 }

@@ -1,5 +1,7 @@
 #include "archive/restore.hpp"
 
+#include <list>
+
 #include "archive/finished_output.hpp"
 #include "archive/link_target.hpp"
 #include "archive/output_tree.hpp"
@@ -17,6 +19,8 @@ constexpr size_t kManifestAttemptCount = 4;
 // Complete files wait this long, or for this many others, to share their sync.
 constexpr Duration kPublishInterval = 2s;
 constexpr size_t kPublishBatchSize = 4096;
+// Pieces that wait for a file's one writer share a round trip to its thread.
+constexpr size_t kWriteBatchSize = 8;
 constexpr size_t kMaxKeptFileSize = 16 * kMiB;
 
 // At least two, because the pieces of the walk's current file may wait for those of earlier ones.
@@ -41,6 +45,13 @@ Result<std::vector<PathFailure>> publish_files(
     }
   }
   return failures;
+}
+
+Result<> write_pieces(OutputTree& output, const OutputTree::TargetPointer& target,
+                      const std::vector<OutputTree::Piece>& pieces) {
+  for (const OutputTree::Piece& piece : pieces)
+    RETURN_IF_ERROR(output.write_partial(target, piece));
+  return {};
 }
 
 class Restorer {
@@ -69,6 +80,9 @@ class Restorer {
     // Threads that write one file at once only spin on its lock in the kernel.
     Semaphore writer;
     std::optional<Semaphore::Permit> descriptor{};
+    std::list<OutputTree::Piece> queued_pieces{};
+    size_t taken_piece_count = 0;
+    Result<> write_outcome{};
     bool has_failed = false;
   };
   struct Directory {
@@ -289,9 +303,18 @@ class Restorer {
   Task<Result<>> write_piece(OpenFile& file, const Leaf& leaf) {
     CO_ASSIGN_OR_RETURN(auto piece, co_await fetch_missing_piece(file, leaf));
     if (piece.bytes.get_size() == 0) co_return {};
+    const size_t piece_index = file.taken_piece_count + file.queued_pieces.size();
+    file.queued_pieces.push_back(std::move(piece));
     const Semaphore::Permit permit = co_await file.writer.acquire();
+    if (piece_index < file.taken_piece_count || !file.write_outcome) co_return file.write_outcome;
     if (!file.descriptor) file.descriptor = co_await descriptors_.acquire();
-    co_return co_await call_output(&OutputTree::write_partial, file.target, std::move(piece));
+    std::vector<OutputTree::Piece> batch;
+    for (; batch.size() < kWriteBatchSize && !file.queued_pieces.empty();
+         file.queued_pieces.pop_front())
+      batch.push_back(std::move(file.queued_pieces.front()));
+    file.taken_piece_count += batch.size();
+    file.write_outcome = co_await call_output(write_pieces, file.target, std::move(batch));
+    co_return file.write_outcome;
   }
 
   Task<Result<RestoreResult>> publish_until_finished() {
