@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "rpc/punch_rpc.hpp"
 
@@ -11,6 +12,9 @@ namespace {
 // A punch costs about as much as one relayed chunk, and serves only later transfers. So it needs a
 // second transfer within the idle timeout of a connection.
 constexpr Duration kMaxTransferInterval = 60s;
+constexpr Duration kMinDownloadTimeout = 10s;
+// Of a punched download against a relayed one.
+constexpr int kMaxSlowdownFactor = 4;
 constexpr size_t kTargetCapacity = 256;
 constexpr double kMaxAttemptCount = 8;
 constexpr Duration kAttemptInterval = 2min;
@@ -33,14 +37,31 @@ Task<std::optional<Result<CallResult>>> HolePuncher::try_transfer(const RelayedC
   }
   const Destination destination{
       .endpoint = call.destination.endpoint, .key = key, .may_dial = false, .is_punched = true};
-  auto result =
-      co_await context_.transport.call(destination, call.method, call.request, call.options);
+  const bool is_download = call.request.payload.get_size() == 0;
+  const TimePoint start_time = context_.loop.get_time();
+  if (is_download && start_time < targets_.get_health(key).download_time) co_return std::nullopt;
+  // An idle timeout does not end a transfer on a path that has only become slow.
+  const Duration timeout =
+      is_download ? std::max(kMinDownloadTimeout, kMaxSlowdownFactor * relayed_duration_)
+                  : kMaxCallDuration;
+  auto result = co_await run_with_timeout(
+      context_.loop, timeout,
+      context_.transport.call(destination, call.method, call.request, call.options));
   if (!result && !result.error().is_answer) {
     record_coverage<"hole_puncher.fell_back_to_relays">();
+    if (result.error().code == ErrorCode::kTimeout) {
+      TargetState& state = targets_.update_health(key);
+      if (state.download_time <= start_time)
+        state.download_time = context_.loop.get_time() + state.backoff.take_delay();
+    }
     co_return std::nullopt;
   }
   if (result) targets_.update_health(key).backoff.reset();
   co_return result;
+}
+
+void HolePuncher::record_relayed_download(Duration duration) {
+  relayed_duration_ = std::max(duration, relayed_duration_ * 7 / 8);
 }
 
 void HolePuncher::record_relayed_transfer(const Destination& target, const RelayAddress& relay) {

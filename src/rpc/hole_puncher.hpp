@@ -17,11 +17,14 @@ class HolePuncher {
   Task<std::optional<Result<CallResult>>> try_transfer(const RelayedCall& call);
   // Is called before each transfer through `relay`, which has just reached `target`.
   void record_relayed_transfer(const Destination& target, const RelayAddress& relay);
+  // Records how long a payload took to arrive through a relay.
+  void record_relayed_download(Duration duration);
 
  private:
   struct TargetState {
     std::optional<TimePoint> transfer_time;
     TimePoint retry_time;
+    TimePoint download_time;  // Until then, downloads avoid the punched connection.
     // Only a transfer resets it, since a path can pass a handshake and then stall.
     Backoff backoff{30s, 1h};
   };
@@ -35,6 +38,7 @@ class HolePuncher {
   // A punch takes a token, and a success returns several. So a caller whose own NAT defeats all
   // punches nearly stops.
   TokenBucket attempt_bucket_;
+  Duration relayed_duration_{};  // The longest of the recent relayed downloads.
   TaskScope punches_;
 };
 

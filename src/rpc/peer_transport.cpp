@@ -231,7 +231,10 @@ Task<Delivery> PeerTransport::try_relays(const RelayedCall& call, TimePoint dead
                          std::ranges::find(relays, attempts.working_relay, &RelayAddress::key));
   puncher_.record_relayed_transfer(call.destination, relays.front());
   attempts = {deadline, nullptr};
-  co_return co_await run_attempts(call, relays, kTransferHedgeDelay, attempts);
+  Delivery delivery = co_await run_attempts(call, relays, kTransferHedgeDelay, attempts);
+  if (delivery && *delivery && (*delivery)->message.payload.get_size() > 0)
+    puncher_.record_relayed_download(context_.loop.get_time() - now);
+  co_return delivery;
 }
 
 Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,

@@ -21,7 +21,6 @@ MAX_READ_DURATION_S = 60
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_slow_punched_path_stalls_read(stack, directory):
     network = PublicNetwork(stack, directory, {"upload_limit": "4M"})
     client_router, *node_routers = (
