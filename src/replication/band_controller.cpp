@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/coverage_probe.hpp"
+#include "core/housekeeping.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -128,7 +129,8 @@ Task<> BandController::run_updates() {
     const Duration catch_up_interval =
         std::clamp((context_.get_time() - activation_time_) / 4, kPollInterval / 20, kPollInterval);
     co_await update_requested_.wait_for(
-        pending_mask_ != 0 ? catch_up_interval : context_.random.add_jitter(kAntiEntropyInterval));
+        pending_mask_ != 0 ? catch_up_interval
+                           : get_housekeeping_delay(context_.loop, kAntiEntropyInterval));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/async.hpp"
+#include "core/housekeeping.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -153,7 +154,7 @@ Task<Result<>> MonitoredStore::wait_for_stall() {
 }
 
 void MonitoredStore::schedule_idle_probe() {
-  idle_timer_.schedule(kIdleProbeInterval, [this] {
+  idle_timer_.schedule(get_housekeeping_delay(loop_, kIdleProbeInterval), [this] {
     start_diagnosis();
     schedule_idle_probe();
   });

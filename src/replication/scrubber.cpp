@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/housekeeping.hpp"
+
 namespace larkspur::replication {
 namespace {
 
@@ -32,7 +34,9 @@ Task<> Scrubber::run_passes() {
   TimePoint save_time = context_.get_time();
   for (uint64_t chunk_count = 0;;) {
     const Duration interval = std::min(get_required_interval() / kCatchUpFactor, kMaxReadInterval);
-    co_await sleep_for(context_.loop, context_.random.add_jitter(interval));
+    co_await sleep_for(context_.loop, interval == kMaxReadInterval
+                                          ? get_housekeeping_delay(context_.loop, interval)
+                                          : context_.random.add_jitter(interval));
     const uint64_t previous_count = std::exchange(chunk_count, store_.get_usage().chunk_count);
     const UnixTime now = context_.loop.get_unix_time();
     // The bounds also apply after a correction of the clock.

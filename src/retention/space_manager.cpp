@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "core/housekeeping.hpp"
 #include "core/units.hpp"
 
 namespace larkspur::retention {
@@ -110,7 +111,8 @@ bool SpaceManager::is_nearly_full() const {
 Task<> SpaceManager::run_checks() {
   while (true) {
     if (!is_nearly_full())
-      co_await nearly_full_.wait_for(context_.random.add_jitter(replication::kAntiEntropyInterval));
+      co_await nearly_full_.wait_for(
+          get_housekeeping_delay(context_.loop, replication::kAntiEntropyInterval));
     if (!is_nearly_full()) {
       failed_attempt_count_ = 0;
       retake_released_ranges();

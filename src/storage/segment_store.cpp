@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/housekeeping.hpp"
 #include "core/scope_exit.hpp"
 #include "storage/blocking_store.hpp"
 
@@ -153,7 +154,7 @@ Task<> SegmentStore::commit_next_batch() {
 
 Task<> SegmentStore::refresh_capacity_periodically() {
   while (true) {
-    co_await sleep_for(loop_, kCapacityRefreshInterval);
+    co_await sleep_for(loop_, get_housekeeping_delay(loop_, kCapacityRefreshInterval));
     const auto result = co_await writer_.run([store = store_] {
       const Result<> maintained = store->maintain_index();
       const Result<> refreshed = store->refresh_capacity();

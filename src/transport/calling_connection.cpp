@@ -4,6 +4,7 @@
 #include <array>
 
 #include "core/async.hpp"
+#include "core/housekeeping.hpp"
 #include "core/scope_exit.hpp"
 #include "rpc/peer_error.hpp"
 
@@ -119,6 +120,11 @@ Task<> CallingConnection::report_progress(const Call& call, std::atomic<uint64_t
 void CallingConnection::share_connection() {
   shared_entry_ = get_context().shared_connections.emplace(get_peer_endpoint().address, this);
   port_check_key_ = get_port_check_key();
+}
+
+Duration CallingConnection::align_idle_timeout(Duration timeout) const {
+  return shared_entry_ ? timeout + get_housekeeping_delay(get_context().loop, timeout / 6)
+                       : timeout;
 }
 
 std::optional<Duration> CallingConnection::try_keep() {

@@ -57,6 +57,8 @@ class CallingConnection : public ServingConnection {
   void share_connection();
   // Is called at the idle timeout. Returns how much longer the connection stays open, if it does.
   std::optional<Duration> try_keep();
+  // Adds up to a sixth to `timeout` of a shared connection, so that many checks share one wake-up.
+  Duration align_idle_timeout(Duration timeout) const;
 
   virtual Error describe_timeout(Duration timeout) const;
 

@@ -49,7 +49,8 @@ Result<> InboundConnection::on_frame(const Frame& frame) {
 // The dialling side closes first, so that it never sends on a connection that is being closed.
 void InboundConnection::on_stream_ended() {
   if (!is_idle() || is_closed()) return;
-  schedule_idle_check(is_reusable() ? 2 * get_context().limits.idle_timeout : kLingerDuration);
+  schedule_idle_check(is_reusable() ? align_idle_timeout(2 * get_context().limits.idle_timeout)
+                                    : kLingerDuration);
 }
 
 void InboundConnection::schedule_idle_check(Duration delay) {

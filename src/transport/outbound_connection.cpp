@@ -115,7 +115,7 @@ void OutboundConnection::on_stream_ended() {
   } else if (!is_reusable() || !dial_time_) {
     return close_if_idle();
   } else if (get_peer_key()) {
-    schedule_idle_check(get_context().limits.idle_timeout);
+    schedule_idle_check(align_idle_timeout(get_context().limits.idle_timeout));
   }
   observer_(*this);
 }

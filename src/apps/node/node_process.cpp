@@ -12,6 +12,7 @@
 #include "apps/node/status_pages.hpp"
 #include "apps/node/status_server.hpp"
 #include "core/async.hpp"
+#include "core/housekeeping.hpp"
 #include "core/page_arena.hpp"
 #include "core/units.hpp"
 #include "ledger_log/sqlite_log_store.hpp"
@@ -37,7 +38,7 @@ Task<> trim_memory_periodically(EventLoop& loop, const Transport& transport) {
   // An idle node frees little, and would fault the same pages in again.
   constexpr uint64_t kIdleRoundCount = 8;
   for (uint64_t round = 0, traffic_bytes = 0;; ++round) {
-    co_await sleep_for(loop, kMemoryTrimInterval);
+    co_await sleep_for(loop, get_housekeeping_delay(loop, kMemoryTrimInterval));
     const TransportStatistics statistics = transport.get_statistics();
     const uint64_t previous_bytes =
         std::exchange(traffic_bytes, statistics.sent_bytes + statistics.received_bytes);

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "core/async.hpp"
+#include "core/housekeeping.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kRequestedLifetime = 40min;
 constexpr Duration kMinAttemptInterval = 30s;
 constexpr Duration kPollInterval = 1s;
+constexpr int kPromptPollCount = 120;
 constexpr std::string_view kOffDescription = "off";
 constexpr std::string_view kFailurePrefix = "failed";
 
@@ -90,7 +92,11 @@ PortMapper::~PortMapper() {
 }
 
 Task<> PortMapper::maintain_mapping() {
-  while (!hooks_.is_unreachable()) co_await sleep_for(loop_, kPollInterval);
+  // A node that is still dialable after its first self-checks rarely ceases to be.
+  for (int poll_count = 0; !hooks_.is_unreachable();
+       poll_count = std::min(poll_count + 1, kPromptPollCount))
+    co_await sleep_for(loop_, get_housekeeping_delay(
+                                  loop_, (poll_count < kPromptPollCount ? 1 : 10) * kPollInterval));
   description_ = "in progress";
   Duration retry_interval = kMinAttemptInterval;
   while (true) {

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/housekeeping.hpp"
+
 namespace larkspur::node_app {
 namespace {
 
@@ -153,7 +155,9 @@ void TrafficMeter::apply_rates() {
 
 Task<> TrafficMeter::run_updates() {
   while (true) {
-    co_await sleep_for(loop_, kUpdateInterval);
+    co_await sleep_for(
+        loop_, get_housekeeping_delay(
+                   loop_, config_.monthly_traffic_limit ? kUpdateInterval : kSpendingDuration));
     update_count();
     apply_rates();
   }
@@ -162,7 +166,7 @@ Task<> TrafficMeter::run_updates() {
 // A stalled disk must not stop the updates, so this is a task of its own.
 Task<> TrafficMeter::run_saves() {
   while (true) {
-    co_await sleep_for(loop_, kSpendingDuration);
+    co_await sleep_for(loop_, get_housekeeping_delay(loop_, kSpendingDuration));
     if (unsaved_bytes_ < kMaxUnsavedBytes) continue;
     const Result<> saved = co_await save_count();
     if (!saved) spdlog::warn("cannot save the traffic count: {}", saved.error().message);
