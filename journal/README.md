@@ -47,6 +47,7 @@ One file for each bug, named for its symptom.
 - [One HTTP server, and one judgement of health](decisions/http-server.md)
 - [A start that reads no rows, and a rebuild that reads no headers](decisions/index-summaries.md)
 - [Keep the connections between siblings](decisions/kept-connections.md)
+- [Cheaper joins and idle nodes](decisions/membership-cost.md)
 - [The reads and the concurrency of `leave`](decisions/leave-proofs.md)
 - [Keeping the treasurer's changes on the nodes](decisions/ledger-change-log.md)
 - [How the ledger notices that its books have gone back in time](decisions/ledger-checkpoints.md)

@@ -10,5 +10,6 @@ bench-routing: release
 	  $(ROUTING_NODES) $(ROUTING_START_SECONDS) $(ROUTING_THREADS)
 
 routing-campaign: release
+	build/release/bin/larkspur-sim run fast-start --seed 1 --log-level off
 	build/release/test/membership_sim_test --gtest_filter='Seeds/RandomFaultTest.*' --gtest_brief=1 \
 	  --gtest_shuffle --gtest_random_seed=1 --gtest_repeat=50

@@ -142,7 +142,7 @@ TEST_F(IsolatedGroupTest, PaidChunkNamesTheIsolation) {
   auto task = upload_file(client->context.loop, client->client, {"file", 100}, variants);
   task.start();
   world.run_for(15s);
-  for (size_t index = 11; index < 20; ++index) cluster.nodes[index].kill_node();
+  for (size_t index = 10; index < 20; ++index) cluster.nodes[index].kill_node();
   world.run_for(70s);
   for (int step = 0; step < 10; ++step) {
     world.run_for(2s);

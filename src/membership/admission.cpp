@@ -118,7 +118,7 @@ Task<> Admission::dispatch_dials() {
 
 Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
   co_await prepare_dial(record);
-  const TimePoint recovery_deadline = view_.get_time() + kMaxRelayRecoveryTime;
+  const TimePoint recovery_deadline = view_.get_time() + kEvictionDelay;
   const auto has_newer_record = [&] {
     return candidates_.at(record->id.get_prefix()).record != record;
   };

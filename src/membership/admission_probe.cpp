@@ -28,7 +28,7 @@ void AdmissionProbe::record_answer(const RecordPtr& sibling, bool is_admitted) {
 
 void AdmissionProbe::suggest_probe() {
   if (!view_.health.is_near_overload() && view_.has_complete_view() &&
-      probe_time_ < view_.get_time() - kMinAdmissionProbeInterval) {
+      probe_time_ < view_.get_time() - kMaxGracePeriod) {
     requested_.notify_all();
   }
 }
@@ -38,8 +38,7 @@ Task<> AdmissionProbe::probe_new_routes() {
   while (true) {
     // Nodes that start together must not probe together.
     const double fraction = view_.context.random.generate_fraction();
-    co_await sleep_for(view_.context.loop,
-                       from_seconds(fraction * to_seconds(2 * kMinAdmissionProbeInterval)));
+    co_await sleep_for(view_.context.loop, from_seconds(fraction * to_seconds(kMaxGracePeriod)));
     const RecordPtr record = view_.get_own_record();
     if (record->is_relayed() && (!probed_record_ || !dht::has_same_route(*probed_record_, *record)))
       suggest_probe();

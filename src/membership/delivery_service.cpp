@@ -150,11 +150,10 @@ Task<Result<wire::DialBackResponse>> DeliveryService::dial_back(
   CO_ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(request.caller_key(), "caller_key"));
   CO_ASSIGN_OR_RETURN(const Endpoint endpoint,
                       decode_endpoint(request.ip_address(), request.port()));
-  const auto siblings = view_.table.get_siblings();
-  const auto peer = std::ranges::find(siblings, key, &NodeRecord::key);
+  const RecordPtr peer = view_.find_sibling(key);
   // The connection on which this node has just admitted the caller is as good as a new one.
-  const bool has_just_dialled = peer != siblings.end() && transport_.is_connected(key) &&
-                                view_.was_admitted_recently((*peer)->id.get_prefix());
+  const bool has_just_dialled =
+      peer && transport_.is_connected(key) && view_.was_admitted_recently(peer->id.get_prefix());
   const bool has_budget =
       has_just_dialled ||
       transport_.get_dial_budget() >= (view_.known_depth ? kMinDialBudget : kMinJoiningDialBudget);

@@ -52,12 +52,12 @@ Task<Result<CallResult>> DetourTransport::probe_target(RelayedCall call) {
   auto direct_result =
       co_await ForwardingTransport::call(call.destination, call.method, call.request, call.options);
   if (!direct_result) {
-    call.options.use_fresh_connection = false;
+    // The relays are dialled too, so a node that can dial nobody takes no detour.
     std::vector<RecordPtr> confirmers;
     std::vector<Task<Result<CallResult>>> attempts;
     for (RecordPtr& relay : view_.table.get_index().sample_dialable(
              view_.context.random, 3 * kConfirmerCount, view_.table.get_sibling_range())) {
-      if (!has_detour(relay->key))
+      if (!detours_.contains(relay->key))
         attempts.push_back(probe_through_relay(std::move(relay), call, confirmers));
     }
     if (attempts.size() >= kConfirmerCount) {

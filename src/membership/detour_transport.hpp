@@ -23,7 +23,10 @@ class DetourTransport final : public ForwardingTransport {
   // Lets the probes of a candidate take a detour, if its dials have failed for longer than a dead
   // node is listed, and under a third of the siblings have one.
   void permit_detour(const RecordPtr& candidate);
-  bool has_detour(const PublicKey& key) const { return detours_.contains(key); }
+  bool has_detour(const PublicKey& key) const {
+    const auto entry = detours_.find(key);
+    return entry != detours_.end() && !entry->second.relays.empty();
+  }
 
  private:
   struct Detour {

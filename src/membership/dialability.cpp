@@ -122,7 +122,7 @@ Duration Dialability::apply_unproven_round(const RoundResult& result, const Evid
   record_coverage<"self_check.unproven_pass">();
   // The next round has other witnesses, and the initial nodes of a network may yet arrive.
   if (!unproven_time_) unproven_time_ = evidence.now;
-  if ((is_probing() || !has_no_witness) && evidence.now - *unproven_time_ < kWitnessWaitTime)
+  if ((is_probing() || !has_no_witness) && evidence.now - *unproven_time_ < kProbeTimeout)
     return std::min(backoff_.take_delay(), kRedialDelay);
   return std::holds_alternative<NatSuspected>(state_) ? confirm_nat() : become_dialable();
 }

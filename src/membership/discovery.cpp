@@ -273,7 +273,7 @@ void Discovery::handle_readmission(const RecordPtr& peer) {
   const TimePoint now = view_.get_time();
   const EvictedPeers& evicted = view_.evicted_peers;
   if (now < next_merge_time_ ||
-      evicted.count_evictions_since(now - EvictedPeers::kEvictionLifetime) <=
+      evicted.count_evictions_since(now - kHistoryLifetime) <=
           evicted.list_returning_peers(now).size() + view_.table.get_siblings().size() / 4) {
     return;
   }

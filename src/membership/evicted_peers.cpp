@@ -23,7 +23,7 @@ bool EvictedPeers::record_admission(const NodeId& id) {
 bool EvictedPeers::record_return(const RecordPtr& record, TimePoint now) {
   const auto eviction = evictions_.find(record->id);
   if (eviction == evictions_.end() || eviction->second.address != record->endpoint.address ||
-      now - eviction->second.time > kEvictionLifetime || !record->has_active_positions() ||
+      now - eviction->second.time > kHistoryLifetime || !record->has_active_positions() ||
       is_withdrawn(*record)) {
     return false;
   }

@@ -11,14 +11,13 @@ namespace larkspur::membership {
 // minute, in which no farther node may take a returning peer's rank.
 class EvictedPeers {
  public:
-  // An older eviction permits no return, which bounds the records that a sibling can replay.
-  static constexpr Duration kEvictionLifetime = 1h;
-
   void record_eviction(const NodeRecord& record, TimePoint now);
   // Returns whether the peer had been evicted.
   bool record_admission(const NodeId& id);
   // Returns whether the node of `record` has become a returning one. That requires the address that
   // this node has verified before, and happens at most once in kMaxFailureDetectionTime.
+  // An eviction permits it for kHistoryLifetime, which bounds the records that a sibling can
+  // replay.
   bool record_return(const RecordPtr& record, TimePoint now);
   void cancel_return(const NodeId& id);
   // Records that a sibling has signed `record`, which has no positions.

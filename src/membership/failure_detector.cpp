@@ -20,7 +20,7 @@ bool is_stall(ProbeOutcome outcome) { return outcome == kStalled || outcome == k
 
 Duration get_report_delay(ProbeOutcome failure, Load load) {
   if (failure != kDropped && load == Load::kSaturated) return kMaxGracePeriod;
-  return failure == kDetached ? kMaxRelayRecoveryTime : kReportDelay;
+  return failure == kDetached ? kEvictionDelay : kReportDelay;
 }
 
 // Returns after how long this node's probes alone evict the peer. Each ambiguity lengthens that,

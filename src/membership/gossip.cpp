@@ -180,22 +180,11 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
                          request.records_size(), request.failure_reports_size(), kMaxBatchSize);
   }
   // A stranger must not be able to cause checks of reports, or to replay one or an evicted record.
-  const auto siblings = view_.table.get_siblings();
-  const auto entry = std::ranges::find(siblings, incoming.peer_key, &NodeRecord::key);
-  const RecordPtr sibling = entry == siblings.end() ? nullptr : *entry;
+  const RecordPtr sibling = view_.find_sibling(incoming.peer_key);
   for (const std::string& encoded : request.records()) {
     // An honest sender has verified them all, so the first invalid one ends the signature checks.
     CO_ASSIGN_OR_RETURN(RecordPtr record, view_.context.records.verify_record(encoded));
-    if (sibling) {
-      admission_.nominate_reached_node(record);
-      // Honest nodes pass on the return of an evicted peer unverified, so that is no second report.
-      if (admission_.find_candidate(record->id.get_prefix()) &&
-          !view_.evicted_peers.contains(record->id))
-        view_.report_sibling(record, sibling->id.get_prefix());
-    } else {
-      if (record->key == incoming.peer_key) view_.report_sibling(record);
-      admission_.nominate_candidate(std::move(record), Admission::Source::kHearsay);
-    }
+    receive_record(std::move(record), incoming.peer_key, sibling);
   }
   if (sibling) {
     for (const wire::Signed& envelope : request.failure_reports())
@@ -203,6 +192,24 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
     dispute_reports(request, sibling);
   }
   co_return wire::GossipResponse();
+}
+
+void Gossip::receive_record(RecordPtr record, const PublicKey& sender_key,
+                            const RecordPtr& sibling) {
+  if (sibling) {
+    admission_.nominate_reached_node(record);
+    // Honest nodes pass on the return of an evicted peer unverified, so that is no second report.
+    if (admission_.find_candidate(record->id.get_prefix()) &&
+        !view_.evicted_peers.contains(record->id))
+      view_.report_sibling(record, sibling->id.get_prefix());
+  } else {
+    if (record->key == sender_key) view_.report_sibling(record);
+    admission_.nominate_candidate(record, Admission::Source::kHearsay);
+  }
+  const uint64_t fingerprint = dht::compute_fingerprint(*record);
+  if (!view_.new_positions.contains(fingerprint)) return;
+  view_.new_positions.erase_key(fingerprint);
+  spread_positions(std::move(record));
 }
 
 void Gossip::receive_report(const wire::Signed& envelope, const NodeRecord& sender) {

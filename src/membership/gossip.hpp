@@ -18,8 +18,7 @@ class Gossip {
   std::function<void(uint64_t id_prefix)> on_report;
 
   void spread_record(RecordPtr record);
-  // The same, at half of the cost and twice the delay.
-  void spread_positions(RecordPtr record);
+
   // See Router::announce_shutdown.
   Task<> announce_shutdown();
   // `is_conclusive` says that overload cannot explain the failure.
@@ -62,6 +61,10 @@ class Gossip {
 
   Task<Result<wire::GossipResponse>> receive_gossip(const wire::GossipRequest& request,
                                                     IncomingRequest& incoming);
+  // Like spread_record, at half of the cost and twice the delay.
+  void spread_positions(RecordPtr record);
+  // `sibling` is the sender, or null if that is not in the table.
+  void receive_record(RecordPtr record, const PublicKey& sender_key, const RecordPtr& sibling);
   void receive_report(const wire::Signed& envelope, const NodeRecord& sender);
   // Repeats the report about a peer that `sender` has only now found to have failed.
   void confirm_late_report(const wire::FailureReport& report, const NodeRecord& sender);

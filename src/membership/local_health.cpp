@@ -8,7 +8,6 @@ namespace {
 constexpr int kMinLateDialCount = 5;
 // A dial and its first answer need about a dozen turns of the event loops at both ends.
 constexpr Duration kMaxLag = kMaxQueueingDelay / 12;
-constexpr Duration kStarvationLag = kProbeTimeout * 2 / 3;
 constexpr size_t kMaxPathCount = 8192;
 constexpr size_t kMaxConditionCount = 32;
 constexpr double kMinWindowSize = 2;
@@ -48,7 +47,7 @@ void LocalHealth::record_contact() {
 void LocalHealth::record_peer_condition(uint64_t id_prefix, bool is_overloaded) {
   const TimePoint now = loop_.get_time();
   std::erase_if(peer_conditions_, [&](const PeerCondition& condition) {
-    return condition.id_prefix == id_prefix || now - condition.time > kOverloadHoldTime;
+    return condition.id_prefix == id_prefix || now - condition.time > kMaxFailureDetectionTime;
   });
   if (peer_conditions_.size() == kMaxConditionCount)
     peer_conditions_.erase(peer_conditions_.begin());
@@ -61,8 +60,8 @@ void LocalHealth::record_peer_condition(uint64_t id_prefix, bool is_overloaded) 
 void LocalHealth::record_lag(RttEstimator& estimator, Duration lag) {
   estimator.add_sample(std::min(lag, 4 * kMaxLag), loop_.get_time());
   if (is_lagging()) extend_overload();
-  if (lag <= kStarvationLag) return;
-  starvation_end_time_ = loop_.get_time() + kOverloadHoldTime;
+  if (lag <= kProbeTimeout - kProbeHedgeDelay) return;
+  starvation_end_time_ = loop_.get_time() + kMaxFailureDetectionTime;
   record_starvation();
 }
 
@@ -74,7 +73,7 @@ void LocalHealth::extend_overload() {
   if (!is_overloaded())
     spdlog::info("this node is overloaded: {}",
                  is_lagging() ? "it lacks CPU time" : "its dials are late");
-  overload_end_time_ = loop_.get_time() + kOverloadHoldTime;
+  overload_end_time_ = loop_.get_time() + kMaxFailureDetectionTime;
 }
 
 void LocalHealth::record_ping(const IpAddress& address, Duration duration) {
@@ -88,14 +87,16 @@ void LocalHealth::record_ping(const IpAddress& address, Duration duration) {
 // always end in a row.
 void LocalHealth::record_late_answer(Duration duration) {
   if (loop_.get_time() - duration >= prompt_dial_time_) ++late_dial_count_;
-  if (duration < kProbeTimeout) late_answer_expiry_time_ = loop_.get_time() + kOverloadHoldTime;
+  if (duration < kProbeTimeout)
+    late_answer_expiry_time_ =
+        std::max(late_answer_expiry_time_, loop_.get_time() + kMaxFailureDetectionTime);
   if (is_delayed()) extend_overload();
 }
 
 // The monotonic clock stops while the machine is suspended, so the wall clock counts too.
 bool LocalHealth::is_cut_off() const {
   return std::max(loop_.get_time() - contact_time_, loop_.get_unix_time() - contact_unix_time_) >
-         kMaxSilence;
+         kEvictionDelay;
 }
 
 void LocalHealth::record_dial(const IpAddress& address, Duration duration,

@@ -32,6 +32,8 @@ class LocalHealth {
   void record_ping(const IpAddress& address, Duration duration);
   // Records that a running node has been silent for about as long as a probe waits.
   void record_starvation() { saturation_end_time_ = loop_.get_time() + kMaxGracePeriod; }
+  // Records that the own probe of such a node has timed out.
+  void record_disputed_timeout() { late_answer_expiry_time_ = loop_.get_time() + kMaxGracePeriod; }
   // Unlike the lag of a running loop, that of a timer includes the wait for a core.
   void record_timer_lag(Duration lag) { record_lag(timer_lag_, lag); }
 
@@ -44,6 +46,7 @@ class LocalHealth {
   // Returns whether the event loop lags, or each of the last few dials was late, which no single
   // slow peer explains.
   bool is_delayed() const;
+  bool is_lagging() const;
   bool is_overloaded() const { return loop_.get_time() < overload_end_time_; }
   // Returns whether most of the recently heard peers, and at least three, have announced overload,
   // and this node has measured it.
@@ -85,7 +88,7 @@ class LocalHealth {
   void record_lag(RttEstimator& estimator, Duration lag);
   void record_late_answer(Duration duration);
   void extend_overload();
-  bool is_lagging() const;
+
   // Returns whether this node is delayed, or an answer has recently arrived late. While all answers
   // are prompt, an announced overload explains no timeout.
   bool has_measured_delay() const {

@@ -14,6 +14,7 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       own(context, std::move(identity), endpoint),
       health(context.loop),
       overloaded_peers(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
+      new_positions(context.loop, kMaxFailureDetectionTime, dht::kMaxPeerCount),
       revocations(context.get_codec()),
       evicted_keys(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       table_(own.get_record()->id.get_prefix()),
@@ -56,12 +57,17 @@ std::vector<RecordPtr> LocalView::rank_members(const dht::Query& request) const 
   return query.rank_candidates(nearest);
 }
 
-bool LocalView::may_be_outranked(Position target) const {
+std::vector<RecordPtr> LocalView::list_pending_siblings() const {
   std::vector<RecordPtr> nodes = pending_siblings_.list_siblings(get_time());
   std::erase_if(nodes, [&](const RecordPtr& node) {
     return find_peer(node->id) || !needs_dial(*node) ||
            evicted_peers.is_returning(node->id, get_time());
   });
+  return nodes;
+}
+
+bool LocalView::may_be_outranked(Position target) const {
+  const std::vector<RecordPtr> nodes = list_pending_siblings();
   // Under overload gossip is late, so a sibling may have activated its positions unnoticed.
   const bool may_lack_news = health.is_overloaded() || health.is_overload_shared();
   if (nodes.empty() && !may_lack_news) return false;
@@ -131,10 +137,16 @@ bool LocalView::is_reserved_witness(uint64_t id_prefix) const {
 }
 
 bool LocalView::should_keep_connection(uint64_t key_prefix) const {
-  return std::ranges::any_of(table.get_siblings(), [&](const RecordPtr& sibling) {
-    return sibling->key.get_prefix() == key_prefix &&
-           !is_reserved_witness(sibling->id.get_prefix());
-  });
+  const auto entry = id_prefixes_by_key_prefix_.find(key_prefix);
+  return entry != id_prefixes_by_key_prefix_.end() && !is_reserved_witness(entry->second) &&
+         std::ranges::binary_search(table.get_index().get_id_prefixes(table.get_sibling_range()),
+                                    entry->second);
+}
+
+RecordPtr LocalView::find_sibling(const PublicKey& key) const {
+  const auto entry = id_prefixes_by_key_prefix_.find(key.get_prefix());
+  RecordPtr peer = entry == id_prefixes_by_key_prefix_.end() ? nullptr : find_peer(entry->second);
+  return peer && peer->key == key && table.is_sibling(*peer) ? peer : nullptr;
 }
 
 void LocalView::reset_table(int depth) {
@@ -158,11 +170,10 @@ void LocalView::report_sibling(const RecordPtr& record, std::optional<uint64_t> 
   if (find_peer(record->id) || !table.is_sibling(*record) || !needs_dial(*record) ||
       evicted_peers.is_withdrawn(*record))
     return;
-  const bool is_admission_slow = health.is_near_overload();
-  const Duration lifetime = is_admission_slow ? kMaxGracePeriod : kMaxFailureDetectionTime;
+  const Duration lifetime = health.is_near_overload() ? kMaxGracePeriod : kMaxFailureDetectionTime;
   // Otherwise the news of an activation would end at each node that has yet to admit the sibling.
   if (pending_siblings_.add_report(record, reporter, get_time(), lifetime))
-    is_admission_slow ? on_new_positions(record) : on_news(record);
+    new_positions.insert_key(dht::compute_fingerprint(*record));
 }
 
 void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {
@@ -178,16 +189,23 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
   if (!needs_dial(*record)) return;
   const bool is_new = !find_peer(record->id);
   table_.insert_peer(peer);
+  id_prefixes_by_key_prefix_[record->key.get_prefix()] = record->id.get_prefix();
+  if (id_prefixes_by_key_prefix_.size() > 2 * table.get_peer_count())
+    erase_if(id_prefixes_by_key_prefix_,
+             [&](const auto& entry) { return !find_peer(entry.second); });
   pending_siblings_.remove_sibling(*record);
   admissions_.insert_key(record->id.get_prefix());
   evicted_keys.erase_key(record->key.get_prefix());
-  if (evicted_peers.record_admission(record->id)) on_readmission(record);
+  const bool was_evicted = evicted_peers.record_admission(record->id);
+  if (was_evicted) on_readmission(record);
   if (is_new) ++admission_count;
   on_admission(record);
   report_table_change();
-  // A joining node announces itself to every sibling. An active one has moved, or was evicted.
+  // A joining node announces itself to every sibling. An active one has moved, or was evicted,
+  // unless overload has delayed its admission.
   if (known_depth == table.get_depth() && table.is_sibling(*record) &&
-      (!is_new || record->has_active_positions())) {
+      (!is_new ||
+       (record->has_active_positions() && (was_evicted || !health.is_near_overload())))) {
     on_news(record);
   }
 }
@@ -207,9 +225,8 @@ void LocalView::apply_record(const RecordPtr& record) {
   }
   report_table_change();
   if (!table.is_sibling(*record)) return;
-  const bool has_new_positions =
-      record->has_positions() && record->get_bands() != known->get_bands();
-  has_new_positions ? on_new_positions(record) : on_news(record);
+  if (!changes_only_positions(*known, *record)) return on_news(record);
+  new_positions.insert_key(dht::compute_fingerprint(*record));
 }
 
 // A withdrawal can arrive after the probe that has found the node stopped.

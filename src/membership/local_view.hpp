@@ -20,6 +20,12 @@ inline bool has_relay(const NodeRecord& record, const PublicKey& relay_key) {
   return std::ranges::count(record.route.relays, relay_key, &RelayAddress::key) > 0;
 }
 
+inline bool changes_only_positions(const NodeRecord& old_record, const NodeRecord& new_record) {
+  return old_record.has_positions() && new_record.has_positions() &&
+         old_record.get_bands() != new_record.get_bands() &&
+         old_record.endpoint == new_record.endpoint && old_record.route == new_record.route;
+}
+
 // What a node knows of itself and its peers: the state that the membership protocols share, and the
 // changes to the table that have side effects.
 class LocalView {
@@ -29,8 +35,6 @@ class LocalView {
 
   // Is called with a sibling's record that the rest of the section may lack.
   std::function<void(RecordPtr)> on_news = [](const RecordPtr&) {};
-  // Is called instead if only the sibling's positions have changed.
-  std::function<void(RecordPtr)> on_new_positions = [](const RecordPtr&) {};
   std::function<void(const RecordPtr&)> on_admission = [](const RecordPtr&) {};
   std::function<void(const RecordPtr&)> on_readmission = [](const RecordPtr&) {};
   std::function<void(RecordPtr)> on_eviction = [](const RecordPtr&) {};
@@ -41,6 +45,7 @@ class LocalView {
   TimePoint get_time() const { return context.loop.get_time(); }
   RecordPtr find_peer(const NodeId& id) const { return table.get_index().find_record(id); }
   RecordPtr find_peer(uint64_t id_prefix) const { return table.get_index().find_record(id_prefix); }
+  RecordPtr find_sibling(const PublicKey& key) const;
   // Changes with each change of the table.
   uint64_t get_table_version() const { return table_version_; }
   bool has_complete_view() const {
@@ -53,6 +58,8 @@ class LocalView {
   wire::SectionDigest compute_digest(AddressRange range) const;
   // See Membership::rank_nearest.
   std::vector<RecordPtr> rank_members(const dht::Query& request) const;
+  // Omits the returning ones, which rank_members includes.
+  std::vector<RecordPtr> list_pending_siblings() const;
   // See Membership for both.
   bool may_be_outranked(Position target) const;
   std::vector<NodeId> list_withdrawn() const;
@@ -94,6 +101,10 @@ class LocalView {
   OwnRecord own;
   LocalHealth health;
   dht::ExpiringSet overloaded_peers;  // The id prefixes of those whose last message said so.
+  // The fingerprints of siblings' records with new positions. Each is passed on only once it
+  // arrives
+  // by gossip, because its node may have told all siblings itself.
+  dht::ExpiringSet new_positions;
   dht::RevocationList revocations;
   const dht::PeerTable& table = table_;
   UndialablePeers undialable_peers{context.loop, table};
@@ -117,6 +128,8 @@ class LocalView {
   void report_table_change();
 
   dht::PeerTable table_;
+  // Covers all peers, and some former ones.
+  boost::unordered_flat_map<uint64_t, uint64_t> id_prefixes_by_key_prefix_;
   uint64_t table_version_ = 0;
   // The last result of compute_digest, and all that it depends on.
   mutable wire::SectionDigest digest_;

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "core/coverage_probe.hpp"
+#include "core/housekeeping.hpp"
 #include "membership/dial_outcome.hpp"
 
 namespace larkspur::membership {
@@ -14,6 +15,7 @@ namespace {
 constexpr size_t kDiallingRingCount = 2;
 constexpr double kBucketRedialFraction = 0.125;
 constexpr size_t kMaxLookaheadCount = 16;
+constexpr size_t kInformingSiblingCount = 16;
 // Half of the transport's concurrent dials.
 constexpr size_t kMaxProbeCount = 64;
 // Above this number no probe of a confirmed failure is hedged, so that hedges do not slow a mass
@@ -78,7 +80,7 @@ void Monitor::handle_report(uint64_t id_prefix) {
   } else if (gossip_.is_confirmed(id_prefix)) {
     const auto is_relay = [&](const RecordPtr& other) { return has_relay(*peer, other->key); };
     const bool awaits_relays = std::ranges::count_if(view_.table.get_siblings(), is_relay) > 1;
-    raise_suspicion(id_prefix, awaits_relays ? kMaxGossipTime
+    raise_suspicion(id_prefix, awaits_relays ? kProbeHedgeDelay
                                              : draw_delay(view_.context.random, 2 * kRedialDelay));
   }
 }
@@ -119,7 +121,10 @@ Task<> Monitor::run_checks() {
 Task<> Monitor::ping_monitors_while_overloaded() {
   const uint64_t own_id_prefix = view_.get_own_record()->id.get_prefix();
   while (true) {
-    co_await sleep_for(view_.context.loop, kProbeTimeout);
+    co_await sleep_for(view_.context.loop,
+                       view_.health.is_overloaded()
+                           ? view_.context.random.add_jitter(kRecoveryInterval)
+                           : get_housekeeping_delay(view_.context.loop, kRecoveryInterval));
     if (!view_.health.is_overloaded()) continue;
     std::set<uint64_t> monitors;
     const auto siblings = view_.table.get_index().get_id_prefixes(view_.table.get_sibling_range());
@@ -287,6 +292,8 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
                                view_.health.get_contact_time() > probe.start.now &&
                                gossip_.count_reports(id_prefix, 0) > 0;
   if (action == Action::kKeep) {
+    if (!result && classify_reports(record) == Reports::kDisputed)
+      view_.health.record_disputed_timeout();
     record_probe_duration(*record, options, view_.get_time() - probe.start.now);
     gossip_.refute_reports(id_prefix);
     schedule_next_check(*record, detector, probe.start.now);
@@ -332,8 +339,14 @@ ProbeOutcome Monitor::classify_probe(const NodeRecord& record, const Result<>& r
 
 void Monitor::use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe) {
   if (!view_.context.transport.is_connected(record->key)) return;
+  // Each sibling probes a confirmed failure, which is enough work for a peer that is only starved.
+  if (gossip_.is_confirmed(record->id.get_prefix()) && !is_observer_of(*record) &&
+      view_.context.random.generate_below(view_.table.get_siblings().size() + 1) >=
+          kInformingSiblingCount)
+    return;
   if (probe.kind == ProbeKind::kRepeated || probe.start.load == Load::kOverloaded)
-    scope_.spawn(ping_open_connection(record));
+    scope_.spawn(
+        ping_open_connection(record, record->is_relayed() && probe.start.load == Load::kNormal));
   // A live peer may be unable to receive the reports in any other way.
   const std::set subjects{record->id.get_prefix()};
   if (classify_reports(record) != Reports::kDisputed) gossip_.resend_reports(record, &subjects);
@@ -355,15 +368,23 @@ void Monitor::record_probe_duration(const NodeRecord& record, const PingOptions&
 }
 
 // The answer tells an overloaded peer from a stopped one, and costs it no handshake.
-Task<> Monitor::ping_open_connection(RecordPtr record) {
-  std::ignore = co_await pinger_.ping_node(std::move(record), {.use_fresh_connection = false});
+Task<> Monitor::ping_open_connection(RecordPtr record, bool requests_probe) {
+  std::ignore = co_await pinger_.ping_node(
+      std::move(record), {.use_fresh_connection = false, .requests_probe = requests_probe});
 }
 
 void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& detector,
                                   TimePoint last_time) {
   const uint64_t id_prefix = record.id.get_prefix();
   if (view_.table.is_sibling(record) && !is_subject(id_prefix)) return;
-  const Duration interval = is_subject(id_prefix) ? kProbeInterval : kKeepAliveInterval;
+  Duration interval = is_subject(id_prefix) ? kProbeInterval : kKeepAliveInterval;
+  // In a mass failure gossip misses some nodes, which then depend on the digests in these probes.
+  const size_t eviction_count =
+      view_.evicted_peers.count_evictions_since(view_.get_time() - kEvictionDelay);
+  if (is_subject(id_prefix) &&
+      eviction_count > std::max(kSubjectCount, view_.table.get_siblings().size() / 4) &&
+      !view_.health.is_near_overload())
+    interval = kProbeHedgeDelay;
   detector.schedule_check(last_time + interval - draw_delay(view_.context.random, interval / 8));
 }
 

@@ -46,7 +46,8 @@ class Monitor {
   void use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe);
   void record_probe_duration(const NodeRecord& record, const PingOptions& options,
                              Duration duration);
-  Task<> ping_open_connection(RecordPtr record);
+  // With `requests_probe`, a relayed peer also tests its relays.
+  Task<> ping_open_connection(RecordPtr record, bool requests_probe = false);
   void schedule_next_check(const NodeRecord& record, FailureDetector& detector,
                            TimePoint last_time);
   FailureDetector::Evidence get_evidence(const RecordPtr& peer) const;

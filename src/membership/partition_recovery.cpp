@@ -18,6 +18,7 @@ PartitionRecovery::PartitionRecovery(LocalView& view, Pinger& pinger, SeedList& 
       pinger_(pinger),
       seeds_(seeds),
       discovery_(discovery),
+      peer_added_(view.context.loop),
       scope_(view.context.loop) {
   server.add_method(this, &PartitionRecovery::list_lost_peers);
   scope_.spawn(retry_evicted_peers());
@@ -30,6 +31,7 @@ void PartitionRecovery::record_eviction(RecordPtr record) {
   std::erase_if(evicted_peers_, [&](const RecordPtr& peer) { return peer->id == record->id; });
   if (evicted_peers_.size() == kMaxEvictedPeerCount) evicted_peers_.erase(evicted_peers_.begin());
   if (!view_.revocations.is_revoked(record->id)) evicted_peers_.push_back(std::move(record));
+  peer_added_.notify_all();
 }
 
 Task<Result<wire::ListLostPeersResponse>> PartitionRecovery::list_lost_peers(
@@ -46,6 +48,7 @@ Task<Result<wire::ListLostPeersResponse>> PartitionRecovery::list_lost_peers(
 Task<> PartitionRecovery::retry_evicted_peers() {
   Random& random = view_.context.random;
   while (true) {
+    while (evicted_peers_.empty()) co_await peer_added_.wait();
     co_await sleep_for(view_.context.loop, random.add_jitter(kRecoveryInterval));
     if (random.generate_below(view_.table.get_siblings().size() + 1) >= kRetryingNodeCount)
       continue;
@@ -75,11 +78,17 @@ Task<> PartitionRecovery::retry_peer(RecordPtr record) {
 Task<> PartitionRecovery::visit_bootstrap_nodes() {
   Random& random = view_.context.random;
   while (true) {
-    co_await sleep_for(view_.context.loop, random.add_jitter(kBootstrapVisitInterval));
+    co_await sleep_for(view_.context.loop, random.add_jitter(kKeepAliveInterval));
     if (view_.table.get_peer_count() == 0 ||
         random.generate_fraction() * view_.estimate_node_count() >= kVisitingNodeCount) {
       continue;
     }
+    // The table is compared with those of siblings anyway.
+    const size_t sibling_count =
+        std::ranges::count_if(seeds_.get_contacts(), [&](const SeedList::Contact& contact) {
+          return contact.is_bootstrap && view_.find_sibling(contact.record->key);
+        });
+    if (sibling_count >= view_.context.network.bootstrap_endpoints.size()) continue;
     if (co_await seeds_.visit_bootstrap_node()) co_await discovery_.merge_with({});
   }
 }

@@ -29,6 +29,7 @@ class PartitionRecovery {
   SeedList& seeds_;
   Discovery& discovery_;
   std::vector<RecordPtr> evicted_peers_;  // Oldest first, without a time limit.
+  Condition peer_added_;
   TaskScope scope_;
 };
 

@@ -109,6 +109,7 @@ Task<Result<wire::PingResponse>> Pinger::answer_ping(const wire::PingRequest& re
     response.set_is_sender_admitted(!has_detour(sender->key));
   }
   if (request.requests_probe()) on_probe_request(sender->id.get_prefix());
+
   on_candidate(sender);
   on_message(sender, request.condition());
   response.set_observed_address(incoming.peer_endpoint.address.to_bytes());
@@ -128,7 +129,7 @@ wire::NodeCondition Pinger::get_own_condition() const {
   if (view_.dense_depth) condition.set_dense_depth(*view_.dense_depth);
   condition.set_nat_verdict(view_.nat_state);
   condition.set_is_self_check_stale(view_.get_time() - view_.self_check_pass_time >
-                                    kMaxSelfCheckAge);
+                                    add_max_jitter(kSelfCheckInterval) + kProbeTimeout);
   return condition;
 }
 

@@ -265,7 +265,7 @@ void RelayLinks::record_observed_address(const IpAddress& address) {
   const IpAddress previous = std::exchange(last_observed_address_, address);
   if (address.get_subnet() != previous.get_subnet() &&
       get_address_pool(address) == get_address_pool(previous)) {
-    address_pool_end_time_ = view_.get_time() + kAddressPoolLifetime;
+    address_pool_end_time_ = view_.get_time() + kHistoryLifetime;
   }
   if (get_failure_domain(address, route_) != get_failure_domain(address_, route_))
     expedite_renewal();

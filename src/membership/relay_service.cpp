@@ -55,7 +55,7 @@ Task<Result<wire::ReserveRelayResponse>> RelayService::reserve_relay(
   }
   Reservation& reservation =
       reservations_.try_emplace(incoming.peer_key, view_.context.loop).first->second;
-  reservation.expiry_time = view_.get_time() + kRelayReservationLifetime;
+  reservation.expiry_time = view_.get_time() + kMaxGracePeriod;
   reservation.node_id = sender->id;
   reservation.endpoint = incoming.peer_endpoint;
   on_reservation(sender);
@@ -137,7 +137,7 @@ Result<RelayService::Forwarding> RelayService::admit_reserved_call(std::string_v
   ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(target_key, "target_key"));
   const auto entry = reservations_.find(key);
   // A refusal would evict a node that has not yet renewed its reservation of the previous process.
-  if (entry == reservations_.end() && view_.get_time() - start_time_ < kMaxRelayRecoveryTime) {
+  if (entry == reservations_.end() && view_.get_time() - start_time_ < kEvictionDelay) {
     return make_error(ErrorCode::kSyncing,
                       "this relay has just started, and awaits the node's reservation");
   }

@@ -74,7 +74,7 @@ Task<> Revocations::fetch_from_peer(RecordPtr peer) {
 Task<> Revocations::poll_ledger() {
   Random& random = view_.context.random;
   while (true) {
-    co_await sleep_for(view_.context.loop, random.add_jitter(kRevocationPollInterval));
+    co_await sleep_for(view_.context.loop, random.add_jitter(kSelfCheckInterval));
     if (view_.table.get_peer_count() == 0) continue;
     if (random.generate_fraction() * view_.estimate_node_count() >= kPollingNodeCount) continue;
     std::ignore = co_await view_.revocations.fetch_from_ledger(ledger_, kProbeTimeout);

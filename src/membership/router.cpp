@@ -9,6 +9,7 @@
 #include "membership/lookup_service.hpp"
 #include "membership/paced_transport.hpp"
 #include "membership/partition_recovery.hpp"
+#include "membership/position_announcer.hpp"
 #include "membership/punch_service.hpp"
 #include "membership/relay_links.hpp"
 #include "membership/relay_service.hpp"
@@ -35,6 +36,7 @@ struct Router::Components {
         self_check(view, seeds, server, options),
         witness(view, self_check, server),
         pinger(view, server),
+        position_announcer(view, pinger),
         admission(view, pinger),
         admission_probe(view, pinger),
         subnet_check(view, transport, admission, server),
@@ -73,6 +75,7 @@ struct Router::Components {
   SelfCheck self_check;
   WitnessService witness;
   Pinger pinger;
+  PositionAnnouncer position_announcer;
   Admission admission;
   AdmissionProbe admission_probe;
   SubnetCheck subnet_check;
@@ -99,7 +102,7 @@ void Router::Components::connect_table() {
            (paced_transport.is_pacing() && view.health.is_overload_shared());
   };
   view.on_news = [this](RecordPtr record) { gossip.spread_record(std::move(record)); };
-  view.on_new_positions = std::bind_front(&Gossip::spread_positions, &gossip);
+
   view.on_admission = [this](const RecordPtr& record) { monitor.handle_admission(record); };
   view.on_readmission = std::bind_front(&Discovery::handle_readmission, &discovery);
   view.on_eviction = [this](RecordPtr record) {
@@ -115,7 +118,7 @@ void Router::Components::connect_table() {
     if (view.table.is_sibling(*record)) recovery.record_eviction(std::move(record));
   };
   view.own.on_change = [this] {
-    gossip.spread_record(view.get_own_record());
+    if (!position_announcer.announce_record()) gossip.spread_record(view.get_own_record());
     view.changes.report_own_change();
   };
   monitor.find_new_route = std::bind_front(&Admission::find_candidate, &admission);
@@ -200,7 +203,12 @@ void Router::Components::connect_reachability() {
 
 void Router::Components::connect_mutual_admission() {
   pinger.on_admission_status = std::bind_front(&AdmissionProbe::record_answer, &admission_probe);
-  pinger.on_probe_request = [this](uint64_t id_prefix) { monitor.raise_suspicion(id_prefix); };
+  pinger.on_probe_request = [this](uint64_t id_prefix) {
+    monitor.raise_suspicion(id_prefix);
+    // A monitor sends it once its probe through the relays is late.
+    if (view.find_peer(id_prefix) && !view.health.is_overload_shared())
+      relay_links.expedite_renewal();
+  };
   pinger.has_detour = std::bind_front(&DetourTransport::has_detour, &detour_transport);
   admission.on_undialable_candidate =
       std::bind_front(&DetourTransport::permit_detour, &detour_transport);

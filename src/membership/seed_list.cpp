@@ -75,7 +75,7 @@ bool SeedList::is_last_uncontacted(const IpAddress& address) const {
   });
 }
 
-void SeedList::mark_failed(const NodeId& id) { set_failure(id, kSeedFailureLifetime); }
+void SeedList::mark_failed(const NodeId& id) { set_failure(id, kMaxGracePeriod); }
 
 // A failed contact is kept, because the failure may have been this node's own.
 void SeedList::set_failure(const NodeId& id, Duration retry_delay) {

@@ -127,8 +127,8 @@ bool SelfCheck::may_have_contacted(const IpAddress& address) const {
 }
 
 bool SelfCheck::is_newcomer(const NodeRecord& node) const {
-  return view_.known_depth && !node.is_relayed() && !view_.find_peer(node.id) &&
-         !view_.evicted_peers.contains(node.id);
+  return view_.known_depth && !node.is_relayed() && view_.table.is_sibling(node) &&
+         !view_.find_peer(node.id) && !view_.evicted_peers.contains(node.id);
 }
 
 Task<> SelfCheck::use_newcomer_as_witness(RecordPtr candidate) {
@@ -159,10 +159,11 @@ Task<> SelfCheck::run_checks() {
                   wire::NatVerdict_Name(state_.get_nat_state()));
     if (!result.reporters.empty()) last_failure_ = result;
     last_outcome_ = result.outcome;
-    for (const RecordPtr& witness : result.failed_witnesses) {
-      if (result.outcome == RoundOutcome::kUncontactedFailed && result.dialled_address &&
-          is_newcomer(*witness))
-        state_.add_blocked_newcomer(witness->id);
+    if (result.outcome == RoundOutcome::kUncontactedFailed && result.dialled_address &&
+        result.reporters.size() < kFailureQuorum) {
+      for (const RecordPtr& witness : result.failed_witnesses) {
+        if (is_newcomer(*witness)) state_.add_blocked_newcomer(witness->id);
+      }
     }
     if (state_.is_dialable() && result.dialled_address && result.outcome != RoundOutcome::kFailed) {
       view_.self_check_pass_time = check_time_;
@@ -171,7 +172,9 @@ Task<> SelfCheck::run_checks() {
     view_.nat_state = state_.get_nat_state();
     on_round();
     finished_.notify_all();
-    co_await wait_for_next_check(view_.context.random.add_jitter(delay));
+    // Handshakes are much of the routine work of a node that lacks CPU time.
+    const int factor = view_.health.is_lagging() && result.outcome == RoundOutcome::kPassed ? 2 : 1;
+    co_await wait_for_next_check(view_.context.random.add_jitter(factor * delay));
   }
 }
 
@@ -221,8 +224,7 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
   last_fetch_ = co_await seeds_.fetch_contacts(spares_witnesses);
   if (!last_fetch_ && spares_witnesses) co_return RoundPlan();
   if (last_fetch_ && !reservation_end_time_) {
-    reservation_end_time_ =
-        view_.get_time() + view_.context.random.add_jitter(kWitnessReservationTime);
+    reservation_end_time_ = view_.get_time() + view_.context.random.add_jitter(kMaxQueueingDelay);
   }
   co_return make_plan();
 }

@@ -59,7 +59,7 @@ class SelfCheck {
     std::set<IpAddress> reserved_addresses{};  // Of the witnesses whose dials are pending.
   };
 
-  // Returns whether the node is dialable, and has never been in the complete table.
+  // Returns whether the node is a dialable sibling, and has never been in the complete table.
   bool is_newcomer(const NodeRecord& node) const;
   Task<> run_checks();
   Task<> wait_for_next_check(Duration delay);

@@ -36,7 +36,7 @@ void SnapshotWriter::save_changed_nat_state() {
 
 Task<> SnapshotWriter::run() {
   EventLoop& loop = view_.context.loop;
-  const auto loaded = co_await run_with_timeout(loop, kSnapshotLoadTimeout, load_state());
+  const auto loaded = co_await run_with_timeout(loop, kProbeHedgeDelay, load_state());
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
     spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
   }

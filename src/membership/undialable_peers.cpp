@@ -88,6 +88,7 @@ std::vector<RecordPtr> UndialablePeers::list_live_peers() const {
 }
 
 bool UndialablePeers::is_outbound_blocked(bool is_v4) const {
+  if (entries_.empty()) return false;
   const auto is_in_family = [&](const RecordPtr& record) {
     return !record->is_relayed() && needs_v4(*record) == is_v4;
   };

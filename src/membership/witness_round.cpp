@@ -71,7 +71,7 @@ void WitnessRound::finish_attempt(size_t index, const wire::CheckReachabilityRes
   result_.observed_address = *observed_address;
   result_.failed_witnesses.push_back(dial.attempt.witness);
   if (result_.reporters.insert(dial.attempt.server->id).second && is_timeout(outcome) &&
-      duration > kMaxWitnessRoundTime) {
+      duration > kWitnessDialTimeout + 3 * kSeedHedgeDelay) {
     ++result_.late_count;
   }
 }

@@ -223,7 +223,7 @@ void run_dense_sections(Simulation& simulation) {
 }
 
 // The start that collapsed on real machines (journal/measurements/scale-0.2.0.md), whose costs
-// were 1.8 times those of run_dense_sections. It exceeds kJoinTimeout, which is an open bug.
+// were 1.8 times those of run_dense_sections.
 void run_fast_start(Simulation& simulation) {
   constexpr size_t kFastStartNodeCountPerCore = 43;
   const CoreList cores = start_on_shared_cores(simulation, 330s, std::array{2.7, 1.8, 1.8, 1.8},

@@ -102,24 +102,20 @@ void run_synchronized_start(Simulation& simulation) {
     for (const NodeMachine& node : simulation.nodes) {
       byte_count += node.get_process().transport.get_statistics().sent_bytes;
     }
-    return byte_count;
-  };
-  const auto count_ledger_dials = [&] {
-    return simulation.cluster.get_ledger_host()
-        .transports_by_port.at(sim::kListenPort)
-        ->get_statistics()
-        .dial_count;
+    // The ledger's census asks so few nodes all at once, whenever they have started.
+    return byte_count - simulation.cluster.get_ledger_host()
+                            .transports_by_port.at(sim::kListenPort)
+                            ->get_statistics()
+                            .received_bytes;
   };
   simulation.start_network(0s);
   simulation.run_for(1min);
   std::vector<uint64_t> byte_counts;
   while (byte_counts.size() < 330) {
     const uint64_t earlier_count = sum_sent_bytes();
-    const uint64_t ledger_dial_count = count_ledger_dials();
     simulation.run_for(2s);
-    // The ledger's census asks so few nodes all at once, whenever they have started.
-    if (count_ledger_dials() == ledger_dial_count)
-      byte_counts.push_back(sum_sent_bytes() - earlier_count);
+
+    byte_counts.push_back(sum_sent_bytes() - earlier_count);
   }
   const uint64_t mean = std::reduce(byte_counts.begin(), byte_counts.end()) / byte_counts.size();
   const uint64_t peak = std::ranges::max(byte_counts);

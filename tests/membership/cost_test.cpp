@@ -17,7 +17,7 @@ class CostTest : public RouterFixture {
   }
 };
 
-TEST_F(CostTest, JoinCostsEachSiblingOneHandshakeAndTwoGossipMessages) {
+TEST_F(CostTest, JoinCostsEachSiblingOneHandshakeAndNoGossip) {
   constexpr size_t kNodeCount = 120;
   start_network(kNodeCount);
   world.run_for(2min);
@@ -34,7 +34,9 @@ TEST_F(CostTest, JoinCostsEachSiblingOneHandshakeAndTwoGossipMessages) {
   ASSERT_TRUE(network.wait_until_converged(0s));
   // The self-checks of that time add about half a handshake for each node.
   EXPECT_LT(count_handshakes() - handshake_count, 1.8 * kNodeCount);
-  EXPECT_LT(request_counts[Rpc<wire::GossipRequest>::kMethod], 2.2 * kNodeCount);
+  EXPECT_LT(request_counts[Rpc<wire::GossipRequest>::kMethod], 0.2 * kNodeCount);
+  // Two admissions, the announcement, and the routine probes of that time.
+  EXPECT_LT(request_counts[Rpc<wire::PingRequest>::kMethod], 6 * kNodeCount);
   EXPECT_LT(request_counts[Rpc<wire::ListSectionRequest>::kMethod], kNodeCount / 3);
 }
 

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
@@ -242,24 +244,44 @@ TEST_F(JoinTest, LongPathDoesNotCountAsLoad) {
   EXPECT_EQ(count_evictions(), 0);
 }
 
+// Each method has its own limit, so that frequent pings hide no burst of a rare and large request.
 TEST_F(JoinTest, TimersOfNodesThatStartTogetherDoNotFireTogether) {
+  constexpr int kSecondCount = 600;
+  constexpr int kByteWindowSeconds = 10;
+  // Of 60 independent timers, at most this many more fire in one second by chance.
+  constexpr uint64_t kChanceCount = 10;
   start_network(60);
   world.run_for(60s);
-  uint64_t request_count = 0;
+  int second = 0;
+  using Counts = std::array<uint64_t, kSecondCount>;
+  Counts request_counts{};
+  std::map<MethodId, Counts> counts_by_method;
   for (const Member& member : network.members) {
-    member.running->interceptor = [&](const IncomingRequest&) {
-      ++request_count;
+    member.running->interceptor = [&](const IncomingRequest& request) {
+      ++request_counts.at(second);
+      ++counts_by_method[request.method].at(second);
       return std::nullopt;
     };
   }
-  constexpr int kSecondCount = 600;
-  uint64_t peak_rate = 0;
-  for (int second = 0; second < kSecondCount; ++second) {
-    const uint64_t old_count = request_count;
+  const auto count_sent_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const Member& member : network.members)
+      byte_count += member.running->process.transport.get_statistics().sent_bytes;
+    return byte_count;
+  };
+  std::array<uint64_t, kSecondCount / kByteWindowSeconds> byte_counts{};
+  for (; second < kSecondCount; ++second) {
+    const uint64_t old_byte_count = count_sent_bytes();
     world.run_for(1s);
-    peak_rate = std::max(peak_rate, request_count - old_count);
+    byte_counts.at(second / kByteWindowSeconds) += count_sent_bytes() - old_byte_count;
   }
-  EXPECT_LT(peak_rate, 3 * request_count / kSecondCount);
+  const auto multiply_mean = [](const auto& counts, uint64_t factor) {
+    return factor * std::reduce(counts.begin(), counts.end()) / counts.size();
+  };
+  EXPECT_LT(std::ranges::max(request_counts), multiply_mean(request_counts, 3));
+  EXPECT_LT(std::ranges::max(byte_counts), multiply_mean(byte_counts, 2));
+  for (const auto& [method, counts] : counts_by_method)
+    EXPECT_LE(std::ranges::max(counts), multiply_mean(counts, 3) + kChanceCount) << method;
 }
 
 }  // namespace

@@ -103,6 +103,8 @@ TEST_P(OneWayTest, UndialablePeersOfAnOldReleaseDoNotImplyAnOutboundBlock) {
 TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialIsInAllTables) {
   const Member& member = network.members.back();
   filter_dials(member, kNodeCount - 3, false);
+  for (const Member& sibling : network.members)
+    sibling.get_router().report_failure(member.identity.id);
   world.run_for(10min);
   EXPECT_FALSE(
       world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 10min, 1s));

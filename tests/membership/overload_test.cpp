@@ -277,7 +277,18 @@ TEST_F(LateAnswerTest, StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeO
 
 TEST_F(LateAnswerTest, StarvationOfThreePeersDelaysNoEvictionOfOthers) {
   start_overloaded_network(12s, 3);
-  for (const size_t index : {4, 5, 6}) {
+  // A node whose own subjects are starved can announce overload, and then has the grace period.
+  const auto announces_overload = [&](const Member& member) {
+    const Member& caller = network.members[3];
+    wire::PingRequest ping;
+    ping.set_sender_record(caller.get_router().get_own_record()->encoded);
+    const auto reply =
+        world.run_task(call_rpc(caller.get_router().get_context().transport,
+                                get_destination(*member.get_router().get_own_record()), ping));
+    return !reply || reply->body.condition().is_overloaded();
+  };
+  for (size_t index = 4, stopped_count = 0; stopped_count < 3; ++index, ++stopped_count) {
+    while (announces_overload(network.members.at(index))) ++index;
     Member& stopped = network.members[index];
     stop_member(index, 60s);
     for (const Member& member : network.members | std::views::drop(3))

@@ -68,7 +68,7 @@ TEST_F(PacedTransportTest, StallsWithoutAnnouncedOverloadShedNothing) {
 TEST_F(PacedTransportTest, PromptRefusalsByRelaysShedNothing) {
   world.get_config().parameters.allows_relayed_nodes = true;
   for (Member& member : network.members) member.host.firewall = sim::Firewall::kOpen;
-  world.run_for(membership::kMaxRelayRecoveryTime);
+  world.run_for(membership::kEvictionDelay);
   // One relay has restarted and awaits reservations, and the other one has none.
   network.start_member(network.members[1]);
   ASSERT_TRUE(network.wait_until_converged(5s));

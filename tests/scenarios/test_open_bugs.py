@@ -30,7 +30,6 @@ KNOWN_FAILED_CHECKS = {
 }
 KNOWN_VIOLATIONS = {
     "bandwidth-short-mixed": "repair takes at most 1.5 times the bandwidth bound",
-    "fast-start": "each node reaches its final state within 5 minutes",
     "overload-churn": "the worst overloaded window has 80% of the peak goodput",
 }
 

@@ -14,7 +14,7 @@ dialled the new route when the old reservations expired, and reported it.
 [took itself for a minority](minority-joiners-sign-receipts.md), and so asked all its peers again in each round of anti-entropy. It now does so only with a complete view.
 In one run each, that cut the comparisons to 130,000 and the mean core's work from 637 to 507 s. All joins ended, where 61 had not after 930 s.
 
-**Open:** The last join still takes 543 s. The slow core that was traced is busy without a pause from the first minute on, and its nodes wait for their admissions.
+**Then:** The last join still took 543 s. The slow core that was traced is busy without a pause from the first minute on, and its nodes wait for their admissions.
 Those cost two handshakes for each pair of nodes, which is by design. Pacing cannot help a saturated core; a cheaper admission was not tried. The first run missed the 5 minutes of the other starts,
 and the limit was set to 15. A second reader restored the 5 minutes, so the scenario is an expected failure.
 It has no storm, and neither schedule has run again on real machines.
@@ -23,4 +23,6 @@ It has no storm, and neither schedule has run again on real machines.
 The slow cores are still saturated, now by requests: at the peak about 2,700 a second against 320 handshakes. Gossip, pings and relaying each have a quarter to a third of them.
 Batching gossip for 2 s near overload came after that run.
 
-**Tests:** `larkspur-sim run fast-start` and `fast-restart` (seed 1, no eviction). `tests/scenarios/test_open_bugs.py` has the first. CI runs neither.
+**With [direct announcements](../../decisions/membership-cost.md)** the last join takes 292 s.
+
+**Tests:** `larkspur-sim run fast-start` and `fast-restart` (seed 1, no eviction). CI runs neither.

@@ -1,0 +1,46 @@
+# Cheaper joins and idle nodes
+
+## Problem
+
+With [kept connections](kept-connections.md), `fast-start` still took 384 s against 300, and the CPU goals were unmeasured. Profiles of 460 real nodes were flat:
+no function had over 4%, and a handshake's were a fifth of a join. A process that wakes finds its caches cold, so the cost follows the number of wake-ups and requests.
+
+A temporary counter by method gave the work of `fast-start`, in seconds of the model's costs: admissions and probes 850, dial-backs 400, gossip 350, relayed calls 290,
+comparisons of stores 130, self-checks 125.
+
+## A node announces its positions itself
+
+Gossip on two rings delivers an activation twice to each sibling, and on four under overload. The joiner has a connection to each, so it now pings them.
+It uses gossip if an eighth would need a dial, or if its table lacks a sibling without overload.
+
+| `fast-start`, seed 1; each row adds to the last | Last join, s | Mean core, s | Gossip requests | Evictions |
+|---|---|---|---|---|
+| Before | 384 | 377 | 248,000 | 0 |
+| All pings at once | 332 | 358 | 86,000 | 1,033 |
+| 16 at a time under overload; fewer requests to a reported node | 369 | 375 | 166,000 | 7 |
+| New positions are passed on only if they came by gossip | 276 | 316 | under 300 | 0 |
+| Pings to pending siblings too, and other small changes | 293 | 326 | | 84 |
+| Final, without the two rejected changes below | 292 | 326 | | 0 |
+
+- The burst of 470 answers silenced a starved node for 20 s. It was reported, and each sibling then sent it a dial, a ping and the reports. Now about 16 send the last two.
+- A slow announcement made tables differ, and whoever learned of it by a comparison started a flood after all.
+- `SignerTest` found two wrong attestations when a joiner announced only to its incomplete table.
+- **The margin is 3%, and the evictions are chaotic.** The 84 were of a starved relay that was silent for 2 minutes. The second row had 1,308 with the announcements switched off.
+
+## Idle nodes
+
+| Change | Outcome |
+|---|---|
+| Nine housekeeping timers and the idle checks of connections wake the process together | kept. Nodes on one host share its clock, so they also wake together, which flatters a test bed |
+| No scan of the siblings for each kept connection (2.6% of an idle node) | kept |
+| No visit to bootstrap nodes that are all siblings; it caused a third of a small network's handshakes | kept |
+| The port mapper polls every 10 s, not every second, after 2 minutes | kept; the test bed has it off |
+| A node's four probes start together | rejected: the peak of requests exceeded three times the mean |
+| A relayed node calls itself at only every second or third renewal | rejected: it noticed the loss of all relays too late in 3 of 12 seeds |
+
+These were not timed one by one. Not built: a cache of certificates (2.7% of a join).
+
+## Timers
+
+Of 43 named durations, 27 remain. Thirteen now share a constant with a similar meaning and an equal or near value, and three are written as sums of others.
+ Giving a slow relay the 3 minutes of a slow peer failed its test. Reaching 21 would mean merging the six back-offs, which was not tried.
