@@ -33,7 +33,7 @@ It uses gossip if an eighth would need a dial, or if its table lacks a sibling w
 |---|---|
 | Nine housekeeping timers and the idle checks of connections wake the process together | kept. Nodes on one host share its clock, so they also wake together, which flatters a test bed |
 | No scan of the siblings for each kept connection (2.6% of an idle node) | kept |
-| No visit to bootstrap nodes that are all siblings; it caused a third of a small network's handshakes | kept |
+| No visit to bootstrap nodes that are all siblings; it caused a third of a small network's handshakes | kept. Its lookup had hidden a bug: a joiner with a new address stayed out of most tables, because any equal digest postponed the comparison with all subjects (`interrupted-join`: 3 of 30 seeds, now 0 of 60) |
 | The port mapper polls every 10 s, not every second, after 2 minutes | kept; the test bed has it off |
 | A node's four probes start together | rejected: the peak of requests exceeded three times the mean |
 | A relayed node calls itself at only every second or third renewal | rejected: it noticed the loss of all relays too late in 3 of 12 seeds |

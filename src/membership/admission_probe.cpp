@@ -38,7 +38,8 @@ Task<> AdmissionProbe::probe_new_routes() {
   while (true) {
     // Nodes that start together must not probe together.
     const double fraction = view_.context.random.generate_fraction();
-    co_await sleep_for(view_.context.loop, from_seconds(fraction * to_seconds(kMaxGracePeriod)));
+    co_await sleep_for(view_.context.loop,
+                       from_seconds(fraction * to_seconds(2 * kMaxGracePeriod)));
     const RecordPtr record = view_.get_own_record();
     if (record->is_relayed() && (!probed_record_ || !dht::has_same_route(*probed_record_, *record)))
       suggest_probe();

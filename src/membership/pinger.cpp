@@ -78,9 +78,15 @@ void Pinger::compare_digest(const RecordPtr& peer, const wire::SectionDigest& di
   const wire::SectionDigest own =
       view_.compute_digest(AddressRange::from_prefix(peer->id.get_prefix(), depth));
   const bool is_equal = digest.fingerprint_sum() == own.fingerprint_sum();
+  const uint64_t id_prefix = peer->id.get_prefix();
+  const TimePoint now = view_.get_time();
+  std::erase_if(comparison_deadlines_,
+                [&](const auto& entry) { return now > entry.second + kMaxFailureDetectionTime; });
+  const TimePoint deadline =
+      comparison_deadlines_.try_emplace(id_prefix, now + kMaxFailureDetectionTime).first->second;
   if (is_equal || digest.active_fingerprint_sum() != own.active_fingerprint_sum() ||
-      !digest.has_active_fingerprint_sum() || view_.get_time() >= comparison_deadline_) {
-    comparison_deadline_ = view_.get_time() + kMaxFailureDetectionTime;
+      !digest.has_active_fingerprint_sum() || now >= deadline) {
+    comparison_deadlines_.erase(id_prefix);
     if (!is_equal) on_table_mismatch(peer);
   }
   on_subject_depth(depth);

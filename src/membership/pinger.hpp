@@ -50,7 +50,8 @@ class Pinger {
   wire::NodeCondition get_own_condition() const;
 
   LocalView& view_;
-  TimePoint comparison_deadline_;  // Until then, a difference in joining nodes is ignored.
+  // By the id prefix of a subject. Until then, a difference in joining nodes is ignored.
+  std::map<uint64_t, TimePoint> comparison_deadlines_;
 };
 
 }  // namespace larkspur::membership

@@ -11,6 +11,10 @@ constexpr size_t kWindowSize = 128;
 bool PositionAnnouncer::announce_record() {
   const RecordPtr record = view_.get_own_record();
   const RecordPtr previous = std::exchange(previous_record_, record);
+  // Siblings pass on no record of a joining node that they have yet to admit.
+  if (previous->has_positions() && record->has_positions() && !record->has_active_positions() &&
+      !dht::has_same_route(*previous, *record))
+    scope_.spawn(ping_siblings(dht::copy_records(view_.table.get_siblings())));
   if (!changes_only_positions(*previous, *record) || !view_.has_complete_view() ||
       scope_.get_task_count() > 0)
     return false;
