@@ -28,6 +28,9 @@ the project's name, which makes it ambiguous. Limits on an entry's numbers were 
 Sealing to a member's current key needs the ledger's word for that key, since a rotation has no signature of the old one. The ledger could then invent a rotation and read all footage. An account's id is its first public key, so sealing
 to that trusts nobody, and needs no work at a rotation. What remains is that a thief of an old kit can open a new box if the ledger or a member hands it over.
 
+The ledger let only accounts with a past balance rotate their key, so a freelancer without one could not lock a thief out of the team. The simulated week had funded that member to get past the refusal, which
+hid the bug. Membership of a funded team now suffices.
+
 ## Rows or one value
 
 Rows for members would survive a restore through the log, but not the loss of the log, where a removed owner would return. One signed roster can come back from any home, and its version in the records' proofs tells
@@ -46,3 +49,15 @@ That still let a writer bind the tags of a card before a removal, after which no
 | A table of sums by upload and hour | A second set of books, which a restore from the nodes makes disagree |
 | Register an upload before paying | One more round trip and permanent log entry for each upload |
 | **A label in the payment, named by the journal entry** | Chosen. 17 bytes for each journal entry, and a ledger of 0.3.0 ignores it |
+
+## Cost
+
+Ten nodes on one loaded machine, a project to which a writer has added 1,000 cards, single runs:
+
+| | Own account | Team |
+|---|---|---|
+| Adding the first 25 cards; the last 25 | 5.4 s; 5.3 s | 5.7 s; 7.3 s |
+| A new home's first command | 3.0 s | 3.9 s |
+| `ls` afterwards | 0.08 s | 0.22 s |
+
+That `ls` still verified every record's signature; a home now does so once. Each change replays all records, which a team with tens of thousands would need to make incremental.

@@ -118,8 +118,12 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
   const auto successor = index.find_link(entry.link());
   const auto base =
       find_listed(entry.replaced_link().empty() ? entry.link() : entry.replaced_link());
-  if (successor && (!base || successor->link() != base->link()))
-    return refuse_action("listing a link twice");
+  if (successor && (!base || successor->link() != base->link())) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the source is a version of '{}', which only an owner can list again; `put "
+                      "--update` adds its missing files",
+                      successor->name());
+  }
   // A repeated `put --name` asks again for the name to which its first run added a number.
   if (base && base->name().starts_with(entry.name() + " (")) entry.set_name(base->name());
   if (base && base->name() != entry.name()) return refuse_action("renaming an upload");

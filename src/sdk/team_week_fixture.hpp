@@ -73,8 +73,6 @@ class TeamWeekTest : public TeamTest, public testing::WithParamInterface<uint64_
   }
 
   void rotate_key(Member& member) {
-    ASSERT_TRUE(is_success(run_as(*laptop.account, transfer_funds, member.get_id().to_text(),
-                                  Amount{1000}, "rotation")));
     ASSERT_TRUE(is_success(run_as(member.get_account(), &Account::rotate_key, drive.get_path())));
     member.kit = member.get_account().get_home().read_secrets().value();
     EXPECT_EQ(get_outcome_name(run_as(member.get_team(), Account::fetch_balance)),

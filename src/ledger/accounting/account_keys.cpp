@@ -30,11 +30,17 @@ Result<> check_rotation_allowed(Connection& connection, const AccountId& account
   }
   // Anyone can open an account, and each rotation gets a free chunk on the nodes.
   ASSIGN_OR_RETURN(const bool has_credit, has_had_credit(connection, account.to_text()));
-  if (has_credit) return {};
-  return make_error(ErrorCode::kInsufficientFunds,
-                    "account {} has never had a balance, so it has nothing to protect; run "
-                    "`larkspur init` with a new --home instead",
-                    account.to_text());
+  constexpr std::string_view kFundedTeamQuery = R"(
+    SELECT 1 FROM team_members CROSS JOIN journal
+    WHERE member = $1 AND credit_account = team AND kind <> 'payment' LIMIT 1)";
+  ASSIGN_OR_RETURN(const auto funded_team,
+                   connection.find_row(kFundedTeamQuery, {account.to_text()}));
+  if (has_credit || funded_team) return {};
+  return make_error(
+      ErrorCode::kInsufficientFunds,
+      "account {} has never had a balance or a team with one, so it has nothing to protect; run "
+      "`larkspur init` with a new --home instead",
+      account.to_text());
 }
 
 Result<> add_new_key(Connection& connection, const AccountKey& key) {

@@ -5,14 +5,11 @@ In the control, that account has a balance.
 
 import shutil
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
 
-@pytest.mark.known_bug
 def test_unfunded_member_cannot_rotate(stack, directory):
     network = start_network(stack, directory, 5)
     owner = network.create_client("owner", BALANCE if IS_CONTROL else 0)
