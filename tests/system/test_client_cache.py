@@ -169,3 +169,25 @@ def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path)
         assert site.send_request("/day1/A/clip.mov", X_Forwarded_For="192.0.2.1")[0] == 403
     with serve_link(client, tmp_path, "Film", "--allow-host=gateway.example.org") as site:
         assert site.send_request("/day1/A/clip.mov")[0] == 400
+
+
+@needs_fuse
+def test_reader_follows_project_of_team_until_removal(devnet, client, tmp_path):
+    reader = devnet.create_client(tmp_path / "reader")
+    account = client.run_command("team", "create", "Crew")["account"]
+    client.run_command("wallet", "transfer", account, 10**6, "--reference", "funding")
+    client.run_command("team", "add", "Crew", reader.get_account(), "--role", "reader")
+    reader.run_command("team", "join", account)
+    add_card(client, tmp_path / "A", 1000, "--team=Crew")
+    mount = tmp_path / "mount"
+    with (
+        mount_link(reader, "Film", mount, "--team=Crew"),
+        serve_link(reader, tmp_path, "Film", "--team=Crew") as site,
+    ):
+        expected = add_card(client, tmp_path / "B", 1000, "--team=Crew")
+        wait_until(lambda: list_names(mount / "day1") == ["A", "B"], 30, "the mount has B")
+        wait_until(lambda: site.send_request("/day1/B/clip.mov")[2] == expected, 30, "B is served")
+        client.run_command("team", "remove", "Crew", reader.get_account())
+        add_card(client, tmp_path / "C", 1000, "--team=Crew")
+        wait_until(lambda: site.send_request("/day1/C/clip.mov")[0] == 403, 30, "C is refused")
+        assert list_names(mount / "day1") == ["A", "B"]
