@@ -66,7 +66,7 @@ class ChunkWalk {
         CO_RETURN_IF_ERROR(tolerate_missing_chunk(co_await visit_parity(piece)));
       }
     }
-    if (on_file_) on_file_(file, pieces);
+    if (on_file_) co_await on_file_(file, pieces);
     co_return {};
   }
 

@@ -16,7 +16,7 @@ struct ChunkList {
 };
 
 // Receives a file and those of its pieces that the manifest still names.
-using FileVisitor = std::function<void(const TreeEntry& file, const std::vector<Slice>& pieces)>;
+using FileVisitor = std::function<Task<>(const TreeEntry& file, const std::vector<Slice>& pieces)>;
 
 // Lists every manifest and data chunk that reading `location` needs, with their mirrors and parity.
 // Fetches only the manifest. With a `selection`, it omits the other files.

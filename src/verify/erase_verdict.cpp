@@ -10,6 +10,9 @@
 namespace larkspur {
 namespace {
 
+// A verdict needs only the damaged files, and each kept one takes about 100 bytes.
+constexpr size_t kMaxKeptFileCount = 100'000;
+
 std::string describe_first_path(const FailureList& failures, const std::filesystem::path& root) {
   const auto& [path, error] = failures.listed.front();
   return fmt::format("'{}' {}", (path.empty() ? root : root / path).string(), error.message);
@@ -164,9 +167,12 @@ EraseVerdict::EraseVerdict(Job& job, Catalog& catalog, LinkPath location,
   if (options_.is_reported_later) prober_.enable_second_round();
 }
 
-Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sample_size) {
-  if (!options_.stored_names)
-    co_return co_await probe_tree(job_, prober_, location_, {sample_size});
+Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sample_size,
+                                                   FileVisitor on_file) {
+  TreeProbeOptions options{.sample_size = sample_size,
+                           .on_file = std::move(on_file),
+                           .max_file_count = kMaxKeptFileCount};
+  if (!options_.stored_names) co_return co_await probe_tree(job_, prober_, location_, options);
   PathSelection selection;
   SourceWalker walker(job_.get_loop(), source_);
   for (size_t index = 0;; ++index) {
@@ -175,13 +181,13 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
     CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
     selection.add_path(get_stored_path(*options_.stored_names, entry->relative_path));
   }
-  co_return co_await probe_tree(job_, prober_, location_,
-                                {.sample_size = sample_size, .selection = &selection});
+  options.selection = &selection;
+  co_return co_await probe_tree(job_, prober_, location_, options);
 }
 
 Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   CO_RETURN_IF_ERROR(check_self_contained(source_));
-  SourceHashes hashes;
+  SourceHashes hashes(job_.get_state());
   const auto add_hash = [&](const std::string& path, const mhl::HashedFile& file) {
     hashes.add_file(options_.stored_names ? get_stored_path(*options_.stored_names, path) : path,
                     file);
@@ -196,13 +202,14 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   std::optional<uint64_t> sample_size;
   if (!comparison.has_passed() && (findings || !is_temporary(findings.error().code)))
     sample_size = 0;
-  const Result<TreeProbe> probe = co_await probe_upload(sample_size);
+  FileVisitor on_file;
+  if (comparison.has_passed()) on_file = std::bind_front(&SourceHashes::record_hash, &hashes);
+  const Result<TreeProbe> probe = co_await probe_upload(sample_size, on_file);
   if (probe) evidence.probe = keep_damaged_files(*probe);
   if (!comparison.has_passed()) co_return comparison;
   if (!probe) co_return classify_source_error(std::unexpected(probe.error()));
 
-  if (const Result<> recorded = co_await hashes.record_hashes(job_.get_state(), probe->files);
-      !recorded) {
+  if (const Result<> recorded = co_await hashes.flush_hashes(); !recorded) {
     job_.log_warning("reports will lack the hashes of the files: {}", recorded.error().message);
   }
   co_return CheckOutcome::from_finding(check_replicated(job_, *probe));

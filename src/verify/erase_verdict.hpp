@@ -71,7 +71,8 @@ class EraseVerdict {
  private:
   Task<CheckOutcome> check_upload(EraseEvidence& evidence);
   Task<CheckOutcome> check_unchanged();
-  Task<Result<TreeProbe>> probe_upload(std::optional<uint64_t> sample_size = {});
+  Task<Result<TreeProbe>> probe_upload(std::optional<uint64_t> sample_size = {},
+                                       FileVisitor on_file = {});
   Task<CheckOutcome> run_checks(EraseEvidence& evidence);
   // Withdraws the recorded verdict unless `outcome` has passed.
   Task<CheckOutcome> renew_verdict(CheckOutcome outcome);

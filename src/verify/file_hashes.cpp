@@ -44,18 +44,19 @@ void SourceHashes::add_file(const std::string& path, const mhl::HashedFile& file
   file.hashes.at(mhl::HashFormat::kXxh64).copy(item.hash.data(), item.hash.size());
 }
 
-Task<Result<>> SourceHashes::record_hashes(StateDatabase& state, const ProbedFiles& files) {
-  std::ranges::sort(items_, {}, &Item::path_id);
-  FileHashes batch;
-  for (const ProbedFile& file : files.list_files()) {
-    const PathId id = compute_path_id(files.is_single_file_tree() ? "" : file.path);
-    const auto item = std::ranges::lower_bound(items_, id, {}, &Item::path_id);
-    if (item == items_.end() || item->path_id != id) continue;
-    batch[file.fingerprint].assign(item->hash.begin(), item->hash.end());
-    if (batch.size() == kBatchSize)
-      CO_RETURN_IF_ERROR(co_await write_hashes(state, std::exchange(batch, {})));
-  }
-  co_return co_await write_hashes(state, std::move(batch));
+Task<> SourceHashes::record_hash(const TreeEntry& file, const std::vector<Slice>& pieces) {
+  if (!std::exchange(is_sorted_, true)) std::ranges::sort(items_, {}, &Item::path_id);
+  const PathId id = compute_path_id(file.path);
+  const auto item = std::ranges::lower_bound(items_, id, {}, &Item::path_id);
+  if (item == items_.end() || item->path_id != id) co_return;
+  batch_[compute_file_fingerprint(pieces)].assign(item->hash.begin(), item->hash.end());
+  if (batch_.size() == kBatchSize) std::ignore = co_await flush_hashes();
+}
+
+Task<Result<>> SourceHashes::flush_hashes() {
+  const Result<> result = co_await write_hashes(state_, std::exchange(batch_, {}));
+  if (result_) result_ = result;
+  co_return result_;
 }
 
 }  // namespace larkspur

@@ -15,9 +15,13 @@ Task<Result<FileHashes>> read_file_hashes(StateDatabase& state, std::vector<Dige
 // The hashes of one source, in 32 bytes for each file.
 class SourceHashes {
  public:
+  explicit SourceHashes(StateDatabase& state) : state_(state) {}
+
   void add_file(const std::string& path, const mhl::HashedFile& file);
-  // Records them for the `files` of the same paths, which must have the same content.
-  Task<Result<>> record_hashes(StateDatabase& state, const ProbedFiles& files);
+  // Records the hash of the same path for the stored `file`, which must have the same content.
+  Task<> record_hash(const TreeEntry& file, const std::vector<Slice>& pieces);
+  // Returns once all hashes are durable, or with the error of any write.
+  Task<Result<>> flush_hashes();
 
  private:
   using PathId = std::array<char, 16>;
@@ -28,7 +32,11 @@ class SourceHashes {
 
   static PathId compute_path_id(std::string_view path);
 
+  StateDatabase& state_;
   std::deque<Item> items_;
+  bool is_sorted_ = false;
+  FileHashes batch_;
+  Result<> result_;
 };
 
 }  // namespace larkspur

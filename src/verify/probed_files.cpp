@@ -1,9 +1,8 @@
 #include "verify/probed_files.hpp"
 
 namespace larkspur {
-namespace {
 
-Digest compute_fingerprint(const std::vector<Slice>& pieces) {
+Digest compute_file_fingerprint(const std::vector<Slice>& pieces) {
   std::string ranges;
   for (const Slice& piece : pieces) {
     ranges += piece.chunk.address.to_bytes() + encode_big_endian(piece.offset) +
@@ -11,8 +10,6 @@ Digest compute_fingerprint(const std::vector<Slice>& pieces) {
   }
   return compute_sha256({ranges});
 }
-
-}  // namespace
 
 ChunkCounts& ChunkCounts::operator+=(const ChunkCounts& other) {
   chunk_count += other.chunk_count;
@@ -48,7 +45,7 @@ void ProbedFiles::add_file(const TreeEntry& item, const std::vector<Slice>& piec
   }
   const uint64_t size = item.entry.get_totals().size;
   has_root_ = item.path.empty();
-  append_file({.fingerprint = compute_fingerprint(pieces),
+  append_file({.fingerprint = compute_file_fingerprint(pieces),
                .size = size,
                .is_complete = listed_size == size},
               has_root_ ? item.entry.metadata.name : item.path, chunks);

@@ -24,10 +24,13 @@ struct ChunkCounts {
   std::string_view get_result() const;
 };
 
+// Returns the SHA-256 of the addresses and ranges of `pieces`.
+Digest compute_file_fingerprint(const std::vector<Slice>& pieces);
+
 struct ProbedFile {
   std::string path;  // For the root, its name.
   uint64_t size = 0;
-  Digest fingerprint;  // SHA-256 of the addresses and ranges of the file's pieces.
+  Digest fingerprint;
   ChunkCounts chunks;
 };
 

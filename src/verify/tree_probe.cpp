@@ -11,6 +11,11 @@ namespace {
 constexpr int kMaxListingCount = 5;
 constexpr size_t kMaxNamedFileCount = 20;  // In the message of an error.
 
+Task<> visit_file(const FileVisitor& visitor, const TreeEntry& file,
+                  const std::vector<Slice>& pieces) {
+  if (visitor) co_await visitor(file, pieces);
+}
+
 // Returns whether the holders prove a manifest chunk that could not be fetched a moment ago.
 Task<Result<bool>> has_returned_chunk(ChunkProber& prober, const ChunkList& list) {
   for (const ChunkAddress& address : list.unfetched_addresses)
@@ -57,9 +62,15 @@ Result<> TreeProbe::check_complete() const {
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options) {
   TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};
-  const auto add_file = [&](const TreeEntry& item, const std::vector<Slice>& pieces) {
+  bool has_dropped_files = false;
+  const auto add_file = [&](const TreeEntry& item, const std::vector<Slice>& pieces) -> Task<> {
     probe.has_parity &= std::ranges::count(pieces, nullptr, &Slice::stripe) == 0;
-    probe.files.add_file(item, pieces);
+    if (!has_dropped_files) probe.files.add_file(item, pieces);
+    if (probe.files.get_count() > options.max_file_count) {
+      has_dropped_files = true;
+      probe.files = {};
+    }
+    return visit_file(options.on_file, item, pieces);
   };
   // A failed fetch may be an outage. Only the holders' answers show that the manifest is damaged.
   ChunkList list;
@@ -93,7 +104,12 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
   probe.chunks.is_complete = !list.manifest_error;
   for (const ChunkAddress& address : list.addresses)
     probe.chunks.add_chunk(prober.find_result(address));
-  co_return probe;
+  if (!has_dropped_files || !probe.chunks.is_damaged()) co_return probe;
+  // Only a second listing can name the damaged files. The prober keeps its results.
+  options.on_file = {};
+  options.max_file_count = SIZE_MAX;
+  options.sample_size = 0;
+  co_return co_await probe_tree(job, prober, std::move(location), std::move(options));
 }
 
 }  // namespace larkspur

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/chunk_list.hpp"
 #include "archive/path_selection.hpp"
 #include "core/hash.hpp"
 #include "verify/probed_files.hpp"
@@ -21,6 +22,9 @@ struct TreeProbeOptions {
   std::optional<uint64_t> sample_size{};  // Probes only this many chunks, chosen uniformly.
   bool shows_progress = true;
   const PathSelection* selection = nullptr;  // See list_chunks.
+  FileVisitor on_file{};                     // Gets each file, possibly more than once.
+  // TreeProbe::files of a tree with more files is empty, unless that tree is damaged.
+  size_t max_file_count = SIZE_MAX;
 };
 
 // Probes those chunks of `location` that `prober` has not seen yet.
