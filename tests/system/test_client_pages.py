@@ -14,9 +14,16 @@ from selenium.webdriver.support.ui import WebDriverWait
 
 from harness.devnet import Client
 from harness.footage import MIB, describe_tree, write_clips
+from harness.programs import IS_WINDOWS_CLIENT
 from harness.upload_queue import DaemonApi
 
 MARKUP_NAME = "<img src=x onerror=alert(1)> 100%+.txt"
+# No file on Windows can have the other two names.
+FILE_NAMES = (
+    ("&lt;img&gt; 100%+.txt", "café.xml")
+    if IS_WINDOWS_CLIENT
+    else (MARKUP_NAME, os.fsdecode(b"caf\xe9.xml"))
+)
 
 
 @dataclass
@@ -161,7 +168,7 @@ def edit_project(pages):
 
 
 def test_card_goes_from_an_empty_home_to_safe_to_erase_and_back(devnet, open_pages, tmp_path):
-    names = ("CLIPS/A001.mov", MARKUP_NAME, os.fsdecode(b"caf\xe9.xml"))
+    names = ("CLIPS/A001.mov", *FILE_NAMES)
     card = write_clips(tmp_path / "CARD A", *names, size=2 * MIB)
     source = ["-f", "lavfi", "-i", "testsrc2=size=64x48:duration=1"]
     subprocess.run(["ffmpeg", "-nostdin", "-v", "error", *source, card / "take.webm"], check=True)
@@ -181,7 +188,7 @@ def test_card_goes_from_an_empty_home_to_safe_to_erase_and_back(devnet, open_pag
     pages.wait_for_text("FETCHED")
     assert describe_tree(tmp_path / "output/CARD A") == describe_tree(card)
     pages.press_button("CARD A", "CARD A")
-    pages.wait_for_text(MARKUP_NAME)
+    pages.wait_for_text(FILE_NAMES[0])
     pages.check_width()
     play_and_share_clip(pages, card)
     edit_project(pages)

@@ -3,7 +3,7 @@
 import http.client
 import json
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from urllib.parse import urlencode, urlsplit
 
@@ -15,9 +15,17 @@ from harness.programs import Json, wait_until
 @contextmanager
 def run_client_daemon(client: Client, *options: object) -> Iterator[Daemon]:
     log_path = client.home.with_name(client.home.name + "-daemon.log")
+
+    def read_address() -> str | None:
+        with suppress(FileNotFoundError):
+            return (client.home / "daemon.json").read_text()
+        return None
+
+    # A killed daemon leaves its file.
+    stale_address = read_address()
     daemon = Daemon(client.build_command("daemon", *options), log_path)
     try:
-        wait_until((client.home / "daemon.json").exists, 30, "the daemon listens")
+        wait_until(lambda: read_address() not in (None, stale_address), 30, "the daemon listens")
         yield daemon
     finally:
         daemon.stop()
