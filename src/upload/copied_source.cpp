@@ -6,6 +6,25 @@ namespace larkspur {
 
 namespace fs = std::filesystem;
 
+namespace {
+
+constexpr size_t kMaxSampledClipCount = 64;
+
+// Returns whether any file of `record` has the same whole piece at `index` as the file at `path`.
+bool has_recorded_piece(const SourceRecord& record, const fs::path& path, size_t index) {
+  const Result<File> file = File::open(path, FileAccess::kReadRegular);
+  std::string piece(kPieceSize, '\0');
+  if (!file || file->read_at(index * kPieceSize, piece) != piece.size()) return false;
+  // Any card can have padding or silence.
+  if (piece.find_first_not_of(piece.front()) == std::string::npos) return false;
+  const uint64_t checksum = mhl::compute_xxh3(piece);
+  return std::ranges::any_of(record.checksums, [&](const std::vector<uint64_t>& checksums) {
+    return index < checksums.size() && checksums[index] == checksum;
+  });
+}
+
+}  // namespace
+
 SourceSnapshot CopiedSource::make_snapshot(PathPatterns excluded) {
   const auto entries = std::make_shared<std::vector<SourceEntry>>(record_.entries);
   for (size_t index = 0; index < entries->size(); ++index) {
@@ -136,7 +155,8 @@ bool CopiedSource::is_card_present() const {
   return has_renamed_clip();
 }
 
-// A rename keeps the size and the modification time. One clip stands for all with equal ones.
+// A rename keeps the size and the modification time. One clip stands for all with equal ones. A
+// clip that has also grown is sought by its content, among the largest files.
 bool CopiedSource::has_renamed_clip() const {
   std::map<std::pair<uint64_t, int64_t>, size_t> clip_indexes;
   for (size_t index = 0; index < record_.entries.size(); ++index) {
@@ -144,6 +164,7 @@ bool CopiedSource::has_renamed_clip() const {
     const FileTime time = entry.metadata.modification_time.value_or(FileTime());
     if (entry.size >= kPieceSize) clip_indexes[{entry.size, time.seconds}] = index;
   }
+  std::multimap<uint64_t, fs::path> largest_files;
   std::error_code error;
   for (fs::recursive_directory_iterator item(record_.root,
                                              fs::directory_options::skip_permission_denied, error);
@@ -152,8 +173,13 @@ bool CopiedSource::has_renamed_clip() const {
     if (!status) continue;
     const auto clip = clip_indexes.find({status->size, status->modification_time.seconds});
     if (clip != clip_indexes.end() && read_file_piece(item->path(), clip->second, 0)) return true;
+    if (status->size >= kPieceSize) largest_files.emplace(status->size, item->path());
+    if (largest_files.size() > kMaxSampledClipCount) largest_files.erase(largest_files.begin());
   }
-  return false;
+  return std::ranges::any_of(largest_files, [&](const auto& file) {
+    return has_recorded_piece(record_, file.second, 0) ||
+           has_recorded_piece(record_, file.second, 1);
+  });
 }
 
 Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {

@@ -47,14 +47,7 @@ def extend_and_rename_take(card):
     (card / "SOUND").rename(card / "DAY1")
 
 
-@pytest.mark.parametrize(
-    "change_card",
-    [
-        extend_take,
-        rename_and_add_take,
-        pytest.param(extend_and_rename_take, marks=pytest.mark.known_bug),
-    ],
-)
+@pytest.mark.parametrize("change_card", [extend_take, rename_and_add_take, extend_and_rename_take])
 def test_changed_card_is_taken_for_another_card(client, directory, change_card):
     """In the control, the card only gets a further file."""
     card = write_clips(directory / "CARD", "SOUND/take1.wav", size=TAKE_SIZE)
