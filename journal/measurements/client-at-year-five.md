@@ -36,3 +36,7 @@ After a pause of 24 hours the receipts are still collected again, on each later 
 **Later:** both were built; see [the home's size](../decisions/home-size.md) and [resuming](../decisions/resuming-without-rereading.md).
 `put --verify` still misses its goal. I guessed that the MHL check's list of all paths was the cause, and built it only for trees with lists. One run with a million files then
 peaked at 349 MiB. It had reached only 196 MiB after about three quarters of its time, so the peak comes late, probably with the probes. It was not profiled.
+
+**The probes were the cause.** `ProbedFiles` grew on the heap while the payload arena kept the comparison's buffers. The verdict now drops that list beyond 100,000 files, records the hashes during
+the listing, and lists a tree again only to name its damaged files. With a million files of 100 bytes on tmpfs, one run each, the peak fell from 322 to 245 MiB.
+If the probes of so large a tree fail, the error no longer names the unchecked files.
