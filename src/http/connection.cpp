@@ -96,12 +96,16 @@ Task<Result<>> Connection::advance_parser(size_t receive_size) {
     co_return make_error(ErrorCode::kInvalidArgument, "malformed request: {}", error.message());
   }
   // Such a client sends no body before it gets an answer.
-  if (parser_->is_header_done() && parser_->get().version() >= 11 &&
-      parser_->get().erase(beast::field::expect) > 0) {
-    CO_RETURN_IF_ERROR(co_await send_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
-    stall_time_ = loop_.get_time();
-  }
+  if (parser_->is_header_done()) CO_RETURN_IF_ERROR(co_await answer_expectation());
   co_return co_await receive_bytes(receive_size);
+}
+
+Task<Result<>> Connection::answer_expectation() {
+  if (parser_->get().version() < 11 || parser_->get().erase(beast::field::expect) == 0)
+    co_return {};
+  CO_RETURN_IF_ERROR(co_await send_bytes("HTTP/1.1 100 Continue\r\n\r\n"));
+  stall_time_ = loop_.get_time();
+  co_return {};
 }
 
 Task<Result<size_t>> Connection::parse_body(std::span<char> buffer) {
@@ -146,6 +150,9 @@ Task<Result<>> Connection::write_header(Response response) {
   is_chunked_ = !response.content_length && can_chunk_;
   // An unread body would be taken for the next request.
   is_keep_alive_ = is_keep_alive_ && parser_->is_done() && (response.content_length || is_chunked_);
+  // Without this after an empty body, botocore 1.29 reports this response's status for the next
+  // request too.
+  if (is_keep_alive_) CO_RETURN_IF_ERROR(co_await answer_expectation());
   auto& headers = response.headers;
   if (is_chunked_) headers.emplace_back("Transfer-Encoding", "chunked");
   if (response.content_length) {

@@ -54,6 +54,8 @@ class Connection {
   Task<Result<size_t>> parse_body(std::span<char> buffer);
   // Passes input to the parser, or receives up to `receive_size` bytes if it needs more.
   Task<Result<>> advance_parser(size_t receive_size);
+  // Sends "100 Continue" once, if the request asks for it.
+  Task<Result<>> answer_expectation();
   Task<Result<>> receive_bytes(size_t max_size);
   Task<Result<>> discard_input();
   Task<Result<>> send_bytes(std::string_view bytes);

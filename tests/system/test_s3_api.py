@@ -146,6 +146,11 @@ def test_bucket_name_must_match_project_exactly(client, s3, tmp_path):
     assert get_error_code(s3.head_object, Bucket="Trailer", Key="clip.mov") is None
 
 
+def test_refusal_after_empty_object_is_reported(s3):
+    s3.put_object(Bucket="film", Key="empty", Body=b"")
+    assert get_error_code(s3.put_object, Key="empty/clip.mov", Body=b"clip") == "InvalidRequest"
+
+
 def test_one_conditional_write_wins(s3):
     def race_writers(headers):
         bodies = [os.urandom(8) for _ in range(8)]
