@@ -9,7 +9,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kBlockSize = 4 * kKiB;
-constexpr const char* kPinnedExtension = ".pinned";
 constexpr const char* kUsageFileName = "usage";
 constexpr size_t kEncodedUsageSize = 2 * sizeof(uint64_t);
 
@@ -40,13 +39,17 @@ Usage sum_usages(const ShardUsages& usages) {
   return sum;
 }
 
-fs::path ChunkDirectory::get_shard_path(size_t shard_index) const {
-  return path_ / fmt::format("{:02}", shard_index);
+fs::path ChunkDirectory::get_shard_path(size_t shard_index, bool is_pinned) const {
+  return path_ / fmt::format("{:02}{}", shard_index, is_pinned ? "-pinned" : "");
 }
 
 fs::path ChunkDirectory::get_file_path(const ChunkAddress& address, bool is_pinned) const {
-  return get_shard_path(get_shard_index(address)) /
-         (address.to_hex() + (is_pinned ? kPinnedExtension : ""));
+  return get_shard_path(get_shard_index(address), is_pinned) / address.to_hex();
+}
+
+void ChunkDirectory::create_shard(const ChunkAddress& address, bool is_pinned) const {
+  std::error_code ignored_error;
+  fs::create_directory(get_shard_path(get_shard_index(address), is_pinned), ignored_error);
 }
 
 std::optional<ChunkFile> ChunkDirectory::examine_file(const ChunkAddress& address,
@@ -63,13 +66,12 @@ std::optional<ChunkFile> ChunkDirectory::find_file(const ChunkAddress& address) 
   return file ? file : examine_file(address, true);
 }
 
-std::vector<ChunkFile> ChunkDirectory::list_shard(size_t shard_index) const {
+std::vector<ChunkFile> ChunkDirectory::list_shard(size_t shard_index, bool is_pinned) const {
   std::vector<ChunkFile> files;
   std::error_code error;
-  for (fs::directory_iterator entry(get_shard_path(shard_index), error);
+  for (fs::directory_iterator entry(get_shard_path(shard_index, is_pinned), error);
        !error && entry != fs::directory_iterator(); entry.increment(error)) {
-    const auto address = ChunkAddress::from_hex(entry->path().stem().string());
-    const bool is_pinned = entry->path().has_extension();
+    const auto address = ChunkAddress::from_hex(entry->path().filename().string());
     if (!address || entry->path() != get_file_path(*address, is_pinned)) continue;
     if (const auto file = examine_file(*address, is_pinned)) files.push_back(*file);
   }
@@ -94,18 +96,25 @@ std::optional<Payload> ChunkDirectory::read_chunk(const ChunkAddress& address) c
   return std::nullopt;
 }
 
+ShardUsages ChunkDirectory::count_usages() const {
+  ShardUsages usages;
+  for (size_t index = 0; index < kShardCount; ++index) {
+    for (const bool is_pinned : {false, true}) {
+      for (const ChunkFile& file : list_shard(index, is_pinned)) usages[index].add_file(file);
+    }
+  }
+  return usages;
+}
+
 ShardUsages ChunkDirectory::load_usages() const {
   const std::string bytes = read_file(path_ / kUsageFileName, kBlockSize).value_or("");
   const std::string_view content = verify_checksum(bytes).value_or("");
+  if (content.size() != kShardCount * kEncodedUsageSize) return count_usages();
   ShardUsages usages;
   for (size_t index = 0; index < kShardCount; ++index) {
-    if (content.size() == kShardCount * kEncodedUsageSize) {
-      const char* fields = &content[index * kEncodedUsageSize];
-      usages[index] = {decode_big_endian<uint64_t>(fields),
-                       decode_big_endian<uint64_t>(fields + sizeof(uint64_t))};
-    } else {
-      for (const ChunkFile& file : list_shard(index)) usages[index].add_file(file);
-    }
+    const char* fields = &content[index * kEncodedUsageSize];
+    usages[index] = {decode_big_endian<uint64_t>(fields),
+                     decode_big_endian<uint64_t>(fields + sizeof(uint64_t))};
   }
   return usages;
 }

@@ -40,12 +40,17 @@ class ChunkDirectory {
  public:
   explicit ChunkDirectory(std::filesystem::path path) : path_(std::move(path)) {}
 
-  std::filesystem::path get_shard_path(size_t shard_index) const;
+  // Pinned files are apart, so that an eviction lists none of them.
+  std::filesystem::path get_shard_path(size_t shard_index, bool is_pinned) const;
   std::filesystem::path get_file_path(const ChunkAddress& address, bool is_pinned) const;
+  // The creation of the file reports a failure.
+  void create_shard(const ChunkAddress& address, bool is_pinned) const;
 
   std::optional<ChunkFile> find_file(const ChunkAddress& address) const;
   // Omits the files whose names are not those of chunks.
-  std::vector<ChunkFile> list_shard(size_t shard_index) const;
+  std::vector<ChunkFile> list_shard(size_t shard_index, bool is_pinned) const;
+  // Examines every file.
+  ShardUsages count_usages() const;
   // Returns nothing unless the file matches `address`. Records the use.
   std::optional<Payload> read_chunk(const ChunkAddress& address) const;
 

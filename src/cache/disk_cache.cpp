@@ -80,7 +80,7 @@ Result<Usage> DiskCache::measure_usage() {
   Usage usage;
   RETURN_IF_ERROR(run_locked(kPinLockTimeout, [&] {
     // The record lacks the changes that a user has made to the files.
-    for (size_t index = 0; index < kShardCount; ++index) recount_shard(index);
+    usages_ = chunks_.count_usages();
     usage = sum_usages(usages_);
     return Result<>();
   }));
@@ -139,7 +139,7 @@ Result<> DiskCache::pin_chunk(const ChunkAddress& address, const Payload& chunk)
 
 Result<> DiskCache::sync_directories() const {
   for (size_t index = 0; index < kShardCount; ++index) {
-    const fs::path path = chunks_.get_shard_path(index);
+    const fs::path path = chunks_.get_shard_path(index, true);
     if (!is_absent(path)) RETURN_IF_ERROR(sync_directory(path));
   }
   return sync_directory(root_);
@@ -171,7 +171,7 @@ Result<> DiskCache::unpin_unlisted_chunks(std::span<const fs::path> list_paths) 
   for (const fs::path& path : list_paths) RETURN_IF_ERROR(append_pin_list(path, listed));
   std::ranges::sort(listed);
   for (size_t index = 0; index < kShardCount; ++index) {
-    for (const ChunkFile& file : recount_shard(index)) {
+    for (const ChunkFile& file : chunks_.list_shard(index, true)) {
       if (!std::ranges::binary_search(listed, file.address))
         RETURN_IF_ERROR(set_pinned(file, false));
     }
@@ -187,8 +187,7 @@ Result<> DiskCache::replace_file(const ChunkAddress& address, const Payload& chu
   const bool was_pinned = earlier && earlier->is_pinned;
   const ChunkFile file{address, is_pinned || was_pinned, round_to_blocks(chunk.get_bytes().size())};
   if (!was_pinned) RETURN_IF_ERROR(make_room(file.allocated_bytes));
-  std::error_code ignored_error;
-  fs::create_directory(chunks_.get_shard_path(get_shard_index(address)), ignored_error);
+  chunks_.create_shard(address, file.is_pinned);
   ASSIGN_OR_RETURN(File output, File::open(chunks_.get_file_path(address, file.is_pinned),
                                            FileAccess::kCreateNew));
   usages_[get_shard_index(address)].add_file(file);
@@ -209,6 +208,7 @@ Result<> DiskCache::remove_file(const ChunkFile& file) {
 Result<> DiskCache::set_pinned(ChunkFile file, bool is_pinned) {
   if (file.is_pinned == is_pinned) return {};
   const fs::path path = chunks_.get_file_path(file.address, file.is_pinned);
+  chunks_.create_shard(file.address, is_pinned);
   std::error_code error;
   fs::rename(path, chunks_.get_file_path(file.address, is_pinned), error);
   if (error) return make_file_error(error, "rename", path);
@@ -242,20 +242,18 @@ Result<> DiskCache::make_room(uint64_t byte_count) {
   }
 }
 
-std::vector<ChunkFile> DiskCache::recount_shard(size_t shard_index) {
-  std::vector<ChunkFile> files = chunks_.list_shard(shard_index);
-  usages_[shard_index] = {};
-  for (const ChunkFile& file : files) usages_[shard_index].add_file(file);
-  return files;
-}
-
 void DiskCache::find_eviction_candidates() {
   std::vector<ChunkFile> sample;
   for (size_t count = 0; count < kShardCount && sample.size() < kMinSampleSize; ++count) {
-    for (const ChunkFile& file : recount_shard(next_shard_index_++ % kShardCount)) {
-      if (!file.is_pinned) sample.push_back(file);
+    const size_t index = next_shard_index_++ % kShardCount;
+    usages_[index].total_bytes = usages_[index].pinned_bytes;
+    for (const ChunkFile& file : chunks_.list_shard(index, false)) {
+      usages_[index].add_file(file);
+      sample.push_back(file);
     }
   }
+  // The user may have deleted pinned files.
+  if (sample.empty() && !std::exchange(has_counted_pins_, true)) usages_ = chunks_.count_usages();
   std::ranges::sort(sample, {}, &ChunkFile::use_time);
   sample.resize((sample.size() + kCandidateDivisor - 1) / kCandidateDivisor);
   eviction_candidates_.assign(sample.rbegin(), sample.rend());

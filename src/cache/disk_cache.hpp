@@ -58,9 +58,8 @@ class DiskCache {
   Result<> remove_file(const ChunkFile& file);
   Result<> set_pinned(ChunkFile file, bool is_pinned);
   Result<> make_room(uint64_t byte_count);
-  // Returns the files of the shard, and corrects its usage.
-  std::vector<ChunkFile> recount_shard(size_t shard_index);
-  // Takes the oldest files of the next shards, which are a uniform sample.
+  // Takes the oldest files of the next shards, which are a uniform sample, and corrects their
+  // usages.
   void find_eviction_candidates();
   Result<> unpin_unlisted_chunks(std::span<const std::filesystem::path> list_paths);
 
@@ -73,6 +72,7 @@ class DiskCache {
   ShardUsages usages_;
   std::vector<ChunkFile> eviction_candidates_;  // The oldest last.
   size_t next_shard_index_;
+  bool has_counted_pins_ = false;
 };
 
 }  // namespace larkspur::cache

@@ -100,6 +100,26 @@ TEST_F(DiskCacheTest, RefusesAChunkWhilePinsFillIt) {
   EXPECT_EQ(list_chunk_files().size(), kCapacityChunkCount);
 }
 
+TEST_F(DiskCacheTest, CostOfAnEvictionDoesNotGrowWithThePins) {
+  constexpr int kPinnedCount = 4000;
+  const auto measure_evictions = [&](int pinned_count) {
+    const ChunkDirectory chunks(directory.get_path() / "larkspur-chunks-1");
+    for (int number = 0; number < pinned_count; ++number) {
+      const ChunkAddress address = compute_chunk_address(std::to_string(number));
+      chunks.create_shard(address, true);
+      std::ofstream(chunks.get_file_path(address, true)).close();
+      fs::resize_file(chunks.get_file_path(address, true), kChunkSize);
+    }
+    cache = open_cache(pinned_count + 1);
+    EXPECT_EQ(cache->measure_usage().value().pinned_bytes, pinned_count * kChunkSize);
+    const std::clock_t start_time = std::clock();
+    write_chunks(*cache, 0, 50);
+    return std::clock() - start_time;
+  };
+  const std::clock_t cost_without_pins = measure_evictions(0);
+  EXPECT_LT(measure_evictions(kPinnedCount), 8 * cost_without_pins);
+}
+
 TEST_F(DiskCacheTest, DamagedFilesAreMissesAndKeepTheBoundAndThePins) {
   pin_chunks("pin", 0, 1);
   write_chunks(*cache, 1, kCapacityChunkCount);

@@ -113,8 +113,9 @@ def test_pinned_clip_plays_by_name_without_nodes_and_ledger(tmp_path, team):
         assert list_names(mount / "day1/B") == ["clip.mov"]
         assert site.send_request("/day1/A/clip.mov")[2] == pinned
     assert [pin["name"] for pin in client.run_command("pin")["pins"]] == ["Film/day1/A/clip.mov"]
+    assert list(cache.rglob("*-pinned/*"))
     client.run_command("unpin", "Film/day1", *team)
-    assert not list(cache.rglob("*.pinned"))
+    assert not list(cache.rglob("*-pinned/*"))
     assert not client.run_command("pin")["pins"]
 
 
