@@ -35,6 +35,7 @@ One file for each bug, named for its symptom.
 - [The client on Windows and macOS](decisions/client-port.md)
 - [Every holder's uplink forwards](decisions/delegated-forwarding.md)
 - [Transient faults of a disk](decisions/disk-outages.md)
+- [The editor's cache, pins, and projects by name](decisions/editor-cache.md)
 - [Mutable keys on immutable, paid chunks](decisions/edits-and-s3.md)
 - [What SAFE TO ERASE may say](decisions/erase-verdict.md)
 - [A failure detector that busy nodes can run](decisions/failure-detector.md)
@@ -73,6 +74,7 @@ One file for each bug, named for its symptom.
 - [One payment for all variants of a content](decisions/payment-tags.md)
 - [Siblings that await their dial keep their ranks](decisions/pending-siblings.md)
 - [The seed fixes the node ids](decisions/planned-identities.md)
+- [Portable programs](decisions/portable-programs.md)
 - [The price of a group with missing quotes](decisions/price-agreement.md)
 - [256 bands, and how a running network switches its ranking](decisions/ranking-switch.md)
 - [Read-ahead across files](decisions/read-ahead.md)
@@ -83,6 +85,7 @@ One file for each bug, named for its symptom.
 - [Repair near the bandwidth bound](decisions/repair-scheduling.md)
 - [Writing a fetched tree](decisions/restore.md)
 - [Resuming an upload without reading its saved part first](decisions/resuming-without-rereading.md)
+- [Administrative roles, the audit log and alerts](decisions/roles-and-alerts.md)
 - [Finding dead peers cheaply](decisions/routing-liveness.md)
 - [When a lookup may stop](decisions/routing-lookup.md)
 - [A self-check for networks of 3 and of 30,000 nodes](decisions/routing-self-check.md)

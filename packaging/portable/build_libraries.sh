@@ -27,6 +27,8 @@ install_package() {
     spdlog) compile_library spdlog -Iinclude -DSPDLOG_{COMPILED_LIB,FMT_EXTERNAL} src/*.cpp ;;
     tomlplusplus) compile_library tomlplusplus -Iinclude src/toml.cpp ;;
     libisal)
+      # A position-independent program cannot have these absolute addresses.
+      sed -Ei 's/ldr\s+(\w+), *=(\w+)/adrp \1, \2; add \1, \1, :lo12:\2/' erasure_code/aarch64/*.S
       # OpenSSL has a gf_mul of its own.
       make -f Makefile.unx -j "$job_count" lib units=erasure_code host_cpu=$processor \
         arch="${processor/x86_64/}" CC="$compiler -Dgf_mul=isal_gf_mul" AR=ar
