@@ -1,6 +1,8 @@
 #include "cache/workspace.hpp"
 
+#include "catalog/edit_history.hpp"
 #include "catalog/location.hpp"
+#include "core/unicode.hpp"
 #include "home/pasted_text.hpp"
 
 namespace larkspur::cache {
@@ -53,6 +55,19 @@ std::string describe_link(const Entry& root, const LinkPath& location) {
 
 bool is_at_or_below(const std::string& path, const std::string& ancestor) {
   return ancestor.empty() || (path + "/").starts_with(ancestor + "/");
+}
+
+// Returns whether a move before `link` has taken files of `pinned` out of its path.
+bool has_moved_files(const CatalogIndex& index, const LinkPath& pinned, const Link& link) {
+  const std::string path = normalize_unicode(pinned.path);
+  return std::ranges::any_of(
+      list_edits(index, link.to_text(), pinned.link.to_text()),
+      [&](const wire::CatalogEntry& entry) {
+        const std::string source = normalize_unicode(entry.edit().path());
+        return entry.edit().kind() == wire::CatalogEdit::KIND_MOVE &&
+               (is_at_or_below(path, source) || is_at_or_below(source, path)) &&
+               !is_at_or_below(normalize_unicode(entry.edit().new_path()), path);
+      });
 }
 
 }  // namespace
@@ -155,14 +170,23 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
     if (other.location.link == location.link && other.cache_directory == pin.cache_directory) {
       pin.id = other.id;
       pin.is_complete = other.is_complete;
-    } else {
+    } else if (!has_moved_files(catalog_->get_index(), other.location, location.link)) {
       replaced_pins.push_back(other);
     }
   }
   CO_RETURN_IF_ERROR(co_await pinner_->create_pin(pin, job_.get_progress()));
   CO_RETURN_IF_ERROR(co_await release_pins(std::move(replaced_pins)));
+  CO_RETURN_IF_ERROR(co_await advance_pins(location.link));
   pin.is_complete = true;
   co_return pin;
+}
+
+Task<Result<>> Workspace::advance_pins(Link link) {
+  for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
+    if (pin.offline_link != link && follower_->find_current_link(pin.offline_link) == link)
+      CO_RETURN_IF_ERROR(co_await pinner_->advance_pin(pin, link));
+  }
+  co_return {};
 }
 
 Task<Result<std::vector<PinRecord>>> Workspace::unpin_path(std::string text) {

@@ -40,6 +40,8 @@ class Workspace {
   Task<Result<LinkPath>> resolve_name(std::string text);
   std::string get_account() const;
   bool is_same_upload(const Link& left, const Link& right) const;
+  // Without a network a project shows the version of any one of its pins, so all need the latest.
+  Task<Result<>> advance_pins(Link link);
   Task<Result<>> release_pins(std::vector<PinRecord> pins);
 
   Job& job_;

@@ -119,6 +119,27 @@ def test_pinned_clip_plays_by_name_without_nodes_and_ledger(tmp_path, team):
     assert not client.run_command("pin")["pins"]
 
 
+@pytest.mark.slow
+def test_pins_of_several_versions_play_offline_after_a_move(tmp_path):
+    with run_devnet(tmp_path / "net", 5) as devnet:
+        client = devnet.client
+        expected = {"A": add_card(client, tmp_path / "A", MIB)}
+        client.run_command("pin", "Film/day1/A")
+        expected["moved"] = add_card(client, tmp_path / "B", MIB)
+        client.run_command("pin", "Film/day1/B")
+        expected["B"] = add_card(client, tmp_path / "C", MIB)
+        client.run_command("mv", "Film/day1/B", "Film/day1/moved")
+        client.run_command("mv", "Film/day1/C", "Film/day1/B")
+        client.run_command("pin", "Film/day1/B")
+        add_card(client, tmp_path / "D", 1000)
+    for path in client.home.glob("cache/*/[0-9][0-9]/*"):
+        if path.suffix != ".pinned":
+            path.unlink()
+    with serve_link(client, tmp_path, "Film") as site:
+        for name, content in expected.items():
+            assert site.send_request(f"/day1/{name}/clip.mov")[2] == content
+
+
 @needs_fuse
 def test_project_follows_an_addition_and_its_link_does_not(client, tmp_path):
     add_card(client, tmp_path / "A", 1000)
