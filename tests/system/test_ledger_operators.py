@@ -90,6 +90,7 @@ def test_monitor_reads_the_metrics_and_no_account(devnet, tmp_path):
     metrics = subprocess.check_output(command, text=True)
     assert f'larkspur_ledger_version_node_count{{version="{version}"}} 5\n' in metrics
     assert try_command(tmp_path, "accounts").output["error"]["code"] == "permission_denied"
+    assert try_command(tmp_path, "at-risk").require_success()["is_complete"]
 
 
 def test_absent_node_gets_one_alert_with_its_contact_as_data(devnet, node, tmp_path):

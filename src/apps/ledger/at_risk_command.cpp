@@ -133,8 +133,18 @@ Result<RiskReport> scan_payments(AdminClient& client, uint32_t min_copy_count,
   return report;
 }
 
+// A monitor cannot list the accounts, and so gets the payers without their labels.
+Result<std::vector<wire::AccountSummary>> list_visible_accounts(AdminClient& client,
+                                                                const RiskReport& report) {
+  auto accounts = client.list_accounts();
+  if (accounts || accounts.error().code != ErrorCode::kPermissionDenied) return accounts;
+  std::vector<wire::AccountSummary> payers;
+  for (const auto& [account, risk] : report.payers) payers.emplace_back().set_account(account);
+  return payers;
+}
+
 Result<Json> describe_payers(AdminClient& client, const RiskReport& report) {
-  ASSIGN_OR_RETURN(const auto accounts, client.list_accounts());
+  ASSIGN_OR_RETURN(const auto accounts, list_visible_accounts(client, report));
   Json rows = Json::array();
   for (const wire::AccountSummary& account : accounts) {
     const auto found = report.payers.find(account.account());
