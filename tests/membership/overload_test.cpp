@@ -287,12 +287,15 @@ TEST_F(LateAnswerTest, StarvationOfThreePeersDelaysNoEvictionOfOthers) {
                                 get_destination(*member.get_router().get_own_record()), ping));
     return !reply || reply->body.condition().is_overloaded();
   };
-  for (size_t index = 4, stopped_count = 0; stopped_count < 3; ++index, ++stopped_count) {
-    while (announces_overload(network.members.at(index))) ++index;
-    Member& stopped = network.members[index];
+  for (size_t index = 4, prompt_eviction_count = 0; prompt_eviction_count < 3; ++index) {
+    Member& stopped = network.members.at(index);
+    const bool has_grace_period = announces_overload(stopped);
     stop_member(index, 60s);
-    for (const Member& member : network.members | std::views::drop(3))
-      EXPECT_FALSE(member.running && member.get_router().find_peer(stopped.identity.id)) << index;
+    if (!has_grace_period) {
+      ++prompt_eviction_count;
+      for (const Member& member : network.members | std::views::drop(3))
+        EXPECT_FALSE(member.running && member.get_router().find_peer(stopped.identity.id)) << index;
+    }
     EXPECT_EQ(stop_member(index, 4min), 0) << index;
     RouterNetwork::power_off(stopped);
   }
