@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import pytest
 from botocore.exceptions import ClientError
 
+from harness.fault_test import assert_no_bug
 from harness.programs import wait_until
 from harness.s3_endpoint import count_paid_chunks, run_s3_endpoint
 
@@ -222,6 +223,16 @@ def test_aborted_upload_frees_spool(client, s3):
     s3.abort_multipart_upload(**upload.names)
     assert get_error_code(s3.list_parts, **upload.names) == "NoSuchUpload"
     assert list_part_files(client) == []
+
+
+@pytest.mark.known_bug
+def test_aborted_upload_is_not_listed_as_unfinished(client, s3):
+    upload = Multipart(s3, "clip.mov")
+    upload.send_part(1, os.urandom(2 * MIB))
+    wait_until(lambda: not list_part_files(client), 120, "the release of the saved part")
+    s3.abort_multipart_upload(**upload.names)
+    names = [entry["name"] for entry in client.run_command("ls")["entries"]]
+    assert_no_bug(names != ["film"], f"ls lists {names}")
 
 
 def test_upload_abandoned_before_restart_does_not_block_spool(client):
