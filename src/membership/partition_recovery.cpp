@@ -75,6 +75,19 @@ Task<> PartitionRecovery::retry_peer(RecordPtr record) {
   }
 }
 
+Task<bool> PartitionRecovery::are_bootstrap_nodes_siblings() {
+  for (const HostPort& host : std::vector(view_.context.network.bootstrap_endpoints)) {
+    const auto endpoints = co_await view_.context.transport.resolve_host(host);
+    const auto is_bootstrap_node = [&](const RecordPtr& member) {
+      return std::ranges::count(*endpoints, member->endpoint) > 0;
+    };
+    if (!endpoints || std::ranges::none_of(view_.list_members(view_.table.get_sibling_range()),
+                                           is_bootstrap_node))
+      co_return false;
+  }
+  co_return true;
+}
+
 Task<> PartitionRecovery::visit_bootstrap_nodes() {
   Random& random = view_.context.random;
   while (true) {
@@ -84,11 +97,7 @@ Task<> PartitionRecovery::visit_bootstrap_nodes() {
       continue;
     }
     // The table is compared with those of siblings anyway.
-    const size_t sibling_count =
-        std::ranges::count_if(seeds_.get_contacts(), [&](const SeedList::Contact& contact) {
-          return contact.is_bootstrap && view_.find_sibling(contact.record->key);
-        });
-    if (sibling_count >= view_.context.network.bootstrap_endpoints.size()) continue;
+    if (co_await are_bootstrap_nodes_siblings()) continue;
     if (co_await seeds_.visit_bootstrap_node()) co_await discovery_.merge_with({});
   }
 }

@@ -22,6 +22,7 @@ class PartitionRecovery {
       const wire::ListLostPeersRequest& request, IncomingRequest& incoming);
   Task<> retry_evicted_peers();
   Task<> retry_peer(RecordPtr record);
+  Task<bool> are_bootstrap_nodes_siblings();
   Task<> visit_bootstrap_nodes();
 
   LocalView& view_;
