@@ -20,12 +20,12 @@ It uses gossip if an eighth would need a dial, or if its table lacks a sibling w
 | 16 at a time under overload; fewer requests to a reported node | 369 | 375 | 166,000 | 7 |
 | New positions are passed on only if they came by gossip | 276 | 316 | under 300 | 0 |
 | Pings to pending siblings too, and other small changes | 293 | 326 | | 84 |
-| Final, without the two rejected changes below | 292 | 326 | | 0 |
+| Without the two rejected changes below; five versions with unrelated fixes, of which the last has 281 | 281 to 299 | 324 to 326 | | 0 |
 
 - The burst of 470 answers silenced a starved node for 20 s. It was reported, and each sibling then sent it a dial, a ping and the reports. Now about 16 send the last two.
 - A slow announcement made tables differ, and whoever learned of it by a comparison started a flood after all.
 - `SignerTest` found two wrong attestations when a joiner announced only to its incomplete table.
-- **The margin is 3%, and the evictions are chaotic.** The 84 were of a starved relay that was silent for 2 minutes. The second row had 1,308 with the announcements switched off.
+- **The margin is thin, and the evictions are chaotic.** The 84 were of a starved relay that was silent for 2 minutes. The second row had 1,308 with the announcements switched off.
 
 ## Idle nodes
 

@@ -23,6 +23,6 @@ It has no storm, and neither schedule has run again on real machines.
 The slow cores are still saturated, now by requests: at the peak about 2,700 a second against 320 handshakes. Gossip, pings and relaying each have a quarter to a third of them.
 Batching gossip for 2 s near overload came after that run.
 
-**With [direct announcements](../../decisions/membership-cost.md)** the last join takes 292 s.
+**With [direct announcements](../../decisions/membership-cost.md)** the last join takes 281 s.
 
 **Tests:** `larkspur-sim run fast-start` and `fast-restart` (seed 1, no eviction). CI runs neither.
