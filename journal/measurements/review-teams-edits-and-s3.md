@@ -1,6 +1,6 @@
 # Review of teams, edits, the S3 endpoint, administrative roles and pins
 
-A model that wrote none of the code read it, and used the programs from dbbfb6c1 to eb349189 on one overloaded machine, so times are only hints. Most cases ran once.
+A model that wrote none of the code read it, and used the programs from dbbfb6c1 to e5592d3a on one overloaded machine, so times are only hints. Most cases ran once.
 
 ## What broke
 
@@ -24,6 +24,7 @@ Left as they are:
 
 - `put --into` of 0.3.0 drops the S3 metadata and ETags in the directories that it rewrites. The guide says so.
 - `undo` merges a removed card into a later one of its name, and restores an overwritten object as `NAME (2)`. Nothing is lost, and the guides say so.
+- A commit records only the common parent of its removals. So 2 of 9 `put --verify` beside S3 deletions said NOT SAFE TO ERASE of an intact card. A comparison with the present tree would be exact, and would replace the history in this check.
 - An aborted multipart upload, or a commit that a kill has interrupted, stays in `ls` as unfinished.
 - After `key rotate` in its own home, the endpoint refuses every request until it is restarted.
 
@@ -31,17 +32,19 @@ Left as they are:
 
 - **A recorded history.** Twelve clients used two endpoints of two homes for 110 s, beside `put --into --verify` and `mv`, through seven kills of an endpoint and three of the ledger with a node.
   Of 422 confirmed changes, 16 were multipart uploads with shuffled parts. All 326 reads, and a recovered home's `get`, had a permitted value, and the statement equalled the balance.
+  So it was after the fixes, with 879 changes, 650 reads and eight kills.
+- **Edits.** A `mv` that was killed at four points took effect and was paid once; its repetition waited up to 15 s for the lease. An `rm` during `put --update --verify` denied the verdict.
 - **Refusals.** A full spool disk, a full home, no funds and `--max-total` under four streams confirmed nothing. The same process continued after the first three, and paid for no chunk twice.
 - **Keys** with control characters, both Unicode forms, 1,024 bytes or 60 levels were listed, read, deleted and restored. A truncated body saved nothing, and a line break in a `response-` parameter added no header.
 - **10,000 objects** of 4 KiB from a team's writer, 64 at once, cost 643 chunks. A reader's first `ls` then took 32 s, before validation skipped shared blocks.
 - **Roles.** Neither a writer nor a reader could move, replace, remove or transfer, by command or over S3. A running endpoint followed a promotion and a removal. Two members who saved one card at once paid 25 chunks together,
-  five concurrent uploads kept a budget, and six concurrent transfers with one reference moved the money once.
+  five concurrent uploads kept a budget, and six concurrent transfers with one reference moved the money once. After a removal during an upload, the owner paid only for the project's two chunks.
 - **Restores** with the log, without it, and without it from a backup that precedes the team. The removed member stayed out, no card or edit was lost, and repeated transfers gave the earlier balances.
   After the last kind, a home from a member's kit lists no team.
 - **Release 0.3.0** listed, fetched, verified and renamed edited projects, and its `key rotate` kept the owner's team.
 - **Pins** survived three kills, concurrent repetitions, a renamed project and a member's rotation, and a repetition repaired damage. Twenty further commands gave a treasurer and a monitor only what the guide says.
 
-Not tried: a changed client, the pages, PostgreSQL, the portable programs, and goodput.
+Only through their own tests: a changed client, alerts, and the portable programs for amd64. Not tried: the pages, PostgreSQL, arm64, and goodput.
 
 ## Changed tests (a model's review)
 

@@ -235,6 +235,19 @@ def test_aborted_upload_is_not_listed_as_unfinished(client, s3):
     assert_no_bug(names != ["film"], f"ls lists {names}")
 
 
+@pytest.mark.known_bug
+def test_deletion_of_other_objects_keeps_card_safe_to_erase(client, s3, tmp_path):
+    keys = ("proxies/a", "sound/b")
+    for key in keys:
+        s3.put_object(Bucket="film", Key=key, Body=b"object")
+    clip = tmp_path / "clip.mov"
+    clip.write_bytes(b"clip")
+    link = client.run_command("put", clip, "--into", "film", "--verify")["link"]
+    s3.delete_objects(Bucket="film", Delete={"Objects": [{"Key": key} for key in keys]})
+    outcome = client.try_command("verify", f"{link}/clip.mov", "--source", clip)
+    assert_no_bug(outcome.exit_status != 0, f"verify: {outcome.output.get('error')}")
+
+
 def test_upload_abandoned_before_restart_does_not_block_spool(client):
     with run_s3_endpoint(client, "--spool-size", "24M", "--bwlimit", "100K") as endpoint:
         s3 = endpoint.create_sdk_client()
