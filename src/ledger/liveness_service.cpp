@@ -81,7 +81,11 @@ std::vector<RecordPtr> LivenessService::list_candidates(
   for (const RecordPtr& record : census_.list_known_nodes()) {
     if (!is_candidate(record)) continue;
     candidates.push_back(record);
-    states_.try_emplace(record->id, ProbeState{.is_active = record->has_positions()});
+    // A node that a probe saw while it was syncing may since have activated.
+    if (ProbeState& state = states_[record->id]; state.record_sequence < record->sequence) {
+      state.record_sequence = record->sequence;
+      state.is_active = record->has_positions();
+    }
   }
   return candidates;
 }
@@ -94,6 +98,7 @@ Task<> LivenessService::probe_node(RecordPtr record) {
   if (reply) {
     const auto current = context_.records.verify_record(reply->body.record());
     state.is_active = current && (*current)->has_active_positions();
+    if (current) state.record_sequence = (*current)->sequence;
   }
   const bool has_answered = reply || reply.error().is_answer;
   if (has_answered || classify_error(reply.error()) != ErrorClass::kLocal)

@@ -14,6 +14,7 @@ class LivenessService {
  private:
   // Shared by all requests, which bounds the rate of probes to each node.
   struct ProbeState {
+    std::optional<uint64_t> record_sequence;  // Of the record that `is_active` is from.
     bool is_running = false;
     bool is_active = true;
     TimePoint expiry_time = TimePoint::min();
