@@ -40,6 +40,21 @@ It uses gossip if an eighth would need a dial, or if its table lacks a sibling w
 
 These were not timed one by one. Not built: a cache of certificates (2.7% of a join).
 
+## Real processes
+
+`section-cost`, one run each on a machine that compilers shared. Only the last two rows, which ran at the same time, are comparable.
+
+| Programs | Nodes | Idle, ms/s | Join, s | Join, MB |
+|---|---|---|---|---|
+| 0.3.0 | 480 | 1.40 | 6.90 | 4.2 |
+| Before these changes, under `perf` | 480 | 1.23 | 2.77 | 2.0 |
+| 0.3.0 | 160 | 1.63 | 1.98 | 1.2 |
+| After them | 160 | 0.79 | 1.39 | 0.7 |
+
+**Both goals are missed there:** 0.48 against 0.4, and 0.71 against a third. Three runs of 480 nodes with these changes were unusable: at load averages of 100 to 800,
+50 or more nodes joined late, and some were still joining in the idle minute. The two earlier runs had 1 and 9 late nodes at about 100, so a regression is not ruled out.
+One traced joiner made only 2 dials a second for 100 s, probably by its own pacing.
+
 ## Timers
 
 Of 43 named durations, 27 remain. Thirteen now share a constant with a similar meaning and an equal or near value, and three are written as sums of others.

@@ -16,3 +16,18 @@
 | `*WhileDialsOfLivePeersTimeOut` | With pauses of 6 s, the last evictions come 58 s or more after the stop | **None** |
 
 After these fixes, the offsets 700 to 1,100 passed, without the lookup and random fault tests. At 1,200, `RelayedNodeReplacesStoppedRelays*` and `MinorityWidensItsTables*` failed, untraced.
+
+## A wider search
+
+Twelve offsets of a later version found 22 tests that failed at least once, some through changes that were then dropped.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `RelayedNodeReplacesStoppedRelays*` | Its next renewal came after the monitors' reports | A late probe prompts the renewal; 8 of 8 offsets pass |
+| `SeventyPercentOfTheNodes*` | One node missed the gossip | Probes every 4 s in a mass failure; 1 of 12 offsets still fails |
+| `TimersOfNodesThatStartTogether*`, with 0.3.0's limit on the bytes of one second | Chance: 8 self-checks in one second | Limits for each method, and on the bytes of 10 s |
+| `synchronized-start`, without skipped windows | The first visits to bootstrap nodes and admission probes, not the census | No visit to siblings, and probes within 6 minutes; 60 of 60 seeds pass |
+
+At the offsets 1,300 to 1,600, without the lookup, large-network and random fault tests, `*WhileDialsOfLivePeersTimeOut` then failed twice and `SeventyPercent*` once.
+Seen on earlier offsets and not fixed: `NodesThatStartTogetherAreExact*`, `DeadNodeIsEvictedWhileItsRelaysRestart`, `NewStatefulNatIsNoticed*`, `OutboundFiltersOfFewSiblings*`,
+`EvictionsAreRare*`, `NodesOnCongestedLinks*`, `NewcomersReveal*` and others once each.
