@@ -82,8 +82,6 @@ void Connection::close(const Error& error) {
     context_.path_monitor->record_loss(*peer_key_, stream_->get_connection_id());
   }
   stream_.reset();
-  channel_.reset();
-  channel_timer_.cancel();
   socket_.reset();
   client_credit_queue_.waiter.unlink();
   repair_credit_queue_.waiter.unlink();
@@ -107,8 +105,6 @@ void Connection::send_control_frame(const Frame& frame) {
 
 void Connection::send_message(OutgoingMessage& message) {
   send_queue_.add_message(message);
-  has_started_transfer_ |= message.starts_transfer();
-  open_channel();
   if (context_.path_monitor) context_.path_monitor->resume_checks();
   schedule_send();
 }
@@ -144,13 +140,11 @@ Result<> Connection::receive_batch() {
     ASSIGN_OR_RETURN(const std::string_view plaintext, stream_->decrypt());
     if (plaintext.empty()) break;
     RETURN_IF_ERROR(dispatch_frames(plaintext));
-    received_plaintext_size_ += plaintext.size();
   }
   // Payload bytes were charged when the peer got credit for them.
   const uint64_t payload_size = context_.statistics.received_payload_bytes - previous_payload_size;
   context_.download_limiter.charge_bytes(static_cast<int64_t>(size - payload_size));
 
-  RETURN_IF_ERROR(dispatch_segments());
   if (send_queue_.get_control_size() > kMaxQueuedControlSize && !is_closed_) {
     RETURN_IF_ERROR(send_batch());
     if (send_queue_.get_control_size() > kMaxQueuedControlSize) {
@@ -185,7 +179,6 @@ Result<> Connection::continue_handshake() {
     context_.path_monitor->report_losses(*this);
   }
   RETURN_IF_ERROR(on_established());
-  open_channel();
   schedule_send();
   return {};
 }
@@ -213,8 +206,6 @@ Result<> Connection::receive_data(IncomingMessage& message, std::string_view byt
 
 void Connection::accept_payload(IncomingMessage& message) {
   if (message.get_uncredited_size() == 0) return;
-  has_started_transfer_ = true;
-  open_channel();
   CreditQueue& queue =
       message.get_priority() > Priority::kClient ? repair_credit_queue_ : client_credit_queue_;
   const auto position = std::ranges::find_if(queue.messages, [&](const auto& queued) {
@@ -239,74 +230,8 @@ void Connection::grant_credit(CreditQueue& queue) {
   }
 }
 
-void Connection::open_channel() {
-  if (channel_ || !context_.channel_factory || !peer_key_ || is_closed_ ||
-      !peer_endpoint_.address.is_v4() || (role_ == TlsRole::kDialler && !has_started_transfer_)) {
-    return;
-  }
-  channel_ = context_.channel_factory->create_channel(
-      {stream_->get_channel_secret(), role_, peer_endpoint_,
-       [this] { channel_timer_.schedule(0s, bind_step(&Connection::serve_channel)); }});
-}
-
-Result<> Connection::serve_channel() {
-  RETURN_IF_ERROR(channel_->check_state());
-  send_segments();
-  return dispatch_segments();
-}
-
-Result<> Connection::dispatch_segments() {
-  constexpr size_t kHeaderSize = 16;
-  if (!channel_ || channel_->get_received_bytes().empty()) return {};
-  const std::string buffer = std::exchange(channel_->get_received_bytes(), {});
-  std::string_view bytes = buffer;
-  while (!bytes.empty() && !is_closed_) {
-    if (remaining_segment_size_ == 0) {
-      if (bytes.size() < kHeaderSize ||
-          decode_big_endian<uint64_t>(bytes.data()) > received_plaintext_size_)
-        break;
-      segment_stream_id_ = decode_big_endian<uint32_t>(&bytes[8]);
-      remaining_segment_size_ = decode_big_endian<uint32_t>(&bytes[12]);
-      bytes.remove_prefix(kHeaderSize);
-      continue;
-    }
-    const std::string_view content = bytes.substr(0, remaining_segment_size_);
-    bytes.remove_prefix(content.size());
-    remaining_segment_size_ -= content.size();
-    counters_.received_bytes += content.size();
-    context_.statistics.received_bytes += content.size();
-    RETURN_IF_ERROR(on_frame(DataFrame{segment_stream_id_, content}));
-  }
-  if (channel_) channel_->get_received_bytes() = bytes;
-  return {};
-}
-
-void Connection::send_segments() {
-  while (has_open_channel() && send_queue_.has_payload() && channel_->get_send_capacity() > 0) {
-    const size_t allowance = context_.upload_limiter.request_allowance(
-        upload_waiter_, send_queue_.get_top_payload_priority());
-    if (allowance == 0) {
-      ++counters_.upload_limiter_wait_count;
-      return;
-    }
-    const SendItem item =
-        send_queue_.take_payload(std::min(allowance, channel_->get_send_capacity()));
-    // The prefix is the frame's type, its stream id and its size.
-    std::string segment = encode_big_endian(sent_plaintext_size_) + item.prefix.substr(1);
-    channel_->send_bytes(std::move(segment.append(item.content)));
-    for (uint64_t* count :
-         {&counters_.payload_bytes, &counters_.sent_bytes, &context_.statistics.sent_payload_bytes,
-          &context_.statistics.sent_bytes}) {
-      *count += item.content.size();
-    }
-    context_.upload_limiter.charge_bytes(static_cast<int64_t>(item.content.size()));
-    if (item.completed_stream_id) on_message_sent(*item.completed_stream_id);
-  }
-}
-
 Result<> Connection::send_batch() {
   if (!stream_) return start_tls();
-  if (stream_->has_unsent_bytes()) send_segments();
   if (stream_->has_unsent_bytes()) RETURN_IF_ERROR(send_ciphertext());
   if (stream_->has_unsent_bytes() || !peer_key_) return {};
 
@@ -314,7 +239,6 @@ Result<> Connection::send_batch() {
     size += encrypt_item(send_queue_.take_urgent());
   }
   if (!send_queue_.has_urgent()) encrypt_bulk_items();
-  send_segments();
   const uint64_t previous_sent_bytes = counters_.sent_bytes;
   RETURN_IF_ERROR(send_ciphertext());
   send_window_.lower_watermark(get_descriptor());
@@ -323,21 +247,21 @@ Result<> Connection::send_batch() {
   }
   // Returning to the loop between batches lets other connections and this one's input run.
   if (send_queue_.has_urgent() || send_queue_.has_long_body() ||
-      (send_queue_.has_payload() && !has_open_channel() && !upload_waiter_.is_linked())) {
+      (send_queue_.has_payload() && !upload_waiter_.is_linked())) {
     socket_->watch_writable();
   }
   return {};
 }
 
 void Connection::encrypt_bulk_items() {
-  if (!send_queue_.has_long_body() && (!send_queue_.has_payload() || has_open_channel())) return;
+  if (!send_queue_.has_long_body() && !send_queue_.has_payload()) return;
   size_t capacity = std::min(
       send_window_.measure_capacity(socket_->get_descriptor(), send_queue_.has_bulk_payload()),
       kMaxBatchSize);
   while (capacity > 0 && send_queue_.has_long_body()) {
     capacity -= std::min(capacity, encrypt_item(send_queue_.take_long_body(capacity)));
   }
-  if (capacity == 0 || !send_queue_.has_payload() || has_open_channel()) return;
+  if (capacity == 0 || !send_queue_.has_payload()) return;
 
   const size_t allowance = context_.upload_limiter.request_allowance(
       upload_waiter_, send_queue_.get_top_payload_priority());
@@ -355,7 +279,6 @@ void Connection::encrypt_bulk_items() {
 size_t Connection::encrypt_item(const SendItem& item) {
   stream_->encrypt(item.prefix);
   stream_->encrypt(item.content);
-  sent_plaintext_size_ += item.prefix.size() + item.content.size();
   if (item.completed_stream_id) on_message_sent(*item.completed_stream_id);
   return item.prefix.size() + item.content.size();
 }

@@ -9,7 +9,6 @@
 #include "transport/incoming_message.hpp"
 #include "transport/nat_table_monitor.hpp"
 #include "transport/path_monitor.hpp"
-#include "transport/payload_channel.hpp"
 #include "transport/rate_limiter.hpp"
 #include "transport/request_budget.hpp"
 #include "transport/request_throttle.hpp"
@@ -46,7 +45,6 @@ struct ConnectionContext {
   std::shared_ptr<Proxy> proxy;
   TlsContext tls;
   TlsBuffers buffers;
-  std::unique_ptr<PayloadChannelFactory> channel_factory;  // Without it, payloads use TCP.
   RateLimiter upload_limiter;
   RateLimiter download_limiter;
   RequestThrottle throttle{loop, upload_limiter, download_limiter};
@@ -179,14 +177,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Result<> dispatch_frames(std::string_view plaintext);
   void grant_credit(CreditQueue& queue);
 
-  // Once the channel is open, it carries all payload bytes, in segments. A segment names the number
-  // of TCP plaintext bytes that precede it, so the receiver restores the order of the frames.
-  void open_channel();
-  Result<> serve_channel();
-  Result<> dispatch_segments();
-  void send_segments();
-  bool has_open_channel() const { return channel_ && channel_->is_open(); }
-
   Result<> send_batch();
   void encrypt_bulk_items();
   size_t encrypt_item(const SendItem& item);
@@ -212,14 +202,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
   SendWindow send_window_;
   RateLimiter::Waiter upload_waiter_;
   Timer send_timer_;
-
-  bool has_started_transfer_ = false;
-  uint64_t sent_plaintext_size_ = 0;
-  uint64_t received_plaintext_size_ = 0;
-  StreamId segment_stream_id_ = 0;
-  size_t remaining_segment_size_ = 0;
-  Timer channel_timer_{context_.loop};
-  std::unique_ptr<PayloadChannel> channel_;
 };
 
 // Returns the least recently used of `connections` that satisfies `predicate`, or null.

@@ -21,12 +21,6 @@ class OutgoingMessage : public ListHook {
         credit_(credit) {}
 
   bool has_started() const { return has_started_; }
-  // Returns whether the message, or the response that it permits, has more than an inline payload.
-  bool starts_transfer() const {
-    const auto* request = std::get_if<RequestFrame>(&head_);
-    return std::max<size_t>(payload_.size(), request ? request->response_credit : 0) >
-           kMaxInlinePayloadSize;
-  }
   bool has_unsent_payload() const { return !payload_.empty(); }
 
  private:

@@ -81,11 +81,6 @@ void TlsStream::finish_handshake() {
   SSL_get_client_random(session.get(), random_bytes.data(), random_bytes.size());
   connection_id_ = boost::endian::load_big_u32(random_bytes.data());
   port_check_key_ = PortCheckKey::from_session(session.get());
-  constexpr std::string_view kChannelLabel = "EXPERIMENTAL larkspur payload channel";
-  check_invariant(
-      SSL_export_keying_material(session.get(), channel_secret_.bytes.data(), Digest::kSize,
-                                 kChannelLabel.data(), kChannelLabel.size(), nullptr, 0, 0) == 1,
-      "OpenSSL exports a secret");
 
   check_invariant(secrets_.dialler && secrets_.listener, "OpenSSL reports the traffic secrets");
   const bool is_listener = SSL_is_server(session.get()) == 1;

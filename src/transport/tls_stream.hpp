@@ -45,7 +45,6 @@ class TlsStream {
 
   // Both ends get the same random values, once the handshake has finished.
   uint32_t get_connection_id() const { return connection_id_; }
-  const Digest& get_channel_secret() const { return channel_secret_; }
   const std::optional<PortCheckKey>& get_port_check_key() const { return port_check_key_; }
 
   // Reads from the socket once, and returns the byte count. The end of the stream is an error.
@@ -85,7 +84,6 @@ class TlsStream {
   std::unique_ptr<ProxyHandshake> tunnel_;
   std::string protocol_name_;
   uint32_t connection_id_ = 0;
-  Digest channel_secret_;
   std::optional<PortCheckKey> port_check_key_;
   std::optional<RecordCipher> receive_cipher_;
   std::optional<RecordCipher> send_cipher_;

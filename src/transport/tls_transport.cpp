@@ -24,15 +24,6 @@ class SocketTransport final : public TlsTransport {
         pool_(context_, options.source_address, options.on_connection_changed),
         punched_pool_(context_, pool_, options.on_punched_connection_changed) {
     if (listening_descriptor) listener_.emplace(context_, *listening_descriptor);
-#ifdef LARKSPUR_QUIC
-    Endpoint local_endpoint{options.source_address.value_or(IpAddress()), 0};
-    if (listener_) local_endpoint = listener_->get_endpoint();
-    if (auto socket = transport::open_quic_socket(loop, local_endpoint); !socket) {
-      spdlog::warn("{}; payloads use TCP", socket.error().message);
-    } else if (!options.proxy) {
-      context_.channel_factory = *std::move(socket);
-    }
-#endif
     if (options.rate_schedule) follow_schedule(options.rate_schedule);
     if (listener_ && options.limits.max_dial_count_per_window) {
       context_.on_nat_table_full = [this] {
