@@ -33,6 +33,7 @@ One file for each bug, named for its symptom.
 - [The client as a library](decisions/client-library.md)
 - [The client's heap](decisions/client-memory.md)
 - [The client on Windows and macOS](decisions/client-port.md)
+- [The data path's CPU time](decisions/data-path-cpu.md)
 - [Every holder's uplink forwards](decisions/delegated-forwarding.md)
 - [Transient faults of a disk](decisions/disk-outages.md)
 - [The editor's cache, pins, and projects by name](decisions/editor-cache.md)
@@ -76,6 +77,7 @@ One file for each bug, named for its symptom.
 - [The seed fixes the node ids](decisions/planned-identities.md)
 - [Portable programs](decisions/portable-programs.md)
 - [The price of a group with missing quotes](decisions/price-agreement.md)
+- [QUIC with BBR: built, measured and removed](decisions/quic.md)
 - [256 bands, and how a running network switches its ranking](decisions/ranking-switch.md)
 - [Read-ahead across files](decisions/read-ahead.md)
 - [Reaching nodes behind NAT](decisions/relayed-nodes.md)
