@@ -55,4 +55,5 @@ Only through their own tests: a changed client, alerts, and the portable program
 | `JoinCosts*`, `DialsOfAJoin*`, the cases restored in 7665c414 and 35e407e5, `test_check_finds_damaged_page_*`, `WriteOffTest` | Stricter |
 | `TimersOfNodesThatStartTogether*` | Stricter than before the change. Its window for bytes is 10 s, where that of 0.3.0 was 1 s |
 | `StarvationOfThreePeers*` | Weaker: it skipped a node that announces overload. Its limit of 5 minutes for such a node is **restored**; that of 60 s cannot hold for it |
+| Scenario `synchronized-start` | It now judges every window, but no bytes to the ledger, so it would miss a burst of the nodes' own requests to it. Not restored |
 | The tests under Wine | As strict on Linux, except that an unmount may take 10 s. Under Wine six tests and one assertion are skipped |
