@@ -58,11 +58,6 @@ Task<Result<>> check_depth(ArchiveReader& reader, Entry entry, size_t depth) {
   }
 }
 
-bool has_same_spans(const Entry& left, const Entry& right) {
-  return left.metadata == right.metadata &&
-         std::ranges::equal(left.spans, right.spans, {}, &Span::slice, &Span::slice);
-}
-
 // Adds all of `entry` at the first free one of its numbered names.
 Task<Result<>> restore_whole_entry(TreeEditor& editor, const Entry& entry,
                                    std::vector<std::string>& path, std::string& numbered_path) {
@@ -81,7 +76,7 @@ Task<Result<>> restore_whole_entry(TreeEditor& editor, const Entry& entry,
 
 Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Entry> after,
                              std::vector<std::string> path, std::string& numbered_path) {
-  if (after && has_same_spans(before, *after)) co_return {};
+  if (after && is_same_entry(before, *after)) co_return {};
   CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
   if (before.metadata.type != EntryType::kDirectory || present == nullptr ||
       !present->is_directory())
@@ -102,6 +97,11 @@ Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Ent
 }
 
 }  // namespace
+
+bool is_same_entry(const Entry& left, const Entry& right) {
+  return left.metadata == right.metadata &&
+         std::ranges::equal(left.spans, right.spans, {}, &Span::slice, &Span::slice);
+}
 
 Task<Result<std::vector<std::string>>> resolve_stored_names(ArchiveReader& reader, Link root,
                                                             std::string path) {

@@ -5,6 +5,9 @@
 // The edits that a user names by typed paths. None replaces an entry.
 namespace larkspur {
 
+// Returns whether both have the same metadata and the same stored bytes.
+bool is_same_entry(const Entry& left, const Entry& right);
+
 // Returns the stored names of `path`, which may be in another Unicode form, as far as they exist.
 Task<Result<std::vector<std::string>>> resolve_stored_names(ArchiveReader& reader, Link root,
                                                             std::string path);

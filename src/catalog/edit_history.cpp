@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/tree_edits.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -71,6 +72,17 @@ Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) 
                : find_common_path(path, edit.new_path());
   }
   return {};
+}
+
+Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
+                                  LinkPath location) {
+  const Result<> result = check_not_removed(index, location);
+  if (result) co_return {};
+  CO_ASSIGN_OR_RETURN(const Link link,
+                      Link::from_text(index.find_link(location.link.to_text()).value().link()));
+  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry(location));
+  const Result<Entry> present = co_await reader.open_entry({link, location.path});
+  co_return present&& is_same_entry(earlier, *present) ? Result<>() : result;
 }
 
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path) {

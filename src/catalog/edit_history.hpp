@@ -1,6 +1,6 @@
 #pragma once
 
-#include "archive/link.hpp"
+#include "archive/reader.hpp"
 #include "catalog/catalog_index.hpp"
 
 // The moves and removals in the chain of a project's links.
@@ -22,6 +22,10 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
 
 // Fails with kNotFound if the project's present link may lack a part of `location`.
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
+// The same, but it also accepts a present link that has the very entry at that path. A removal of
+// several entries names only a directory above them all.
+Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
+                                  LinkPath location);
 
 // A verdict on a directory does not cover a change at or below `path`, but its damage remains.
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path);

@@ -77,7 +77,8 @@ Task<Result<Link>> write_pieces(TreeWriter& writer, std::string name, const Byte
 }  // namespace
 
 Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_name, ObjectKey key,
-                                         ByteSource source, SliceObserver on_piece_saved) {
+                                         ByteSource source, SliceObserver on_piece_saved,
+                                         std::vector<UploadLog>* logs) {
   SavedPrefix prefix(store.get_job().get_loop(), std::move(on_piece_saved));
   // Only `writer` makes the sink call it.
   const auto on_saved = [&prefix, cache_chunk = store.make_chunk_observer()](
@@ -88,6 +89,7 @@ Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_
   };
   CO_ASSIGN_OR_RETURN(const auto upload, co_await StreamSink::open(store.get_job(), bucket_name,
                                                                    join_path(key.names), on_saved));
+  if (logs != nullptr) logs->push_back(upload->get_log());
   std::optional<Failure> failure;
   TreeWriter writer(upload->make_write_context(), nullptr);
   const Result<Link> link =

@@ -12,8 +12,10 @@ struct SavedContent {
 };
 
 // Saves `source` in the chunks that `put` would store for the same bytes. `on_piece_saved` gets its
-// pieces in order, each once the nodes have it.
+// pieces in order, each once the nodes have it. `logs` gets its record in the home, also if it
+// fails.
 Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_name, ObjectKey key,
-                                         ByteSource source, SliceObserver on_piece_saved = {});
+                                         ByteSource source, SliceObserver on_piece_saved = {},
+                                         std::vector<UploadLog>* logs = nullptr);
 
 }  // namespace larkspur::s3

@@ -126,7 +126,8 @@ Task<> MultipartUpload::run_stream(std::shared_ptr<Stream> stream) {
     changed_.notify_all();
   };
   stream->result = co_await save_content(
-      services_.store, record_.bucket(), key, [&] { return read_stream(*stream); }, add_piece);
+      services_.store, record_.bucket(), key, [&] { return read_stream(*stream); }, add_piece,
+      &logs_);
   stream->reader.reset();
   changed_.notify_all();
 }
@@ -209,8 +210,9 @@ Task<Outcome<SavedContent>> MultipartUpload::save_parts(std::vector<PartPointer>
 Task<Result<>> MultipartUpload::remove_files() {
   is_removed_ = true;
   stop_stream();
-  return run_in_turn(run_offloaded(loop_, WorkKind::kBlockingIo,
-                                   std::bind_front(&SpoolDirectory::remove_upload, directory_)));
+  for (const UploadLog& log : logs_) co_await log.finish_upload();
+  co_return co_await run_in_turn(run_offloaded(
+      loop_, WorkKind::kBlockingIo, std::bind_front(&SpoolDirectory::remove_upload, directory_)));
 }
 
 }  // namespace larkspur::s3

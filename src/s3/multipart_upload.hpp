@@ -66,6 +66,7 @@ class MultipartUpload {
   wire::SpooledUpload record_;
   std::map<uint32_t, PartPointer> parts_;
   std::shared_ptr<Stream> stream_;
+  std::vector<UploadLog> logs_;  // Of all streams.
   bool is_removed_ = false;
   Condition changed_;
   Semaphore file_mutex_;

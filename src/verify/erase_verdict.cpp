@@ -225,7 +225,8 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
-  CO_RETURN_IF_ERROR(check_not_removed(catalog_.get_index(), location_));
+  CO_RETURN_IF_ERROR(
+      co_await check_still_listed(job_.get_reader(), catalog_.get_index(), location_));
   co_return co_await check_unchanged();
 }
 

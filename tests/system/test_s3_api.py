@@ -225,7 +225,6 @@ def test_aborted_upload_frees_spool(client, s3):
     assert list_part_files(client) == []
 
 
-@pytest.mark.known_bug
 def test_aborted_upload_is_not_listed_as_unfinished(client, s3):
     upload = Multipart(s3, "clip.mov")
     upload.send_part(1, os.urandom(2 * MIB))
@@ -235,7 +234,6 @@ def test_aborted_upload_is_not_listed_as_unfinished(client, s3):
     assert_no_bug(names != ["film"], f"ls lists {names}")
 
 
-@pytest.mark.known_bug
 def test_deletion_of_other_objects_keeps_card_safe_to_erase(client, s3, tmp_path):
     keys = ("proxies/a", "sound/b")
     for key in keys:
