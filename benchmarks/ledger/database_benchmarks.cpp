@@ -94,7 +94,8 @@ Result<> load_range(sql::Connection& connection, Random& random, uint16_t prefix
     auto address = random.generate_id<ChunkAddress>();
     address.bytes[0] = prefix >> 8;
     address.bytes[1] = (prefix & 0xf0) | (address.bytes[1] & 0x0f);
-    rows.push_back({address, kPrice.value, first_id + index / batch_size});
+    rows.push_back({address, kPrice.value, first_id + index / batch_size,
+                    index % accounting::kPaymentPeriodS});
   }
   return connection.insert_rows("INSERT INTO payments VALUES {}", rows);
 }
@@ -160,11 +161,19 @@ Result<Json> log_payments(const AdminOptions& options, int64_t payment_count, in
   constexpr int64_t kEntriesPerTransaction = 64;
   ASSIGN_OR_RETURN(LoggedWriter writer, LoggedWriter::open(options));
   SeededRandom random(SystemRandom{}());
+  constexpr int64_t kUploadCount = 27;
+  constexpr int64_t kChunksPerEntry = 256;
+  const uint64_t first_seed = random();
+  int64_t batch_count = 0;
   const auto pay_batch = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(const auto saved, accounting::list_unconfirmed(connection, {}, batch_size));
     RETURN_IF_ERROR(accounting::confirm_payments(connection, saved));
+    // Each upload has its own payer and reference, and ends after kChunksPerEntry chunks.
+    const int64_t upload_index = batch_count % kUploadCount;
+    const int64_t generation = batch_count++ / kUploadCount * batch_size / kChunksPerEntry;
+    SeededRandom upload(first_seed + generation * kUploadCount + upload_index);
     accounting::PaymentBatch batch{
-        draw_payer(random), encode_hex(random.generate_bytes(8)), get_unix_seconds(), {}};
+        draw_payer(upload), encode_hex(upload.generate_bytes(8)), get_unix_seconds(), {}};
     while (std::ssize(batch.orders) < batch_size)
       batch.orders.push_back({random.generate_id<ChunkAddress>(), kPrice});
     RETURN_IF_ERROR(accounting::charge_batch(connection, batch));

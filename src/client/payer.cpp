@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kBatchSize = 64;
 static_assert(kBatchSize <= kMaxPaymentBatchSize);
 constexpr size_t kMaxConcurrentBatchCount = 8;
+constexpr size_t kBatchIdSize = 32;
+constexpr size_t kMaxPrefixAddressCount = 4096;
 constexpr Duration kLedgerCallTimeout = 1min;
 
 Result<std::vector<PaymentOutcome>> verify_payment_results(const StatementCodec& codec,
@@ -175,9 +177,24 @@ wire::PayRequest Payer::make_request() {
   return request;
 }
 
+// The ledger reports an address as charged to every batch with the prefix of the one that paid it.
+// So an address occurs only once under a prefix.
+std::string Payer::make_batch_id(const Batch& batch) {
+  const auto is_repeated = [&](const auto& order) {
+    return prefix_addresses_.contains(order->address);
+  };
+  if (batch_id_prefix_.empty() || prefix_addresses_.size() >= kMaxPrefixAddressCount ||
+      std::ranges::any_of(batch, is_repeated)) {
+    batch_id_prefix_ = context_.random.generate_bytes(kBatchIdSize / 2);
+    prefix_addresses_.clear();
+  }
+  for (const auto& order : batch) prefix_addresses_.insert(order->address);
+  return batch_id_prefix_ + context_.random.generate_bytes(kBatchIdSize / 2);
+}
+
 Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
   const size_t report_count = request.saved_addresses_size();
-  const std::string batch_id = context_.random.generate_bytes(32);
+  const std::string batch_id = make_batch_id(batch);
   request.set_batch_id(batch_id);
   const auto outcomes = co_await send_batch(batch, std::move(request));
   pending_report_count_ -= report_count;

@@ -49,6 +49,8 @@ class Payer {
   Task<> dispatch_batches();
   // Returns a request without chunks that takes the oldest of unreported_addresses_.
   wire::PayRequest make_request();
+  // Consecutive ids share a prefix, for which the ledger keeps one journal entry instead of many.
+  std::string make_batch_id(const Batch& batch);
   Task<> settle_batch(Batch batch, wire::PayRequest request);
   Task<Result<std::vector<PaymentOutcome>>> send_batch(const Batch& batch,
                                                        wire::PayRequest request);
@@ -60,6 +62,8 @@ class Payer {
   Condition queue_changed_;
   // Of the orders that are queued or sent.
   std::set<ChunkAddress> pending_addresses_;
+  std::string batch_id_prefix_;
+  std::set<ChunkAddress> prefix_addresses_;  // Of the batches with that prefix.
   std::map<ChunkAddress, std::vector<NodeStatement>> charged_quotes_;
   std::deque<ChunkAddress> unreported_addresses_;
   size_t pending_report_count_ = 0;  // The saved addresses in unanswered requests.

@@ -82,6 +82,18 @@ TEST_F(PaymentTest, PaymentsRunOnlySecondsAheadOfTheLink) {
   EXPECT_LE(statistics.paid_chunk_count, statistics.saved_chunk_count + 32);
 }
 
+TEST_F(PaymentTest, SmallBatchesShareJournalEntriesAndRepeatedChunksAreNotCharged) {
+  cluster.add_nodes(8);
+  user.host.link.up_bytes_per_second = 2 * kMiB;
+  const auto process = cluster.start_client(user);
+  upload(*process, {"file", 200});
+  upload(*process, {"file", 200});
+  EXPECT_EQ(process->client.get_statistics().paid_chunk_count, 200);
+  const auto history =
+      world.run_task(process->ledger.call(wire::ListHistoryRequest(), 10s)).value();
+  EXPECT_LE(std::ranges::count(history.entries(), "payment", &wire::HistoryEntry::kind), 3);
+}
+
 TEST_F(PaymentTest, AnotherRunAdoptsThePaidVariantsAlthoughVariantZeroHasAPrice) {
   add_nodes(15, {82, 10, 10, 10});
   const TestFile file{"file", 100};

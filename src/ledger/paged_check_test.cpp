@@ -44,6 +44,20 @@ TEST_F(PagedCheckTest, ChecksStateOfFirstPageWhilePaymentsContinue) {
   EXPECT_GT(get_totals().payment_count(), 80);
 }
 
+TEST_F(PagedCheckTest, ChecksStateOfFirstPageWhileAnEntryGrows) {
+  const auto pay_batch = [&] {
+    wire::PayRequest request = make_batch(4);
+    request.set_batch_id(std::string(32, 'a'));
+    EXPECT_THAT(call(payer, request), succeeds());
+  };
+  world.run_for(10min);
+  pay_batch();
+  const auto response = check_in_pages(*database, pay_batch);
+  EXPECT_THAT(response.problems(), testing::IsEmpty());
+  EXPECT_EQ(response.totals().payment_count(), 52);
+  EXPECT_GT(query_integer("SELECT MAX(chunk_count) FROM journal"), 4);
+}
+
 TEST_F(PagedCheckTest, FindsBalanceThatBecomesWrongAfterFirstPage) {
   const auto copy = snapshot_database(*database);
   const auto raise_balances = [&] {
@@ -73,13 +87,16 @@ TEST_F(PagedCheckTest, PagesBeforeRestoreDoNotVouchForRestoredCopy) {
 }
 
 TEST_F(PagedCheckTest, FindsViolationOfEachRule) {
+  const auto with_open_entries = snapshot_database(*database);
+  world.run_for(10min);
+  ASSERT_THAT(call(payer, make_batch(4)), succeeds());
   for (const char* statement : {
            "UPDATE accounts SET balance = balance + 1 WHERE account = 'system:escrow'",
            "UPDATE accounts SET spent_earnings = 1 WHERE account = 'system:escrow'",
            "UPDATE payments SET price = price + 5 - 2 * journal_id WHERE journal_id IN (2, 3)",
            "UPDATE payments SET journal_id = 3 WHERE journal_id = 2",
            "DELETE FROM payments WHERE journal_id = 2",
-           "INSERT INTO payments SELECT node_id, 0, 1000000 FROM nodes",
+           "INSERT INTO payments SELECT node_id, 0, 1000000, 0 FROM nodes",
            "UPDATE journal SET chunk_count = 5 WHERE id = 2",
            "UPDATE journal SET id = 4000000000000000000 WHERE id = 2",
            "DELETE FROM journal WHERE id = 1",
@@ -87,12 +104,14 @@ TEST_F(PagedCheckTest, FindsViolationOfEachRule) {
            "UPDATE earnings SET earned_amount = earned_amount + 1",
            "UPDATE payouts SET total_amount = total_amount + 1",
        }) {
-    const auto copy = snapshot_database(*database);
+    for (const auto& source : {with_open_entries, database}) {
+    const auto copy = snapshot_database(*source);
     ASSERT_THAT(copy->run_transaction(
                     sql::Access::kWrite,
                     [&](sql::Connection& connection) { return connection.execute(statement); }),
                 succeeds());
     EXPECT_FALSE(check_in_pages(*copy, [] {}).problems().empty()) << statement;
+}
   }
 }
 

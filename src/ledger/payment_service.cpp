@@ -13,7 +13,8 @@ namespace {
 
 // The signatures of a full batch take one core 30 ms or more, so several threads share them.
 constexpr size_t kSliceSize = 16;
-// It only distinguishes two batches of one payer with one address. Earlier releases stored all 32.
+// It only distinguishes two batches of one payer with one address, and batches that share it can
+// share a journal entry. Earlier releases stored all 32.
 constexpr size_t kStoredBatchIdSize = 8;
 constexpr Duration kAdoptionTimeout = 5s;
 constexpr Duration kLookupTimeout = 3s;

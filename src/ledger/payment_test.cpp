@@ -1,3 +1,4 @@
+#include "ledger/accounting/journal.hpp"
 #include "ledger/ledger_fixture.hpp"
 #include "ledger/proof_codec.hpp"
 
@@ -19,6 +20,55 @@ class PaymentTest : public LedgerTest {
     return decode_error_code(response.results(0).error_code());
   }
 };
+
+class SharedEntryTest : public PaymentTest {
+ protected:
+  SharedEntryTest() {
+    const Duration period = accounting::kPaymentPeriodS * 1s;
+    world.run_for(period - to_unix_seconds(ledger_host.loop.get_unix_time()) * 1s % period);
+  }
+
+  wire::PayRequest pay_with_shared_prefix(size_t chunk_count) {
+    wire::PayRequest request = make_batch(chunk_count);
+    request.mutable_batch_id()->replace(0, 16, 16, 'a');
+    EXPECT_EQ(count_charged(call(payer, request).value()), chunk_count);
+    return request;
+  }
+
+  std::vector<int64_t> list_chunk_counts() {
+    const auto history = call(payer, wire::ListHistoryRequest()).value();
+    std::vector<int64_t> counts;
+    for (const wire::HistoryEntry& entry : history.entries()) counts.push_back(entry.chunk_count());
+    return counts;
+  }
+};
+
+TEST_F(SharedEntryTest, EntryEndsWithItsPeriodOrAnEntryOfAnotherKind) {
+  pay_with_shared_prefix(1);
+  ASSERT_THAT(call(payer, make_batch(9)), succeeds());
+  pay_with_shared_prefix(2);
+  ASSERT_THAT(deposit(payer, 1000, "second"), succeeds());
+  pay_with_shared_prefix(4);
+  world.run_for(accounting::kPaymentPeriodS * 1s);
+  pay_with_shared_prefix(5);
+  EXPECT_THAT(list_chunk_counts(), testing::ElementsAre(0, 3, 9, 0, 4, 5));
+  EXPECT_EQ(get_balance(payer), kBalance + 1000 - 21 * 300);
+}
+
+TEST_F(SharedEntryTest, ProofKeepsItsOwnTimeThroughRestore) {
+  pay_with_shared_prefix(1);
+  const auto backup = copy_database(*database);
+  world.run_for(30s);
+  const int64_t start_time = to_unix_seconds(ledger_host.loop.get_unix_time());
+  const wire::PayRequest request = pay_with_shared_prefix(2);
+  serve_database(backup);
+  world.run_for(30s);
+  const auto response = call(payer, request).value();
+  EXPECT_EQ(count_charged(response), 2);
+  EXPECT_GE(parse_message<wire::PaymentProof>(response.results(0).proof().body())->unix_time_s(),
+            start_time);
+  EXPECT_THAT(list_chunk_counts(), testing::ElementsAre(0, 3));
+}
 
 TEST_F(PaymentTest, ChargesThirdLowestQuoteInOneJournalEntry) {
   const auto request = make_batch(kMaxPaymentBatchSize);

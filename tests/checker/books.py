@@ -23,6 +23,7 @@ class Payment:
     address: str
     price: int
     journal_id: int
+    delay_s: int = 0  # After the time of its entry. Releases before 0.4.0 lack the column.
 
 
 @dataclass(frozen=True)
@@ -38,11 +39,11 @@ def read_books(path: Path) -> Books:
         journal = db.execute(
             "SELECT id, unix_time_s, kind, debit_account, credit_account, amount FROM journal"
         )
-        payments = db.execute("SELECT lower(hex(address)), price, journal_id FROM payments")
+        payments = db.execute("SELECT * FROM payments")
         return Books(
             balances=dict(db.execute("SELECT account, balance FROM accounts")),
             journal={row[0]: JournalEntry(*row[1:]) for row in journal},
-            payments=[Payment(*row) for row in payments],
+            payments=[Payment(address.hex(), *values) for address, *values in payments],
             catalog_addresses=_read_catalog_addresses(db),
         )
 

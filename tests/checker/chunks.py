@@ -90,7 +90,7 @@ def find_payment_times(record: Record, books: Books | None) -> dict[str, float]:
     if not books:
         return {}
     return {
-        payment.address: entry.unix_time_s - record.summary["start_time"]
+        payment.address: entry.unix_time_s + payment.delay_s - record.summary["start_time"]
         for payment in books.payments
         if (entry := books.journal.get(payment.journal_id))
     }

@@ -184,7 +184,7 @@ def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
     execute_sql(
         books,
         "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 1000000)"
-        "INSERT INTO payments SELECT CAST(printf('%032d', n) AS BLOB), 1, 1 FROM numbers",
+        "INSERT INTO payments SELECT CAST(printf('%032d', n) AS BLOB), 1, 1, 0 FROM numbers",
     )
     size = books.stat().st_size
 

@@ -58,6 +58,36 @@ Result<int64_t> post_transfers(Connection& connection, std::span<const Transfer>
   return first_id;
 }
 
+Result<PostedEntry> post_payment(Connection& connection, const Transfer& payment) {
+  // The limit is the number of one account's uploads that can each keep an entry.
+  constexpr std::string_view kStatement = R"(
+    UPDATE journal SET amount = amount + $3, chunk_count = chunk_count + $4 WHERE id = (
+      SELECT MAX(id) FROM (
+        SELECT id, unix_time_s, kind, reference FROM journal
+        WHERE substr(debit_account, 1, 8) = substr($1, 1, 8) AND debit_account || '' = $1
+        ORDER BY id DESC LIMIT 16) AS recent
+      WHERE kind = 'payment' AND reference = $2 AND unix_time_s BETWEEN $5 AND $6
+        AND id > (SELECT backup_journal_id FROM books)
+        AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind || '' <> 'payment'
+          AND substr(debit_account, 1, 8) = substr($1, 1, 8) AND debit_account || '' = $1)
+        AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind <> 'payment'
+          AND credit_account = $1))
+    RETURNING id, unix_time_s)";
+  const int64_t period_start = payment.unix_time_s / kPaymentPeriodS * kPaymentPeriodS;
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row(
+                       kStatement, {payment.debit_account, payment.reference, payment.amount.value,
+                                    payment.chunk_count, period_start, payment.unix_time_s}));
+  if (!row) {
+    ASSIGN_OR_RETURN(const int64_t id, post_transfers(connection, {&payment, 1}));
+    return PostedEntry{id, payment.unix_time_s};
+  }
+  RETURN_IF_ERROR(connection.execute("UPDATE books SET payment_count = payment_count + $1",
+                                     {payment.chunk_count}));
+  RETURN_IF_ERROR(update_balances(connection, {&payment, 1}));
+  return PostedEntry{(*row)[0].get_integer(), (*row)[1].get_integer()};
+}
+
 Result<wire::ListHistoryResponse> list_history(Connection& connection, std::string_view name,
                                                const wire::ListHistoryRequest& request) {
   constexpr std::string_view kQuery = R"(

@@ -22,9 +22,21 @@ struct Transfer {
   int64_t chunk_count = 0;
 };
 
-// Appends `transfers` with consecutive ids and returns the first id. This is the only function that
-// changes a balance. It creates missing accounts and allows negative balances.
+// Appends `transfers` with consecutive ids and returns the first id. It creates missing accounts
+// and allows negative balances. Only this function and the next one change a balance.
 Result<int64_t> post_transfers(Connection& connection, std::span<const Transfer> transfers);
+
+// A payment entry can grow until the next multiple of this Unix time, so it lies within one day.
+inline constexpr int64_t kPaymentPeriodS = 120;
+
+struct PostedEntry {
+  int64_t id = 0;
+  int64_t unix_time_s = 0;
+};
+
+// Adds `payment` to a recent entry with its payer, reference and period, unless that precedes a
+// restored backup or an entry of another kind for the payer. Otherwise appends it.
+Result<PostedEntry> post_payment(Connection& connection, const Transfer& payment);
 
 Result<wire::ListHistoryResponse> list_history(Connection& connection, std::string_view name,
                                                const wire::ListHistoryRequest& request);

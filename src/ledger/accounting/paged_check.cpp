@@ -4,6 +4,7 @@
 
 #include "core/hash.hpp"
 #include "core/random.hpp"
+#include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/status.hpp"
 
 namespace larkspur::accounting {
@@ -108,29 +109,63 @@ Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t l
   return sum + totals.apply_weights();
 }
 
-// Covers the addresses whose first `prefix_length` bits are `range_index`. It skips the payments of
-// the entries that have been added after `last_id`.
-Result<uint64_t> sum_payments(Connection& connection, uint64_t range_index, int prefix_length,
-                              int64_t last_id) {
+Result<int64_t> count_open_chunks(Connection& connection, const wire::CheckCursor& cursor) {
+  return connection.query_integer(
+      "SELECT CAST(SUM(chunk_count) AS BIGINT) FROM journal WHERE id > $1 AND id <= $2",
+      {cursor.last_journal_id(), cursor.last_open_journal_id()});
+}
+
+// Lowers last_journal_id to before the entries that can still grow. The second period allows for
+// the clocks of several ledger processes.
+Result<> separate_open_entries(Connection& connection, wire::CheckCursor& cursor) {
+  constexpr std::string_view kQuery = R"(
+    SELECT id FROM journal WHERE unix_time_s < (SELECT unix_time_s FROM journal WHERE id = $1) - $2
+    ORDER BY id DESC LIMIT 1)";
+  cursor.set_last_open_journal_id(cursor.last_journal_id());
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row(kQuery, {cursor.last_journal_id(), 2 * kPaymentPeriodS}));
+  cursor.set_last_journal_id(row ? row->front().get_integer() : cursor.checked_journal_id());
+  ASSIGN_OR_RETURN(const int64_t chunk_count, count_open_chunks(connection, cursor));
+  cursor.set_open_chunk_count(chunk_count);
+  return {};
+}
+
+// If the open entries have grown, the pages have seen only some of their payments. They are then
+// trusted like the entries after the first page.
+Result<uint64_t> compute_open_residual(Connection& connection, const wire::CheckCursor& cursor) {
+  ASSIGN_OR_RETURN(const int64_t chunk_count, count_open_chunks(connection, cursor));
+  if (chunk_count != cursor.open_chunk_count()) return 0;
+  const auto sum_open_entries = std::bind_front(
+      sum_entries, std::ref(connection), cursor.last_journal_id(), cursor.last_open_journal_id());
+  ASSIGN_OR_RETURN(const uint64_t sum, sum_open_entries(false));
+  ASSIGN_OR_RETURN(const uint64_t trusting_sum, sum_open_entries(true));
+  return sum + cursor.open_payment_sum() - trusting_sum;
+}
+
+// Covers the addresses whose first `prefix_length` bits are checked_range_count. It skips the
+// payments of the entries that have been added after the first page.
+Result<> check_next_range(Connection& connection, int prefix_length, wire::CheckCursor& cursor) {
   ASSIGN_OR_RETURN(const int64_t newest_id,
                    connection.query_integer("SELECT MAX(id) FROM journal"));
-  GlobalSums totals;
-  uint64_t sum = 0;
+  const uint64_t row_weight = GlobalSums{.payment_count = 1}.apply_weights();
   const auto add_payment = [&](const sql::Row& row) {
-    if (const int64_t id = row[0].get_integer(); id <= last_id || id > newest_id) {
-      ++totals.payment_count;
-      sum += row[1].get_integer() * compute_entry_weight(id);
+    const int64_t id = row[0].get_integer();
+    const uint64_t sum = row_weight + row[1].get_integer() * compute_entry_weight(id);
+    if (id <= cursor.last_journal_id() || id > newest_id) {
+      cursor.set_residual(cursor.residual() - sum);
+    } else if (id <= cursor.last_open_journal_id()) {
+      cursor.set_open_payment_sum(cursor.open_payment_sum() + sum);
     }
     return Result<>();
   };
-  const uint64_t first = std::rotr(range_index, prefix_length);
+  const uint64_t first = std::rotr(cursor.checked_range_count(), prefix_length);
   const uint64_t last = first | ~uint64_t{0} >> prefix_length;
-  RETURN_IF_ERROR(connection.for_each_row(
+  cursor.set_checked_range_count(cursor.checked_range_count() + 1);
+  return connection.for_each_row(
       "SELECT journal_id, price FROM payments WHERE address >= $1 AND address <= $2",
       {sql::Blob{encode_big_endian(first)},
        sql::Blob{encode_big_endian(last) + std::string(ChunkAddress::kSize, '\xff')}},
-      add_payment));
-  return sum + totals.apply_weights();
+      add_payment);
 }
 
 Result<wire::CheckBooksResponse> finish_check(Connection& connection,
@@ -150,7 +185,8 @@ Result<wire::CheckBooksResponse> finish_check(Connection& connection,
   ASSIGN_OR_RETURN(const uint64_t new_sum, sum_entries(connection, cursor.last_journal_id(),
                                                        current.last_journal_id(), true));
   ASSIGN_OR_RETURN(const uint64_t copy_id, get_copy_id(connection));
-  if (cursor.residual() + current.residual() - new_sum != copy_id)
+  ASSIGN_OR_RETURN(const uint64_t open_residual, compute_open_residual(connection, cursor));
+  if (cursor.residual() + open_residual + current.residual() - new_sum != copy_id)
     return check_accounts(connection);
   return response;
 }
@@ -164,6 +200,7 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
   wire::CheckCursor& cursor = *response.mutable_cursor() = request.cursor();
   if (!request.has_cursor()) {
     ASSIGN_OR_RETURN(cursor, read_totals(connection));
+    RETURN_IF_ERROR(separate_open_entries(connection, cursor));
     // The last page adds the totals that are stored then.
     ASSIGN_OR_RETURN(const uint64_t copy_id, get_copy_id(connection));
     cursor.set_residual(copy_id);
@@ -189,12 +226,7 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
       static_cast<int>(std::bit_width<uint64_t>(cursor.totals().payment_count() / page_size)),
       kMaxPrefixLength);
   const auto has_payments_left = [&] { return cursor.checked_range_count() >> prefix_length == 0; };
-  if (has_payments_left()) {
-    ASSIGN_OR_RETURN(const uint64_t sum, sum_payments(connection, cursor.checked_range_count(),
-                                                      prefix_length, cursor.last_journal_id()));
-    cursor.set_residual(cursor.residual() - sum);
-    cursor.set_checked_range_count(cursor.checked_range_count() + 1);
-  }
+  if (has_payments_left()) RETURN_IF_ERROR(check_next_range(connection, prefix_length, cursor));
 
   if (has_payments_left() || cursor.checked_journal_id() < cursor.last_journal_id())
     return response;

@@ -13,7 +13,7 @@ namespace {
 // SQLite keeps the order of a CROSS JOIN, and so always starts from the address.
 // The -1 is kUndeterminedJournalId.
 constexpr std::string_view kSelectPayments = R"(
-  SELECT address, price, debit_account, unix_time_s, reference,
+  SELECT address, price, debit_account, unix_time_s + delay_s, reference,
          (SELECT tag FROM payment_tags WHERE payment_tags.address = payments.address),
          (SELECT unconfirmed.journal_id FROM unconfirmed_payments AS unconfirmed
           WHERE unconfirmed.journal_id IN (payments.journal_id, -1)
@@ -116,28 +116,31 @@ Amount sum_prices(std::span<const Payment> payments) {
   return total;
 }
 
-// `payments` are at least one, and have one payer and one time. Returns their journal id.
-Result<int64_t> insert_payments(Connection& connection, std::span<const Payment> payments,
-                                const std::string& reference) {
-  const Transfer transfer{
-      payments.front().unix_time_s, TransferKind::kPayment, payments.front().payer.to_text(),
-      std::string(kEscrowAccount),  sum_prices(payments),   reference,
-      std::ssize(payments)};
-  ASSIGN_OR_RETURN(const int64_t journal_id, post_transfers(connection, {&transfer, 1}));
+// `payments` are at least one, and have one payer and one time.
+Transfer make_transfer(std::span<const Payment> payments, const std::string& reference) {
+  return {payments.front().unix_time_s, TransferKind::kPayment, payments.front().payer.to_text(),
+          std::string(kEscrowAccount),  sum_prices(payments),   reference,
+          std::ssize(payments)};
+}
+
+Result<> insert_payments(Connection& connection, std::span<const Payment> payments,
+                         PostedEntry entry) {
   std::vector<sql::Row> rows;
   for (const Payment& payment : payments) {
-    rows.push_back({payment.address, payment.price.value, journal_id});
+    rows.push_back(
+        {payment.address, payment.price.value, entry.id, payment.unix_time_s - entry.unix_time_s});
   }
-  RETURN_IF_ERROR(connection.insert_rows("INSERT INTO payments VALUES {}", rows));
-  return journal_id;
+  return connection.insert_rows("INSERT INTO payments VALUES {}", rows);
 }
 
 Result<> insert_unconfirmed_payments(Connection& connection, std::span<const Payment> payments,
                                      const std::string& reference) {
-  ASSIGN_OR_RETURN(const int64_t entry_id, insert_payments(connection, payments, reference));
+  ASSIGN_OR_RETURN(const PostedEntry entry,
+                   post_payment(connection, make_transfer(payments, reference)));
+  RETURN_IF_ERROR(insert_payments(connection, payments, entry));
   std::vector<sql::Row> rows;
   rows.reserve(payments.size());
-  for (const Payment& payment : payments) rows.push_back({entry_id, payment.address});
+  for (const Payment& payment : payments) rows.push_back({entry.id, payment.address});
   return connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {}", rows);
 }
 
@@ -246,7 +249,9 @@ Result<std::vector<Payment>> recover_payments(Connection& connection,
                        payment.payer.to_text(), payment.price, payment.address.to_hex()});
   }
   for (const auto& [key, entry] : entries) {
-    RETURN_IF_ERROR(insert_payments(connection, entry, "recovered"));
+    const Transfer transfer = make_transfer(entry, "recovered");
+    ASSIGN_OR_RETURN(const int64_t journal_id, post_transfers(connection, {&transfer, 1}));
+    RETURN_IF_ERROR(insert_payments(connection, entry, {journal_id, transfer.unix_time_s}));
     RETURN_IF_ERROR(add_recovered_spending(connection, key.first, sum_prices(entry)));
   }
   if (!refunds.empty()) RETURN_IF_ERROR(post_transfers(connection, refunds));

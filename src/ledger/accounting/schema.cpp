@@ -394,6 +394,7 @@ constexpr std::array kVersion4Statements = {
     R"(INSERT INTO log_state (needs_snapshot, needs_witness_import) VALUES (
          (SELECT COUNT(*) FROM books), (SELECT COUNT(*) FROM books WHERE has_witnesses <> 0)))",
     "ALTER TABLE nodes ADD COLUMN departure_count BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE payments ADD COLUMN delay_s INTEGER NOT NULL DEFAULT 0",
     // A column that is not logged needs a default.
     "ALTER TABLE books DROP COLUMN commit_count",
     "ALTER TABLE books ADD COLUMN commit_count BIGINT NOT NULL DEFAULT 0",
