@@ -1,5 +1,7 @@
 #include "replication/fetcher.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "core/async.hpp"
@@ -132,8 +134,8 @@ size_t Fetcher::get_concurrency_limit() const {
 
 Task<> Fetcher::dispatch_transfers() {
   while (true) {
-    const auto is_running = [&](const Need* need) {
-      return running_addresses_.contains(need->entry.address);
+    const auto is_running = [&](const auto& queued) {
+      return running_addresses_.contains(queued.need->entry.address);
     };
     while (running_addresses_.size() >= get_concurrency_limit() ||
            std::ranges::all_of(queue_.get_needs(), is_running))
@@ -163,24 +165,24 @@ std::optional<Fetcher::Transfer> Fetcher::select_transfer() const {
   const TimePoint now = context_.get_time();
   const bool is_relayed = context_.membership.get_own_record()->is_relayed();
   const Duration remaining = estimate_backlog_duration().value_or(now - activity_start_);
-  const Need* waiting = nullptr;  // Neighboring addresses mostly have the same sources.
+  std::optional<size_t> waiting_hash;  // Neighboring addresses mostly have the same sources.
   bool has_member_repair = false;
-  for (const Need* need : queue_.get_needs()) {
+  for (const auto& [need, source_hash] : queue_.get_needs()) {
+    if (source_hash == waiting_hash) continue;
     // A standby copy would take a share of the link from a member copy that only waits for its
     // source.
     if (has_member_repair && need->get_urgency() == Urgency::kRefill && !need->is_endangered() &&
         !need->replaces_stored_copy)
       break;
     has_member_repair |= need->get_urgency() == Urgency::kRepair && !need->is_endangered();
-    if ((waiting != nullptr && waiting->sources == need->sources) ||
-        running_addresses_.contains(need->entry.address) ||
+    if (running_addresses_.contains(need->entry.address) ||
         (context_.get_time() < need->forward_deadline && access_.has_recent_forward()))
       continue;
     // Judged by `remaining` alone, a repair would slow down as it shrinks, and never end in time.
     const Duration age = need->get_urgency() == Urgency::kRepair ? now - need->queue_time : 0s;
     if (const auto source = select_source(*need, is_relayed && age + remaining < kMaxDirectWait))
       return Transfer{*need, section_.get_view()->find_peer(*source)->record};
-    waiting = need;
+    waiting_hash = source_hash;
   }
   return std::nullopt;
 }
@@ -320,6 +322,10 @@ uint32_t Fetcher::compute_request_rank(const Need& need) const {
 
 void Fetcher::record_error(const Transfer& transfer, const Error& error) {
   const uint64_t peer = transfer.source->id.get_prefix();
+  if (error.code != ErrorCode::kBusy) {
+    spdlog::debug("cannot fetch chunk {} from node {}: {}", transfer.need.entry.address.to_hex(),
+                  transfer.source->id.to_hex(), error.message);
+  }
   const bool has_refused = classify_error(error) == ErrorClass::kRejected;
   const auto keep_unless_only_source = [&](const Need& need) {
     if (need.sources.size() > 1 || need.sources.front() != peer) return true;

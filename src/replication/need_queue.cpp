@@ -1,6 +1,7 @@
 #include "replication/need_queue.hpp"
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <numeric>
 
 namespace larkspur::replication {
@@ -23,23 +24,31 @@ auto get_order_key(const Need& need) {
 }  // namespace
 
 Urgency Need::get_urgency() const {
-  if (catch_up_mask != 0) return is_resumption ? Urgency::kResumption : Urgency::kCatchUp;
+  if (catch_up_mask != 0 && is_resumption) return Urgency::kResumption;
+  // A new band activates without its standby copies, which a failure can then promote.
+  if (catch_up_mask != 0 && !is_active_member) return Urgency::kCatchUp;
   return is_member ? Urgency::kRepair : Urgency::kRefill;
 }
 
 uint8_t Need::get_priority() const {
   const std::array tiers = {is_endangered(), get_urgency() == Urgency::kResumption,
-                            is_member || replaces_stored_copy, is_next_member || is_night_member};
+                            get_urgency() == Urgency::kRepair || replaces_stored_copy, is_member,
+                            is_next_member || is_night_member};
   const auto tier = static_cast<size_t>(std::ranges::find(tiers, true) - tiers.begin());
   return static_cast<uint8_t>(tier * kSafeCopyCount + std::min(sources.size(), kSafeCopyCount));
 }
 
-bool NeedQueue::Order::operator()(const Need* left, const Need* right) const {
-  const auto order = get_order_key(*left) <=> get_order_key(*right);
+NeedQueue::Entry::Entry(const Need& queued)
+    : need(&queued), source_hash(std::to_underlying(queued.get_urgency())) {
+  boost::hash_range(source_hash, queued.sources.begin(), queued.sources.end());
+}
+
+bool NeedQueue::Order::operator()(const Entry& left, const Entry& right) const {
+  const auto order = get_order_key(*left.need) <=> get_order_key(*right.need);
   const auto get_distance = [&](const Need* need) {
     return std::pair(need->entry.address.get_prefix() ^ own_id_prefix, need->entry.address);
   };
-  return std::is_eq(order) ? get_distance(left) < get_distance(right) : std::is_lt(order);
+  return std::is_eq(order) ? get_distance(left.need) < get_distance(right.need) : std::is_lt(order);
 }
 
 bool NeedQueue::add_need(Need need) {
@@ -62,7 +71,7 @@ bool NeedQueue::add_need(Need need) {
   }
   if (needs_.size() == kMaxNeedCount) return false;
   const Need& added = needs_.emplace(need.entry.address, std::move(need)).first->second;
-  order_.insert(&added);
+  order_.emplace(added);
   add_to_totals(added, 1);
   return true;
 }
@@ -79,15 +88,16 @@ void NeedQueue::update_entry(NeedMap::iterator entry, const std::function<bool(N
   Need& need = entry->second;
   Need updated = need;
   const bool is_kept = update(updated);
-  const bool is_moved = !is_kept || get_order_key(updated) != get_order_key(need);
+  const bool is_moved = !is_kept || get_order_key(updated) != get_order_key(need) ||
+                        Entry(updated).source_hash != Entry(need).source_hash;
   add_to_totals(need, -1);
-  if (is_moved) order_.erase(&need);
+  if (is_moved) order_.erase(Entry(need));
   if (!is_kept) {
     needs_.erase(entry);
     return;
   }
   need = std::move(updated);
-  if (is_moved) order_.insert(&need);
+  if (is_moved) order_.emplace(need);
   add_to_totals(need, 1);
 }
 
@@ -102,7 +112,7 @@ std::vector<ChunkAddress> NeedQueue::evict_unconfirmed(const RemoteLists::PeerFi
   if (!is_full && limited_peers_.empty()) return evicted;
   const std::set<uint64_t> previous_peers = std::exchange(limited_peers_, {});
   std::map<uint64_t, size_t> counts_by_peer;
-  for (const Need* need : order_) {
+  for (const auto& [need, source_hash] : order_) {
     if (need->sources.size() > 1 && !std::ranges::all_of(need->sources, std::cref(is_stalled)))
       continue;
     const bool is_evicted =

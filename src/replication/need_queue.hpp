@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <boost/container/small_vector.hpp>
 #include <functional>
 #include <map>
@@ -18,6 +19,7 @@ struct Need {
   BandMask catch_up_mask = 0;                           // The own band that waits for it, if any.
   bool is_resumption = false;                           // The node has held that band before.
   bool is_member = false;
+  bool is_active_member = false;  // It is a member by a band that is active already.
   bool is_next_member = false;
   // Several peers say so. A part-time node cannot see which other nodes are off at night.
   bool is_night_member = false;
@@ -33,12 +35,19 @@ struct Need {
 };
 
 // The needs in the order of their fetching: endangered chunks, a resumption, and the chunks of a
-// member, the next member and a further standby; in each, fewest copies first, then band by band.
-// It does no I/O.
+// member, a member's new band, the next member and a further standby; in each, fewest copies first,
+// then band by band. It does no I/O.
 class NeedQueue {
+  struct Entry {
+    explicit Entry(const Need& queued);
+
+    const Need* need;
+    // Of its sources and urgency. With it, a search skips similar needs without reading them.
+    size_t source_hash;
+  };
   struct Order {
     uint64_t own_id_prefix;
-    bool operator()(const Need* left, const Need* right) const;
+    bool operator()(const Entry& left, const Entry& right) const;
   };
 
  public:
@@ -53,7 +62,7 @@ class NeedQueue {
   void update_need(const ChunkAddress& address, const std::function<bool(Need&)>& update);
   void update_needs(const std::function<bool(Need&)>& update);
 
-  const std::set<const Need*, Order>& get_needs() const { return order_; }
+  const boost::container::flat_set<Entry, Order>& get_needs() const { return order_; }
   Backlog get_backlog() const { return {needs_.size(), byte_count_}; }
   // Returns whether further lists of `urgency` should be read.
   bool has_room(Urgency urgency) const;
@@ -76,7 +85,7 @@ class NeedQueue {
   void add_to_totals(const Need& need, int64_t factor);
 
   NeedMap needs_;
-  std::set<const Need*, Order> order_;
+  boost::container::flat_set<Entry, Order> order_;
   uint64_t byte_count_ = 0;
   std::array<size_t, kUrgencyCount> counts_by_urgency_{};
   std::set<uint64_t> limited_peers_;

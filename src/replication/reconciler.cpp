@@ -116,7 +116,7 @@ void Reconciler::end_catch_up() {
 
 uint64_t Reconciler::count_missing_member_bytes() const {
   uint64_t byte_count = 0;
-  for (const Need* need : fetcher_.get_queue().get_needs()) {
+  for (const auto& [need, source_hash] : fetcher_.get_queue().get_needs()) {
     if (need->is_member && need->sources.size() >= context_.get_parameters().get_majority())
       byte_count += need->entry.size;
   }
@@ -396,6 +396,14 @@ std::optional<Reason> Reconciler::assess_need(Need& need, placement::SlotRanking
   }
   need.reach = assignment.reach;
   need.is_member = duty->is_member;
+  const auto is_own = [&](const auto& holder) { return holder.node == duty->node; };
+  need.is_active_member =
+      duty->is_member && duty->node->bands.active_mask != 0 &&
+      (duty->node->bands.syncing_mask == 0 ||
+       std::ranges::any_of(
+           ranking.rank_holders(need.entry.address.get_prefix(), placement::Scope::kExpected,
+                                context_.get_parameters().group_size),
+           is_own));
   need.is_next_member = duty->is_next_member;
   return duty->reason;
 }

@@ -64,7 +64,8 @@ TEST(NeedQueue, OrdersEndangeredChunksThenMembersThenStandbys) {
   add_need(3, {1, 2, 3, 4}, true);
   add_need(4, {1, 2}, false);
   std::vector<int> numbers;
-  for (const Need* need : queue.get_needs()) numbers.push_back(need->entry.address.bytes[0]);
+  for (const auto& [need, source_hash] : queue.get_needs())
+    numbers.push_back(need->entry.address.bytes[0]);
   EXPECT_EQ(numbers, (std::vector{4, 3, 2, 1}));
 }
 
@@ -77,7 +78,8 @@ TEST(NeedQueue, OrdersAResumptionThenMembersThenNextMembersThenANewBandsStandbys
   queue.add_need({.entry = {{{4}}}, .sources = sources, .catch_up_mask = 1, .is_resumption = true});
   queue.add_need({.entry = {{{5}}}, .sources = {1, 2}});
   std::vector<int> numbers;
-  for (const Need* need : queue.get_needs()) numbers.push_back(need->entry.address.bytes[0]);
+  for (const auto& [need, source_hash] : queue.get_needs())
+    numbers.push_back(need->entry.address.bytes[0]);
   EXPECT_EQ(numbers, (std::vector{5, 4, 3, 2, 1}));
 }
 
@@ -85,7 +87,7 @@ TEST(NeedQueue, ARepeatedListingDoesNotExtendTheWaitForAForward) {
   NeedQueue queue(0);
   queue.add_need({.sources = {1, 2}, .forward_deadline = TimePoint(30s)});
   queue.add_need({.sources = {3}, .forward_deadline = TimePoint(40s)});
-  EXPECT_EQ((*queue.get_needs().begin())->forward_deadline, TimePoint(30s));
+  EXPECT_EQ(queue.get_needs().begin()->need->forward_deadline, TimePoint(30s));
 }
 
 TEST(NeedQueue, NodesThatLackTheSameChunksStartWithDifferentOnes) {
@@ -95,7 +97,7 @@ TEST(NeedQueue, NodesThatLackTheSameChunksStartWithDifferentOnes) {
     for (Need need{.sources = {8, 9}}; need.entry.address.bytes[7] < 4;
          ++need.entry.address.bytes[7])
       queue.add_need(need);
-    first_addresses.insert((*queue.get_needs().begin())->entry.address);
+    first_addresses.insert(queue.get_needs().begin()->need->entry.address);
   }
   EXPECT_EQ(first_addresses.size(), 4);
 }

@@ -72,6 +72,7 @@ FirstCopyTimes time_first_copies(Simulation& simulation, std::vector<MissingRepl
   };
   const auto is_repaired = [&] {
     std::erase_if(missing, record_if_stored);
+    log_progress(missing);
     return missing.empty();
   };
   simulation.expect_that(simulation.run_until(is_repaired, kTimeout, kSampleInterval),

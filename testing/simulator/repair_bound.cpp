@@ -6,7 +6,6 @@
 #include <ranges>
 
 namespace larkspur::simulator {
-namespace {
 
 void log_progress(std::span<const MissingReplica> missing) {
   std::map<size_t, std::pair<size_t, const MissingReplica*>> counts;  // By host, with an example.
@@ -31,8 +30,6 @@ void log_progress(std::span<const MissingReplica> missing) {
       node.options.replication.position_count, node.host.link.down_bytes_per_second / 125e3, count,
       uplinks);
 }
-
-}  // namespace
 
 double get_transfer_s(const NodeMachine* sender) {
   return kMaxChunkSize / sender->host.link.up_bytes_per_second;

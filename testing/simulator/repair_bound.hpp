@@ -12,6 +12,9 @@ struct MissingReplica {
   size_t failure_index = 0;  // In a sequence of failures, the one that makes `receiver` a member.
 };
 
+// Logs how many of `missing` are still missing, and the node that lacks the most.
+void log_progress(std::span<const MissingReplica> missing);
+
 // Returns the seconds that the uplink of `sender` needs for one chunk.
 double get_transfer_s(const NodeMachine* sender);
 
