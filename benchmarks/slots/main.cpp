@@ -1,6 +1,6 @@
 // Measures the SlotIndex of a node with 700,000 chunks in a section of 470 nodes, on a real store.
 // Only the index is read, so all of its rows name one block.
-// Usage: slots_benchmark [FACTOR_OF_CHUNK_COUNT OWN_BANDS SIBLING_BANDS]
+// Usage: slots_benchmark [FACTOR_OF_CHUNK_COUNT OWN_BANDS SIBLING_BANDS SLOT_COUNT]
 #include <malloc.h>
 
 #include <fstream>
@@ -30,8 +30,9 @@ double get_read_bytes() {
 
 class Benchmark {
  public:
-  Benchmark(double factor, size_t own_band_count, size_t sibling_band_count)
+  Benchmark(double factor, size_t own_band_count, size_t sibling_band_count, uint32_t slot_count)
       : address_count_(static_cast<size_t>(factor * kSectionChunkCount)) {
+    section_.parameters.slot_count = slot_count;
     for (size_t index = 0; index < kNodeCount; ++index)
       section_.set_bands(index,
                          {make_position_mask(index == 0 ? own_band_count : sibling_band_count)});
@@ -151,6 +152,7 @@ int main(int argument_count, char** arguments) {
     return index < argument_count ? arguments[index] : default_value;
   };
   larkspur::placement::Benchmark(std::stod(get_argument(1, "1")), std::stoul(get_argument(2, "16")),
-                                 std::stoul(get_argument(3, "16")))
+                                 std::stoul(get_argument(3, "16")),
+                                 std::stoul(get_argument(4, "1024")))
       .run_all();
 }

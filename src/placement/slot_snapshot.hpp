@@ -12,8 +12,8 @@ struct SlotSnapshot {
   std::map<uint32_t, SlotSummary> slots{};
 };
 
-// Fits into a state file.
-inline constexpr size_t kMaxSnapshotSize = 15 * kMiB;
+// Fits into a state file, and has room for the lists of 256 bands.
+inline constexpr size_t kMaxSnapshotSize = 63 * kMiB;
 
 // Omits the slots that exceed kMaxSnapshotSize.
 std::string encode_snapshot(const SlotSnapshot& snapshot);

@@ -15,9 +15,9 @@ namespace {
 constexpr int kMaxFailedVerificationCount = 3;
 // A small index is verified at its opening, and so rebuilt before the node serves.
 constexpr size_t kInitiallyVerifiedRowCount = 32'768;
-// Listings that have read a tenth of the pages one by one have cost as much as reading the whole
-// file in order does.
-constexpr uint64_t kPrefetchDivisor = 10;
+// One request reads 64 pages in order. So listings that have read this fraction of the pages one by
+// one have cost half as much as reading the whole file does.
+constexpr uint64_t kPrefetchDivisor = 128;
 
 }  // namespace
 

@@ -9,7 +9,7 @@ namespace larkspur {
 namespace {
 
 constexpr uint16_t kFormatVersion = 1;
-constexpr size_t kMaxFileSize = 16 * kMiB;
+constexpr size_t kMaxFileSize = 64 * kMiB;
 constexpr size_t kHeaderSize = Digest::kSize + sizeof(kFormatVersion);
 
 Result<std::string> read_value(const std::filesystem::path& path) {
