@@ -19,6 +19,8 @@ from harness.measurement import get_cpu_seconds, get_memory_mib
 from harness.programs import build_command, run_json_command, wait_until
 
 TIMEOUT_S = 86400
+# The batches of an upload at 20 Mbit/s that share a journal entry.
+CHUNKS_PER_ENTRY = 256
 
 
 def evict_databases(directory: Path) -> None:
@@ -48,7 +50,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--payments", type=int, default=20_000_000, help="in the backup")
     parser.add_argument("--new-payments", type=int, default=545_000, help="only in the log")
-    parser.add_argument("--batch-size", type=int, default=16, help="payments per request")
+    parser.add_argument("--batch-size", type=int, default=4, help="payments per request")
     options = parser.parse_args()
     with (
         tempfile.TemporaryDirectory(prefix="larkspur-") as name,
@@ -58,14 +60,14 @@ def main() -> None:
         network.start_ledgers()
         run_benchmark(network, "register")
 
-        def add_payments(command: str, count: int) -> None:
+        def add_payments(command: str, count: int, batch_size: int) -> None:
             size = measure_size(url)
-            run_benchmark(network, command, count, options.batch_size)
+            run_benchmark(network, command, count, batch_size)
             print(f"{command}_bytes_per_payment  {(measure_size(url) - size) / count:.1f}")
 
-        add_payments("load", options.payments)
+        add_payments("load", options.payments, CHUNKS_PER_ENTRY)
         run_timed(network, "backup", "backup", backup)
-        add_payments("log", options.new_payments)
+        add_payments("log", options.new_payments, options.batch_size)
         accounts = network.run_command("accounts")
 
         network.stop_ledgers()

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 
 #include "core/task.hpp"
 #include "ledger_log/entry.hpp"
@@ -29,6 +30,11 @@ class LogTable {
   // Stores `entry`, whose index is above all others. The outbox also replays it. If it skips an
   // index, payments have expired that this copy never had.
   virtual Result<> append_entry(const LogEntry& entry) = 0;
+  // Has the effect of append_entry for each of `entries`.
+  virtual Result<> append_entries(std::span<const LogEntry> entries) {
+    for (const LogEntry& entry : entries) RETURN_IF_ERROR(append_entry(entry));
+    return {};
+  }
   // Removes the entries above `index`, which were never committed. The outbox also undoes them.
   virtual Result<> truncate_after(Index index) = 0;
   // Removes up to `max_count` kExpiring entries whose time is below `unix_time_s`, without undoing

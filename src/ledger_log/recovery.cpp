@@ -94,10 +94,9 @@ Result<> replace_suffix(LogTable& table, Term term, const wire::LogPrefix& prefi
       return make_error(ErrorCode::kCorruptData, "log entry {} does not continue the chain",
                         entry.index);
     }
-    RETURN_IF_ERROR(table.append_entry(entry));
     previous = &entry;
   }
-  return {};
+  return table.append_entries(entries);
 }
 
 Task<Result<>> replay_log(WriterContext& context, const LogCopy& source, Replica holder,

@@ -344,6 +344,25 @@ def test_directory_that_has_served_gets_no_empty_books(network):
     assert outcome.get_error_code() == "not_initialized"
 
 
+def test_restore_moves_file_but_replaces_no_database(network, tmp_path):
+    network.start_ledgers()
+    network.create_client("early", BALANCE)
+    network.run_command("backup", tmp_path / "backup")
+    client = network.create_client("late", BALANCE)
+    network.stop_ledgers()
+    command = ("restore", tmp_path / "backup", "--move")
+    assert network.try_command(*command).get_error_code() == "already_exists"
+
+    inode = (tmp_path / "backup/ledger.sqlite").stat().st_ino
+    shutil.rmtree(network.ledger_directory)
+    network.run_command(*command)
+    assert (network.ledger_directory / "ledger.sqlite").stat().st_ino == inode
+    assert network.try_command(*command).exit_status != 0
+    network.start_ledgers()
+    assert client.get_balance() == BALANCE
+    assert network.run_command("check")["is_balanced"]
+
+
 def test_restore_replaces_damaged_keys(network, tmp_path):
     network.start_ledgers()
     network.run_command("backup", tmp_path / "backup")

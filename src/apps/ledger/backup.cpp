@@ -109,6 +109,30 @@ Result<accounting::RestoreState> copy_database(Database& source, const std::stri
   return state;
 }
 
+// The rename is the last step, so an interruption leaves a whole backup or a whole database.
+Result<accounting::RestoreState> move_database(const std::string& source_url,
+                                               const std::string& url) {
+  if (!source_url.starts_with(sql::kSqliteScheme) || !url.starts_with(sql::kSqliteScheme))
+    return make_error(ErrorCode::kInvalidArgument, "--move needs an SQLite database");
+  const std::string source_path = source_url.substr(sql::kSqliteScheme.size());
+  const std::string path = fs::absolute(url.substr(sql::kSqliteScheme.size()));
+  if (!is_absent(path) || !is_absent(path + "-wal"))
+    return make_error(ErrorCode::kAlreadyExists,
+                      "'{}' or its -wal file exists; move them away first", path);
+  ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(source_path));
+  if (!is_absent(source_path + "-wal"))
+    return make_error(ErrorCode::kInvalidArgument, "another process uses '{}'", source_path);
+  if (const auto moved = rename_sibling(fs::absolute(source_path), path, Overwrite::kNo); !moved) {
+    return make_error(moved.error().code,
+                      "{}; --move needs the backup on the database's file system",
+                      moved.error().message);
+  }
+  spdlog::warn(
+      "the backup was moved unverified; once the ledger serves, run `larkspur-ledger check` and "
+      "write a new backup");
+  return state;
+}
+
 Result<File> lock_directory(const fs::path& path) {
   ASSIGN_OR_RETURN(File directory, File::open(path, FileAccess::kRead));
   RETURN_IF_ERROR(directory.lock());
@@ -202,7 +226,7 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
 }
 
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
-                            const std::string& database_url) {
+                            const std::string& database_url, bool moves_file) {
   ASSIGN_OR_RETURN(const auto source, open_existing_database(backup, ""));
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
   RETURN_IF_ERROR(Database::from_url(url));
@@ -211,7 +235,8 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
   ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
   ASSIGN_OR_RETURN(const auto state,
-                   copy_database(*source, source_url, url, kMaxVerifiedRestoreSize));
+                   moves_file ? move_database(source_url, url)
+                              : copy_database(*source, source_url, url, kMaxVerifiedRestoreSize));
   RETURN_IF_ERROR(directory.record_database_url(url));
   return state != accounting::RestoreState::kNone;
 }

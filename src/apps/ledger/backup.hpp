@@ -15,10 +15,10 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
 Result<int64_t> update_backup(const LedgerDirectory& directory, const std::string& database_url,
                               const LedgerDirectory& backup);
 
-// The database must be empty.
+// The database must be empty. With `moves_file` it takes the backup's file instead of a copy.
 // Returns whether it is marked as restored, because it names no log replicas.
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
-                            const std::string& database_url);
+                            const std::string& database_url, bool moves_file);
 
 // Checks one page without a running ledger.
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,

@@ -26,6 +26,7 @@ struct BackupOptions {
   std::filesystem::path backup_directory;
   std::string database_url;
   bool is_update = false;
+  bool moves_file = false;
 };
 
 Result<std::vector<HostPort>> parse_endpoints(const std::vector<std::string>& texts) {
@@ -142,8 +143,9 @@ Result<CommandOutput> run_backup(const AdminOptions& admin, const BackupOptions&
 Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions& options) {
   const LedgerDirectory directory(admin.directory);
   RETURN_IF_ERROR(directory.check_owner());
-  ASSIGN_OR_RETURN(const bool is_pending, restore_backup(LedgerDirectory(options.backup_directory),
-                                                         directory, options.database_url));
+  ASSIGN_OR_RETURN(const bool is_pending,
+                   restore_backup(LedgerDirectory(options.backup_directory), directory,
+                                  options.database_url, options.moves_file));
   return CommandOutput{{{"is_restore_pending", is_pending}},
                        "Restored. Next, with the log replicas running: `larkspur-ledger serve`, "
                        "which replays the log. "
@@ -243,9 +245,12 @@ void add_setup_commands(CommandLine& command_line) {
   add_backup_options(backup);
   backup.command.add_flag("--update", backup.options.is_update,
                           "If the backup exists, add the changes since it was written");
-  add_backup_options(command_line.add_command("restore",
-                                              "Copy a backup into --dir and an empty database",
-                                              "/mnt/backups/2027-01-31 --dir ledger", run_restore));
+  const auto restore =
+      command_line.add_command("restore", "Copy a backup into --dir and an empty database",
+                               "/mnt/backups/2027-01-31 --dir ledger", run_restore);
+  add_backup_options(restore);
+  restore.command.add_flag("--move", restore.options.moves_file,
+                           "Take the backup's database file at once, instead of copying it");
 }
 
 }  // namespace larkspur::ledger_app

@@ -64,8 +64,7 @@ Result<int64_t> update_backup(Connection& source, Connection& backup,
     if (entries.empty()) break;
     if (!entries.front().can_follow(last))
       return make_refusal("it has changes that the database lacks");
-    for (const ledger_log::LogEntry& entry : entries)
-      RETURN_IF_ERROR(backup_log.append_entry(entry));
+    RETURN_IF_ERROR(backup_log.append_entries(entries));
     last = entries.back();
     RETURN_IF_ERROR(backup_log.set_term(last.term));
     RETURN_IF_ERROR(commit_progress(backup));

@@ -176,6 +176,45 @@ Result<> Outbox::append_entry(const LogEntry& entry) {
   return insert_entry(entry, undo_record);
 }
 
+Result<> Outbox::append_entries(std::span<const LogEntry> entries) {
+  for (size_t index = 0; index < entries.size();) {
+    ASSIGN_OR_RETURN(const auto sequence, decode_leading_changes(entries.subspan(index)));
+    // The first entry may follow a gap or a forced set.
+    RETURN_IF_ERROR(append_entry(entries[index++]));
+    if (sequence.size() < 2) continue;
+    ASSIGN_OR_RETURN(auto effects, sql::apply_change_sequence(connection_, schema_,
+                                                              std::span(sequence).subspan(1)));
+    for (sql::RowChanges& effect : effects) {
+      ASSIGN_OR_RETURN(const std::string undo_record,
+                       make_undo_record({.changes = std::move(effect)}));
+      RETURN_IF_ERROR(insert_entry(entries[index++], undo_record));
+    }
+  }
+  return {};
+}
+
+Result<std::vector<sql::RowChanges>> Outbox::decode_leading_changes(
+    std::span<const LogEntry> entries) const {
+  const auto has_all_columns = [&](const auto& table) {
+    const std::vector<sql::Row>& rows = table.second.added_rows;
+    return rows.empty() || rows.front().size() == schema_.at(table.first).size();
+  };
+  std::vector<sql::RowChanges> sequence;
+  for (const LogEntry& entry : entries) {
+    if (entry.kind != EntryKind::kExpiring ||
+        entry.index != entries.front().index + sequence.size())
+      break;
+    ASSIGN_OR_RETURN(const std::string part, codec_.open_entry(entry));
+    if (part[0] != (kFirstPartFlag | kLastPartFlag)) break;
+    ASSIGN_OR_RETURN(Transaction transaction, decode_transaction(schema_, part.substr(1)));
+    if (transaction.kind != wire::TRANSACTION_KIND_CHANGE ||
+        !std::ranges::all_of(transaction.changes, has_all_columns))
+      break;
+    sequence.push_back(std::move(transaction.changes));
+  }
+  return sequence;
+}
+
 Result<> Outbox::truncate_after(Index index) {
   RETURN_IF_ERROR(check_same_log(connection_, index));
   bool has_gap = false;

@@ -38,6 +38,8 @@ class Outbox final : public ledger_log::LogTable {
   Result<LogEntry> find_last_control_entry() override;
   Result<std::vector<LogEntry>> read_entries(Index after_index, size_t max_size) override;
   Result<> append_entry(const LogEntry& entry) override;
+  // Replays consecutive payments with one statement per table.
+  Result<> append_entries(std::span<const LogEntry> entries) override;
   Result<> truncate_after(Index index) override;
   Result<size_t> remove_expired(int64_t unix_time_s, size_t max_count) override;
 
@@ -50,6 +52,10 @@ class Outbox final : public ledger_log::LogTable {
   Result<> append_transaction(ledger_log::EntryKind kind, Transaction transaction);
   // Returns nothing unless `entry` ends a transaction, and the outbox has its other entries.
   Result<std::optional<Transaction>> assemble_transaction(LogEntry entry);
+  // Returns the changes of the leading `entries` that have consecutive indexes, and
+  // that each hold a whole expiring transaction.
+  Result<std::vector<sql::RowChanges>> decode_leading_changes(
+      std::span<const LogEntry> entries) const;
   // Returns the undo record.
   Result<std::string> replay_transaction(const Transaction& transaction);
   Result<std::string> make_undo_record(Transaction transaction) const;

@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <ranges>
+#include <utility>
 
 namespace larkspur::sql {
 namespace {
@@ -51,17 +52,46 @@ Result<Row> parse_row(std::string_view content, std::span<const Column> columns)
   return row;
 }
 
+Row get_key(const Row& row, size_t key_size) {
+  const auto key = std::span(row).first(key_size);
+  return {key.begin(), key.end()};
+}
+
+// By table and key. Null stands for a deleted row.
+using RowVersions = std::map<std::string_view, std::map<Row, const Row*>>;
+
+// The result points into `changes`.
+RowVersions list_final_rows(const Schema& schema, const RowChanges& changes) {
+  RowVersions versions;
+  for (const auto& [table, rows] : changes) {
+    const size_t key_size = count_key_columns(schema.at(table));
+    for (const Row& row : rows.removed_rows) versions[table][get_key(row, key_size)] = nullptr;
+    for (const Row& row : rows.added_rows) versions[table][get_key(row, key_size)] = &row;
+  }
+  return versions;
+}
+
+// Applies `changes` to `versions`, and returns their effect on it.
+RowChanges update_versions(const Schema& schema, const RowChanges& changes, RowVersions& versions) {
+  RowChanges effect;
+  for (const auto& [table, rows] : list_final_rows(schema, changes)) {
+    for (const auto& [key, row] : rows) {
+      const Row* previous = std::exchange(versions[table][key], row);
+      if (previous != nullptr && row != nullptr && *previous == *row) continue;
+      if (previous != nullptr) effect[std::string(table)].removed_rows.push_back(*previous);
+      if (row != nullptr) effect[std::string(table)].added_rows.push_back(*row);
+    }
+  }
+  return effect;
+}
+
 Result<> apply_table_changes(Connection& connection, std::string_view table,
                              std::span<const Column> columns, const TableChanges& changes) {
   const size_t key_size = count_key_columns(columns);
   const std::string key_names = join_column_names(columns.first(key_size));
-  const auto get_key = [&](const Row& row) {
-    const auto key = std::span(row).first(key_size);
-    return Row(key.begin(), key.end());
-  };
   std::set<Row> deleted_keys;
-  for (const Row& row : changes.removed_rows) deleted_keys.insert(get_key(row));
-  for (const Row& row : changes.added_rows) deleted_keys.erase(get_key(row));
+  for (const Row& row : changes.removed_rows) deleted_keys.insert(get_key(row, key_size));
+  for (const Row& row : changes.added_rows) deleted_keys.erase(get_key(row, key_size));
   RETURN_IF_ERROR(connection.delete_rows(table, key_names,
                                          std::vector(deleted_keys.begin(), deleted_keys.end())));
   if (changes.added_rows.empty()) return {};
@@ -131,6 +161,34 @@ Result<> apply_changes(Connection& connection, const Schema& schema, const RowCh
   for (const auto& [table, table_changes] : changes)
     RETURN_IF_ERROR(apply_table_changes(connection, table, schema.at(table), table_changes));
   return {};
+}
+
+Result<std::vector<RowChanges>> apply_change_sequence(Connection& connection, const Schema& schema,
+                                                      std::span<const RowChanges> sequence) {
+  RowVersions versions;
+  for (const RowChanges& changes : std::views::reverse(sequence)) {
+    for (auto& [table, rows] : list_final_rows(schema, changes)) versions[table].merge(rows);
+  }
+  RowChanges net_changes;
+  for (const auto& [table, rows] : versions) {
+    TableChanges& changes = net_changes[std::string(table)];
+    for (const auto& [key, row] : rows) {
+      if (row == nullptr) {
+        changes.removed_rows.push_back(key);
+      } else {
+        changes.added_rows.push_back(*row);
+      }
+    }
+  }
+  RETURN_IF_ERROR(apply_changes(connection, schema, net_changes));
+  // With the captured rows, `versions` returns to the initial state, and then takes each step.
+  ASSIGN_OR_RETURN(RowChanges captured, take_captured_changes(connection, schema));
+  const RowChanges inverse = invert_changes(std::move(captured));
+  update_versions(schema, inverse, versions);
+  std::vector<RowChanges> effects;
+  for (const RowChanges& changes : sequence)
+    effects.push_back(update_versions(schema, changes, versions));
+  return effects;
 }
 
 RowChanges invert_changes(RowChanges changes) {

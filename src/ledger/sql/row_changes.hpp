@@ -36,6 +36,11 @@ Result<RowChanges> take_captured_changes(Connection& connection, const Schema& s
 // row keeps the columns that its replacement lacks.
 Result<> apply_changes(Connection& connection, const Schema& schema, const RowChanges& changes);
 
+// Applies the net effect of `sequence`, whose added rows have all columns. Returns for each element
+// what take_captured_changes would have returned after it. No rows may be captured yet.
+Result<std::vector<RowChanges>> apply_change_sequence(Connection& connection, const Schema& schema,
+                                                      std::span<const RowChanges> sequence);
+
 // Returns the changes that undo `changes`.
 RowChanges invert_changes(RowChanges changes);
 

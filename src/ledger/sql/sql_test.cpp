@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "core/async.hpp"
+#include "core/random.hpp"
+#include "ledger/sql/row_changes.hpp"
 #include "ledger/sql/test_database.hpp"
 #include "ledger/sql/transaction_queue.hpp"
 #include "testing/support/virtual_loop.hpp"
@@ -41,6 +43,40 @@ class SqlTest : public testing::Test {
                            return run_writes(connection);
                          }};
 };
+
+TEST_F(SqlTest, ChangeSequenceHasTheEffectsOfItsSingleChanges) {
+  SeededRandom random(1);
+  const auto compare_effects = [&](Connection& connection) -> Result<> {
+    RETURN_IF_ERROR(connection.execute(
+        fmt::format("CREATE TABLE captured_rows ({})", kCapturedRowsDefinition)));
+    Schema schema;
+    for (const char* table : {"single", "merged"}) {
+      RETURN_IF_ERROR(connection.execute(
+          fmt::format("CREATE TABLE {} (id BIGINT PRIMARY KEY, amount BIGINT)", table)));
+      ASSIGN_OR_RETURN(schema[table], connection.list_columns(table));
+    }
+    RETURN_IF_ERROR(create_capture_triggers(connection, schema));
+    for (int round = 0; round < 30; ++round) {
+      std::vector<RowChanges> sequence(6);
+      for (RowChanges& changes : sequence) {
+        const uint64_t id = random.generate_below(4);
+        changes["merged"].removed_rows.push_back({(id + 1) % 4});
+        changes["merged"].added_rows.push_back({id, random.generate_below(2)});
+      }
+      ASSIGN_OR_RETURN(auto effects, apply_change_sequence(connection, schema, sequence));
+      for (size_t index = 0; index < sequence.size(); ++index) {
+        RETURN_IF_ERROR(apply_changes(connection, schema, {{"single", sequence[index]["merged"]}}));
+        ASSIGN_OR_RETURN(RowChanges expected, take_captured_changes(connection, schema));
+        EXPECT_EQ(effects[index]["merged"].removed_rows, expected["single"].removed_rows);
+        EXPECT_EQ(effects[index]["merged"].added_rows, expected["single"].added_rows);
+      }
+      EXPECT_EQ(connection.query_rows("SELECT * FROM merged ORDER BY id").value(),
+                connection.query_rows("SELECT * FROM single ORDER BY id").value());
+    }
+    return {};
+  };
+  EXPECT_TRUE(database->run_transaction(Access::kWrite, compare_effects));
+}
 
 TEST_F(SqlTest, KeepsValuesAndParameterOrder) {
   const std::string name = "'); DROP TABLE items; -- $1 {} é";

@@ -45,7 +45,7 @@ def pay_out_with_forced_set(network):
     force = ("replica", "force", *map(network.get_node_endpoint, FORCED_INDEXES))
     wait_until(lambda: network.try_command(*force).exit_status == 0, 60, "the set is forced")
     network.run_command("reconcile", "--no-payouts", "--ignore-absent-nodes")
-    payout = network.run_command("payout", "--reference", "january", "--ignore-absent-nodes")
+    payout = network.run_command("payout", "--reference", "january")
     require_condition(payout["total_amount"] > 0, "the forced set has paid the earnings")
 
 
