@@ -19,8 +19,8 @@ from harness.measurement import get_cpu_seconds, get_memory_mib
 from harness.programs import build_command, run_json_command, wait_until
 
 TIMEOUT_S = 86400
-# The batches of an upload at 20 Mbit/s that share a journal entry.
-CHUNKS_PER_ENTRY = 256
+# The batches of an upload at 10 Mbit/s that share a journal entry.
+CHUNKS_PER_ENTRY = 128
 
 
 def evict_databases(directory: Path) -> None:

@@ -119,12 +119,14 @@ Result<int64_t> count_open_chunks(Connection& connection, const wire::CheckCurso
 // the clocks of several ledger processes.
 Result<> separate_open_entries(Connection& connection, wire::CheckCursor& cursor) {
   constexpr std::string_view kQuery = R"(
-    SELECT id FROM journal WHERE unix_time_s < (SELECT unix_time_s FROM journal WHERE id = $1) - $2
-    ORDER BY id DESC LIMIT 1)";
+    SELECT COALESCE(MIN(id) - 1, $1) FROM journal WHERE kind = 'payment' AND id > COALESCE((
+      SELECT id FROM journal WHERE unix_time_s < (SELECT unix_time_s FROM journal WHERE id = $1) - $2
+      ORDER BY id DESC LIMIT 1), 0))";
   cursor.set_last_open_journal_id(cursor.last_journal_id());
-  ASSIGN_OR_RETURN(const auto row,
-                   connection.find_row(kQuery, {cursor.last_journal_id(), 2 * kPaymentPeriodS}));
-  cursor.set_last_journal_id(row ? row->front().get_integer() : cursor.checked_journal_id());
+  ASSIGN_OR_RETURN(
+      const int64_t last_id,
+      connection.query_integer(kQuery, {cursor.last_journal_id(), 2 * kPaymentPeriodS}));
+  cursor.set_last_journal_id(last_id);
   ASSIGN_OR_RETURN(const int64_t chunk_count, count_open_chunks(connection, cursor));
   cursor.set_open_chunk_count(chunk_count);
   return {};
