@@ -105,13 +105,13 @@ TEST_F(PagedCheckTest, FindsViolationOfEachRule) {
            "UPDATE payouts SET total_amount = total_amount + 1",
        }) {
     for (const auto& source : {with_open_entries, database}) {
-    const auto copy = snapshot_database(*source);
-    ASSERT_THAT(copy->run_transaction(
-                    sql::Access::kWrite,
-                    [&](sql::Connection& connection) { return connection.execute(statement); }),
-                succeeds());
-    EXPECT_FALSE(check_in_pages(*copy, [] {}).problems().empty()) << statement;
-}
+      const auto copy = snapshot_database(*source);
+      ASSERT_THAT(copy->run_transaction(
+                      sql::Access::kWrite,
+                      [&](sql::Connection& connection) { return connection.execute(statement); }),
+                  succeeds());
+      EXPECT_FALSE(check_in_pages(*copy, [] {}).problems().empty()) << statement;
+    }
   }
 }
 

@@ -35,9 +35,9 @@ class SharedEntryTest : public PaymentTest {
     return request;
   }
 
-  std::vector<int64_t> list_chunk_counts() {
+  std::vector<uint64_t> list_chunk_counts() {
     const auto history = call(payer, wire::ListHistoryRequest()).value();
-    std::vector<int64_t> counts;
+    std::vector<uint64_t> counts;
     for (const wire::HistoryEntry& entry : history.entries()) counts.push_back(entry.chunk_count());
     return counts;
   }

@@ -31,8 +31,11 @@ Urgency Need::get_urgency() const {
 }
 
 uint8_t Need::get_priority() const {
-  const std::array tiers = {is_endangered(), get_urgency() == Urgency::kResumption,
-                            get_urgency() == Urgency::kRepair || replaces_stored_copy, is_member,
+  const std::array tiers = {is_endangered(),
+                            get_urgency() == Urgency::kResumption,
+                            is_active_member || replaces_stored_copy,
+                            get_urgency() == Urgency::kRepair,
+                            is_member,
                             is_next_member || is_night_member};
   const auto tier = static_cast<size_t>(std::ranges::find(tiers, true) - tiers.begin());
   return static_cast<uint8_t>(tier * kSafeCopyCount + std::min(sources.size(), kSafeCopyCount));

@@ -401,7 +401,7 @@ std::optional<Reason> Reconciler::assess_need(Need& need, placement::SlotRanking
       duty->is_member && duty->node->bands.active_mask != 0 &&
       (duty->node->bands.syncing_mask == 0 ||
        std::ranges::any_of(
-           ranking.rank_holders(need.entry.address.get_prefix(), placement::Scope::kExpected,
+           ranking.rank_holders(need.entry.address.get_prefix(), placement::Scope::kServing,
                                 context_.get_parameters().group_size),
            is_own));
   need.is_next_member = duty->is_next_member;

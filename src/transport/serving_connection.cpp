@@ -225,7 +225,7 @@ void ServingConnection::remove_request(StreamId stream_id) {
   if (const auto entry = requests_.find(stream_id);
       !is_closed() && entry != requests_.end() && entry->second->priority > Priority::kClient &&
       entry->second->get_response_payload().get_size() > 0) {
-    sent_payloads_.emplace_back(entry->second->get_response_payload(), get_counters().sent_bytes,
+    sent_payloads_.emplace_back(entry->second->get_response_payload(),
                                 get_context().loop.get_time());
     acknowledgement_timer_.schedule(0s, [this] { release_acknowledged_payloads(); });
   }
@@ -241,6 +241,8 @@ void ServingConnection::remove_request(StreamId stream_id) {
 void ServingConnection::release_acknowledged_payloads() {
   const TimePoint now = get_context().loop.get_time();
   const uint64_t acknowledged_bytes = count_acknowledged_bytes();
+  for (SentPayload& sent : sent_payloads_)
+    sent.end_offset = sent.end_offset.value_or(get_counters().sent_bytes);
   // A peer that does not read occupies no link.
   const bool is_window_closed = platform::is_peer_window_closed(get_descriptor());
   std::erase_if(sent_payloads_, [&](const SentPayload& sent) {

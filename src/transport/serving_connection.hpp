@@ -33,8 +33,8 @@ class ServingConnection : public Connection {
   class Request;
   struct SentPayload {
     Payload payload;
-    uint64_t end_offset = 0;  // In the sent bytes of the connection.
     TimePoint send_time;
+    std::optional<uint64_t> end_offset{};  // In the sent bytes, once the socket has the last batch.
   };
 
   Result<> begin_request(const RequestFrame& head);

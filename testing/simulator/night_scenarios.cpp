@@ -36,6 +36,7 @@ class Nights {
     double fullness = 0.45;
     bool measures_goodput = false;  // On the last two days.
     bool is_year_five = false;      // The mean node has 2.4 TB, and weights follow disks and links.
+    std::optional<Duration> replacement_time{};  // On the first day, besides the random ones.
   };
 
   Nights(Simulation& simulation, Options options) : simulation_(simulation), options_(options) {
@@ -68,6 +69,7 @@ class Nights {
     const uint64_t initial_count = count_repaired_replicas();
     for (Duration time{}; time < 24h; time += kStepDuration) {
       run_step();
+      if (day == 1 && time == options_.replacement_time) replace_node();
       if (time % 1h == 0s) raise_figure("max_median_price", get_median_price().value);
       if (!goodput_meter_) continue;
       if (time % 1h == kUploadStartOffset) goodput_meter_->start_upload();
@@ -345,6 +347,13 @@ constexpr auto kScenarios = std::to_array<Scenario>({
        options.world.parameters.extra_standby_count = 1;
        options.world.parameters.max_position_count = kMaxPositionCount;
      }},
+    {"nights-replacement",
+     "two days of nights-long, with a joiner that syncs during the second night",
+     [](Simulation& simulation) {
+       const Json days = run_days(simulation, {.day_count = 2, .replacement_time = 23h});
+       check_days(simulation, days, simulation.get_parameters().price_floor);
+     },
+     20, 20},
     {"nights-short", "nights for two days on 14 nodes", run_nights<2>, 14, 14, use_dialable_nodes},
     {"nights-most", "three days with 90% of the nodes off each night",
      [](Simulation& simulation) {
