@@ -123,6 +123,7 @@ One file for each bug, named for its symptom.
 - [Filling the link under loss-based TCP, and the upload's tail](decisions/upload-tail.md)
 - [Warnings and defaults](decisions/warnings-and-defaults.md)
 - [Three cases in which no program can tell right from wrong](decisions/what-the-client-cannot-observe.md)
+- [One journal entry for many payment batches](decisions/shared-journal-entries.md)
 - [Repair at year five](decisions/year-five-repair.md)
 - [Repair at year one: against 0.1.0, and against P3](decisions/year-one-repair.md)
 

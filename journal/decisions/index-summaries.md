@@ -55,3 +55,18 @@ a removal 588-758 and 743-885. A lone put makes 3.19 writes instead of 3.05. The
 
 **Still in proportion to the store.** A running node gets the status of every segment each 10 s; with the scrubber that is 1.5 s of CPU a minute at 16 million chunks.
 An index that a full disk keeps in memory needs its whole size there.
+
+## 256 bands, and an earlier prefetch
+
+The prefetch began after a tenth of the pages, but one sequential request reads 64 of them. It now begins after a 128th. With 16 million chunks and 256 bands, one run:
+
+| Start | Reads | CPU, s | Peak RSS, MiB |
+|---|---|---|---|
+| After a crash | 958 | 1.1 | 61 |
+| With all slots stale | **5,810**, from 14,061 with 64 bands | 30 | 60 |
+
+`slots_benchmark 3.5 256 38 4096` has such a node among 470, with 7 copies. Its summaries take 34 MiB, and 10 when saved; a calculation had said over 40 and 15.
+An eighth copy and absent siblings add lists, so the file's limit is now 63 MiB.
+
+Attesting on stale summaries was rejected by reasoning. Absent siblings leave the shared lists valid, but their substitutes' lists are part of the catch-up, and checking those reads the same pages.
+An index of over half the memory still has no prefetch. That would need a reader of SQLite's pages in file order, or another layout.

@@ -37,7 +37,7 @@ Each sent 1.01 times the missing bytes, 2 to 3% of them through relays. In seed 
 
 With 1,024 slots (`year-five-upgraded`, seed 1, later code) it takes 225 s. The last node has 10 bands, and its downlink is full throughout.
 
-**Not run to the end:** seeds 5 to 10 (seed 5 has 907,608 missing replicas), and `year-five-night`. A seed took 14 to 40 CPU-minutes.
+**At first not run to the end:** seeds 5 to 10 (seed 5 has 907,608 missing replicas), and `year-five-night`. A seed took 14 to 40 CPU-minutes.
 To shorten them, the worst section is sought only among the 8 that lose the most weight.
 
 A profile had 38% in listing a slot's positions, once for each of five scopes, with 16 searches for a large node. The scopes now share one list, and a node's positions come from one walk of its tree. That gain was not measured by itself.
@@ -54,6 +54,28 @@ Raising the count assigns a seventh more to every node: days of transfers.
 
 Such lists are not symmetric, so each upload would have had them read again. A node therefore skips a list whose chunks equal those of its own opposite list for that peer.
 
+## All ten seeds
+
+With hole punching and kept connections, one run each:
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Missing replicas, thousands | 190 | 756 | 271 | 491 | 908 | 221 | 324 | 960 | 140 | 242 |
+| Bound for all of them, s | 130 | 206 | 108 | 118 | 209 | 130 | 95 | 396 | 67 | 85 |
+| **Repair after the last failure, s** | 120 | 130 | 90 | 115 | 170 | 100 | 85 | 185 | 95 | 110 |
+
+Each sent at most 1.02 times the missing bytes, and took 6 to 25 minutes and up to 4 GB.
+
+| Scenario | Seed | Missing replicas | Bound, s | Repair, s |
+|---|---|---|---|---|
+| `year-five-upgraded` | 2 | 754,429 | 268 | 160 |
+| `year-five-night` | 1 | 1,015,165 | 388 | 495 |
+| `year-five-night-nine` | 1 | 150,448 | 219 | 155 |
+
+During the storm, a third of the CPU went to the fetcher's search of its queue, which walked a tree and read each need. The queue is now a vector with a hash of each need's sources.
+Seed 3 fell from 679 to 473 s, but together with the allocator settings of `make`, which the first run lacked.
+
 ## Open
 
-The lists of a node with 256 bands and 4,096 slots were not measured. By calculation there are 1.3 million, which take over 40 MB, and exceed the 15 MiB that `state/slots` keeps.
+The simulator's index costs no time. A real node with 256 bands and 16.5 million chunks reads 51 MiB of it for each failure, which is 33 s at 100 requests a second.
+A section loses a node every 20 s or so, so unless that index is cached, such a node repairs minutes later than simulated.

@@ -35,4 +35,17 @@ memory limit, the databases are evicted from the page cache twice a second. The 
 So 30 minutes hold on this disk only with a backup of the last two hours. The replay writes one random page per payment. These runs do not show a gain from the prefetch,
 and no NVMe disk was measured. Replaying into a small table that is merged later would remove the dependence on the backup's age.
 
-**60 bytes are missed.** A real client paid 3.6 chunks per request at 20 Mbit/s and 5.1 at 100, which gives 96 and 82 bytes, and the log adds 5 or more. The goal needs 16 chunks per request, or the compact table.
+A real client's small batches took 82 to 96 bytes per payment, until they [shared journal entries](../decisions/shared-journal-entries.md).
+
+## A faster restore
+
+The replay ran a dozen statements for each log entry. It now applies the net effect of consecutive payments, and derives each entry's undo record in memory.
+`restore --move` renames the backup's file, which saves the copy. Seconds for 300,000 payments in batches of 4, one run each on an overloaded machine:
+
+| | Entry by entry | Net effect | Per day of payments |
+|---|---|---|---|
+| On tmpfs, 2 million stored | 36 | 24 | 7 minutes |
+| On the virtual disk with evictions; 2, then 20 million stored | 135 | 119 | **36 minutes** |
+
+So the disk decides, and the goal holds if it serves a random read and write in 0.25 ms. The earlier run at 200 million was 1.7 times as slow per payment as that at 20, which was not measured again.
+The small table was not built: every reader of `payments`, the undo and `check` would have to know of it.

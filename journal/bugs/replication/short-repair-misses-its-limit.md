@@ -26,4 +26,7 @@ before the node's own probe, would gain up to 12 s, but would let two liars move
 **A defect of the scenario:** With later code, seed 1 takes all relays from a live node. The scenario then waited for 3,756 copies on that node's substitutes, which are never due, and computed
 a bound of 106 s. It now lists the missing replicas with such nodes as members, which gives 81 s and 135 s again.
 
+**With later code** it takes 150 s. Most evictions come after 30 to 45 s, and one section then repairs at a constant rate. After 120 s, 92 of 31,223 replicas are missing, and after 130 s three.
+One of those reaches a relayed node 15 s later, although it has fast dialable sources; that cause is not isolated. Without this tail the run would still miss its limit.
+
 **Tests:** `larkspur-sim run bandwidth-short-mixed` fails.
