@@ -37,6 +37,10 @@ by the time its first fetch ended, before which `check_spare_link` cannot declin
 congestion windows date from the fast link, which the scenario replaces 10 s before the kills. Untried: holding a repair read's permit until the peer has acknowledged
 the payload. That changes the transport, and needs the test bed.
 
+**A later valid run passed:** 330 s for a bound of 263, against the simulator's 248 for 240. That is 33% more, or 22% per bound. Again a slow node counted 7 MiB as sent within 20 s, and lost 41 s of its downlink in the first 80.
+Holding the permit until the acknowledgement was then built, in the commit "Hold a repair response's permit until it is acknowledged". Its four runs had no idle core, so their uploads outlasted the faults,
+and they say nothing about it. It also makes a fast source wait for slow receivers, so it was removed until it is measured.
+
 `bandwidth-short-mixed` has [another cause](../replication/short-repair-misses-its-limit.md): it sends exactly the missing bytes, and the most endangered chunks get their first copy after 50 s.
 
 **Tests:** `tests/scenarios/test_open_bugs.py`.
