@@ -19,6 +19,10 @@ Day 9 takes 20 minutes to reach. `nights-replacement --nodes 30 --seed 2` shows 
 
 A log of each fetch found it: the link was always busy, and every chunk counted as urgent.
 
-**Open:** With seed 1 and before the fix, a returning node needed 33 minutes to activate on day 3. That was not examined.
+Day 9 now takes 7 minutes.
+
+**Open:** Day 10 has a second replacement, and still fails: 8,040 s after a departure for a bound of 5,866, and 6,960 s after the replacement for 1,891. The run was stopped there.
+Not examined: a band that activates without the chunks that it inherits would make a group incomplete again, which the meter counts from the last departure.
+In `nights-replacement` with seed 1 and before the fix, a returning node needed 33 minutes to activate on day 3. That was not examined.
 
 **Tests:** that scenario; `NeedQueueTest`.
