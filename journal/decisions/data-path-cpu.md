@@ -50,6 +50,9 @@ On 32 otherwise idle cores, with all files on tmpfs. Loopback: 1 GiB on seven no
 | SeaweedFS 4.18, eight streams | 474-519 | 2,775-3,142 | 50-53 |
 | Garage 2.2.0, eight streams, in another series, in which SeaweedFS put 417-531 | 214-271 | 250-312 | 71-81 |
 
+`link-300` with Reno has **no run on idle cores** with these changes. On a shared machine, side by side, its first 100 s averaged 247 Mbit/s with the watermarks and 232 without.
+Another run with them, at a load average of up to 450, passed all checks at 59% of the link.
+
 ## Wrong guesses, and what remains
 
 - **I expected the watermarks to save a third,** from the first table. They saved 9%, in one run. I did not get a valid count of the wake-ups afterwards.
