@@ -24,8 +24,8 @@ Left as they are:
 
 - `put --into` of 0.3.0 drops the S3 metadata and ETags in the directories that it rewrites. The guide says so.
 - `undo` merges a removed card into a later one of its name, and restores an overwritten object as `NAME (2)`. Nothing is lost, and the guides say so.
-- A commit records only the common parent of its removals. So 2 of 9 `put --verify` beside S3 deletions said NOT SAFE TO ERASE of an intact card. A comparison with the present tree would be exact, and would replace the history in this check.
-- An aborted multipart upload, or a commit that a kill has interrupted, stays in `ls` as unfinished.
+- A commit records only the common parent of its removals. So 2 of 9 `put --verify` beside S3 deletions said NOT SAFE TO ERASE of an intact card. Since 4587e8f2 the verdict also accepts an unchanged entry at its path.
+- A commit that a kill has interrupted can stay in `ls` as unfinished. So did an aborted multipart upload before 4587e8f2.
 - After `key rotate` in its own home, the endpoint refuses every request until it is restarted.
 
 ## What held
