@@ -12,6 +12,7 @@ namespace {
 
 // The frames and TLS records of a request and its response.
 constexpr size_t kRequestOverheadSize = 100;
+constexpr Duration kAcknowledgementTimeout = 1min;
 
 Result<Message> validate_sizes(Result<Message> response) {
   if (!response ||
@@ -63,6 +64,8 @@ class ServingConnection::Request final : public IncomingRequest {
     if (incoming_.is_complete()) payload_ended_.notify_all();
     return {};
   }
+
+  const Payload& get_response_payload() const { return response_.payload; }
 
   void add_response_credit(size_t byte_count) {
     if (outgoing_) connection_.add_send_credit(*outgoing_, byte_count);
@@ -219,6 +222,13 @@ Result<> ServingConnection::begin_request(const RequestFrame& head) {
 void ServingConnection::remove_request(StreamId stream_id) {
   const auto self = shared_from_this();
   record_use();
+  if (const auto entry = requests_.find(stream_id);
+      !is_closed() && entry != requests_.end() && entry->second->priority > Priority::kClient &&
+      entry->second->get_response_payload().get_size() > 0) {
+    sent_payloads_.emplace_back(entry->second->get_response_payload(),
+                                get_context().loop.get_time());
+    acknowledgement_timer_.schedule(0s, [this] { release_acknowledged_payloads(); });
+  }
   // The handler's destructors run after the request has left the map.
   std::ignore = requests_.extract(stream_id);
   if (requests_.empty() && throttled_bytes_ == 0) {
@@ -228,7 +238,25 @@ void ServingConnection::remove_request(StreamId stream_id) {
   on_stream_ended();
 }
 
+void ServingConnection::release_acknowledged_payloads() {
+  const TimePoint now = get_context().loop.get_time();
+  const uint64_t acknowledged_bytes = count_acknowledged_bytes();
+  for (SentPayload& sent : sent_payloads_)
+    sent.end_offset = sent.end_offset.value_or(get_counters().sent_bytes);
+  // A peer that does not read occupies no link.
+  const bool is_window_closed = platform::is_peer_window_closed(get_descriptor());
+  std::erase_if(sent_payloads_, [&](const SentPayload& sent) {
+    return sent.end_offset <= acknowledged_bytes || is_window_closed ||
+           now - sent.send_time >= kAcknowledgementTimeout;
+  });
+  if (sent_payloads_.empty()) return;
+  acknowledgement_timer_.schedule(2ms + (now - sent_payloads_.front().send_time) / 8,
+                                  [this] { release_acknowledged_payloads(); });
+}
+
 void ServingConnection::stop_serving() {
+  acknowledgement_timer_.cancel();
+  sent_payloads_.clear();
   check_timer_.cancel();
   while (!requests_.empty()) remove_request(requests_.begin()->first);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "transport/connection.hpp"
@@ -30,8 +31,16 @@ class ServingConnection : public Connection {
 
  private:
   class Request;
+  struct SentPayload {
+    Payload payload;
+    TimePoint send_time;
+    std::optional<uint64_t> end_offset{};  // In the sent bytes, once the socket has the last batch.
+  };
 
   Result<> begin_request(const RequestFrame& head);
+  // A socket's buffer can take a whole chunk at once. So the payload of a repair, and with it its
+  // share of the node's pool, is kept for as long as it occupies the uplink.
+  void release_acknowledged_payloads();
   // Enforces the minimum transfer rate for as long as there are requests.
   void schedule_check();
   Result<> check_progress();
@@ -49,6 +58,8 @@ class ServingConnection : public Connection {
   uint64_t acknowledged_bytes_at_check_ = 0;
   Timer check_timer_;
   std::map<StreamId, std::unique_ptr<Request>> requests_;
+  std::list<SentPayload> sent_payloads_;
+  Timer acknowledgement_timer_{get_context().loop};
 };
 
 }  // namespace larkspur::transport

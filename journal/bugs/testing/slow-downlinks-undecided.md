@@ -38,8 +38,10 @@ congestion windows date from the fast link, which the scenario replaces 10 s bef
 the payload. That changes the transport, and needs the test bed.
 
 **A later valid run passed:** 330 s for a bound of 263, against the simulator's 248 for 240. That is 33% more, or 22% per bound. Again a slow node counted 7 MiB as sent within 20 s, and lost 41 s of its downlink in the first 80.
-Holding the permit until the acknowledgement was then built, in the commit "Hold a repair response's permit until it is acknowledged". Its four runs had no idle core, so their uploads outlasted the faults,
-and they say nothing about it. It also makes a fast source wait for slow receivers, so it was removed until it is measured.
+
+**The permit is now held until the acknowledgement.** Four runs of that lacked CPU time, so their uploads outlasted the faults; two failed, and two were stopped.
+In a fifth, the four busiest slow nodes received 21.3 MiB in the first 160 s instead of 19.9, which gains 8 s, and sent 9 MiB instead of 14. By their counters they finished within 320 s.
+A node that lacks 52 MiB would still miss the limit.
 
 `bandwidth-short-mixed` has [another cause](../replication/short-repair-misses-its-limit.md): it sends exactly the missing bytes, and the most endangered chunks get their first copy after 50 s.
 
