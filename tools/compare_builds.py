@@ -26,6 +26,8 @@ DEFAULT_SCENARIOS = (
     "link-wireless",
     "link-satellite",
     "link-evening",
+    "link-deep-queue",
+    "link-small-files",
 )
 
 

@@ -21,6 +21,7 @@ class AttestationHistory {
   // Returns whether a majority has quoted, and the other members, at least one, have all given no
   // attestation on any chunk for kAttestationDeadline.
   bool lacks_only_failing_members(const GroupView& view) const;
+  bool is_failing(const NodeId& id) const { return count_failures(id) > 0; }
 
  private:
   static constexpr size_t kMaxMemberCount = 4096;

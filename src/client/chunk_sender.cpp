@@ -6,6 +6,7 @@ namespace larkspur::client {
 namespace {
 
 constexpr Duration kPollTimeout = 2s;
+constexpr int kPollRoundTripCount = 3;
 // The chunks that start within this time of the end, plus that of some transfers, are urgent.
 constexpr Duration kEndDuration = 4s;
 constexpr double kEndTransferCount = 1.6;
@@ -31,15 +32,28 @@ ChunkSender::QueueEntry::QueueEntry(ChunkSender& sender, const ChunkAddress& bas
       base_address_(base_address),
       job_rank_(job_rank) {
   if (const auto kept = sender.kept_leads_.extract(base_address)) record_failed_delivery();
+  ++sender.entry_counts_[job_rank];
+}
+
+ChunkSender::QueueEntry::~QueueEntry() {
+  sender_.failed_entries_.remove(this);
+  if (--sender_.entry_counts_[job_rank_] == 0) sender_.entry_counts_.erase(job_rank_);
+}
+
+bool ChunkSender::QueueEntry::is_last_of_oldest_job() const {
+  const auto& [oldest_rank, entry_count] = *sender_.entry_counts_.begin();
+  return sender_.entry_counts_.size() > 1 && oldest_rank == job_rank_ && entry_count == 1;
 }
 
 Task<> ChunkSender::QueueEntry::wait_for_quote_turn() {
+  if (is_last_of_oldest_job()) co_return;
   sender_.quote_turns_.set_capacity(
       std::max(kMinQuotedCount, sender_.window_.count_chunks(kQuoteLeadDuration)));
   quote_turn_ = co_await sender_.quote_gate_.acquire_permit([this] { return job_rank_; });
 }
 
 Task<> ChunkSender::QueueEntry::wait_for_payment_turn() {
+  if (!lead_ && is_last_of_oldest_job()) lead_ = sender_.window_.overcommit_lead();
   if (!lead_) lead_ = co_await sender_.window_.acquire_lead(false, [this] { return job_rank_; });
   quote_turn_ = {};
 }
@@ -97,6 +111,22 @@ Task<Result<>> ChunkSender::refresh_view(const Job& job) {
   co_return {};
 }
 
+Task<Result<>> ChunkSender::watch_group(const Job& job) {
+  while (true) {
+    const bool was_handed_over = job.queue_entry.was_handed_over();
+    const Duration interval = kPollTimeout + kPollRoundTripCount * window_.estimate_path_rtt();
+    co_await sleep_for(context_.loop, job.retry.get_retry_count() > 0 ? interval / 4 : interval);
+    if (!was_handed_over || !has_urgent_tail() || !window_.has_spare_capacity()) continue;
+    if (!co_await caller_.look_up_group(job.view, job.retry)) continue;
+    std::vector<RecordPtr> members = job.view.list_ranked_nodes();
+    std::erase_if(members,
+                  [&](const RecordPtr& member) { return job.view.has_receipt(member->id); });
+    co_await caller_.request_attestations(job.view, std::move(members), interval,
+                                          [&] { return job.view.is_saved(); });
+    if (job.view.is_saved()) co_return {};
+  }
+}
+
 Duration ChunkSender::compute_payment_slack(size_t job_rank) const {
   // The rate of the first seconds is too low, and a delayed payment would then idle the link.
   if (!window_.has_steady_rate() || window_.get_transfer_count() < window_.get_limit()) return 0s;
@@ -113,9 +143,25 @@ Duration ChunkSender::compute_forward_timeout() const {
          (is_network_overloaded() ? kOverloadForwardTimeout : kMinForwardTimeout);
 }
 
+Duration ChunkSender::estimate_drain_duration() const {
+  const auto chunk_count = static_cast<double>(queued_chunks_.get_used_count()) +
+                           static_cast<double>(window_.get_transfer_count()) / 2;
+  return from_seconds(
+      std::min(chunk_count * to_seconds(window_.estimate_link_duration()), to_seconds(24h)));
+}
+
+bool ChunkSender::needs_cut_through() const {
+  return has_urgent_tail() || (can_blocks_help() && window_.has_steady_rate() &&
+                               window_.is_memory_bound() && !window_.is_link_full());
+}
+
+bool ChunkSender::can_blocks_help() const {
+  const Duration rtt = window_.estimate_path_rtt();
+  return !is_network_overloaded() && (rtt == 0s || rtt >= kMaxLanRtt);
+}
+
 bool ChunkSender::has_urgent_tail() const {
-  if (is_network_overloaded()) return false;
-  if (const Duration rtt = window_.estimate_path_rtt(); rtt > 0s && rtt < kMaxLanRtt) return false;
+  if (!can_blocks_help()) return false;
   const Duration tail_duration =
       kEndDuration +
       from_seconds(kEndTransferCount * to_seconds(transfer_durations_.get_smoothed_rtt()));

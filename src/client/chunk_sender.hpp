@@ -14,7 +14,7 @@ class ChunkSender {
    public:
     QueueEntry(ChunkSender& sender, const ChunkAddress& base_address, size_t job_rank);
     QueueEntry(const QueueEntry&) = delete;
-    ~QueueEntry() { sender_.failed_entries_.remove(this); }
+    ~QueueEntry();
 
     size_t get_job_rank() const { return job_rank_; }
 
@@ -38,6 +38,9 @@ class ChunkSender {
     int& get_failure_count(const NodeId& id) { return failure_counts_[id]; }
 
    private:
+    // Such a chunk, as a manifest, does not wait for the turns that newer jobs hold.
+    bool is_last_of_oldest_job() const;
+
     ChunkSender& sender_;
     Semaphore::Permit count_;
     Semaphore::Permit quote_turn_;
@@ -65,6 +68,9 @@ class ChunkSender {
   Semaphore::Permit announce_input(std::optional<uint64_t> remaining_chunk_count);
   // Looks up the group and its receipts again if job.is_view_stale.
   Task<Result<>> refresh_view(const Job& job);
+  // Succeeds once the group has saved a late chunk of the tail by itself, as when a standby
+  // replaces a dead member. It runs beside the steps that may be waiting for that member.
+  Task<Result<>> watch_group(const Job& job);
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
   Task<Result<bool>> run_delivery(const Job& job);
   Task<> wait_for_memory_stall() const { return window_.wait_for_memory_stall(); }
@@ -82,6 +88,12 @@ class ChunkSender {
   // Returns whether the link will have taken the last chunk within seconds, and further routes can
   // help.
   bool has_urgent_tail() const;
+  // Returns whether the time to a chunk's receipts sets the upload's duration: in the tail, or
+  // because the chunks that wait for theirs fill the memory.
+  bool needs_cut_through() const;
+  bool can_blocks_help() const;
+  // Returns how long the link needs for all bytes that it has yet to take.
+  Duration estimate_drain_duration() const;
   // Returns whether hedges have added less than a quarter to the bytes sent.
   bool has_copy_budget() const;
   // A circuit breaker: while no chunk gets saved, it admits only an occasional transfer of a chunk
@@ -105,6 +117,7 @@ class ChunkSender {
   Semaphore quote_turns_{context_.loop, 1};
   RankedGate quote_gate_{context_.loop, quote_turns_};
   Semaphore queued_chunks_;  // Only counts those that the link has yet to take, announced ones too.
+  std::map<size_t, size_t> entry_counts_;  // By job rank, without zeros.
   std::list<QueueEntry*> failed_entries_;  // Those with a `failed_lead_`, oldest first.
   std::map<ChunkAddress, Semaphore::Permit> kept_leads_;
   Timer kept_lead_timer_{context_.loop};

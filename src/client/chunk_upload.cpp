@@ -29,6 +29,13 @@ void ChunkUpload::handle_quotes(Result<Agreement> agreement, bool is_final) {
   state_ = Paying{std::move(agreement), is_final};
 }
 
+void ChunkUpload::renew_quotes() { start_variant(); }
+
+void ChunkUpload::skip_variant() {
+  record_coverage<"upload.fragile_group">();
+  if (content_.advance_variant()) start_variant();
+}
+
 void ChunkUpload::handle_payment(Result<PaymentOutcome> outcome) {
   const auto paying = std::get<Paying>(std::exchange(state_, Quoting{}));
   if (!outcome) {

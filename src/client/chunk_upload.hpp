@@ -69,6 +69,9 @@ class ChunkUpload {
 
   // `agreement` is an error if the group has no price, or one above the cap.
   void handle_quotes(Result<Agreement> agreement, bool is_final);
+  // Leaves a group that has a price, but may lose its majority before the delivery.
+  void skip_variant();
+  void renew_quotes();
   void handle_payment(Result<PaymentOutcome> outcome);
   // Also skips Quoting and Paying for a chunk whose proof the caller has.
   void accept_payment(PaymentOutcome outcome);

@@ -44,7 +44,8 @@ struct Client::Components {
   client::GroupLocator locator{context, finder, queue_probe};
   client::BeaconSource beacons{context, finder};
   client::CoordinatorPool coordinators{context};
-  client::UploadScheduler scheduler{context, upload_window};
+  client::UploadScheduler scheduler{context, upload_window,
+                                    [this] { return transport.get_transfer_dial_budget(); }};
   client::GroupCaller caller{context, locator, scheduler};
   client::Quoter quoter{context, locator, caller, beacons, coordinators};
   client::ChunkSender sender{context, caller, coordinators, scheduler, upload_window};
@@ -59,7 +60,9 @@ Client::Client(NetworkContext context, LedgerClient& ledger, ClientOptions optio
 Client::~Client() = default;
 
 Task<bool> Client::connect_to_nodes() {
-  const auto nodes = co_await components_->finder.find_nearest(components_->context.random(), 1);
+  const auto address = components_->context.random.generate_id<ChunkAddress>();
+  components_->locator.prefetch_routes(address);
+  const auto nodes = co_await components_->finder.find_nearest(address.get_prefix(), 1);
   co_return nodes || nodes.error().code != ErrorCode::kNetworkUnreachable;
 }
 

@@ -25,6 +25,7 @@ constexpr int kResponseRoundTripCount = 6;
 // The limit's growth within that time, before the first queue and while the queue stays empty.
 constexpr double kStartGrowthFactor = 2;
 constexpr double kIdleGrowthFactor = 1.3;
+constexpr double kMaxIdleGrowthFactor = 3;
 // What a flow keeps in flight on a clean link. A lossy one needs up to this many times the flows.
 constexpr double kMinFlowWindowBytes = 8 * 1448;
 constexpr double kLossyFlowFactor = 3;
@@ -77,22 +78,27 @@ void ConcurrencyController::add_sample(const Sample& sample) {
 
   const double bytes_in_flight =
       get_peak_rate() * kMaxChunkSize * to_seconds(std::max(sample.path_rtt, kMinPathRtt));
-  const double max_limit = std::max(max_limit_, get_peak_rate() * to_seconds(kPipelineDuration));
+  // Without a visible queue, nothing would take back the flows that a fast link does not need.
+  const double max_limit =
+      std::max(is_starting_ ? std::max(max_limit_ / 2, kInitialLimit) : max_limit_,
+               get_peak_rate() * to_seconds(kPipelineDuration));
   const double clean_flow_count = bytes_in_flight / kMinFlowWindowBytes;
   rate_limit_ = std::clamp(
       kMinLimit + clean_flow_count + (flow_factor_ - 1) * std::max(clean_flow_count - 1, 0.0),
       active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit);
 
-  // From 1 for an empty queue, through 0 at kTargetDelay, to -1.
+  // The bursts of a long path's flows are long too.
+  const Duration target_delay = std::max(kTargetDelay, sample.path_rtt / 4);
+  // From 1 for an empty queue, through 0 at `target_delay`, to -1.
   const double headroom =
-      std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(kTargetDelay), -1.0);
+      std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(target_delay), -1.0);
   // The lookups and quotes before the first transfers cause a transient queue.
   if (headroom < kStartHeadroom && total_chunk_count_ > 2) {
     is_starting_ = false;
     flow_factor_ = kLossyFlowFactor;
   }
   has_queue_ = headroom < 0.75;
-  has_deep_queue_ |= sample.queueing_delay > kDeepQueueDelay;
+  has_deep_queue_ |= sample.queueing_delay > kDeepQueueDelay / kTargetDelay * target_delay;
   const Duration response_duration =
       kMinResponseDuration + kResponseRoundTripCount * sample.path_rtt;
   empty_duration_ = has_queue_ && !is_starting_ ? 0s : empty_duration_ + sample.interval;
@@ -101,9 +107,14 @@ void ConcurrencyController::add_sample(const Sample& sample) {
         std::min(delay_limit_, rate_limit_) + kDecreaseGain * headroom * chunk_count, kMinLimit);
   } else if (sample.has_waiter && delay_limit_ < rate_limit_) {
     delay_limit_ += kIncreaseGain * headroom * chunk_count;
+    // The rate that the link has had shows how many flows it lacks.
+    const double deficit = peak_rate_ / std::max(smoothed_rate_, kNegligibleRate);
+    const double growth_factor =
+        is_starting_ ? kStartGrowthFactor
+                     : std::clamp(deficit * deficit, kIdleGrowthFactor, kMaxIdleGrowthFactor);
     if (is_starting_ || empty_duration_ > response_duration)
-      delay_limit_ *= std::pow(is_starting_ ? kStartGrowthFactor : kIdleGrowthFactor,
-                               to_seconds(sample.interval) / to_seconds(response_duration));
+      delay_limit_ *=
+          std::pow(growth_factor, to_seconds(sample.interval) / to_seconds(response_duration));
   }
   if (is_starting_)
     delay_limit_ = std::max(delay_limit_, instant_rate_ * to_seconds(kStartDuration));

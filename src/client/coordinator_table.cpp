@@ -64,7 +64,7 @@ CoordinatorTable::Estimate CoordinatorTable::estimate_transfer(const NodeRecord&
 std::vector<RecordPtr> CoordinatorTable::list_fast_nodes(const AddressRange& section) const {
   const auto entry = fast_nodes_.find(section);
   if (entry == fast_nodes_.end()) return {};
-  const bool are_dials_scarce = context_.transport.get_dial_budget() < kAmpleDialBudget;
+  const bool are_dials_scarce = get_dial_budget_() < kAmpleDialBudget;
   std::vector<RecordPtr> records = entry->second;
   std::erase_if(records, [&](const RecordPtr& record) {
     return nodes_.at(record->id).bytes_per_second < kMinOutsiderSendRate &&
@@ -155,7 +155,7 @@ double CoordinatorTable::estimate_cost(const NodeRecord& record, const Node& nod
                       static_cast<double>(node.bytes_per_second.value_or(kDefaultSendRate));
   if (!context_.transport.is_connected(record.key)) {
     const double scarcity =
-        kAmpleDialBudget / std::clamp(context_.transport.get_dial_budget(), 0.1, kAmpleDialBudget);
+        kAmpleDialBudget / std::clamp(get_dial_budget_(), 0.1, kAmpleDialBudget);
     cost_s *= kDialCostFactor * scarcity * scarcity;
   }
   return record.is_relayed() ? kRelayedCostFactor * cost_s : cost_s;

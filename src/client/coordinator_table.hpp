@@ -38,7 +38,11 @@ class CoordinatorTable {
     Admission admission;
   };
 
-  explicit CoordinatorTable(const NetworkContext& context) : context_(context) {}
+  // See Transport::get_dial_budget.
+  using DialBudgetFunction = std::function<double()>;
+
+  CoordinatorTable(const NetworkContext& context, DialBudgetFunction get_dial_budget)
+      : context_(context), get_dial_budget_(std::move(get_dial_budget)) {}
 
   void add_report(const RecordPtr& record, const Report& report);
   Estimate estimate_transfer(const NodeRecord& record, uint64_t byte_count) const;
@@ -81,6 +85,7 @@ class CoordinatorTable {
   void offer_fast_node(const RecordPtr& record);
 
   NetworkContext context_;
+  DialBudgetFunction get_dial_budget_;
   std::unordered_map<NodeId, Node> nodes_;
   std::map<AddressRange, std::vector<RecordPtr>> fast_nodes_;  // By section.
   RttEstimator durations_;                                     // Over all nodes.

@@ -22,6 +22,8 @@ constexpr Duration kMinRangedDuration = 250ms;
 constexpr Duration kMaxWholeDuration = 10s;
 // One flow fills a link that needs this long for a chunk, and further ones would starve each other.
 constexpr Duration kOneFlowDuration = 3s;
+// A further flow needs about this long for its dial and first blocks.
+constexpr Duration kMinCatchUpDuration = 700ms;
 constexpr Duration kMinHedgeDelay = 6s;
 constexpr Duration kMinUrgentHedgeDelay = 1s;
 // A dial, the admission, and the slow start of one block.
@@ -58,6 +60,7 @@ class ChunkSender::Delivery {
 
   Task<Result<bool>> run() {
     const TimePoint deadline = loop_.get_time() + 2 * kMaxCallDuration;
+    routes_.spawn(watch_group());
     while (!view_.is_saved()) {
       progress_.poll_count(loop_.get_time());
       const RouteSchedule::Step step = schedule_.choose_step(get_conditions());
@@ -86,6 +89,7 @@ class ChunkSender::Delivery {
         .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
+    conditions.path_rtt = window_.estimate_path_rtt();
     if (is_transfer_stalled()) conditions.transfer_timeout = 0s;
     if (conditions.is_small && sender_.has_urgent_tail())
       conditions.unused_member_count = list_copy_receivers().size();
@@ -161,6 +165,9 @@ class ChunkSender::Delivery {
 
   void start_coordinator_route(bool is_trial = false) {
     const bool is_hedge = schedule_.started_coordinator_count++ > 0;
+    if (is_hedge)
+      spdlog::debug("chunk {:016x} gets another coordinator; stalled: {}",
+                    view_.get_address().get_prefix(), is_transfer_stalled());
     if (is_hedge) ++sender_.context_.statistics.hedge_count;
     // A silent coordinator uses none of the link, and must get no further chunks.
     if (const auto lease = latest_lease_.lock(); lease && is_transfer_stalled())
@@ -179,6 +186,8 @@ class ChunkSender::Delivery {
     const RecordPtr member = sender_.scheduler_.select_fastest_holder(members);
     used_ids_.insert(member->id);
     ++sender_.context_.statistics.hedge_count;
+    spdlog::debug("chunk {:016x} is copied to {}", view_.get_address().get_prefix(),
+                  member->endpoint.to_text());
     ++schedule_.copy_count;
     schedule_.copy_time = loop_.get_time();
     routes_.spawn(finish_route(send_copy(member, std::move(permit)), schedule_.copy_count));
@@ -189,6 +198,11 @@ class ChunkSender::Delivery {
     if (const Result<> result = co_await route; !result) error_ = result.error();
     --running_count;
     schedule_.has_ended_route = true;
+    changed_.notify_all();
+  }
+
+  Task<> watch_group() {
+    std::ignore = co_await sender_.watch_group(job_);
     changed_.notify_all();
   }
 
@@ -336,18 +350,19 @@ class ChunkSender::Delivery {
     transfer::PushOptions options{
         .receiver = std::move(receiver), .request = {}, .uses_ranges = is_urgent};
     options.request.set_is_urgent(is_urgent);
-    if (is_urgent && !options.receiver->is_relayed()) {
-      options.try_acquire_flow = [this] {
-        // The free slots belong to the chunks that are still being quoted or paid.
-        const size_t chunk_count =
-            window_.get_transfer_count() + sender_.queued_chunks_.get_used_count();
-        return (sender_.queued_chunks_.get_used_count() == 0 ||
-                chunk_count < window_.get_limit()) &&
-                       window_.estimate_link_duration() < kOneFlowDuration
-                   ? window_.try_acquire_extra_flow()
-                   : nullptr;
+    if (!options.receiver->is_relayed()) {
+      // Only a transfer that would outlast the others gets further flows, so all end together.
+      options.try_acquire_flow = [this, is_urgent](Duration remaining_duration) {
+        if (!is_urgent) remaining_duration += sender_.forward_durations_.get_smoothed_rtt();
+        const Duration deadline =
+            std::max(sender_.estimate_drain_duration() * 6 / 5, kMinCatchUpDuration);
+        return remaining_duration > deadline ? window_.try_acquire_catch_up_flow() : nullptr;
       };
     }
+    options.may_duplicate = [this] { return window_.has_spare_capacity(); };
+    options.is_one_flow_enough = [this] {
+      return window_.estimate_link_duration() >= kOneFlowDuration;
+    };
     has_sent_ = true;
     return options;
   }
@@ -359,7 +374,7 @@ class ChunkSender::Delivery {
       sender_.offered_bytes_ += chunk_.get_size();
     const std::optional<Duration> duration = window_.estimate_transfer_duration();
     const bool is_fast = sender_.transfer_durations_.get_smoothed_rtt() < kMinRangedDuration;
-    auto options = make_push_options(lease.get_record(), sender_.has_urgent_tail() && !is_fast);
+    auto options = make_push_options(lease.get_record(), sender_.needs_cut_through() && !is_fast);
     // If two coordinators have not admitted an urgent chunk, a member gets it as a plain copy, and
     // then forwards it from its disk.
     const bool is_plain_copy = sender_.has_urgent_tail() && schedule_.coordinator_count > 2 &&

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
@@ -168,6 +170,73 @@ TEST_F(DeliveryTest, AFastNodeForwardsTheChunksOfOthersUnlessItIsMetered) {
         fast.get_node()->get_status().transport.received_payload_bytes / kMaxChunkSize;
     EXPECT_EQ(received_count > fast.get_replicas().size() - stored_count + 1, !is_metered);
   }
+}
+
+// Like the real transport for a call of under a second, it reports no progress.
+class ProgressHidingTransport final : public ForwardingTransport {
+ public:
+  using ForwardingTransport::ForwardingTransport;
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    request.progress_count = nullptr;
+    return ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+};
+
+TEST_F(DeliveryTest, ATransferWhoseBlocksArriveIsNotStalled) {
+  cluster.add_nodes(8);
+  user.host.link = {20ms, 0, kMiB, kMiB, CongestionControl::kBbr};
+  const auto process =
+      cluster.start_client(user, {}, [](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<ProgressHidingTransport>(context.transport);
+      });
+  upload(*process, {"file", 8});
+  EXPECT_LT(process->context.transport.get_statistics().sent_payload_bytes, 9 * kMiB);
+}
+
+TEST_F(DeliveryTest, AfterAFailedDeliveryChunksAvoidGroupsWithSilentMembers) {
+  cluster.add_nodes(30);
+  user.host.link = {5ms, 0, 8 * kMiB, 8 * kMiB, CongestionControl::kBbr};
+  const auto process = cluster.start_client(user);
+  const TestFile first{"first"};
+  const auto holders =
+      cluster.rank_holders(compute_chunk_address(first.make_payload(0).get_bytes()));
+  const auto pause_majority = [&](const ChunkAddress&, Amount, bool) {
+    for (size_t rank = 0; rank < 3; ++rank) holders[rank]->host.loop.set_paused(true);
+  };
+  auto task =
+      upload_file(user.host.loop, process->client, first, variants, {.on_paid = pause_majority});
+  task.start();
+  ASSERT_TRUE(
+      world.run_until([&] { return process->client.get_statistics().retry_count > 0; }, 1min));
+  for (NodeHost* holder : holders) holder->host.loop.set_paused(false);
+  ASSERT_TRUE(world.run_until([&] { return task.is_done(); }, 30s));
+  holders[4]->host.loop.set_paused(true);
+  for (const UploadedChunk& chunk : upload(*process, {"second", 40}))
+    EXPECT_EQ(
+        std::ranges::count(cluster.rank_holders(chunk.address) | std::views::take(5), holders[4]),
+        0);
+}
+
+TEST_F(DeliveryTest, SlowPathsGetANewConnectionForEachCopy) {
+  const Link link{25ms, 0.0025, 50e6, 50e6, CongestionControl::kReno};
+  for (int index = 0; index < 7; ++index) cluster.register_node(link);
+  cluster.start_nodes();
+  const auto count_dials = [&] {
+    uint64_t dial_count = 0;
+    for (NodeHost& node : cluster.nodes) {
+      const TransportStatistics statistics = node.get_node()->get_status().transport;
+      dial_count += statistics.dial_count - statistics.port_check_count;
+    }
+    return dial_count;
+  };
+  const auto process = cluster.start_client(user);
+  const auto input = process->client.announce_input();
+  const uint64_t initial_count = count_dials();
+  for (int index = 0; index < 20; ++index) upload(*process, {std::to_string(index), 4});
+  // Pooled connections would need a few dials for each of the 42 pairs.
+  EXPECT_GT(count_dials() - initial_count, 300);
 }
 
 // Refuses the first offers that rely on credit, as if other clients had spent it.

@@ -16,8 +16,10 @@ class DialOverdraft {
 
   explicit DialOverdraft(TimePoint now) : bucket_(kDialsPerSecond, kDialsPerSecond, now) {}
 
+  bool is_stopped(TimePoint now) const { return now < resume_time_; }
+
   bool try_charge_dial(TimePoint now) {
-    if (now < resume_time_ || bucket_.count_tokens(now) < 1) return false;
+    if (is_stopped(now) || bucket_.count_tokens(now) < 1) return false;
     bucket_.remove_tokens(1, now);
     return true;
   }
@@ -25,7 +27,7 @@ class DialOverdraft {
   void record_success() { stall_score_ = std::max(0, stall_score_ - 1); }
   // Returns whether this stall stops the overdraft.
   bool record_stall(TimePoint now) {
-    if (now < resume_time_) return false;
+    if (is_stopped(now)) return false;
     stall_score_ += kStallWeight;
     if (stall_score_ < kMaxStallScore) return false;
     stall_score_ = 0;

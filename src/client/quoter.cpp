@@ -58,6 +58,22 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   co_return agreement ? agreement : view.compute_agreement(is_outcome_final(view));
 }
 
+Task<> Quoter::check_silent_members(GroupView& view) {
+  std::vector<RecordPtr> members = view.list_silent_members();
+  std::erase_if(members, [&](const RecordPtr& member) { return history_.is_failing(member->id); });
+  if (members.empty()) co_return;
+  co_await caller_.request_attestations(view, std::move(members), kMemberTimeout,
+                                        [] { return false; });
+  history_.record_attestations(view);
+  history_.record_failures(view, context_.loop.get_time());
+}
+
+size_t Quoter::count_failing_members(const GroupView& view) const {
+  return std::ranges::count_if(view.list_ranked_nodes(), [&](const RecordPtr& member) {
+    return history_.is_failing(member->id);
+  });
+}
+
 Task<Result<>> Quoter::check_group(ChunkAddress address) {
   CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
   GroupView view(address, context_.get_parameters(), std::move(beacon));

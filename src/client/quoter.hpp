@@ -26,6 +26,11 @@ class Quoter {
     return history_.lacks_only_failing_members(view);
   }
 
+  // Asks the members without a quote, unless they are known to fail.
+  Task<> check_silent_members(GroupView& view);
+  // Returns how many members have not attested to the latest request, on any chunk.
+  size_t count_failing_members(const GroupView& view) const;
+
   // See Client::check_group.
   Task<Result<>> check_group(ChunkAddress address);
 

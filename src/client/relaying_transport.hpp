@@ -23,6 +23,10 @@ class RelayingTransport final : public ForwardingTransport {
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
+  // Returns get_dial_budget for a transfer, which may have the overdraft too.
+  double get_transfer_dial_budget() const {
+    return overdraft_ && !overdraft_->is_stopped(context_.loop.get_time()) ? 1 : get_dial_budget();
+  }
 
  private:
   struct Call;

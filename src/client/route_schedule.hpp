@@ -21,6 +21,7 @@ struct RouteSchedule {
     size_t missing_receipt_count = 0;
     size_t unused_member_count = 0;  // The members without a receipt and without a route.
     Duration transfer_timeout{};     // After this long without progress, a transfer is late.
+    Duration path_rtt{};
   };
 
   static constexpr size_t kMaxCoordinatorCount = 4;
@@ -35,9 +36,9 @@ struct RouteSchedule {
       return Step::kSendCopy;
     const Duration elapsed = conditions.now - progress_time;
     if (is_handed_over && conditions.has_spare_capacity && conditions.unused_member_count > 0 &&
-        elapsed >= kCopyDelay &&
+        elapsed >= kCopyDelay + conditions.path_rtt &&
         (copy_count < conditions.missing_receipt_count ||
-         conditions.now - copy_time >= kSurplusCopyDelay)) {
+         conditions.now - copy_time >= kSurplusCopyDelay + conditions.path_rtt)) {
       return Step::kSendCopy;
     }
     const bool is_late = !is_handed_over && elapsed >= conditions.transfer_timeout;

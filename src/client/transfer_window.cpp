@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kSampleInterval = 50ms;
 // The sampling stops this long after the last transfer.
 constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kMinVisibleDelay = 5ms;
+constexpr size_t kMinCatchUpFlowCount = 8;
 constexpr size_t kMinLeadCount = 16;
 constexpr size_t kInitialLeadCount = 32;  // Until the rate is known.
 constexpr Duration kLeadDuration = 3s;
@@ -82,10 +84,18 @@ Task<Semaphore::Permit> TransferWindow::acquire_slot(bool is_preferred, RankFunc
 
 std::shared_ptr<const void> TransferWindow::try_acquire_extra_flow() {
   if (get_waiter_count() > 0 ||
-      get_transfer_count() + extra_flows_.get_used_count() >= controller_.get_flow_limit() ||
-      transport_.get_dial_budget() <= 0) {
+      get_transfer_count() + extra_flows_.get_used_count() >= controller_.get_flow_limit()) {
     return nullptr;
   }
+  return try_acquire_catch_up_flow();
+}
+
+std::shared_ptr<const void> TransferWindow::try_acquire_catch_up_flow() {
+  // A full link without a visible queue, as behind fair queueing, gives all flows equal shares.
+  if (is_link_full() && probe_.estimate_queueing_delay() < kMinVisibleDelay) return nullptr;
+  if (extra_flows_.get_used_count() >= std::max<size_t>(2 * get_limit(), kMinCatchUpFlowCount) ||
+      transport_.get_dial_budget() <= 0)
+    return nullptr;
   auto permit = extra_flows_.try_acquire();
   if (!permit) return nullptr;
   slot_acquired_.notify_all();
@@ -94,10 +104,12 @@ std::shared_ptr<const void> TransferWindow::try_acquire_extra_flow() {
 
 Task<> TransferWindow::wait_for_memory_stall() const {
   co_await sleep_for(loop_, kStallCheckInterval + kStallRoundTripCount * estimate_path_rtt());
-  while (memory_.get_waiter_count() == 0 || lead_.get_waiter_count() > 0 ||
-         count_chunks(kMemoryDuration / 2) < kGigabitMemoryBytes / kMaxChunkSize) {
-    co_await sleep_for(loop_, kStallCheckInterval);
-  }
+  while (!is_memory_bound()) co_await sleep_for(loop_, kStallCheckInterval);
+}
+
+bool TransferWindow::is_memory_bound() const {
+  return memory_.get_waiter_count() > 0 && lead_.get_waiter_count() == 0 &&
+         count_chunks(kMemoryDuration / 2) >= kGigabitMemoryBytes / kMaxChunkSize;
 }
 
 size_t TransferWindow::count_chunks(Duration duration) const {

@@ -33,6 +33,8 @@ class TransferWindow {
   // Returns a permit for a further flow of a running transfer, or null if other chunks need the
   // link.
   std::shared_ptr<const void> try_acquire_extra_flow();
+  // The same on a full link, for a transfer that must gain on the others.
+  std::shared_ptr<const void> try_acquire_catch_up_flow();
   // Returns after the usual time of a few dials at the earliest, once a fast link lacks chunks
   // because the memory is full.
   Task<> wait_for_memory_stall() const;
@@ -42,7 +44,10 @@ class TransferWindow {
   bool has_pending_chunk() const {
     return get_transfer_count() + lead_.get_used_count() + memory_.get_used_count() > 0;
   }
+  // Returns whether the link lacks chunks because those that wait for receipts fill the memory.
+  bool is_memory_bound() const;
   bool has_steady_rate() const { return controller_.has_steady_rate(); }
+  bool is_link_full() const { return controller_.is_link_full(); }
   bool needs_pacing() const { return controller_.needs_pacing(); }
   // In bytes per second.
   double get_rate() const { return controller_.get_rate() * kMaxChunkSize; }

@@ -42,7 +42,7 @@ struct ClientOptions {
   uint64_t max_memory_bytes = 8 * kGiB;
   // In each direction. It must leave the transport some connections for other calls. Only a link of
   // several Gbit/s exceeds it.
-  size_t max_transfer_count = 224;
+  size_t max_transfer_count = 448;
   // Lets transfers dial instead of taking a relay. See DialOverdraft.
   bool may_exceed_dial_budget = false;
   // Is awaited before a request that may charge for `addresses`. An error fails those payments.

@@ -54,10 +54,11 @@ void UploadScheduler::Lease::record_error(const Error& error) {
   scheduler_.table_.record_error(record_->id, *transfer_, error);
 }
 
-UploadScheduler::UploadScheduler(const NetworkContext& context, TransferWindow& window)
+UploadScheduler::UploadScheduler(const NetworkContext& context, TransferWindow& window,
+                                 CoordinatorTable::DialBudgetFunction get_dial_budget)
     : context_(context),
       window_(window),
-      table_(context),
+      table_(context, std::move(get_dial_budget)),
       changed_(context.loop),
       dispatcher_(context.loop) {
   dispatcher_.spawn(dispatch_chunks());

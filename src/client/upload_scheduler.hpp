@@ -51,7 +51,9 @@ class UploadScheduler {
   };
   using LeasePtr = std::shared_ptr<Lease>;
 
-  UploadScheduler(const NetworkContext& context, TransferWindow& window);
+  UploadScheduler(
+      const NetworkContext& context, TransferWindow& window,
+      CoordinatorTable::DialBudgetFunction get_dial_budget = [] { return 1.0; });
 
   void add_report(const RecordPtr& record, const CoordinatorTable::Report& report);
   // Both require a holder in `request`.

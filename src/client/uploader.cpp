@@ -1,5 +1,7 @@
 #include "client/uploader.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "core/async.hpp"
@@ -11,6 +13,11 @@ namespace {
 constexpr size_t kNonceSize = 12;
 // The other variants are kept for groups that fail.
 constexpr int kMaxSlowGroupCount = 3;
+// For this long after a failure, chunks avoid the groups with failing members: so many variants
+// tolerate none, and as many more tolerate one.
+constexpr Duration kChurnDuration = 1min;
+constexpr int kCompleteGroupVariantCount = 4;
+constexpr Duration kMaxQuoteAgeInChurn = 2s;
 constexpr Duration kMinBatchDelay = 10ms;
 constexpr Duration kMaxBatchDelay = 20s;
 
@@ -107,10 +114,10 @@ Task<Result<SavedChunk>> Uploader::run_upload(ChunkUpload& upload,
     if (std::holds_alternative<ChunkUpload::Quoting>(state)) {
       CO_RETURN_IF_ERROR(co_await request_quotes(upload, job));
     } else if (const auto* paying = std::get_if<ChunkUpload::Paying>(&state)) {
-      if (paying->agreement) {
-        co_await queue_entry.wait_for_payment_turn();
-      } else {
+      if (!paying->agreement) {
         queue_entry.release_payment_turn();
+      } else if (!co_await confirm_group(upload, queue_entry)) {
+        continue;
       }
       co_await request_payment(upload, job);
     } else if (std::holds_alternative<ChunkUpload::ComparingGroups>(state)) {
@@ -137,7 +144,8 @@ Task<Result<>> Uploader::deliver_chunk(ChunkUpload& upload, const ChunkUpload::C
   const ChunkSender::Job delivery{
       view, upload.get_content().get_payload(), job.retry, queue_entry,
       std::get<ChunkUpload::Delivering>(upload.get_state()).is_view_stale};
-  const Result<> refreshed = co_await sender_.refresh_view(delivery);
+  const Result<> refreshed =
+      co_await race(context_.loop, sender_.refresh_view(delivery), sender_.watch_group(delivery));
   if (refreshed && !view.is_saved() && job.options.prepare_transfer)
     CO_RETURN_IF_ERROR(co_await job.options.prepare_transfer(view.get_address()));
   Result<bool> is_sent;
@@ -146,6 +154,11 @@ Task<Result<>> Uploader::deliver_chunk(ChunkUpload& upload, const ChunkUpload::C
   } else {
     is_sent = std::unexpected(refreshed.error());
   }
+  if (!is_sent)
+    spdlog::debug("chunk {:016x} is not delivered: {}", view.get_address().get_prefix(),
+                  is_sent.error().message);
+  if (!is_sent && is_sent.error().code != ErrorCode::kBusy)
+    churn_end_time_ = context_.loop.get_time() + kChurnDuration;
   if (!is_sent && job.may_pay) queue_entry.record_failed_delivery();
   if (is_sent.value_or(false)) queue_entry.record_saved_chunk();
   upload.handle_delivery(is_sent);
@@ -165,9 +178,38 @@ Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const ChunkUpload::
     const Result<> acceptance = get_estimator(*job.options.budget).accept_price(agreement->price);
     if (!acceptance) agreement = std::unexpected(acceptance.error());
   }
+  if (agreement && job.may_pay && may_choose_group(upload))
+    co_await quoter_.check_silent_members(view);
   const bool is_final = !agreement && (is_abandoned || quoter_.is_outcome_final(view));
   upload.handle_quotes(std::move(agreement), is_final);
   co_return {};
+}
+
+Task<bool> Uploader::confirm_group(ChunkUpload& upload, ChunkSender::QueueEntry& queue_entry) {
+  const TimePoint quote_time = context_.loop.get_time();
+  if (!is_group_fragile(upload)) co_await queue_entry.wait_for_payment_turn();
+  const TimePoint now = context_.loop.get_time();
+  if (is_group_fragile(upload)) {
+    churn_end_time_ = now + kChurnDuration;
+    upload.skip_variant();
+    co_return false;
+  }
+  if (!may_choose_group(upload) || now - quote_time <= kMaxQuoteAgeInChurn) co_return true;
+  upload.renew_quotes();
+  co_return false;
+}
+
+bool Uploader::may_choose_group(ChunkUpload& upload) const {
+  return context_.loop.get_time() < churn_end_time_ && !upload.get_view().get_payment() &&
+         upload.get_content().get_reference().variant < 2 * kCompleteGroupVariantCount;
+}
+
+// A paid chunk cannot move, so a group that loses its majority delays it until an eviction.
+bool Uploader::is_group_fragile(ChunkUpload& upload) const {
+  const size_t tolerated_count =
+      upload.get_content().get_reference().variant / kCompleteGroupVariantCount;
+  return may_choose_group(upload) &&
+         quoter_.count_failing_members(upload.get_view()) > tolerated_count;
 }
 
 // A slow group would also hold the chunk's memory until its receipts, and so idle a fast link.

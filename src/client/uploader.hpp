@@ -27,6 +27,10 @@ class Uploader {
  private:
   Task<Result<SavedChunk>> run_upload(ChunkUpload& upload, const ChunkUpload::Context& job);
   Task<Result<>> request_quotes(ChunkUpload& upload, const ChunkUpload::Context& job);
+  // Waits for the payment's turn. Returns false if the chunk needs other quotes instead.
+  Task<bool> confirm_group(ChunkUpload& upload, ChunkSender::QueueEntry& queue_entry);
+  bool may_choose_group(ChunkUpload& upload) const;
+  bool is_group_fragile(ChunkUpload& upload) const;
   Task<Result<Agreement>> abandon_slow_group(bool& is_abandoned);
   Task<Result<>> resume_payment(ChunkUpload& upload, PaymentOutcome payment);
   Task<Result<>> deliver_chunk(ChunkUpload& upload, const ChunkUpload::Context& job,
@@ -43,6 +47,7 @@ class Uploader {
   // Of the failed calls, by the address of variant 0. Their callers already use the paid address,
   // which a ledger that was restored meanwhile may not know.
   std::map<ChunkAddress, PaymentOutcome> unsaved_payments_;
+  TimePoint churn_end_time_;
   Condition save_finished_;
 };
 

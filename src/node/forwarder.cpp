@@ -82,8 +82,10 @@ Task<Result<wire::StoreChunkResponse>> Forwarder::push_with_retries(
                                 .idle_timeout = kReceiverTimeout,
                                 .uses_ranges = copy.request.is_urgent() && !copy.has_majority(),
                                 .progress_count = progress_count};
+  options.may_use_new_connection =
+      !context_.forward_links.is_uplink_busy() && !context_.needs_relay(*copy.receiver);
   if (options.uses_ranges && !context_.needs_relay(*copy.receiver)) {
-    options.try_acquire_flow = [&] {
+    options.try_acquire_flow = [&](Duration /*remaining_duration*/) {
       auto permit = copy.has_majority() ? std::nullopt : extra_flow_slots_.try_acquire();
       return permit ? std::make_shared<Semaphore::Permit>(*std::move(permit)) : nullptr;
     };

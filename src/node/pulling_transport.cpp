@@ -11,6 +11,8 @@ constexpr MethodId kStoreMethod = Rpc<wire::StoreChunkRequest>::kMethod;
 // The sender does not see the progress of a pull, so this covers the whole transfer.
 constexpr Duration kTicketTimeout = 90s;
 constexpr Duration kPullIdleTimeout = 20s;
+// As the flow_index of a ticket, it asks for a connection for this payload alone.
+constexpr uint32_t kNewConnectionIndex = 255;
 
 }  // namespace
 
@@ -21,8 +23,8 @@ PullingTransport::PullingTransport(ServiceContext context, RpcServer& server)
 
 Task<Result<CallResult>> PullingTransport::call(Destination destination, MethodId method,
                                                 Message request, CallOptions options) {
-  if (method == kStoreMethod && options.flow_index > 0 && destination.is_relayed() &&
-      !context_.membership.get_own_record()->is_relayed()) {
+  if (method == kStoreMethod && (options.flow_index > 0 || options.use_fresh_connection) &&
+      destination.is_relayed() && !context_.membership.get_own_record()->is_relayed()) {
     return call_with_ticket(std::move(destination), std::move(request), options);
   }
   return ForwardingTransport::call(std::move(destination), method, std::move(request), options);
@@ -35,7 +37,7 @@ Task<Result<CallResult>> PullingTransport::call_with_ticket(Destination destinat
   ticket.set_id(context_.random());
   ticket.set_sender_id(context_.identity.id.to_bytes());
   ticket.set_payload_size(static_cast<uint32_t>(request.payload.get_size()));
-  ticket.set_flow_index(options.flow_index);
+  ticket.set_flow_index(options.use_fresh_connection ? kNewConnectionIndex : options.flow_index);
   const std::pair key(*destination.key, ticket.id());
   requests_[key] = &request;
   const ScopeExit remove_request([&] { requests_.erase(key); });
@@ -85,12 +87,16 @@ Task<Result<Payload>> PulledRequest::read_payload() {
   const bool may_dial = context_.transport.get_dial_budget() >= transfer::FlowTable::kMinDialBudget;
   const auto flow_index = static_cast<uint8_t>(
       may_dial ? ticket_.flow_index() % transfer::FlowTable::kMaxFlowCountPerPeer : 0);
-  auto reply = co_await call_rpc(context_.transport, get_destination(*sender), request,
-                                 {.timeout = kPullIdleTimeout,
-                                  .priority = Priority::kClient,
-                                  .max_response_payload_size = payload_size,
-                                  .flow_index = flow_index,
-                                  .is_idle_timeout = true});
+  auto reply =
+      co_await call_rpc(context_.transport, get_destination(*sender), request,
+                        {.timeout = kPullIdleTimeout,
+                         .priority = Priority::kClient,
+                         .max_response_payload_size = payload_size,
+                         .use_fresh_connection = ticket_.flow_index() == kNewConnectionIndex &&
+                                                 context_.transport.get_dial_budget() >=
+                                                     transfer::FlowTable::kAmpleDialBudget,
+                         .flow_index = flow_index,
+                         .is_idle_timeout = true});
   if (reply && reply->payload.get_size() == payload_size) co_return std::move(reply->payload);
   co_return make_error(ErrorCode::kProtocolError, "cannot pull {} bytes from {}: {}", payload_size,
                        sender->endpoint.to_text(),

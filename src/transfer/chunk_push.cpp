@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxFlowCount = 4;
 constexpr size_t kPacedBlockCount = 2;
+constexpr size_t kBlockCountPerFlow = 4;
 
 class Push {
  public:
@@ -40,8 +41,21 @@ class Push {
       CO_RETURN_IF_ERROR(check_source());
       co_await chunk_.get_change_condition().wait();
     }
-    const FlowTable::Lease flow = flows_.acquire_flow(options_.receiver->key);
-    co_return co_await send_request(*flow, options_.request, *chunk_.get_verified_payload());
+    const NodeRecord& receiver = *options_.receiver;
+    const Payload payload = *chunk_.get_verified_payload();
+    const TimePoint start_time = context_.loop.get_time();
+    if (options_.may_use_new_connection && payload.get_size() > kMaxChunkSize / 2 &&
+        flows_.prefers_new_connection(receiver.id, start_time)) {
+      const Result<> result = co_await send_request(std::nullopt, options_.request, payload);
+      // The receiver may be reachable only over a connection that it has opened.
+      if (result || result.error().is_answer || !context_.transport.is_connected(receiver.key))
+        co_return result;
+    }
+    const FlowTable::Lease flow = flows_.acquire_flow(receiver.key);
+    CO_RETURN_IF_ERROR(co_await send_request(*flow, options_.request, payload));
+    flows_.record_duration(receiver.id, context_.loop.get_time() - start_time,
+                           context_.loop.get_time());
+    co_return {};
   }
 
   // Succeeds without a response if the receiver has lost a range.
@@ -54,6 +68,8 @@ class Push {
     add_flow(transfer, nullptr);
     while (true) {
       CO_RETURN_IF_ERROR(check_source());
+      transfer.set_max_queue_length(may_use_several_flows() ? kBlockCountPerFlow : SIZE_MAX);
+      transfer.allow_duplicates(!options_.may_duplicate || options_.may_duplicate());
       transfer.schedule_blocks();  // Updates the finished count.
       const bool is_paced = options_.is_paced && options_.is_paced();
       size_t pending_count =
@@ -78,9 +94,16 @@ class Push {
     }
   }
 
+  bool may_use_several_flows() const {
+    return options_.try_acquire_flow &&
+           !(options_.is_one_flow_enough && options_.is_one_flow_enough());
+  }
+
   bool try_add_flow(RangeTransfer& transfer) {
-    if (started_flow_count_ == kMaxFlowCount || !transfer.needs_another_flow()) return false;
-    const auto permit = options_.try_acquire_flow();
+    if (started_flow_count_ == kMaxFlowCount || !may_use_several_flows() ||
+        !transfer.needs_another_flow())
+      return false;
+    const auto permit = options_.try_acquire_flow(transfer.estimate_remaining_duration());
     if (permit) add_flow(transfer, permit);
     return permit != nullptr;
   }
@@ -96,7 +119,8 @@ class Push {
         });
   }
 
-  Task<Result<>> send_request(uint8_t flow_index, wire::StoreChunkRequest request,
+  // Without `flow_index`, the request has a connection of its own.
+  Task<Result<>> send_request(std::optional<uint8_t> flow_index, wire::StoreChunkRequest request,
                               Payload payload) {
     CO_ASSIGN_OR_RETURN(
         const CallResult result,
@@ -105,7 +129,8 @@ class Push {
             {request.SerializeAsString(), std::move(payload), options_.progress_count},
             {.timeout = options_.idle_timeout,
              .priority = Priority::kClient,
-             .flow_index = flow_index,
+             .use_fresh_connection = !flow_index,
+             .flow_index = flow_index.value_or(0),
              .is_idle_timeout = true}));
     CO_ASSIGN_OR_RETURN(auto response,
                         parse_message<wire::StoreChunkResponse>(result.message.body));

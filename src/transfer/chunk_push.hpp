@@ -14,13 +14,20 @@ struct PushOptions {
   // Ranges cost the receiver more CPU. They let it forward while it receives, resume after a lost
   // connection, and combine the blocks of several flows and senders.
   bool uses_ranges = false;
+  // Whether the link has room for the burst of a slow start. See prefers_new_connection.
+  bool may_use_new_connection = false;
   // Sends the last block first, to complement another sender.
   bool is_reversed = false;
-  // Optional. Returns a permit for one more flow, or null.
-  std::function<std::shared_ptr<const void>()> try_acquire_flow{};
+  // Optional. Gets the transfer's expected remaining time, and returns a permit for one more flow,
+  // or null.
+  std::function<std::shared_ptr<const void>(Duration)> try_acquire_flow{};
+  // Optional. Returns whether one flow fills the link, which then requests all blocks.
+  std::function<bool()> is_one_flow_enough{};
   // Optional. While it returns true, only two ranges are pending, which bounds the burst of TCP's
   // slow start.
   std::function<bool()> is_paced{};
+  // Optional. Returns whether the link has room to send an overdue block twice.
+  std::function<bool()> may_duplicate{};
   // Optional. Is called when a range has arrived.
   std::function<void()> on_progress{};
   // Optional. See Message::progress_count.

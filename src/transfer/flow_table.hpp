@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "rpc/peer_health.hpp"
 #include "rpc/transport.hpp"
 
 namespace larkspur::transfer {
@@ -15,6 +16,7 @@ class FlowTable {
  public:
   static constexpr size_t kMaxFlowCountPerPeer = 16;
   static constexpr double kMinDialBudget = 0.2;
+  static constexpr double kAmpleDialBudget = 0.75;
 
   // Holds a CallOptions::flow_index.
   using Lease = std::shared_ptr<const uint8_t>;
@@ -41,16 +43,30 @@ class FlowTable {
             }};
   }
 
+  // After a few losses, a loss-based sender keeps a small window for the life of its connection. A
+  // new one moves most of a chunk in slow start, in a third of the round trips.
+  bool prefers_new_connection(const NodeId& peer_id, TimePoint now) const {
+    return slow_peers_.get_health(peer_id).is_backing_off(now) &&
+           transport_.get_dial_budget() >= kAmpleDialBudget;
+  }
+  // `duration` is that of a whole chunk over a pooled connection.
+  void record_duration(const NodeId& peer_id, Duration duration, TimePoint now) {
+    if (duration > kMaxPooledDuration)
+      slow_peers_.update_health(peer_id).record_error({.code = ErrorCode::kTimeout}, now);
+  }
+
  private:
   using Counts = std::array<size_t, kMaxFlowCountPerPeer>;
 
-  // Beyond this many transfers, a new connection would evict one of the default 256 that is in use.
-  static constexpr size_t kMaxSeparateFlowCount = 192;
-  static constexpr double kAmpleDialBudget = 0.75;
+  // Beyond this many transfers, a new connection would evict one of the default 512 that is in use.
+  static constexpr size_t kMaxSeparateFlowCount = 416;
+  // About what a chunk takes on a new connection, with its dial.
+  static constexpr Duration kMaxPooledDuration = 1s;
 
   const Transport& transport_;
   std::map<PublicKey, Counts> transfer_counts_;
   size_t lease_count_ = 0;
+  PeerHealthTable<NodeId> slow_peers_{1024, PeerHealth({10min, 10min})};
 };
 
 }  // namespace larkspur::transfer

@@ -14,6 +14,8 @@ constexpr Duration kFlowStartDuration = 700ms;
 constexpr Duration kMinFlowInterval = 300ms;
 // Four blocks are a round trip of 70 ms at 30 Mbit/s.
 constexpr size_t kUrgentQueueLength = 4;
+// So many of a flow's first requests may have sent their bytes, so a moved one is a duplicate.
+constexpr size_t kInFlightRequestCount = 3;
 
 }  // namespace
 
@@ -33,10 +35,12 @@ void RangeTransfer::schedule_blocks(bool is_urgent) {
     while (take_result()) {
     }
     if (flows_.empty()) return;
-    for (const size_t block_index : std::exchange(unassigned_blocks_, {})) {
-      start_request(*std::ranges::min_element(
-                        flows_, {}, [](const Flow& flow) { return flow.requests.size(); }),
-                    block_index);
+    while (!unassigned_blocks_.empty()) {
+      Flow& flow = *std::ranges::min_element(
+          flows_, {}, [](const Flow& other) { return other.requests.size(); });
+      if (flow.requests.size() >= max_queue_length_) break;
+      start_request(flow, unassigned_blocks_.front());
+      unassigned_blocks_.erase(unassigned_blocks_.begin());
     }
     for (Flow& flow : flows_) {
       find_work(flow);
@@ -48,7 +52,7 @@ void RangeTransfer::schedule_blocks(bool is_urgent) {
 bool RangeTransfer::needs_another_flow() const {
   const TimePoint now = loop_.get_time();
   if (flows_.empty() || now - flows_.back().start_time < kMinFlowInterval) return false;
-  size_t request_count = 0;
+  size_t request_count = unassigned_blocks_.size();
   for (const Flow& flow : flows_) {
     if (flow.requests.empty()) return false;
     request_count += flow.requests.size();
@@ -57,6 +61,20 @@ bool RangeTransfer::needs_another_flow() const {
   if (request_count == flows_.size())
     return now - progress_time_ > kFlowStartDuration + 2 * block_interval;
   return block_interval * static_cast<int64_t>(request_count) > kFlowStartDuration;
+}
+
+Duration RangeTransfer::estimate_remaining_duration() const {
+  Duration flow_duration{};
+  int64_t finished_count = 0;
+  int64_t request_count = std::ssize(unassigned_blocks_);
+  for (const Flow& flow : flows_) {
+    request_count += std::ssize(flow.requests);
+    // The first block's time is mostly that of the dial.
+    if (flow.finished_count > 0) flow_duration += loop_.get_time() - flow.first_block_time;
+    finished_count += static_cast<int64_t>(flow.finished_count);
+  }
+  if (finished_count == 0) return loop_.get_time() - progress_time_;
+  return flow_duration * request_count / (finished_count * std::ssize(flows_));
 }
 
 bool RangeTransfer::take_result() {
@@ -119,7 +137,8 @@ void RangeTransfer::find_work(Flow& flow) {
   const size_t own_weight = flow.finished_count > 0 ? 2 * flow.finished_count + 1 : 1;
   const size_t busiest_weight =
       flow.finished_count > 0 ? std::min(2 * busiest.finished_count + 1, own_weight) : 1;
-  const size_t started_count = busiest.finished_count > 0 ? 1 : 0;
+  const size_t started_count =
+      may_duplicate_ ? std::min<size_t>(busiest.finished_count, 1) : kInFlightRequestCount;
   while (busiest.requests.size() > started_count &&
          (flow.requests.size() + 1) * busiest_weight < busiest.requests.size() * own_weight &&
          loop_.get_time() -
@@ -127,7 +146,7 @@ void RangeTransfer::find_work(Flow& flow) {
              min_age) {
     move_last_request(busiest, flow);
   }
-  if (!flow.requests.empty()) return;
+  if (!flow.requests.empty() || !may_duplicate_) return;
 
   // A block is overdue if this flow would have transferred it by now. A new flow was added because
   // the transfer is late.

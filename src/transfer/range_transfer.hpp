@@ -15,7 +15,7 @@ namespace larkspur::transfer {
 inline constexpr Duration kCheckInterval = 100ms;
 
 // Spreads the blocks of one chunk over flows by work stealing, in either direction. A flow requests
-// all its blocks at once, so that no round trip idles it. A flow that runs out takes the later part
+// several blocks at once, so that no round trip idles it. A flow that runs out takes the later part
 // of another one's blocks, and finally duplicates an overdue block, as in BitTorrent's endgame.
 class RangeTransfer {
  public:
@@ -34,6 +34,11 @@ class RangeTransfer {
   // queues duplicates behind its own blocks, because stealing would idle it for a round trip.
   void schedule_blocks(bool is_urgent = false);
 
+  // Bounds the requests of one flow, which leaves unsent blocks for a flow that is added later.
+  void set_max_queue_length(size_t length) { max_queue_length_ = length; }
+  // On a full link, a duplicate would only delay the blocks of other chunks.
+  void allow_duplicates(bool is_allowed) { may_duplicate_ = is_allowed; }
+
   size_t get_flow_count() const { return flows_.size(); }
   size_t get_finished_count() const { return finished_count_; }
   // Returns when a block last finished or a flow was added.
@@ -42,6 +47,8 @@ class RangeTransfer {
   const Error& get_last_error() const { return last_error_; }
   // Returns whether a further flow would gain more time than its dial takes.
   bool needs_another_flow() const;
+  // Returns how long the running requests take if each flow is as fast as the mean one so far.
+  Duration estimate_remaining_duration() const;
 
  private:
   struct Request {
@@ -70,11 +77,13 @@ class RangeTransfer {
 
   EventLoop& loop_;
   Condition& changed_;
+  size_t max_queue_length_ = SIZE_MAX;
   std::vector<size_t> unassigned_blocks_;
   size_t finished_count_ = 0;
   std::optional<TimePoint> start_time_;
   TimePoint progress_time_;
   std::optional<Duration> min_latency_;
+  bool may_duplicate_ = true;
   Error last_error_;
   std::list<Flow> flows_;
 };

@@ -95,6 +95,28 @@ TEST_F(RangeTransferTest, TheLastBlockOfAStalledFlowIsDuplicated) {
   EXPECT_LE(run_transfer({&stalled, &other}), 2s);
 }
 
+TEST_F(RangeTransferTest, OnAFullLinkNoBlockIsRequestedTwice) {
+  FakeFlow slow{loop, 1s};
+  FakeFlow fast{loop, 100ms};
+  Condition changed(loop);
+  RangeTransfer transfer(loop, changed);
+  transfer.set_max_queue_length(3);
+  transfer.allow_duplicates(false);
+  for (size_t index = 0; index < kBlockCount; ++index) transfer.add_block(index);
+  size_t request_count = 0;
+  for (FakeFlow* flow : {&slow, &fast}) {
+    transfer.add_flow([&, flow](size_t index) {
+      ++request_count;
+      return flow->send_block(index);
+    });
+    transfer.schedule_blocks();
+  }
+  for (; transfer.get_finished_count() < kBlockCount; transfer.schedule_blocks())
+    std::ignore = loop.run_task(fail_after(kCheckInterval));
+  EXPECT_EQ(request_count, kBlockCount);
+  EXPECT_LE(slow.sent_count, 4);
+}
+
 TEST_F(RangeTransferTest, ANewFlowResumesAfterAFailure) {
   FakeFlow failing{loop, 10ms, 10};
   FakeFlow other{loop, 10ms};

@@ -99,7 +99,7 @@ inline TransportLimits TransportLimits::make_for_client(size_t nat_entry_count) 
   // A client that never needs relays has a connection for each chunk in flight, and slow nodes hold
   // those for seconds.
   const size_t connection_count =
-      std::min(nat_entry_count / 2, std::clamp<size_t>(nat_entry_count / 16, 256, 4096));
+      std::min(nat_entry_count / 2, std::clamp<size_t>(nat_entry_count / 16, 512, 4096));
   return {.max_outbound_connection_count = connection_count,
           .max_inbound_connection_count = 0,
           .max_inbound_handshake_count = 0,

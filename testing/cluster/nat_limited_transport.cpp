@@ -23,11 +23,16 @@ Task<Result<CallResult>> NatLimitedTransport::call(Destination destination, Meth
     connection_count_ -= entry->second.flow_indexes.size();
     connections_.erase(entry);
   }
-  if (!has_connection(key, options.flow_index) &&
-      !co_await run_with_timeout(
-          loop_, options.timeout,
-          open_connection(key, options.flow_index, destination.is_dial_exempt))) {
+  const bool was_connected = has_connection(key, options.flow_index);
+  if (!was_connected && !co_await run_with_timeout(
+                            loop_, options.timeout,
+                            open_connection(key, options.flow_index, destination.is_dial_exempt))) {
     co_return make_error(ErrorCode::kBusy, "the call waited for a dial until its timeout");
+  }
+  if (options.use_fresh_connection && was_connected) {
+    ++dial_count_;
+    if (!destination.is_dial_exempt) dial_bucket_.remove_tokens(1, loop_.get_time());
+    close_times_.push_back(loop_.get_time());
   }
   ++connections_[key].call_count;
   const ScopeExit finish([&] {

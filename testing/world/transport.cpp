@@ -43,7 +43,8 @@ std::optional<Duration> find_idle_timeout(const CallOptions& options) {
 void attach_flow(StreamTable& streams, const Link& link, Stream& call, auto& packet,
                  const CallOptions& options) {
   // Fixed windows are independent, which is cheaper, unless the timeout depends on the connection.
-  if (options.is_idle_timeout || link.congestion_control != CongestionControl::kFixedWindow) {
+  if ((options.is_idle_timeout || link.congestion_control != CongestionControl::kFixedWindow) &&
+      keeps_connection(options)) {
     packet.flow_index = options.flow_index;
   }
   if (packet.message.payload.get_size() > 0 || options.max_response_payload_size > 0) {
