@@ -404,13 +404,17 @@ class ChunkSender::Delivery {
   Task<Result<>> wait_for_majority(RecordPtr coordinator) {
     record_progress(true);
     const TimePoint start_time = loop_.get_time();
-    for (bool is_pending = true; is_pending && !view_.is_saved();) {
+    bool is_pending = true;
+    while (is_pending && !view_.is_saved()) {
       const Duration timeout = start_time + sender_.compute_forward_timeout() - loop_.get_time();
       if (timeout <= 0s) break;
       CO_ASSIGN_OR_RETURN(is_pending,
                           co_await sender_.caller_.collect_receipts(
                               view_, coordinator, std::min(kReceiptWaitDuration, timeout)));
     }
+    // The view may rank a node that the group omits, and which only its own refusal drops. The next
+    // attempt's lookup could end in the minority of a partition instead.
+    if (!is_pending && !view_.is_saved()) co_await sender_.poll_members(view_, job_.retry);
     // The coordinator keeps forwarding, and the next attempt asks the members what they have.
     if (!view_.is_saved()) co_return std::unexpected(describe_missing_receipts());
     sender_.forward_durations_.add_sample(loop_.get_time() - start_time, loop_.get_time());
