@@ -87,7 +87,18 @@ def test_retry_is_not_confirmed_by_unreplicated_row(url, tmp_path):
         network.start_ledgers("--database", url)
         client = network.create_client("client")
         deposit = ("deposit", client.get_account(), 5, "--reference", "first")
-        query_database(url, "SELECT pg_create_physical_replication_slot('standby')")
+        # The slot appears with the deposit's row, since its audit entry must be replicated first.
+        query_database(
+            url,
+            """CREATE FUNCTION create_slot() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+                 PERFORM pg_create_physical_replication_slot('standby')
+                   WHERE NOT EXISTS (SELECT FROM pg_replication_slots);
+                 RETURN NULL;
+               END $$;
+               CREATE TRIGGER create_slot AFTER INSERT ON journal
+                 FOR EACH ROW EXECUTE FUNCTION create_slot();
+               SELECT 1""",
+        )
 
         assert network.try_command(*deposit, "--timeout", 2).exit_status == 75
         wait_until(lambda: query_database(url, "SELECT 1 FROM journal"), 60, "the row is visible")
