@@ -18,6 +18,8 @@ struct Request {
   std::map<std::string, std::string> headers;
   // Absent if it is too large to be read.
   std::optional<std::string> body;
+  uint16_t peer_port = 0;
+  uint16_t server_port = 0;
 
   // Returns an empty string if the header is absent.
   std::string get_header(const std::string& lower_case_name) const {

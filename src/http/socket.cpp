@@ -76,6 +76,11 @@ class TcpSocket final : public Socket {
     }
   }
 
+  std::pair<uint16_t, uint16_t> get_ports() const override {
+    error_code ignored;
+    return {socket_.remote_endpoint(ignored).port(), socket_.local_endpoint(ignored).port()};
+  }
+
   bool has_peer_closed() override { return platform::has_peer_closed(get_descriptor()); }
 
  private:

@@ -179,6 +179,7 @@ def test_open_file_keeps_its_bytes_while_another_takes_its_name(client, tmp_path
         assert open_file.read() == first[1000:]
 
 
+@pytest.mark.skipif(IS_WINDOWS_CLIENT, reason="only Linux serves names by default")
 def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path):
     add_card(client, tmp_path / "A", 1000)
     link = client.run_command("ls")["entries"][0]["link"]
@@ -191,6 +192,16 @@ def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path)
         assert site.send_request("/day1/A/clip.mov", X_Forwarded_For="192.0.2.1")[0] == 403
     with serve_link(client, tmp_path, "Film", "--allow-host=gateway.example.org") as site:
         assert site.send_request("/day1/A/clip.mov")[0] == 400
+
+
+@needs_fuse
+def test_gateway_serves_names_to_other_users_only_on_request(client, tmp_path):
+    add_card(client, tmp_path / "A", 1000)
+    for options, expected_status in (((), b"403"), (("--names",), b"200")):
+        with serve_link(client, tmp_path, "Film", *options) as site:
+            command = ["curl", "--noproxy", "*", "-so", os.devnull, "-w", "%{http_code}"]
+            url = site.get_url("day1/A/clip.mov")
+            assert subprocess.check_output([*command, url], user="nobody") == expected_status
 
 
 @needs_fuse
