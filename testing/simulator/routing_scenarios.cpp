@@ -143,8 +143,19 @@ void run_black_hole(Simulation& simulation) {
   const ChunkAddress address = compute_chunk_address(make_chunk(content_id).get_bytes());
   simulation.get_truth().get_group(address).front()->cut_power();
   simulation.clients.front().start_upload(content_id);
+  // After a recent failure, the client may choose a variant whose group is complete.
+  const std::vector<ChunkAddress> addresses = [&] {
+    std::vector<ChunkAddress> variants{address};
+    for (uint8_t variant = 1; variant < kVariantCount; ++variant) {
+      variants.push_back(
+          compute_chunk_address(apply_variant(make_chunk(content_id), variant).get_bytes()));
+    }
+    return variants;
+  }();
   const auto is_saved = [&] {
-    return std::ranges::count(simulation.checker.get_saved_addresses(), address) > 0;
+    return std::ranges::any_of(simulation.checker.get_saved_addresses(), [&](const auto& saved) {
+      return std::ranges::count(addresses, saved) > 0;
+    });
   };
   simulation.expect_that(simulation.run_until(is_saved, kViewDelay),
                          "the chunk is saved without its nearest node");
