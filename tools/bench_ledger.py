@@ -1,7 +1,7 @@
 """Measures the ledger's payments, registrations and epochs with many payments stored.
 
 The databases are under TMPDIR, which needs 3 GB for SQLite and 15 GB for PostgreSQL at the default
-size. To measure books that exceed the memory, run it in a cgroup with a memory limit. The load
+size. To measure accounts that exceed the memory, run it in a cgroup with a memory limit. The load
 generator itself needs more than 270 MB for 30 s at 6,300 payments a second.
 
 The log has three replicas on this machine, which share its disk.

@@ -4,7 +4,7 @@ Run it once for a release that changes a format, and keep the earlier archives:
 
     PYTHONPATH=tools python3 tools/create_format_fixture.py tests/fixtures/VERSION.tar.xz
 
-With --postgresql the books are on PostgreSQL, and are archived as its dump. That archive has no
+With --postgresql the accounts are on PostgreSQL, and are archived as its dump. That archive has no
 full chunk, which keeps it small. The keys belong to a test network that exists nowhere else.
 """
 
@@ -18,7 +18,7 @@ from pathlib import Path
 from harness.devnet import Client, fetch_node_page, list_stored_addresses, run_devnet
 from harness.footage import MIB, describe_tree, write_card, write_clips
 from harness.formats import (
-    BOOKS_DUMP_NAME,
+    LEDGER_DUMP_NAME,
     PREPAID_CONTENT,
     abandon_address,
     execute_sql,
@@ -84,7 +84,7 @@ def fill_catalog(client: Client, directory: Path) -> None:
     assert outcome.get_error_code() == "spending_limit"
 
 
-def fill_books(network: LedgerNetwork, client: Client) -> Json:
+def fill_ledger(network: LedgerNetwork, client: Client) -> Json:
     """Adds a row of each kind that uploads do not, and returns the payout."""
     operator = Client(network.directory / "operator0")
     wait_until(operator.get_balance, TIMEOUT_S, "an epoch credits earnings")
@@ -136,7 +136,7 @@ def fill_network(network: LedgerNetwork, source: Path) -> Json:
     client = network.create_client("client", BALANCE)
     expected = save_card(client, source)
     fill_catalog(client, source.parent)
-    payout = fill_books(network, client)
+    payout = fill_ledger(network, client)
     prepay_upload(client, source.with_name("prepaid.bin"))
     client.run_command("get", "Project", source.with_name("Project"))
     expected |= {
@@ -187,7 +187,7 @@ def main() -> None:
             source = write_source(Path(temporary_name, "card"), has_clip=not url)
             expected = fill_network(network, source)
             if url:
-                dump_database(url, directory / BOOKS_DUMP_NAME)
+                dump_database(url, directory / LEDGER_DUMP_NAME)
         (directory / "expected.json").write_text(json.dumps(expected, default=str, indent=2))
         with tarfile.open(arguments.archive, "x:xz") as archive:
             for path in sorted(directory.iterdir()):

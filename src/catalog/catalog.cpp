@@ -285,7 +285,8 @@ Result<> Catalog::check_current() const {
       ErrorCode::kCorruptData,
       "uploads may be missing or outdated: no secret of this home decrypts {} of the catalog; run "
       "`larkspur init --recovery-key` with the kit of the computer that has made them, or, if that "
-      "was a thief's or is gone, `larkspur repair --all --accept-lost-records`; links still work",
+      "was an attacker's or is gone, `larkspur repair --all --accept-lost-records`; links still "
+      "work",
       format_count(count, "record"));
 }
 

@@ -35,8 +35,8 @@ class Catalog {
   const CatalogIndex& get_index() const { return index_; }
   // Fails if the index may lack an upload.
   Result<> check_listing() const;
-  // Also fails for an undecrypted entry, which may be a thief's or the owner's. Whoever acts on a
-  // name or an entry needs this.
+  // Also fails for an undecrypted entry, which may be an attacker's or the owner's. Whoever acts on
+  // a name or an entry needs this.
   Result<> check_current() const;
   // Requests the missing records until they arrive, or JobOptions::retry_duration has passed.
   Task<Result<>> retry_missing_records(Job& job);

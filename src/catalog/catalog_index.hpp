@@ -59,7 +59,7 @@ class CatalogIndex {
   const std::vector<CipherKey>& get_catalog_keys() const { return catalog_keys_; }
   uint64_t get_last_revision() const { return last_revision_; }
   // Returns whether the secret was rotated, and all its earlier keys are known. A record that does
-  // not decrypt was then written under none of the owner's secrets, but by a thief.
+  // not decrypt was then written under none of the owner's secrets, but by an attacker.
   bool has_all_replaced_keys() const {
     return generation_ > 0 && std::ssize(catalog_keys_) > generation_;
   }

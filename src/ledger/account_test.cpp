@@ -84,9 +84,9 @@ TEST_F(AccountTest, AdministrativeRequestsNeedAdministratorKey) {
 
 TEST_F(AccountTest, CallerReadsOnlyOwnAccount) {
   ASSERT_THAT(put_entry(payer, 1, "value"), succeeds());
-  const PublicKey stranger = create_payer(0);
-  EXPECT_EQ(call(stranger, wire::ListHistoryRequest()).value().entries_size(), 0);
-  EXPECT_EQ(call(stranger, wire::ListEntriesRequest()).value().entries_size(), 0);
+  const PublicKey unknown_peer = create_payer(0);
+  EXPECT_EQ(call(unknown_peer, wire::ListHistoryRequest()).value().entries_size(), 0);
+  EXPECT_EQ(call(unknown_peer, wire::ListEntriesRequest()).value().entries_size(), 0);
 }
 
 TEST_F(AccountTest, EntryKeepsFirstValue) {

@@ -32,8 +32,8 @@ Task<bool> is_too_full_for_copy(Transport& transport, RecordPtr node, ChunkAddre
 }
 
 // A full member must release its bands, unless its neighbors have no space for them either.
-Task<bool> is_excused_by_fullness(Transport& transport, const Holder& holder,
-                                  const std::vector<Holder>& holders, ChunkAddress address) {
+Task<bool> is_exempt_as_full(Transport& transport, const Holder& holder,
+                             const std::vector<Holder>& holders, ChunkAddress address) {
   if (!co_await is_too_full_for_copy(transport, holder.record, address)) co_return false;
   if (holder.role == Holder::Role::kSuspendedStandby) co_return true;
   for (const Holder& other : holders) {
@@ -199,9 +199,9 @@ Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChalle
     co_return Repetition::kSettled;
   }
   if (holder->role != Holder::Role::kStandby) {
-    const bool is_excused =
-        co_await is_excused_by_fullness(context_.transport, *holder, holders, challenge.address);
-    co_return is_excused ? Repetition::kSettled : Repetition::kUnproved;
+    const bool is_exempt =
+        co_await is_exempt_as_full(context_.transport, *holder, holders, challenge.address);
+    co_return is_exempt ? Repetition::kSettled : Repetition::kUnproved;
   }
 
   // A nearly full node gives up its standby copies first. It fails their audits, but is honest.
@@ -209,7 +209,7 @@ Task<Auditor::Repetition> Auditor::judge_repetition(const accounting::OpenChalle
       co_await is_too_full_for_copy(context_.transport, holder->record, challenge.address)) {
     co_return Repetition::kSettled;
   }
-  // Surplus copies are no excuse, since most chunks have them. The challenge makes a node fetch
+  // Surplus copies are no exemption, since most chunks have them. The challenge makes a node fetch
   // one.
   co_return Repetition::kAwaitingRefill;
 }

@@ -134,15 +134,15 @@ TEST_F(CatalogTest, FrozenAccountTakesOnlyAssignedKey) {
   EXPECT_THAT(call(owner.public_key, make_batch(1)), succeeds());
 }
 
-TEST_F(CatalogTest, AssignedKeyUndoesRotationsOfThief) {
-  const KeyPair thief = world.generate_key_pair();
+TEST_F(CatalogTest, AssignedKeyUndoesRotationsOfAttacker) {
+  const KeyPair attacker = world.generate_key_pair();
   const KeyPair owner = world.generate_key_pair();
-  ASSERT_THAT(rotate_key(payer, thief), succeeds());
+  ASSERT_THAT(rotate_key(payer, attacker), succeeds());
   ASSERT_THAT(assign_key(owner.public_key), succeeds());
   EXPECT_THAT(rotate_key(payer, owner), succeeds());
-  EXPECT_THAT(rotate_key(payer, thief), fails_with(ErrorCode::kPermissionDenied));
-  EXPECT_THAT(sync_catalog(thief.public_key, {}), fails_with(ErrorCode::kPermissionDenied));
-  EXPECT_THAT(assign_key(thief.public_key), fails_with(ErrorCode::kAlreadyExists));
+  EXPECT_THAT(rotate_key(payer, attacker), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(sync_catalog(attacker.public_key, {}), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_THAT(assign_key(attacker.public_key), fails_with(ErrorCode::kAlreadyExists));
   EXPECT_EQ(get_balance(owner.public_key), kBalance);
 }
 

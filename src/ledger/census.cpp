@@ -341,7 +341,7 @@ Task<Result<>> Census::exchange_certificates(NodeMap nodes) {
   co_return {};
 }
 
-// The books also know the nodes that have been off since before this process started.
+// The database also has the nodes that have been off since before this process started.
 Task<Result<>> Census::count_older_nodes(const std::set<NodeId>& upgraded_ids,
                                          wire::Census& census) {
   CO_ASSIGN_OR_RETURN(

@@ -10,7 +10,7 @@ namespace larkspur::ledger {
 // Bounds the requests in progress, so that no caller fills the transaction queues. Anyone can
 // create keys, so the bound is per subnet: a dynamic threshold, which is a share of the free slots.
 // Nodes, administrative keys and accounts with funds have further slots, which no number of
-// strangers can take.
+// unauthenticated peers can take.
 class RequestAdmission final : public RequestHandler {
  public:
   RequestAdmission(const Context& context, RequestHandler& inner)

@@ -57,13 +57,13 @@ TEST_F(LedgerTest, ARateLimitedCallerLearnsTheCauseAndTheRetryDelay) {
   EXPECT_GT(error.retry_delay, 5s);
 }
 
-TEST_F(LedgerTest, StrangersInAnyNumberOfSubnetsLeaveSlotsToAnAccountWithFunds) {
+TEST_F(LedgerTest, UnknownCallersInAnyNumberOfSubnetsLeaveSlotsToAnAccountWithFunds) {
   const Destination destination{sim::get_endpoint(ledger_host),
                                 world.get_ledger_key_pair().public_key};
-  std::deque<sim::Process> strangers;
-  while (strangers.size() < 400) {
-    strangers.emplace_back(world, world.add_host(), world.generate_key_pair().public_key,
-                           std::nullopt);
+  std::deque<sim::Process> unknown_peers;
+  while (unknown_peers.size() < 400) {
+    unknown_peers.emplace_back(world, world.add_host(), world.generate_key_pair().public_key,
+                               std::nullopt);
   }
   sim::Process client(world, caller_host, payer, std::nullopt);
   Task<Result<Reply<wire::PayResponse>>> payment;
@@ -71,9 +71,9 @@ TEST_F(LedgerTest, StrangersInAnyNumberOfSubnetsLeaveSlotsToAnAccountWithFunds) 
   for (const int request_count : {1, 20, 20}) {
     ledger_host.loop.set_paused(true);
     std::deque<Task<Result<Reply<wire::ListHistoryResponse>>>> reads;
-    for (size_t index = 0; index < request_count * strangers.size(); ++index) {
+    for (size_t index = 0; index < request_count * unknown_peers.size(); ++index) {
       reads
-          .emplace_back(call_rpc(strangers[index % strangers.size()].transport, destination,
+          .emplace_back(call_rpc(unknown_peers[index % unknown_peers.size()].transport, destination,
                                  wire::ListHistoryRequest()))
           .start();
     }

@@ -39,7 +39,7 @@ TEST_F(SuspensionTest, CheatersAreSuspendedWithinThreeDaysAndEarnNoMore) {
 }
 
 // After a few nights most chunks have surplus copies.
-TEST_F(SuspensionTest, SurplusCopiesNeitherExcuseADropperNorSuspendAnHonestStandby) {
+TEST_F(SuspensionTest, SurplusCopiesNeitherExemptADropperNorSuspendAnHonestStandby) {
   start_standby_dropper();
   for (const sim::UploadedChunk& chunk : upload_file("clip", 120)) {
     const auto has_copy = [&](const sim::NodeHost& host) { return host.has_chunk(chunk.address); };

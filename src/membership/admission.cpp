@@ -40,10 +40,10 @@ bool Admission::nominate_candidate(RecordPtr record, Source source) {
   const auto [entry, is_new] =
       candidates_.try_emplace(id_prefix, record, dial_time, nomination_count_++);
   Candidate& candidate = entry->second;
-  // Repeated hearsay must not shorten the random delay.
+  // A repeated unverified report must not shorten the random delay.
   const bool is_newer = record->sequence > candidate.record->sequence;
   const bool is_sooner =
-      (is_newer || source != Source::kHearsay) && dial_time < candidate.dial_time;
+      (is_newer || source != Source::kUnverifiedReport) && dial_time < candidate.dial_time;
   if (is_newer) candidate.record = std::move(record);
   if (is_new || (is_sooner && queue_.erase({candidate.dial_time, id_prefix}) > 0)) {
     candidate.dial_time = dial_time;
@@ -58,13 +58,13 @@ void Admission::nominate_reached_node(RecordPtr record) {
     health_by_fingerprint_.update_health(dht::compute_fingerprint(*record)).record_success();
     view_.on_news(record);
   }
-  nominate_candidate(std::move(record), Source::kHearsay);
+  nominate_candidate(std::move(record), Source::kUnverifiedReport);
 }
 
 // A listing is dialled in random order, so that concurrent joiners do not all dial the same node.
 Duration Admission::draw_dial_delay(const NodeRecord& record, Source source) const {
   Duration window = 1ms;
-  if (source == Source::kHearsay) {
+  if (source == Source::kUnverifiedReport) {
     // A syncing node is normally joining, and announces itself at its own pace.
     Duration interval = record.has_active_positions() ? kAdmissionInterval / 4 : 2 * kRedialDelay;
     if (view_.health.is_near_overload()) interval = std::max(interval, kAdmissionInterval);

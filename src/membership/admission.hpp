@@ -17,7 +17,7 @@ class Admission {
   enum class Source {
     kSelf,     // The node itself sent the record, so an earlier failed dial is repeated at once.
     kListing,  // This node asked for it, and waits for the result.
-    kHearsay,  // The whole section hears of it, so the dial has a random delay.
+    kUnverifiedReport,  // The whole section hears of it, so the dial has a random delay.
   };
 
   Admission(LocalView& view, Pinger& pinger);
@@ -30,8 +30,8 @@ class Admission {
   // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
   // whether a dial is pending.
   bool nominate_candidate(RecordPtr record, Source source);
-  // The same for hearsay that another node has just reached the candidate. An evicted one becomes a
-  // returning peer, whose earlier failed dials cause no backoff.
+  // The same for an unverified report that another node has just reached the candidate. An evicted
+  // one becomes a returning peer, whose earlier failed dials cause no backoff.
   void nominate_reached_node(RecordPtr record);
   // Returns the record that awaits a dial, or null.
   RecordPtr find_candidate(uint64_t id_prefix) const;

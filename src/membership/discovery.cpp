@@ -96,7 +96,8 @@ Task<> Discovery::merge_with(std::vector<RecordPtr> seeds) {
                          .own_record = view_.get_own_record()};
   auto listing = co_await lookups_.list_section(
       std::move(start), view_.list_members(view_.table.get_sibling_range()));
-  if (listing) nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
+  if (listing)
+    nominate_candidates(std::move(listing->records), Admission::Source::kUnverifiedReport);
 }
 
 Task<> Discovery::run_maintenance() {
@@ -264,7 +265,7 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
     checked_omissions_.insert_key(omitted->id.get_prefix() + key_offset);
     monitor_.raise_suspicion(omitted->id.get_prefix());
   }
-  nominate_candidates(std::move(listing->records), Admission::Source::kHearsay);
+  nominate_candidates(std::move(listing->records), Admission::Source::kUnverifiedReport);
   // Tables differ for as long as overload delays admissions.
   if (view_.health.is_near_overload()) co_await sleep_for(view_.context.loop, kProbeInterval);
 }

@@ -179,7 +179,8 @@ Task<Result<wire::GossipResponse>> Gossip::receive_gossip(const wire::GossipRequ
                          "records has {} and failure_reports {}, the limit of each is {}",
                          request.records_size(), request.failure_reports_size(), kMaxBatchSize);
   }
-  // A stranger must not be able to cause checks of reports, or to replay one or an evicted record.
+  // An unauthenticated peer must not be able to cause checks of reports, or to replay one or an
+  // evicted record.
   const RecordPtr sibling = view_.find_sibling(incoming.peer_key);
   for (const std::string& encoded : request.records()) {
     // An honest sender has verified them all, so the first invalid one ends the signature checks.
@@ -204,7 +205,7 @@ void Gossip::receive_record(RecordPtr record, const PublicKey& sender_key,
       view_.report_sibling(record, sibling->id.get_prefix());
   } else {
     if (record->key == sender_key) view_.report_sibling(record);
-    admission_.nominate_candidate(record, Admission::Source::kHearsay);
+    admission_.nominate_candidate(record, Admission::Source::kUnverifiedReport);
   }
   const uint64_t fingerprint = dht::compute_fingerprint(*record);
   if (!view_.new_positions.contains(fingerprint)) return;

@@ -403,13 +403,15 @@ void Router::report_caller(const PublicKey& key) {
   LocalView& view = components_->view;
   RecordPtr caller = view.undialable_peers.record_message(key);
   if (!caller) return;
-  components_->admission.nominate_candidate(std::move(caller), Admission::Source::kHearsay);
+  components_->admission.nominate_candidate(std::move(caller),
+                                            Admission::Source::kUnverifiedReport);
   components_->update_outbound_state();
   if (view.is_outbound_blocked) view.changes.report_table_change();
 }
 
 void Router::nominate_candidate(RecordPtr record) {
-  components_->admission.nominate_candidate(std::move(record), Admission::Source::kHearsay);
+  components_->admission.nominate_candidate(std::move(record),
+                                            Admission::Source::kUnverifiedReport);
 }
 
 void Router::add_change_listener(std::function<void()> listener) {

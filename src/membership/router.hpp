@@ -78,7 +78,8 @@ class Router final : public Membership {
   Task<> announce_shutdown();
   // Repeats the self-check now.
   void recheck_reachability();
-  // Offers a record as a candidate, as a third party's listing does. Tests inject hearsay with it.
+  // Offers a record as a candidate, as a third party's listing does. Tests inject unverified
+  // reports with it.
   void nominate_candidate(RecordPtr record);
   void set_transit_reserver(TransitReserver reserver);
 

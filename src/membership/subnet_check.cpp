@@ -70,7 +70,8 @@ Task<Result<wire::ConfirmSubnetResponse>> SubnetCheck::confirm_subnet(
       std::ranges::any_of(view_.table.get_siblings(), [&](const RecordPtr& peer) {
         return peer->key == incoming.peer_key && has_relay(*peer, view_.get_own_record()->key);
       });
-  const auto source = is_callers_relay ? Admission::Source::kListing : Admission::Source::kHearsay;
+  const auto source =
+      is_callers_relay ? Admission::Source::kListing : Admission::Source::kUnverifiedReport;
   if (!has_admitted_subnet(*target) && admission_.nominate_candidate(target, source)) {
     std::vector<RecordPtr> targets = {target};
     co_await admission_.wait_for_dials(std::move(targets));

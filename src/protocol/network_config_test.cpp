@@ -103,8 +103,8 @@ TEST_F(PublishedFileTest, UnknownParameterIsToleratedAndPassedOn) {
 }
 
 TEST_F(PublishedFileTest, UnsignedFileIsNeitherLoggedNorParsedIfLarge) {
-  const std::string text =
-      std::regex_replace(initial.to_json(), std::regex("epoch_s"), "text of a stranger");
+  const std::string text = std::regex_replace(initial.to_json(), std::regex("epoch_s"),
+                                              "text of an unauthenticated peer");
   const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
   const auto previous_logger = spdlog::default_logger();
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("test", log));

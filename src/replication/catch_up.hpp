@@ -13,7 +13,7 @@ bool is_holder_majority(const placement::SectionView& view, placement::SlotRanki
                         Position target, std::span<const uint64_t> peers);
 
 // Decides when bands have caught up: once the peers have been compared, their lists read and the
-// missing chunks fetched. Time excuses only silent peers, and only where enough other holders have
+// missing chunks fetched. Time exempts only silent peers, and only where enough other holders have
 // answered. It does no I/O. Peers are named by their id prefix.
 class CatchUp {
  public:

@@ -126,21 +126,21 @@ TEST(Leaving, FinishesAlthoughTheOwnCopiesAreUnreadable) {
   EXPECT_TRUE(network.wait_until([&] { return is_safe_to_switch_off(leaver); }, 3min));
 }
 
-TEST(Stranger, GetsNoRepairPriorityAndNoAddresses) {
+TEST(UnknownCaller, GetsNoRepairPriorityAndNoAddresses) {
   TestNetwork network(7);
   network.seed_chunks(20);
   const Machine& holder = network.nodes[4];
-  sim::Process stranger(network.world, network.world.add_host(),
-                        network.world.generate_key_pair().public_key, std::nullopt);
+  sim::Process unknown_peer(network.world, network.world.add_host(),
+                            network.world.generate_key_pair().public_key, std::nullopt);
   const Destination destination = get_destination(*holder.get_record());
   wire::FetchChunkRequest fetch;
   fetch.set_address(network.addresses.front().to_bytes());
   EXPECT_TRUE(network.world.run_task(
-      call_rpc(stranger.transport, destination, fetch,
+      call_rpc(unknown_peer.transport, destination, fetch,
                {.priority = Priority::kUrgentRepair, .max_response_payload_size = kMiB})));
   EXPECT_EQ(get_counters(holder).served_bytes, 0);
-  EXPECT_FALSE(
-      network.world.run_task(call_rpc(stranger.transport, destination, wire::ListChunksRequest())));
+  EXPECT_FALSE(network.world.run_task(
+      call_rpc(unknown_peer.transport, destination, wire::ListChunksRequest())));
 }
 
 TEST(Leaving, VerdictIsWithdrawnIfTheOtherHoldersFailLater) {

@@ -16,9 +16,9 @@ Task<Result<TreeProbe>> restore_chunks(Job& job, const LinkPath& location,
                                        uint64_t& restored_count) {
   ChunkProber prober(job);
   // Rebuilding a chunk needs no proof of its loss.
-  prober.set_collects_doubtful(true);
+  prober.set_collects_inconclusive(true);
   CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(job, prober, location));
-  prober.set_collects_doubtful(false);
+  prober.set_collects_inconclusive(false);
   if (const std::set<ChunkAddress> missing = prober.take_missing_addresses(); !missing.empty()) {
     job.get_progress().start_phase("rebuilding");
     CO_ASSIGN_OR_RETURN(const auto lost,

@@ -2,7 +2,8 @@
 
 #include "session/job.hpp"
 
-// Only the ledger decides which of a home's secrets is current. No request here changes the books.
+// Only the ledger decides which of a home's secrets is current. No request here changes the
+// accounts.
 namespace larkspur {
 
 enum class SecretStatus {

@@ -11,8 +11,9 @@ constexpr size_t kMaxConcurrentProbeCount = 8192;
 constexpr Duration kMinSettleInterval = 1s;
 constexpr Duration kMaxSettleInterval = 30s;
 constexpr int kWaitedTimePerInterval = 8;
-// More doubtful chunks than this are an outage, which is worth a wait rather than their rebuilding.
-constexpr size_t kMaxDoubtfulCount = 1024;
+// More inconclusive chunks than this are an outage, which is worth a wait rather than their
+// rebuilding.
+constexpr size_t kMaxInconclusiveCount = 1024;
 
 }  // namespace
 
@@ -59,7 +60,7 @@ std::optional<ChunkCopies> ChunkProber::find_result(const ChunkAddress& address)
 }
 
 std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
-  std::set<ChunkAddress> missing = std::exchange(doubtful_addresses_, {});
+  std::set<ChunkAddress> missing = std::exchange(inconclusive_addresses_, {});
   for (const auto& [address, copies] : results_) {
     if (copies && copies->count == 0) missing.insert(address);
   }
@@ -73,11 +74,12 @@ Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
   Result<ChunkProbe> probe = co_await job_.get_client().probe_chunk(address, challenge);
   if (probe) co_return *std::move(probe);
   const ErrorCode code = probe.error().code;
-  if (!collects_doubtful_ || !is_temporary(code) || code == ErrorCode::kLedgerUnavailable ||
-      code == ErrorCode::kNetworkUnreachable || doubtful_addresses_.size() >= kMaxDoubtfulCount) {
+  if (!collects_inconclusive_ || !is_temporary(code) || code == ErrorCode::kLedgerUnavailable ||
+      code == ErrorCode::kNetworkUnreachable ||
+      inconclusive_addresses_.size() >= kMaxInconclusiveCount) {
     co_return std::unexpected(probe.error());
   }
-  doubtful_addresses_.insert(address);
+  inconclusive_addresses_.insert(address);
   co_return std::nullopt;
 }
 

@@ -39,11 +39,12 @@ class ChunkProber {
   const ProbeSummary& get_summary() const { return summary_; }
   // Returns nullopt unless a probe of `address` has finished.
   std::optional<ChunkCopies> find_result(const ChunkAddress& address) const;
-  // Returns the addresses without a holder and the doubtful ones, which start_probe then probes
+  // Returns the addresses without a holder and the inconclusive ones, which start_probe then probes
   // again.
   std::set<ChunkAddress> take_missing_addresses();
-  // While set, a chunk whose holders cannot all be asked is doubtful, instead of being an error.
-  void set_collects_doubtful(bool value) { collects_doubtful_ = value; }
+  // While set, a chunk whose holders cannot all be asked is inconclusive, instead of being an
+  // error.
+  void set_collects_inconclusive(bool value) { collects_inconclusive_ = value; }
   // Returns the chunk whose probe has caused the error of wait_for_summary.
   const ChunkAddress& get_failed_address() const { return failed_address_; }
   // From now on, each finished probe advances the job's progress.
@@ -55,7 +56,7 @@ class ChunkProber {
 
  private:
   Task<> run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge);
-  // Returns nullopt for a doubtful chunk.
+  // Returns nullopt for an inconclusive chunk.
   Task<Result<std::optional<ChunkProbe>>> try_probe(ChunkAddress address,
                                                     std::optional<ChunkChallenge> challenge);
   // Sleeps before a repeated probe, and shows the reason in the progress meanwhile.
@@ -72,8 +73,8 @@ class ChunkProber {
   std::map<ChunkAddress, ChunkChallenge> unused_challenges_;
   std::map<ChunkAddress, std::optional<ChunkCopies>> results_;  // Of the started probes.
   ProbeSummary summary_;
-  bool collects_doubtful_ = false;
-  std::set<ChunkAddress> doubtful_addresses_;
+  bool collects_inconclusive_ = false;
+  std::set<ChunkAddress> inconclusive_addresses_;
   std::optional<Error> error_;
   ChunkAddress failed_address_;
   TaskScope probes_;

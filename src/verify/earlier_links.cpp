@@ -19,7 +19,7 @@ Task<Result<SliceMap>> probe_earlier_links(Job& job, const CatalogIndex& index,
   CO_ASSIGN_OR_RETURN(SliceMap slices, co_await list_replaced_chunks(job.get_loop(), job, link,
                                                                      std::move(earlier_links)));
   ChunkProber prober(job);
-  prober.set_collects_doubtful(true);
+  prober.set_collects_inconclusive(true);
   for (const auto& [key, slice] : slices) co_await prober.start_probe(key.second, {});
   CO_RETURN_IF_ERROR(co_await prober.wait_for_summary());
   const std::set<ChunkAddress> missing = prober.take_missing_addresses();

@@ -4,7 +4,7 @@
 
 #include "ledger/ledger.hpp"
 
-// Reads and changes a ledger's books without a request, whether or not the ledger runs. Takes no
+// Reads and changes a ledger's accounts without a request, whether or not the ledger runs. Takes no
 // simulated time.
 namespace larkspur::sim {
 
@@ -16,7 +16,7 @@ Result<> fund_account(Database& database, int64_t unix_time_s, const AccountId& 
                       Amount amount);
 Result<> revoke_node(Database& database, const NodeId& id);
 Result<> suspend_node(Database& database, const NodeId& id);
-// Returns kCorruptData with the differences unless the books balance.
+// Returns kCorruptData with the differences unless the accounts balance.
 Result<> check_accounts(Database& database);
 
 }  // namespace larkspur::sim

@@ -39,13 +39,13 @@ bool has_expected_state(const NodeMachine& node) {
          record->active_mask == make_position_mask(node.options.replication.position_count);
 }
 
-struct Books {
+struct LedgerRecords {
   accounting::PaymentMap payments;
   Amount debited_amount;
 };
 
-Books read_database(Fleet& fleet, std::span<const ChunkAddress> addresses) {
-  Books result;
+LedgerRecords read_database(Fleet& fleet, std::span<const ChunkAddress> addresses) {
+  LedgerRecords result;
   const auto read = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(result.payments, accounting::find_payments(connection, addresses));
     for (const ClientMachine& client : fleet.clients) {
@@ -58,7 +58,7 @@ Books read_database(Fleet& fleet, std::span<const ChunkAddress> addresses) {
   };
   check_invariant(
       fleet.cluster.get_database().run_transaction(sql::Access::kRead, read).has_value(),
-      "the books are readable");
+      "the accounts are readable");
   return result;
 }
 
@@ -231,15 +231,15 @@ void Checker::check_payments() {
   }
   for (const auto& [address, price] : saved_prices_) {
     if (payments.contains(address) && payments.at(address).price == price) continue;
-    add_violation(Check::kPaidOnce, fmt::format("the books lack the payment of {} for chunk {}",
+    add_violation(Check::kPaidOnce, fmt::format("the accounts lack the payment of {} for chunk {}",
                                                 price.value, address.to_hex()));
   }
   if (debited_amount != price_sum) {
     add_violation(Check::kPaidOnce, fmt::format("clients paid {} for chunks whose prices sum to {}",
                                                 debited_amount.value, price_sum.value));
   }
-  if (const Result<> books = sim::check_accounts(fleet_.cluster.get_database()); !books) {
-    add_violation(Check::kPaidOnce, books.error().message);
+  if (const Result<> balanced = sim::check_accounts(fleet_.cluster.get_database()); !balanced) {
+    add_violation(Check::kPaidOnce, balanced.error().message);
   }
 }
 

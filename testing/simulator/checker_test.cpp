@@ -188,7 +188,7 @@ TEST_F(LateReplicaTest, P1PassesIfTheChunkArrivedAfterTheLastRequest) {
   EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
 }
 
-TEST_F(LateReplicaTest, AConcurrentReadExcusesOnlyOneRequestAfterTheWrite) {
+TEST_F(LateReplicaTest, AConcurrentReadExemptsOnlyOneRequestAfterTheWrite) {
   read.concurrent_read_count = 1;
   ask_member();
   write_replica();
@@ -229,7 +229,7 @@ TEST_F(CheckerTest, P3FailsIfAMemberCannotBeRefilled) {
   expect_failure(Check::kRepair);
 }
 
-TEST_F(CheckerTest, P4FailsForASecondDebitThatKeepsTheBooksBalanced) {
+TEST_F(CheckerTest, P4FailsForASecondDebitThatKeepsTheAccountsBalanced) {
   execute_sql("UPDATE accounts SET balance = balance - 100 WHERE balance > 1000000");
   execute_sql("UPDATE accounts SET balance = balance + 200 WHERE account = 'system:escrow'");
   checker.check_payments();

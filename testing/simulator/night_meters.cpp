@@ -105,7 +105,7 @@ double GoodputMeter::finish_upload() {
   check_invariant(simulation_.cluster.get_database()
                       .run_transaction(sql::Access::kWrite, remove_payments)
                       .has_value(),
-                  "the books are writable");
+                  "the accounts are writable");
   return std::exchange(link_share_, 0);
 }
 

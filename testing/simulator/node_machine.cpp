@@ -109,7 +109,7 @@ bool NodeMachine::could_serve_read(const Outcome<Payload>& read) const {
       if (time < write_time || ++served_count > read.concurrent_read_count) deadline = time;
     }
   }
-  // A read that stops asking a holder is not excused for longer than one round of attempts.
+  // A read that stops asking a holder is not exempt for longer than one round of attempts.
   constexpr Duration kReadRound = 20s;
   deadline = std::max(deadline, read.end_time - kReadRound);
   return write_time <= deadline;

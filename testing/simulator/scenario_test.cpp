@@ -20,7 +20,7 @@ TEST(Scenario, ASeedReproducesARunOnAnyNumberOfThreads) {
   EXPECT_NE(figures["trace_digest"], run(2, 1)["trace_digest"]);
 }
 
-TEST(Scenario, SurveysOfASynchronizedStartCauseNoTrafficPeak) {
+TEST(Scenario, AdmissionProbesOfASynchronizedStartCauseNoTrafficPeak) {
   spdlog::set_level(spdlog::level::off);
   const Scenario& scenario =
       *std::ranges::find(list_routing_scenarios(), "synchronized-start", &Scenario::name);

@@ -52,7 +52,7 @@ class Simulation : public Fleet {
   // P3: waits until the chunks that are saved by now are on their whole groups. Returns the time.
   Duration wait_for_repair(Duration timeout = kRepairTimeout);
   // Call after the last fault has ended. Stops the workload, and requires that nodes converge,
-  // chunks are repaired, uploads finish, reads and lookups succeed and the books are right.
+  // chunks are repaired, uploads finish, reads and lookups succeed and the accounts are right.
   void verify_recovery();
 
   // Reports a violation of the scenario's own expectation unless `condition` holds.

@@ -76,7 +76,7 @@ TEST(World, AnUnreadPayloadIsNotSent) {
 TEST(World, AFirewallAffectsOnlyNewConnections) {
   World world({});
   EchoServer client(world);
-  EchoServer stranger(world);
+  EchoServer unknown_peer(world);
   EchoServer server(world);
   ASSERT_TRUE(world.run_task(client.call_peer(server)));
   server.host.firewall = Firewall::kReject;
@@ -85,7 +85,7 @@ TEST(World, AFirewallAffectsOnlyNewConnections) {
             ErrorCode::kConnectionFailed);
   server.host.firewall = Firewall::kStatefulNat;
   EXPECT_TRUE(world.run_task(client.call_peer(server, 0, true)));
-  EXPECT_EQ(world.run_task(stranger.call_peer(server)).error().code, ErrorCode::kTimeout);
+  EXPECT_EQ(world.run_task(unknown_peer.call_peer(server)).error().code, ErrorCode::kTimeout);
 }
 
 TEST(World, AKilledProcessResetsItsRequests) {

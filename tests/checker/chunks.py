@@ -4,7 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from checker.books import Books
+from checker.accounts import Accounts
 from checker.record import Json, Parameters, Record
 from checker.statements import (
     Attestation,
@@ -57,7 +57,7 @@ class Chunk:
         return f"chunk {self.address[:12]} of {self.upload} (saved at {self.saved_s:.0f} s)"
 
 
-def collect_chunks(record: Record, books: Books | None) -> dict[str, Chunk]:
+def collect_chunks(record: Record, accounts: Accounts | None) -> dict[str, Chunk]:
     starts: dict[str, float] = {}
     for put in record.list_commands("put"):
         starts[put["upload"]] = min(put["started"], starts.get(put["upload"], put["started"]))
@@ -80,19 +80,19 @@ def collect_chunks(record: Record, books: Books | None) -> dict[str, Chunk]:
             evidence = _verify_evidence(record, item, saved_s, _PRINTED_FORMAT)
             if evidence not in chunk.evidence:
                 chunk.evidence.append(evidence)
-    for address, time_s in find_payment_times(record, books).items():
+    for address, time_s in find_payment_times(record, accounts).items():
         if address in chunks:
             chunks[address].earliest_s = time_s
     return chunks
 
 
-def find_payment_times(record: Record, books: Books | None) -> dict[str, float]:
-    if not books:
+def find_payment_times(record: Record, accounts: Accounts | None) -> dict[str, float]:
+    if not accounts:
         return {}
     return {
         payment.address: entry.unix_time_s + payment.delay_s - record.summary["start_time"]
-        for payment in books.payments
-        if (entry := books.journal.get(payment.journal_id))
+        for payment in accounts.payments
+        if (entry := accounts.journal.get(payment.journal_id))
     }
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from fnmatch import filter as filter_names
 
+from checker.check_result import CheckResult
 from checker.checks import (
     content,
     membership,
@@ -21,13 +22,12 @@ from checker.grace import ALL_GRACES
 from checker.metrics import compute_metrics
 from checker.record import Json, RecordError
 from checker.run import Run
-from checker.verdict import Verdict
 
 FORMAT_VERSION = 2
 MAX_EXAMPLE_COUNT = 20
 HOST_FAULT_KINDS = ("host_late", "host_resumed", "host_lost")
 
-CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
+CHECKS: dict[str, Callable[[Run, CheckResult], None]] = {
     "P1.receipts": saved.check_receipts,
     "P1.group": saved.check_receipt_groups,
     "P1.stored": saved.check_receipts_are_stored,
@@ -54,7 +54,7 @@ CHECKS: dict[str, Callable[[Run, Verdict], None]] = {
     "P4.stored_rows": payments.check_stored_chunks_are_paid,
     "P4.reported_amounts": payments.check_reported_amounts,
     "P4.repeated_put": recovery.check_repeated_uploads,
-    "P4.books": payments.check_books,
+    "P4.books": payments.check_accounts,
     "P4.agreed_price": prices.check_agreed_prices,
     "P4.honest_price": prices.check_honest_prices,
     "P4.surplus_price": prices.check_surplus_prices,
@@ -106,10 +106,10 @@ def create_report(run: Run) -> Json:
     }
 
 
-def run_check(run: Run, name: str) -> Verdict:
-    verdict = Verdict()
-    CHECKS[name](run, verdict)
-    return verdict
+def run_check(run: Run, name: str) -> CheckResult:
+    check_result = CheckResult()
+    CHECKS[name](run, check_result)
+    return check_result
 
 
 def expand_check_names(patterns: list[str]) -> set[str]:
@@ -128,14 +128,14 @@ def _fails_run(check: Json) -> bool:
 
 
 def _describe_check(run: Run, name: str, is_required: bool) -> Json:
-    verdict = run_check(run, name)
+    check_result = run_check(run, name)
     return {
         "promise": CHECKS[name].__doc__,
-        "status": verdict.status,
+        "status": check_result.status,
         "is_required": is_required,
-        "case_count": verdict.case_count,
-        "grace_counts": {grace.name: count for grace, count in verdict.grace_counts.items()},
-        "undecided_count": verdict.undecided_count,
-        "violation_count": len(verdict.violations),
-        "violations": verdict.violations[:MAX_EXAMPLE_COUNT],
+        "case_count": check_result.case_count,
+        "grace_counts": {grace.name: count for grace, count in check_result.grace_counts.items()},
+        "undecided_count": check_result.undecided_count,
+        "violation_count": len(check_result.violations),
+        "violations": check_result.violations[:MAX_EXAMPLE_COUNT],
     }

@@ -4,7 +4,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property
 
-from checker.books import Payment, read_books
+from checker.accounts import Payment, read_accounts
 from checker.chunks import Chunk, Evidence, collect_chunks
 from checker.ground_truth import GroundTruth, Node
 from checker.observations import Observations
@@ -22,8 +22,8 @@ class Run:
         self.truth = GroundTruth(self.record)
         self.observations = Observations(self.record)
         ledger_file = record.directory / "ledger.sqlite"
-        self.books = read_books(ledger_file) if ledger_file.exists() else None
-        self.chunks = collect_chunks(self.record, self.books)
+        self.accounts = read_accounts(ledger_file) if ledger_file.exists() else None
+        self.chunks = collect_chunks(self.record, self.accounts)
         nodes_by_id = self.truth.nodes_by_id
         self.placement = Placement(
             {i: node.position_count for i, node in nodes_by_id.items()}, self.parameters.layout
@@ -47,12 +47,12 @@ class Run:
 
     @cached_property
     def payments_by_client(self) -> dict[str, list[Payment]]:
-        """Empty without the books."""
-        if not self.books:
+        """Empty without the accounts."""
+        if not self.accounts:
             return {}
         payments = defaultdict(list)
-        for payment in self.books.payments:
-            if entry := self.books.journal.get(payment.journal_id):
+        for payment in self.accounts.payments:
+            if entry := self.accounts.journal.get(payment.journal_id):
                 payments[entry.debit_account].append(payment)
         accounts = (event for event in self.record.get_events("account") if event["deposit"])
         return {event["client"]: payments[event["account"]] for event in accounts}

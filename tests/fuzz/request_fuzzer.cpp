@@ -1,5 +1,5 @@
 // Sends the input as a request to a node or the ledger of a running simulated network. The request
-// is answered, and the books still balance.
+// is answered, and the accounts still balance.
 
 #include "fuzz_target.hpp"
 #include "request_seeds.hpp"

@@ -157,8 +157,8 @@ def test_only_identical_source_is_safe_to_erase(devnet, client, tmp_path):
     assert len(result["chunks"]) == upload["chunk_count"]
     assert all(set(chunk["group"]) <= set(chunk["holders"]) for chunk in result["chunks"])
 
-    stranger = devnet.client.try_command("verify", upload["link"], "--source", card)
-    assert (stranger.exit_status, stranger.output["safe_to_erase"]) == (1, False)
+    other_user = devnet.client.try_command("verify", upload["link"], "--source", card)
+    assert (other_user.exit_status, other_user.output["safe_to_erase"]) == (1, False)
 
     status = clip.stat()
     with clip.open("r+b") as file:

@@ -19,7 +19,7 @@ import pytest
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
 from harness.footage import MIB, describe_tree, write_clips
 from harness.formats import (
-    BOOKS_DUMP_NAME,
+    LEDGER_DUMP_NAME,
     PREPAID_CONTENT,
     abandon_address,
     corrupt_all_copies,
@@ -78,9 +78,9 @@ def network(archive_name, tmp_path):
         archive.extractall(tmp_path)
         for path in [] if is_signed else tmp_path.glob("*/network.json"):
             update_json_file(path, replace_addresses)
-        if (tmp_path / BOOKS_DUMP_NAME).exists():
+        if (tmp_path / LEDGER_DUMP_NAME).exists():
             url = stack.enter_context(run_postgresql())
-            load_dump(url, tmp_path / BOOKS_DUMP_NAME)
+            load_dump(url, tmp_path / LEDGER_DUMP_NAME)
             (network.ledger_directory / "database.url").write_text(url)
         yield network
 
@@ -109,7 +109,7 @@ def test_archived_network_opens_whole(network, client, expected, tmp_path):
     assert network.run_command("invitations")["invitations"] == invitations
     network.add_nodes(len(expected["node_ids"]))
     check_nodes(network, expected)
-    check_books(network, expected)
+    check_accounts(network, expected)
     check_client(client, expected, tmp_path)
 
 
@@ -126,7 +126,7 @@ def check_nodes(network, expected):
     assert history["samples"][0] == expected["history_sample"]
 
 
-def check_books(network, expected):
+def check_accounts(network, expected):
     (export,) = network.ledger_directory.glob("payouts/*.csv")
     csv = export.read_bytes()
     payout = network.run_command("payout", "--reference", expected["payout"]["reference"])
@@ -212,7 +212,7 @@ def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_pa
 
 
 @pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz"])
-def test_archived_catalog_books_and_network_file_keep_their_meaning(
+def test_archived_catalog_accounts_and_network_file_keep_their_meaning(
     network, client, expected, tmp_path
 ):
     network.start_ledgers()
@@ -255,8 +255,10 @@ def test_archived_parity_and_mirror_rebuild_lost_chunks(network, client, expecte
 def test_repair_adds_parity_to_archived_upload(network, client, expected, tmp_path):
     network.start_ledgers()
     network.add_nodes(3)
-    stranger = network.create_client("stranger", 10**6)
-    assert stranger.try_command("repair", expected["link"]).get_error_code() == "permission_denied"
+    other_user = network.create_client("other_user", 10**6)
+    assert (
+        other_user.try_command("repair", expected["link"]).get_error_code() == "permission_denied"
+    )
     result = client.run_command("repair", expected["link"])
     assert (result["link"][:5], result["paid_chunk_count"]) == ("lark2", 3)
     links = [entry["link"] for entry in client.run_command("ls")["entries"]]
@@ -281,8 +283,8 @@ def test_repair_of_project_pays_for_no_added_card_again(network, client, expecte
     assert client.run_command("repair", result["link"])["link"] == result["link"]
 
 
-def delete_books(network):
-    if (network.directory / BOOKS_DUMP_NAME).exists():
+def delete_ledger_database(network):
+    if (network.directory / LEDGER_DUMP_NAME).exists():
         url = (network.ledger_directory / "database.url").read_text()
         query_database(url, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
     else:
@@ -291,13 +293,13 @@ def delete_books(network):
 
 @pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
 def test_archived_backup_is_restored(network, client, expected):
-    delete_books(network)
+    delete_ledger_database(network)
     network.run_command("restore", network.directory / "backup")
     network.start_ledgers()
     network.add_nodes(len(expected["node_ids"]))
     network.run_command("reconcile", "--last-payout", expected["payout"]["reference"])
     assert client.run_command("wallet", "balance").items() >= expected["wallet"].items()
-    check_books(network, expected)
+    check_accounts(network, expected)
 
 
 def set_json_version(path):
@@ -317,7 +319,7 @@ def set_user_version(path):
     execute_sql(path, f"PRAGMA user_version = {NEWER_VERSION}")
 
 
-def set_books_version(path):
+def set_ledger_version(path):
     execute_sql(path, "UPDATE books SET format_version = ?", NEWER_VERSION)
 
 
@@ -390,8 +392,8 @@ def assert_version_error(outcome):
         ("client", "state.sqlite", set_user_version),
         ("client", "state.sqlite", set_catalog_version),
         ("ledger", "ledger.key", set_key_version),
-        ("ledger", "ledger.sqlite", set_books_version),
-        ("backup", "ledger.sqlite", set_books_version),
+        ("ledger", "ledger.sqlite", set_ledger_version),
+        ("backup", "ledger.sqlite", set_ledger_version),
         ("node0", "state/routing", set_state_file_version),
         ("node0", "state/routing", set_state_value_version),
         ("node0", "state/replication", set_state_file_version),

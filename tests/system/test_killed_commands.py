@@ -117,17 +117,17 @@ def test_kit_leads_to_links_of_killed_uploads(network, client, tmp_path):
     assert list_saved_uploads(recover_home(client, tmp_path / "recovered")) == expected
 
 
-@pytest.mark.parametrize("is_thief_first", [False, True])
-def test_treasurer_returns_stolen_account(network, client, tmp_path, is_thief_first):
+@pytest.mark.parametrize("is_attacker_first", [False, True])
+def test_treasurer_returns_stolen_account(network, client, tmp_path, is_attacker_first):
     expected, account = list_saved_uploads(client), client.get_account()
-    thief = Client(shutil.copytree(client.home, tmp_path / "thief"))
-    if is_thief_first:
-        thief.run_command("key", "rotate")
+    attacker = Client(shutil.copytree(client.home, tmp_path / "attacker"))
+    if is_attacker_first:
+        attacker.run_command("key", "rotate")
     network.run_command("freeze", account)
     message = client.try_command("key", "rotate").output["error"]["message"]
     network.run_command(*message.split("`larkspur-ledger ")[1].split("`")[0].split())
     client.run_command("key", "rotate")
-    assert thief.try_command("key", "rotate").get_error_code() == "permission_denied"
+    assert attacker.try_command("key", "rotate").get_error_code() == "permission_denied"
     assert list_saved_uploads(recover_home(client, tmp_path / "recovered")) == expected
 
 

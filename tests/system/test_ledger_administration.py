@@ -95,7 +95,7 @@ def test_restore_recovers_payments_nodes_and_payouts(network, create_database, t
     assert totals["payouts"] == payout["total_amount"]
 
 
-def test_never_serves_or_overwrites_wrong_books(network, create_database, tmp_path):
+def test_never_serves_or_overwrites_wrong_database(network, create_database, tmp_path):
     network.start_ledgers("--database", create_database())
     network.run_command("backup", tmp_path / "backup")
     for command in (("backup", tmp_path / "backup"), ("restore", tmp_path / "backup")):
@@ -180,13 +180,13 @@ def test_at_risk_names_payer_of_footage_that_outage_endangers(network):
 def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
     network.start_ledgers()
     network.stop_ledgers()
-    books = network.ledger_directory / "ledger.sqlite"
+    database_path = network.ledger_directory / "ledger.sqlite"
     execute_sql(
-        books,
+        database_path,
         "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 1000000)"
         "INSERT INTO payments SELECT CAST(printf('%032d', n) AS BLOB), 1, 1, 0 FROM numbers",
     )
-    size = books.stat().st_size
+    size = database_path.stat().st_size
 
     def interrupt_halfway(pattern, *arguments):
         """Returns the size of the database's log at that point."""
@@ -203,7 +203,7 @@ def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
     assert interrupt_halfway("backup*/ledger.sqlite.partial", "backup", backup) < size / 2
     assert not list(tmp_path.glob("backup*"))
     network.run_command("backup", backup)
-    books.unlink()
+    database_path.unlink()
     interrupt_halfway("ledger/ledger.sqlite.partial", "restore", backup)
     assert "interrupted" in network.try_command("check", "--offline").output["error"]["message"]
     network.run_command("restore", backup)
@@ -250,9 +250,11 @@ def test_check_resumes_from_its_progress_file(network, tmp_path):
         network.create_client(name, 100)
     network.stop_ledgers()
     # The gap in the ids puts the two entries on different pages.
-    books = network.ledger_directory / "ledger.sqlite"
-    execute_sql(books, "UPDATE journal SET id = 5000000 WHERE id = 2")
-    execute_sql(books, "UPDATE books SET last_journal_id = 5e6, unused_journal_id_count = 5e6 - 2")
+    database_path = network.ledger_directory / "ledger.sqlite"
+    execute_sql(database_path, "UPDATE journal SET id = 5000000 WHERE id = 2")
+    execute_sql(
+        database_path, "UPDATE books SET last_journal_id = 5e6, unused_journal_id_count = 5e6 - 2"
+    )
     progress = tmp_path / "progress"
     command = ("check", "--offline", "--max-duration", "0s", "--progress-file", progress)
     outcome = network.try_command(*command)
@@ -334,7 +336,7 @@ def test_put_that_starts_in_a_ledger_outage_waits(network, tmp_path):
         assert put.wait(60) == 0
 
 
-def test_directory_that_has_served_gets_no_empty_books(network):
+def test_directory_that_has_served_gets_no_empty_database(network):
     network.start_ledgers()
     network.run_command("publish", "--param", "price_floor=200")
     network.stop_ledgers()

@@ -1,4 +1,4 @@
-"""The administrator's procedures of the guides: restoring the books, and upgrading."""
+"""The administrator's procedures of the guides: restoring the accounts, and upgrading."""
 
 import os
 import shutil

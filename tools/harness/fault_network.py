@@ -91,13 +91,13 @@ class FaultNetwork(LedgerNetwork):
     def list_chunks(self, index: int) -> set[str]:
         return set(list_stored_addresses(self.get_status_url(index)))
 
-    def query_books(self, statement: str, *parameters: object) -> list[Any]:
+    def query_database(self, statement: str, *parameters: object) -> list[Any]:
         uri = f"file:{self.ledger_directory / 'ledger.sqlite'}?mode=ro"
         with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=30)) as connection:
             return connection.execute(statement, parameters).fetchall()
 
     def count_payments(self) -> int:
-        return int(self.query_books("SELECT count(*) FROM payments")[0][0])
+        return int(self.query_database("SELECT count(*) FROM payments")[0][0])
 
     def create_backup(self) -> Path:
         self.run_command("backup", self.directory / "backup")

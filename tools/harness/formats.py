@@ -12,9 +12,9 @@ from typing import Any
 from harness.footage import MIB
 
 VARIANTS_COLLECTION = 1
-# In a format fixture: the content of the chunk that is paid but not saved, and PostgreSQL's books.
+# In a format fixture: the content of the chunk that is paid but not saved, and PostgreSQL's dump.
 PREPAID_CONTENT = b"p" * MIB
-BOOKS_DUMP_NAME = "books.sql"
+LEDGER_DUMP_NAME = "books.sql"
 
 
 def execute_sql(path: Path, statement: str, *parameters: object) -> list[Any]:

@@ -35,7 +35,7 @@ class DepartureReporter {
   Task<> send_reports();
 
   Hooks hooks_;
-  bool may_be_departed_;  // In the ledger's books.
+  bool may_be_departed_;  // In the ledger's accounts.
   State state_ = State::kUnsent;
   Condition check_requested_;
   Condition attempt_ended_;

@@ -23,13 +23,13 @@ Result<> check_startup(const NodeConfig& config) {
 
 std::vector<Finding> diagnose_stopped_node(const NodeConfig& config, const Error& error) {
   std::vector<Finding> findings = {
-      {"process", Verdict::kFailed,
+      {"process", FindingStatus::kFailed,
        error.message + "; start it, and read its log if it exits (for the packaged service: "
                        "sudo journalctl -u larkspur-node)"}};
   // With --data-dir alone the other settings are unknown, not missing.
   if (!config.network_file.empty()) {
     const auto startup = check_startup(config);
-    findings.push_back({"configuration", startup ? Verdict::kOk : Verdict::kFailed,
+    findings.push_back({"configuration", startup ? FindingStatus::kOk : FindingStatus::kFailed,
                         startup ? "the settings, the network file and the identity are valid"
                                 : startup.error().message});
   }
@@ -58,11 +58,11 @@ Result<CommandOutput> diagnose_node(const NodeConfig& config) {
   CommandOutput output{.json = {{"is_reachable", is_node_reachable}}};
   for (const Finding& finding :
        status ? assess_health(*status) : diagnose_stopped_node(config, status.error())) {
-    if (finding.verdict == Verdict::kFailed)
+    if (finding.status == FindingStatus::kFailed)
       output.error = {ErrorCode::kUnavailable, finding.message};
     output.json["checks"].push_back(finding.to_json());
     output.text +=
-        fmt::format("{:<9}{:<15}{}\n", finding.get_verdict_name(), finding.check, finding.message);
+        fmt::format("{:<9}{:<15}{}\n", finding.get_status_name(), finding.check, finding.message);
   }
   if (!is_node_reachable) {
     output.error = {ErrorCode::kUnavailable,

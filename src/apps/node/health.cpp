@@ -12,25 +12,26 @@ bool has_passed_self_check(const ReportedStatus& status) {
 
 Finding check_reachability(const ReportedStatus& status) {
   if (is_traffic_exhausted(status))
-    return {"reachability", Verdict::kFailed, std::string(kTrafficExhaustedMessage)};
-  if (status.has_one_way_admission) return {"reachability", Verdict::kFailed, status.state_reason};
+    return {"reachability", FindingStatus::kFailed, std::string(kTrafficExhaustedMessage)};
+  if (status.has_one_way_admission)
+    return {"reachability", FindingStatus::kFailed, status.state_reason};
   if (is_reachable(status) && status.relay_count > 0) {
-    return {"reachability", Verdict::kOk,
+    return {"reachability", FindingStatus::kOk,
             fmt::format("other nodes reach this one through {} relays; "
                         "it is not dialled directly because {} (port mapping: {})",
                         status.relay_count, status.undialable_reason, status.port_mapping)};
   }
   if (is_reachable(status)) {
-    return {"reachability", Verdict::kOk,
+    return {"reachability", FindingStatus::kOk,
             fmt::format("other nodes can dial {} (port mapping: {})", status.endpoint,
                         status.port_mapping)};
   }
   if (has_passed_self_check(status)) {
-    return {"reachability", Verdict::kFailed,
+    return {"reachability", FindingStatus::kFailed,
             "the node has lost contact with all other nodes; check this machine's internet "
             "connection"};
   }
-  return {"reachability", Verdict::kFailed,
+  return {"reachability", FindingStatus::kFailed,
           fmt::format("{} (port mapping: {})", status.state_reason, status.port_mapping)};
 }
 
@@ -42,19 +43,19 @@ Finding check_state(const ReportedStatus& status) {
       fmt::format("{} with {} active positions and {} peers{}", get_state_name(status.state),
                   status.position_count, status.peer_count, reason.empty() ? "" : ": " + reason);
   if (status.is_leaving) {
-    return {"state", Verdict::kFailed,
+    return {"state", FindingStatus::kFailed,
             summary + "; it earns nothing unless you run 'leave --cancel'"};
   }
   if (!has_positions(status)) {
-    return {"state", Verdict::kFailed, summary + "; it earns nothing without positions"};
+    return {"state", FindingStatus::kFailed, summary + "; it earns nothing without positions"};
   }
   if (status.syncing_position_count != 0 && status.is_fetching_stalled) {
-    return {"state", Verdict::kFailed,
+    return {"state", FindingStatus::kFailed,
             summary +
                 "; no chunks arrive, so check the connection, its firewall and its MTU, and the "
                 "free space"};
   }
-  return {"state", is_active ? Verdict::kOk : Verdict::kWarning, summary};
+  return {"state", is_active ? FindingStatus::kOk : FindingStatus::kWarning, summary};
 }
 
 Finding check_disk(const ReportedStatus& status) {
@@ -63,26 +64,26 @@ Finding check_disk(const ReportedStatus& status) {
       fmt::format("{} of {} used", format_size(status.usage.stored_bytes), format_size(capacity));
   if (status.has_disk_failed) {
     return {
-        "disk", Verdict::kFailed,
+        "disk", FindingStatus::kFailed,
         usage + "; the disk has failed or is not mounted, so the node stores and earns nothing"};
   }
   if (status.corrupt_chunk_count != 0) {
-    return {"disk", Verdict::kWarning,
+    return {"disk", FindingStatus::kWarning,
             fmt::format("{}; corrupt chunks since the start: {}, so check the disk's health", usage,
                         status.corrupt_chunk_count)};
   }
   if (capacity + status.log_bytes < status.configured_capacity_bytes) {
-    return {"disk", Verdict::kWarning,
+    return {"disk", FindingStatus::kWarning,
             fmt::format("{}; the disk has no room for the configured {}, so free some space or "
                         "lower capacity",
                         usage, format_size(status.configured_capacity_bytes))};
   }
-  return {"disk", Verdict::kOk, usage};
+  return {"disk", FindingStatus::kOk, usage};
 }
 
 Finding check_log_replica(const ReportedStatus& status) {
   return {
-      "log replica", status.is_leaving ? Verdict::kWarning : Verdict::kOk,
+      "log replica", status.is_leaving ? FindingStatus::kWarning : FindingStatus::kOk,
       fmt::format("the ledger's log takes {} of the capacity; all uploads need its replicas, so "
                   "keep this node running until the administrator has replaced it",
                   format_size(status.log_bytes))};
@@ -90,8 +91,8 @@ Finding check_log_replica(const ReportedStatus& status) {
 
 Finding check_traffic(const ReportedStatus& status) {
   const std::string usage = format_size(status.monthly_traffic_bytes) + " of traffic this month";
-  if (!status.is_paced) return {"traffic", Verdict::kOk, usage};
-  return {"traffic", Verdict::kWarning,
+  if (!status.is_paced) return {"traffic", FindingStatus::kOk, usage};
+  return {"traffic", FindingStatus::kWarning,
           usage +
               "; downloads are slowed so that monthly_traffic_limit lasts. If this recurs, lower "
               "positions"};
@@ -100,7 +101,7 @@ Finding check_traffic(const ReportedStatus& status) {
 // It is no warning, because that would be a permanent alert on a NAS whose kernel has no BBR.
 Finding describe_missing_bbr() {
   return {
-      "congestion", Verdict::kOk,
+      "congestion", FindingStatus::kOk,
       "the kernel does not offer BBR, so chunks are sent more slowly on paths with packet loss. "
       "To enable it, run on the host, outside any container: sudo modprobe tcp_bbr && echo "
       "tcp_bbr | sudo tee /etc/modules-load.d/bbr.conf; then restart the node. If this message "
@@ -109,14 +110,15 @@ Finding describe_missing_bbr() {
 
 Finding check_ledger(const ReportedStatus& status) {
   if (!status.earnings) {
-    return {"ledger", Verdict::kWarning,
+    return {"ledger", FindingStatus::kWarning,
             "the ledger does not answer; the node serves without it, but audits and earnings "
             "pause. If this lasts, tell the network's administrator"};
   }
   const Earnings& earnings = *status.earnings;
-  if (earnings.is_revoked) return {"ledger", Verdict::kFailed, std::string(kRevocationMessage)};
+  if (earnings.is_revoked)
+    return {"ledger", FindingStatus::kFailed, std::string(kRevocationMessage)};
   if (!earnings.suspension_reason.empty()) {
-    return {"ledger", Verdict::kFailed,
+    return {"ledger", FindingStatus::kFailed,
             fmt::format(
                 "the ledger has suspended the node ({}); keep it running, and check its disk and "
                 "its limits",
@@ -126,21 +128,21 @@ Finding check_ledger(const ReportedStatus& status) {
       fmt::format("earned {}; audits: {} passed, {} failed", status.earned_text,
                   earnings.passed_audit_count, earnings.failed_audit_count);
   if (earnings.failed_audit_count <= earnings.passed_audit_count) {
-    return {"ledger", Verdict::kOk, summary};
+    return {"ledger", FindingStatus::kOk, summary};
   }
-  return {"ledger", Verdict::kWarning,
+  return {"ledger", FindingStatus::kWarning,
           summary + "; most audits fail, so check the disk and raise download_limit"};
 }
 
 }  // namespace
 
-std::string_view Finding::get_verdict_name() const {
-  if (verdict == Verdict::kOk) return "ok";
-  return verdict == Verdict::kWarning ? "warning" : "failed";
+std::string_view Finding::get_status_name() const {
+  if (status == FindingStatus::kOk) return "ok";
+  return status == FindingStatus::kWarning ? "warning" : "failed";
 }
 
 Json Finding::to_json() const {
-  return {{"check", check}, {"verdict", get_verdict_name()}, {"message", message}};
+  return {{"check", check}, {"verdict", get_status_name()}, {"message", message}};
 }
 
 bool is_reachable(const ReportedStatus& status) {
@@ -157,7 +159,7 @@ bool has_positions(const ReportedStatus& status) {
 
 std::vector<Finding> assess_health(const ReportedStatus& status) {
   std::vector<Finding> findings = {
-      {"process", Verdict::kOk, "running for " + format_duration(status.uptime)},
+      {"process", FindingStatus::kOk, "running for " + format_duration(status.uptime)},
       check_reachability(status)};
   // The omitted checks would attribute the effects of the exhausted limit to other causes.
   const bool is_online = !is_traffic_exhausted(status);
@@ -176,7 +178,7 @@ std::optional<Finding> find_outage(const ReportedStatus& status) {
   for (const Finding& finding : assess_health(status)) {
     const bool is_handing_off =
         finding.check == "state" && status.is_leaving && !status.is_safe_to_switch_off;
-    if (finding.verdict == Verdict::kFailed && !is_handing_off) return finding;
+    if (finding.status == FindingStatus::kFailed && !is_handing_off) return finding;
   }
   return std::nullopt;
 }

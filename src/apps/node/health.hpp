@@ -9,14 +9,14 @@
 namespace larkspur::node_app {
 
 // A node with a failed check earns nothing.
-enum class Verdict { kOk, kWarning, kFailed };
+enum class FindingStatus { kOk, kWarning, kFailed };
 
 struct Finding {
   std::string check;
-  Verdict verdict;
-  std::string message;  // With the remedy, unless the verdict is kOk.
+  FindingStatus status;
+  std::string message;  // With the remedy, unless the status is kOk.
 
-  std::string_view get_verdict_name() const;
+  std::string_view get_status_name() const;
   Json to_json() const;
 };
 

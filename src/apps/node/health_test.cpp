@@ -12,8 +12,8 @@ class HealthTest : public testing::Test {
   std::vector<std::string> list_problems() const {
     std::vector<std::string> problems;
     for (const Finding& finding : assess_health(status)) {
-      if (finding.verdict == Verdict::kOk) continue;
-      problems.push_back(fmt::format("{} {}", finding.check, finding.get_verdict_name()));
+      if (finding.status == FindingStatus::kOk) continue;
+      problems.push_back(fmt::format("{} {}", finding.check, finding.get_status_name()));
     }
     return problems;
   }

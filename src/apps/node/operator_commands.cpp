@@ -108,7 +108,7 @@ Result<CommandOutput> show_status(const NodeConfig& config) {
   if (status.earnings) add_row("Payout account", status.earnings->payout_account.to_text());
   add_row("Dashboard", client.get_url() + "/");
   for (const Finding& finding : assess_health(status)) {
-    if (finding.verdict != Verdict::kOk) add_row("Warning", finding.message);
+    if (finding.status != FindingStatus::kOk) add_row("Warning", finding.message);
   }
   return CommandOutput{status.json, text};
 }

@@ -11,7 +11,8 @@ namespace {
 
 constexpr int kMaxDateCount = 8;
 
-wire::DepositOutcome make_doubt(const std::string& similar_reference, std::string message) {
+wire::DepositOutcome make_ambiguous_outcome(const std::string& similar_reference,
+                                            std::string message) {
   wire::DepositOutcome outcome;
   outcome.set_similar_reference(similar_reference);
   outcome.set_error_message(std::move(message));
@@ -65,9 +66,9 @@ Result<wire::DepositOutcome> apply_new_row(Connection& connection, wire::Deposit
     const bool is_equal =
         deposit.credit_account == row.account() && deposit.amount.value == row.amount();
     if (deposit.is_reversed && !is_equal) continue;
-    ASSIGN_OR_RETURN(const bool is_in_doubt, may_be_mistaken_row(connection, row, deposit));
-    if (is_in_doubt && row.decided_status() != wire::DEPOSIT_STATUS_NEW) {
-      return make_doubt(
+    ASSIGN_OR_RETURN(const bool is_ambiguous, may_be_mistaken_row(connection, row, deposit));
+    if (is_ambiguous && row.decided_status() != wire::DEPOSIT_STATUS_NEW) {
+      return make_ambiguous_outcome(
           deposit.reference,
           fmt::format("reference '{}' belongs to a deposit of {} units to account "
                       "{}; if that is a mistake, `reverse` it and import again",
@@ -90,8 +91,8 @@ Result<wire::DepositOutcome> apply_match(Connection& connection, const wire::Dep
   KnownTransfer& transfer = transfers[match.transfer_indexes[0]];
   wire::DepositOutcome outcome;
   if (match.status == wire::DEPOSIT_STATUS_REFUSED) {
-    outcome =
-        make_doubt(transfer.reference, describe_similarity(match.transfer_indexes, transfers));
+    outcome = make_ambiguous_outcome(transfer.reference,
+                                     describe_similarity(match.transfer_indexes, transfers));
   } else if (match.status == wire::DEPOSIT_STATUS_NEW) {
     ASSIGN_OR_RETURN(outcome, apply_new_row(connection, row, transfer, apply_deposit));
   } else {

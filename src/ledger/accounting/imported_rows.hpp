@@ -13,7 +13,7 @@ namespace larkspur::accounting {
 using DepositFunction = std::function<Result<wire::DepositOutcome>(const wire::DepositRequest&)>;
 
 // Passes each row to `apply_deposit` under the reference of the deposit that it repeats, or under a
-// free one. Refuses a row that is in doubt.
+// free one. Refuses a row that is ambiguous.
 Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
                                                  const wire::ImportDepositsRequest& request,
                                                  int64_t unix_time_s,

@@ -299,7 +299,7 @@ TEST(CsvImportTest, OnlyUniqueIdAndSameDateIdentifyAChangedRow) {
   EXPECT_EQ(import_csv_rows({"02/01/2027,A1,@,5.00", "01/02/2027,A1,@,5.00"}), "NH");
 }
 
-TEST(CsvImportTest, IdOfAnotherAmountIsInDoubtOnlyNearItsDate) {
+TEST(CsvImportTest, IdOfAnotherAmountIsAmbiguousOnlyNearItsDate) {
   EXPECT_EQ(import_csv_rows({"2027-01-04,A1,@,5.00", "2027-01-05,A1,@,7.00", "2027-02-04,A1,@,7.00",
                              "2027-02-04,A1,@,7.00"}),
             "NHNR");
@@ -313,7 +313,7 @@ TEST(StatementImportTest, StatementThatAFileHasTwiceIsCreditedOnce) {
 }
 
 // A treasurer who is shown only last month's deposit would take the row for another transfer.
-TEST(StatementImportTest, RowInDoubtNamesEachSimilarDepositAndTheMostLikelyFirst) {
+TEST(StatementImportTest, AmbiguousRowNamesEachSimilarDepositAndTheMostLikelyFirst) {
   std::vector<accounting::KnownTransfer> transfers = {
       {"November", 70}, {"December", 99}, {"January", 130}, {"February", 158}};
   wire::DepositRequest row;
@@ -379,7 +379,7 @@ TEST(StatementImportTest, RandomImportsNeitherDoubleNorDropATransfer) {
 }
 
 // Each format has its own ids and its own offset of the dates. Some transfers were entered by hand.
-// The treasurer decides each row in doubt correctly, but cannot say which deposit it is.
+// The treasurer decides each ambiguous row correctly, but cannot say which deposit it is.
 void check_random_decisions(unsigned seed) {
   std::mt19937 random(seed);
   std::vector<int> days(10);
@@ -405,7 +405,7 @@ void check_random_decisions(unsigned seed) {
     }
     const BankExport file = make_export(kFormats.at(format_index), transfers, first);
     ImportOptions options;
-    // One decision can put another row in doubt.
+    // One decision can make another row ambiguous.
     for (size_t round = 0; round < transfers.size(); ++round) {
       const std::string preview =
           ledger.import_file(file, {.is_dry_run = true,

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 from functools import cache
 from itertools import combinations
 
+from checker.check_result import CheckResult
 from checker.record import MIB
 from checker.run import Run
-from checker.verdict import Verdict
 from testbed.content import generate_bytes
 from testbed.segments import list_intact_records
 
@@ -16,28 +16,30 @@ SEARCHED_VARIANT_COUNT = 4
 """Variants are used in order, and the search of an unfinished upload is quadratic in this."""
 
 
-def check_paid_content(run: Run, verdict: Verdict) -> None:
+def check_paid_content(run: Run, check_result: CheckResult) -> None:
     """An upload has one link and one payment for each of its chunks, and none for a variant."""
     links = defaultdict(set)
     for put in run.record.list_commands("put"):
         if put["exit_status"] == 0:
             links[put["upload"]].add(put["stdout"]["link"])
     for upload, upload_links in links.items():
-        verdict.require(len(upload_links) == 1, f"{upload} has {len(upload_links)} links")
+        check_result.require(len(upload_links) == 1, f"{upload} has {len(upload_links)} links")
     for client, payments in run.payments_by_client.items():
         chunk_count = run.sum_over_uploads(client, "chunk_count")
         if chunk_count is not None:
-            verdict.require(
+            check_result.require(
                 len(payments) == chunk_count,
                 f"{client} made {len(payments)} payments for {chunk_count} chunks",
             )
         elif not run.stores:
-            verdict.undecided_count += 1
+            check_result.undecided_count += 1
         else:
             paid_addresses = {payment.address for payment in payments}
             for address, payload in _read_payloads(run, paid_addresses):
                 variants = _compute_variant_addresses(payload) & paid_addresses - {address}
-                verdict.require(not variants, f"{client} paid {address} and variants {variants}")
+                check_result.require(
+                    not variants, f"{client} paid {address} and variants {variants}"
+                )
 
 
 def _read_payloads(run: Run, addresses: set[str]) -> Iterator[tuple[str, memoryview]]:

@@ -5,13 +5,13 @@ from collections.abc import Iterator
 from functools import partial
 from itertools import islice
 
+from checker.check_result import CheckResult
 from checker.grace import CATCH_UP, STATUS, Graces
 from checker.ground_truth import MIN_HUNG_DISK_DELAY_MS, Node
 from checker.groups import compute_group
 from checker.placement import get_prefix, select_distinct_domains
 from checker.record import describe_command, get_end_s
 from checker.run import Run
-from checker.verdict import Verdict
 from testbed.plan import ID_PREFIX_LENGTH
 
 EVICTION_S = 60
@@ -22,7 +22,7 @@ DISK_WITHDRAWAL_S = 60
 RELAY_RENEWAL_S = 29
 
 
-def check_undialable_peers(run: Run, verdict: Verdict) -> None:
+def check_undialable_peers(run: Run, check_result: CheckResult) -> None:
     """A node that was never dialable is in no honest node's table, unless as a relayed sibling."""
     names = {
         f"{node.plan[key]['address']}:{node.plan[key]['port']}": node.name
@@ -36,13 +36,13 @@ def check_undialable_peers(run: Run, verdict: Verdict) -> None:
             if inventory.get("peer_count") and run.truth.nodes[name].is_honest:
                 peers = [names[e] for e in inventory.get("undialable_peers", ()) if e in names]
                 count = inventory.get(count_key, 0)
-                verdict.require(
+                check_result.require(
                     not peers and not count,
                     f"{name} lists {peers} and has {count_key} {count} at {event['t']:.0f} s",
                 )
 
 
-def check_undialable_states(run: Run, verdict: Verdict) -> None:
+def check_undialable_states(run: Run, check_result: CheckResult) -> None:
     """A node that was never dialable never claims a path that it lacks, and names its own."""
     end_s = run.record.timeline_end_s
     key, expected = _get_undialable_status(run)
@@ -53,13 +53,13 @@ def check_undialable_states(run: Run, verdict: Verdict) -> None:
         has_false_claim = not forbidden.isdisjoint(values) or _joins_without_path(run, node)
         is_settled = len(conditions) == 1 and conditions[0].is_running
         if has_false_claim or is_settled or expected in values:
-            verdict.require(
+            check_result.require(
                 not has_false_claim and expected in values,
                 f"{node.name} ({node.plan['reachability']}) reported {values[1:]}",
             )
 
 
-def check_withdrawals(run: Run, verdict: Verdict) -> None:
+def check_withdrawals(run: Run, check_result: CheckResult) -> None:
     """A node whose port closes reports it within 120 s, despite its open connections.
 
     So does one whose port opens, unless a stateful NAT may have left it no uncontacted witness.
@@ -76,13 +76,17 @@ def check_withdrawals(run: Run, verdict: Verdict) -> None:
             status = run.observations.nodes[node.name].status
             if is_closed:
                 value = status[key].get_value(deadline_s)
-                verdict.require(value == expected, f"{node.name} is {value} at {deadline_s:.0f} s")
+                check_result.require(
+                    value == expected, f"{node.name} is {value} at {deadline_s:.0f} s"
+                )
             elif is_open and not _has_had_nat(node):
                 value = status[key].get_value(deadline_s)
-                verdict.require(value != expected, f"{node.name} is {value} at {deadline_s:.0f} s")
+                check_result.require(
+                    value != expected, f"{node.name} is {value} at {deadline_s:.0f} s"
+                )
 
 
-def check_eviction_counts(run: Run, verdict: Verdict) -> None:
+def check_eviction_counts(run: Run, check_result: CheckResult) -> None:
     """Until the first fault, honest nodes evict no peer but those of a host that is lost."""
     if not all(node.is_honest for node in run.truth.nodes.values()):
         return
@@ -100,13 +104,13 @@ def check_eviction_counts(run: Run, verdict: Verdict) -> None:
             if not (subject and subject.conditions.get_value(eviction.time_s).is_unobserved):
                 subject_name = subject.name if subject else eviction.id_prefix
                 violations.append(f"{subject_name} ({eviction.reason}) by {eviction.time_s:.0f} s")
-        verdict.require(
+        check_result.require(
             not violations,
             f"{name} made {len(violations)} evictions by {end_s:.0f} s, first {violations[:3]}",
         )
 
 
-def check_healthy_states(run: Run, verdict: Verdict) -> None:
+def check_healthy_states(run: Run, check_result: CheckResult) -> None:
     """A node that has been healthy for 120 s is active with all its positions."""
     sample_times_s = defaultdict(list)
     for event in run.record.get_events("status"):
@@ -120,14 +124,14 @@ def check_healthy_states(run: Run, verdict: Verdict) -> None:
         ]
         if times_s:
             reasons = _find_inactivity_reasons(run, node, times_s, (STATUS,))
-            verdict.require_with_grace(
+            check_result.require_with_grace(
                 (STATUS,),
                 partial(_is_always_active, run, node, times_s),
                 f"{node.name} lacked positions, by time: {reasons}",
             )
 
 
-def check_healthy_peers(run: Run, verdict: Verdict) -> None:
+def check_healthy_peers(run: Run, check_result: CheckResult) -> None:
     """No healthy node evicts a healthy co-holder that is dialable or has a healthy relay."""
     for node, peer_id in _list_co_holders(run):
         peer = run.truth.nodes_by_id[peer_id]
@@ -139,10 +143,10 @@ def check_healthy_peers(run: Run, verdict: Verdict) -> None:
             and not _has_lost_all_relays(run, peer, time_s)
         ]
         if peer.is_honest:
-            verdict.require(not evictions, f"{node.name} evicted {peer.name} by {evictions} s")
+            check_result.require(not evictions, f"{node.name} evicted {peer.name} by {evictions} s")
 
 
-def check_dead_peers(run: Run, verdict: Verdict) -> None:
+def check_dead_peers(run: Run, check_result: CheckResult) -> None:
     """A dead co-holder is out of a healthy node's table within 60 s."""
     interval_s = run.record.sampling["inventory_interval_s"]
     for node, peer_id in _list_co_holders(run):
@@ -154,25 +158,25 @@ def check_dead_peers(run: Run, verdict: Verdict) -> None:
             if time_s is None or not node.is_healthy_throughout(kill["t"], time_s):
                 continue
             if not any(c.is_running for c in peer.conditions.list_values(kill["t"] + 1, time_s)):
-                verdict.require(
+                check_result.require(
                     not observed.has_peer(peer_id, time_s),
                     f"{node.name} lists {peer.name}, dead since {kill['t']:.0f} s, at {time_s} s",
                 )
 
 
-def check_returned_peers(run: Run, verdict: Verdict) -> None:
+def check_returned_peers(run: Run, check_result: CheckResult) -> None:
     """A co-holder is back in a node's table once both have been healthy for 120 s."""
     for node, peer_id in _list_co_holders(run):
         peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
         end_s = observed.inventory_times_s[-1]
         is_healthy = all(n.is_healthy_throughout(end_s - SETTLING_S, end_s) for n in (node, peer))
         if is_healthy and peer.node_ids.get_value(end_s) == peer_id:
-            verdict.require(
+            check_result.require(
                 observed.has_peer(peer_id, end_s), f"{node.name} lacks {peer.name} at {end_s:.0f} s"
             )
 
 
-def check_withdrawn_peers(run: Run, verdict: Verdict) -> None:
+def check_withdrawn_peers(run: Run, check_result: CheckResult) -> None:
     """A co-holder whose port has been closed for 120 s is in tables only by a relay path."""
     for node, peer_id in _list_co_holders(run):
         peer, observed = run.truth.nodes_by_id[peer_id], run.observations.nodes[node.name]
@@ -182,13 +186,13 @@ def check_withdrawn_peers(run: Run, verdict: Verdict) -> None:
         is_closed = not any(condition.is_dialable for condition in conditions)
         if is_closed and node.is_healthy_throughout(begin_s, end_s):
             is_relayed = conditions[-1].has_relay_path and peer_id in observed.relayed_peer_ids
-            verdict.require(
+            check_result.require(
                 is_relayed or not observed.has_peer(peer_id, end_s),
                 f"{node.name} lists the undialable {peer.name} at {end_s:.0f} s",
             )
 
 
-def check_failed_disks(run: Run, verdict: Verdict) -> None:
+def check_failed_disks(run: Run, check_result: CheckResult) -> None:
     """A node whose disk hangs or fails its writes for 60 s has withdrawn all its positions."""
     for node in run.truth.nodes.values():
         counts = run.observations.nodes[node.name].status["position_count"]
@@ -199,18 +203,18 @@ def check_failed_disks(run: Run, verdict: Verdict) -> None:
             end_s = deadline_s - run.record.sampling["status_interval_s"]
             is_lasting = len(node.conditions.list_values(action["t"] + 1, end_s)) == 1
             if (is_hung or arguments.get("fails_writes")) and is_lasting:
-                verdict.require(
+                check_result.require(
                     0 in counts.list_values(action["t"], deadline_s),
                     f"{node.name} kept positions until {deadline_s:.0f} s with {arguments}",
                 )
 
 
-def check_lookups(run: Run, verdict: Verdict) -> None:
+def check_lookups(run: Run, check_result: CheckResult) -> None:
     """Of the lookups for groups that have been stable for 60 s, 99.9% return exactly that group."""
     mismatches = []
     for command in run.record.list_commands("verify"):
         if command["exit_status"] != 0:
-            verdict.require(False, describe_command(command))
+            check_result.require(False, describe_command(command))
             continue
         times_s = (command["started"] - EVICTION_S, get_end_s(command))
         for chunk in command["stdout"]["chunks"]:
@@ -221,11 +225,11 @@ def check_lookups(run: Run, verdict: Verdict) -> None:
                 m and m.conditions.get_value(times_s[1]).is_unobserved for m in members
             )
             if earlier_group == group and is_known:
-                verdict.case_count += 1
+                check_result.case_count += 1
                 if chunk["group"] != [node.node_ids.get_value(times_s[1]) for node in group]:
                     mismatches.append(f"{chunk['address'][:12]} at {command['started']:.0f} s")
-    if len(mismatches) > (1 - MIN_EXACT_LOOKUP_FRACTION) * verdict.case_count:
-        verdict.violations += mismatches
+    if len(mismatches) > (1 - MIN_EXACT_LOOKUP_FRACTION) * check_result.case_count:
+        check_result.violations += mismatches
 
 
 def _joins_without_path(run: Run, node: Node) -> bool:

@@ -5,13 +5,13 @@ from collections.abc import Iterator, Sequence
 from functools import cache
 from itertools import chain, combinations
 
+from checker.check_result import CheckResult
 from checker.chunks import Chunk, find_payment_times
 from checker.ground_truth import Node
 from checker.groups import CommonView
 from checker.record import Parameters
 from checker.run import Run
 from checker.statements import Attestation
-from checker.verdict import Verdict
 
 MAX_PRICE_STEP = 5
 MAX_QUOTE_AGE_S = 30
@@ -19,7 +19,7 @@ QUOTE_LIFETIME_S = 600
 CAPACITY_REFRESH_S = 10
 
 
-def check_agreed_prices(run: Run, verdict: Verdict) -> None:
+def check_agreed_prices(run: Run, check_result: CheckResult) -> None:
     """The price is the third lowest quote of signers that list each other."""
     puts = run.record.list_commands("put")
     interrupted_uploads = {put["upload"] for put in puts if put["exit_status"] != 0}
@@ -27,22 +27,22 @@ def check_agreed_prices(run: Run, verdict: Verdict) -> None:
         quote_lists = [evidence.quotes for evidence in chunk.evidence if evidence.quotes]
         if not quote_lists and chunk.upload in interrupted_uploads:
             view = CommonView(run, address, chunk.earliest_s, chunk.saved_s)
-            _check_unquoted_prices(verdict, view, chunk.prices)
+            _check_unquoted_prices(check_result, view, chunk.prices)
             continue
         for quotes in quote_lists or [[]]:
-            verdict.require(
+            check_result.require(
                 chunk.prices <= list_agreed_prices(run.parameters, quotes),
                 f"{chunk} cost {chunk.prices}; quotes: {[quote.price for quote in quotes]}",
             )
-    times_s = find_payment_times(run.record, run.books)
+    times_s = find_payment_times(run.record, run.accounts)
     for payment in chain.from_iterable(run.payments_by_client.values()):
         if payment.address not in run.chunks and run.record.is_sampled_address(payment.address):
             time_s = times_s[payment.address]
             view = CommonView(run, payment.address, time_s, time_s)
-            _check_unquoted_prices(verdict, view, {payment.price})
+            _check_unquoted_prices(check_result, view, {payment.price})
 
 
-def check_honest_prices(run: Run, verdict: Verdict) -> None:
+def check_honest_prices(run: Run, check_result: CheckResult) -> None:
     """The price is within the honest quotes, and within what honest nodes' fullness allows."""
     honest_nodes = [node for node in run.truth.nodes.values() if node.is_honest]
     fullness = max(
@@ -55,17 +55,17 @@ def check_honest_prices(run: Run, verdict: Verdict) -> None:
         quotes = (quote for evidence in chunk.evidence for quote in evidence.quotes)
         prices = [quote.price for quote in quotes if quote.node_id in honest_ids]
         for price in chunk.prices:
-            verdict.require(
+            check_result.require(
                 all(min(p) <= price <= max(p) for p in (bounds, prices) if p),
                 f"{chunk} cost {price}; honest quotes: {prices}, curve: {bounds}",
             )
 
 
-def check_surplus_prices(run: Run, verdict: Verdict) -> None:
+def check_surplus_prices(run: Run, check_result: CheckResult) -> None:
     """Surplus copies do not raise an honest node's quote."""
     for chunk, node, quote in _list_honest_quotes(run):
         if quote.is_refusal and _had_full_disk(run, node, chunk, quote):
-            verdict.require(
+            check_result.require(
                 quote.price == run.parameters.price_ceiling,
                 f"{node.name} refused {chunk} at price {quote.price}, expected the ceiling",
             )
@@ -75,7 +75,7 @@ def check_surplus_prices(run: Run, verdict: Verdict) -> None:
             end_s = math.ceil(chunk.saved_s)
             owed_bytes = _compute_max_owed_bytes(run, quote.node_id, chunk.earliest_s, end_s)
             max_price = compute_price(run.parameters, owed_bytes / node.plan["capacity"])
-        verdict.require(
+        check_result.require(
             quote.price <= max_price,
             f"{node.name} quoted {quote.price} for {chunk}, paid at {chunk.earliest_s:.0f} s;"
             f" expected at most {max_price}",
@@ -138,7 +138,7 @@ def _compute_max_owed_bytes(run: Run, node_id: str, payment_s: float, end_s: flo
     return max(int(size or 0) for size in sizes) - surplus_bytes
 
 
-def _check_unquoted_prices(verdict: Verdict, view: CommonView, prices: set[int]) -> None:
+def _check_unquoted_prices(check_result: CheckResult, view: CommonView, prices: set[int]) -> None:
     """An interrupted run keeps no quotes, but a majority's price is at most an honest member's."""
     run = view.run
     end_s = view.end_s + run.record.sampling["status_interval_s"]
@@ -149,7 +149,7 @@ def _check_unquoted_prices(verdict: Verdict, view: CommonView, prices: set[int])
         for size in run.observations.nodes[node.name].status["stored_bytes"].list_values(0, end_s)
     )
     max_price = compute_price(run.parameters, max(fullnesses, default=0))
-    verdict.require(
+    check_result.require(
         all(run.parameters.price_floor <= price <= max_price for price in prices),
         f"chunk {view.address[:12]} cost {prices}; no honest member can quote over {max_price}",
     )

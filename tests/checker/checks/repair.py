@@ -3,6 +3,7 @@
 import math
 from itertools import pairwise
 
+from checker.check_result import CheckResult
 from checker.goodput import find_overload_end_s
 from checker.ground_truth import Node
 from checker.groups import CommonView, compute_group
@@ -15,7 +16,6 @@ from checker.replication import (
     list_rounds,
 )
 from checker.run import Run
-from checker.verdict import Verdict
 from testbed.scenario import EXPECTED_REPAIR_S
 
 PROMISED_REPAIR_S = 600
@@ -28,22 +28,22 @@ OVERHEAD_BYTES_PER_S = 16_000
 OVERHEAD_FRACTION = 0.1
 
 
-def check_promised_repair(run: Run, verdict: Verdict) -> None:
+def check_promised_repair(run: Run, check_result: CheckResult) -> None:
     """Within 600 s after churn stops, each saved chunk is on its whole true group."""
-    _check_repair(run, verdict, run.truth.churn_end_s, PROMISED_REPAIR_S)
+    _check_repair(run, check_result, run.truth.churn_end_s, PROMISED_REPAIR_S)
 
 
-def check_expected_repair(run: Run, verdict: Verdict) -> None:
+def check_expected_repair(run: Run, check_result: CheckResult) -> None:
     """Within 120 s after churn and overload stop, each saved chunk is on its whole true group."""
     counts = [run.truth.count_eligible_nodes(t) for t in run.observations.round_times_s]
     if counts[-1] < (1 - ISOLATION_FRACTION) * max(counts):
         return
     begin_s = max(run.truth.churn_end_s, find_overload_end_s(run))
     limit_s = run.record.plan["scenario"].get("expected_repair_s") or EXPECTED_REPAIR_S
-    _check_repair(run, verdict, begin_s, limit_s)
+    _check_repair(run, check_result, begin_s, limit_s)
 
 
-def check_standbys(run: Run, verdict: Verdict) -> None:
+def check_standbys(run: Run, check_result: CheckResult) -> None:
     """A chunk whose holders had no fault is on its standbys too, 120 s after it was saved."""
     end_s, overload_end_s = run.observations.round_times_s[-1], find_overload_end_s(run)
     detections_s = find_corruption_detections(run)
@@ -53,12 +53,12 @@ def check_standbys(run: Run, verdict: Verdict) -> None:
         for node in view.list_stable_holders()[run.parameters.group_size :]:
             is_held = run.observations.nodes[node.name].holds_chunk(address, end_s)
             if is_held or end_s >= begin_s + EXPECTED_REPAIR_S:
-                verdict.require(is_held, f"{chunk} is not on {node.name} at {end_s:.0f} s")
+                check_result.require(is_held, f"{chunk} is not on {node.name} at {end_s:.0f} s")
             else:
-                verdict.undecided_count += 1
+                check_result.undecided_count += 1
 
 
-def check_final_stores(run: Run, verdict: Verdict) -> None:
+def check_final_stores(run: Run, check_result: CheckResult) -> None:
     """Each chunk that a node lists is intact on its disk, unless the test bed corrupted it."""
     end_s = run.observations.round_times_s[-1]
     for node in run.truth.nodes.values():
@@ -68,10 +68,10 @@ def check_final_stores(run: Run, verdict: Verdict) -> None:
             for address in observed.chunks:
                 is_listed = observed.holds_chunk(address, end_s)
                 if is_listed and not node.is_copy_corrupted(address, 0, end_s):
-                    verdict.require(address in store, f"{node.name} lists and lacks {address}")
+                    check_result.require(address in store, f"{node.name} lists and lacks {address}")
 
 
-def check_copy_destinations(run: Run, verdict: Verdict) -> None:
+def check_copy_destinations(run: Run, check_result: CheckResult) -> None:
     """No chunk is copied to an honest node outside its group and standbys."""
     for copy in list_copies(run):
         node_id = copy.node.node_ids.get_value(copy.end_s)
@@ -79,22 +79,22 @@ def check_copy_destinations(run: Run, verdict: Verdict) -> None:
             begin_s = max(copy.chunk.earliest_s, copy.begin_s - EXPECTED_REPAIR_S)
             view = CommonView(run, copy.chunk.address, begin_s, copy.end_s)
             rank = view.compute_min_rank(node_id)
-            verdict.require(
+            check_result.require(
                 rank < run.parameters.copy_count,
                 f"{copy.node.name}, at rank {rank} from 0, got {copy.chunk} by {copy.end_s:.0f} s",
             )
 
 
-def check_restart_traffic(run: Run, verdict: Verdict) -> None:
+def check_restart_traffic(run: Run, check_result: CheckResult) -> None:
     """A node that restarts with an intact disk receives only the chunks that it missed."""
     for node in run.truth.nodes.values():
         for start in node.list_actions("start")[1:]:
             damages = node.list_actions("wipe_disk", "restore_disk", "corrupt_replicas")
             if node.is_honest and all(start["t"] < action["started"] for action in damages):
-                _check_restart(run, verdict, node, start["started"])
+                _check_restart(run, check_result, node, start["started"])
 
 
-def _check_repair(run: Run, verdict: Verdict, begin_s: float, limit_s: float) -> None:
+def _check_repair(run: Run, check_result: CheckResult, begin_s: float, limit_s: float) -> None:
     """A later loss of a holder's host ends the period that is judged, and begins another one."""
     detections_s = find_corruption_detections(run)
     for address, chunk in run.chunks.items():
@@ -112,9 +112,9 @@ def _check_repair(run: Run, verdict: Verdict, begin_s: float, limit_s: float) ->
                     f"the deadline is {deadline_s:.0f} s"
                 )
         if not (violation or is_repaired):
-            verdict.undecided_count += 1
+            check_result.undecided_count += 1
         elif violation or address not in find_lost_addresses(run):
-            verdict.require(not violation, violation)
+            check_result.require(not violation, violation)
 
 
 def _list_host_loss_times(run: Run, address: str, begin_s: float) -> list[float]:
@@ -134,7 +134,7 @@ def _has_later_round(rounds: list[Round], incomplete: Round | None, deadline_s: 
     return any(begin_s < sample.time_s <= deadline_s for sample in rounds)
 
 
-def _check_restart(run: Run, verdict: Verdict, node: Node, start_s: float) -> None:
+def _check_restart(run: Run, check_result: CheckResult, node: Node, start_s: float) -> None:
     samples = [event for event in run.record.get_events("traffic") if "links" in event]
     first = next((e for e in reversed(samples) if e["t"] <= start_s), None)
     last = next((e for e in samples if e["t"] >= start_s + RESTART_WINDOW_S), None)
@@ -156,7 +156,7 @@ def _check_restart(run: Run, verdict: Verdict, node: Node, start_s: float) -> No
     )
     # A store that is smaller than the overhead could be fetched again unnoticed.
     if kept_bytes > overhead_bytes:
-        verdict.require(
+        check_result.require(
             received_bytes <= missed_bytes + overhead_bytes,
             f"{node.name} restarted at {start_s:.0f} s with {kept_bytes} bytes, gained "
             f"{missed_bytes} and received {received_bytes}",

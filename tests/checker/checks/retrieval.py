@@ -4,6 +4,7 @@ import re
 from functools import partial
 from itertools import pairwise
 
+from checker.check_result import CheckResult
 from checker.chunks import Chunk
 from checker.copies import (
     has_reachable_copy,
@@ -16,19 +17,18 @@ from checker.grace import (
 )
 from checker.record import Json, describe_command, get_end_s, get_error_code
 from checker.run import Run
-from checker.verdict import Verdict
 
 
-def check_retrievability(run: Run, verdict: Verdict) -> None:
+def check_retrievability(run: Run, check_result: CheckResult) -> None:
     """A read gets each chunk that has a live signer, without parity, or says `overloaded`."""
-    verdict.undecided_count = sum(
+    check_result.undecided_count = sum(
         event["client"] not in run.record.clients and event["reason"] == "run_ended"
         for event in run.record.get_events("read_skipped")
     )
     for read in run.record.list_commands("get", "cat"):
         is_final = read["client"] not in run.record.clients
         for address in read["rebuilt_addresses"] & run.chunks.keys():
-            verdict.require_with_grace(
+            check_result.require_with_grace(
                 (HANDOFF,),
                 partial(_may_fail_read, run, read, [run.chunks[address]]),
                 f"{run.chunks[address]} had to be rebuilt: {describe_command(read)}",
@@ -36,12 +36,12 @@ def check_retrievability(run: Run, verdict: Verdict) -> None:
         if read["killed_by"] and not is_final:
             continue
         if read["exit_status"] == 0 or (get_error_code(read) == "overloaded" and not is_final):
-            verdict.case_count += 1
+            check_result.case_count += 1
         else:
-            _check_failed_read(run, verdict, read)
+            _check_failed_read(run, check_result, read)
 
 
-def check_handoffs(run: Run, verdict: Verdict) -> None:
+def check_handoffs(run: Run, check_result: CheckResult) -> None:
     """A chunk with a live signer is on a reachable node, also if parity hides it from readers."""
     for address, chunk in run.chunks.items():
         # An inventory is read in the interval before the round's end, or longer on a busy host.
@@ -54,7 +54,7 @@ def check_handoffs(run: Run, verdict: Verdict) -> None:
         if not rounds_s:
             continue
         times_s = [time_s for time_s in rounds_s if not has_reachable_copy(run, address, time_s)]
-        verdict.require_with_grace(
+        check_result.require_with_grace(
             (HANDOFF,),
             partial(_may_be_unreadable, run, chunk, times_s),
             f"no reachable node has {chunk} at {[round(time_s) for time_s in times_s]} s",
@@ -71,14 +71,14 @@ def _may_fail_read(run: Run, read: Json, chunks: list[Chunk], graces: Graces) ->
     return not all(must_be_readable(run, chunk, begin_s, end_s, graces) for chunk in chunks)
 
 
-def _check_failed_read(run: Run, verdict: Verdict, read: Json) -> None:
-    """Only the chunk on which the read failed can excuse it, and no other one of the upload."""
+def _check_failed_read(run: Run, check_result: CheckResult, read: Json) -> None:
+    """Only the chunk on which the read failed can exempt it, and no other one of the upload."""
     message = f"{read.get('stdout')} {read['stderr_tail'][-1:]}"
     named_addresses = re.findall(r"\b[0-9a-f]{64}\b", message)
     chunks = run.chunks_by_upload[read["upload"]]
     suspects = [c for c in chunks if c.address in named_addresses] if named_addresses else chunks
-    is_excused = partial(_may_fail_read, run, read, suspects)
-    if not named_addresses and is_excused(ALL_GRACES):
-        verdict.undecided_count += 1
+    is_exempt = partial(_may_fail_read, run, read, suspects)
+    if not named_addresses and is_exempt(ALL_GRACES):
+        check_result.undecided_count += 1
     else:
-        verdict.require_with_grace((HANDOFF,), is_excused, describe_command(read))
+        check_result.require_with_grace((HANDOFF,), is_exempt, describe_command(read))

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from functools import partial
 
+from checker.check_result import CheckResult
 from checker.chunks import Chunk, Evidence
 from checker.copies import (
     count_other_holders,
@@ -23,41 +24,40 @@ from checker.ground_truth import Node
 from checker.groups import CommonView
 from checker.record import Json, describe_command
 from checker.run import Run
-from checker.verdict import Verdict
 
 
-def check_receipts(run: Run, verdict: Verdict) -> None:
+def check_receipts(run: Run, check_result: CheckResult) -> None:
     """Each saved chunk has a valid proof, and a majority of valid receipts at its price."""
     outputs = [put["stdout"] for put in run.record.list_commands("put") if put["exit_status"] == 0]
     chunk_counts = {output["link"]: output["chunk_count"] for output in outputs}
     for command in run.record.list_commands("receipts"):
         expected_count = chunk_counts[command["link"]]
-        verdict.require(
+        check_result.require(
             command.get("chunk_count") == expected_count,
             f"{describe_command(command)}: {command.get('chunk_count')} of {expected_count} chunks",
         )
     for chunk, evidence in _list_evidence(run):
-        verdict.require(
+        check_result.require(
             not evidence.errors and len(evidence.signer_ids) >= run.parameters.majority,
             f"{chunk} has {len(evidence.signer_ids)} valid receipts; errors: {evidence.errors}",
         )
 
 
-def check_receipt_groups(run: Run, verdict: Verdict) -> None:
+def check_receipt_groups(run: Run, check_result: CheckResult) -> None:
     """A majority of each chunk's receipts is from reachable members of its true close group."""
     for chunk, evidence in _list_evidence(run):
         has_majority = partial(_has_member_majority, run, chunk, evidence)
         view = CommonView(run, chunk.address, chunk.earliest_s, evidence.saved_s)
         if evidence.proof and (view.has_whole_group() or not has_majority(ALL_GRACES)):
             objections = [_find_objection(view, node_id) for node_id in evidence.signer_ids]
-            verdict.require_with_grace(
+            check_result.require_with_grace(
                 (CATCH_UP, PROPAGATION, DETECTION, REVOCATION),
                 has_majority,
                 f"{chunk}: {sorted(filter(None, objections)) or 'signers share a failure domain'}",
             )
 
 
-def check_power_loss(run: Run, verdict: Verdict) -> None:
+def check_power_loss(run: Run, check_result: CheckResult) -> None:
     """A node that lost power still has every chunk for which it had signed a receipt."""
     starts: dict[str, list[Json]] = defaultdict(list)
     for event in run.record.get_events("node_started"):
@@ -74,36 +74,36 @@ def check_power_loss(run: Run, verdict: Verdict) -> None:
             stores = [result.get("chunks", run.stores.get(result.get("snapshot")))]
             stores += [e["chunks"] for e in starts[node.name] if e["t"] > action["t"]][:1]
             if stores := [store for store in stores if store is not None]:
-                verdict.require(
+                check_result.require(
                     all(chunk.address in store for store in stores),
                     f"{node.name} signed for {chunk} and lost it at {action['t']:.0f} s",
                 )
 
 
-def check_receipts_are_stored(run: Run, verdict: Verdict) -> None:
+def check_receipts_are_stored(run: Run, check_result: CheckResult) -> None:
     """Each honest signer's final disk has the intact chunk and its proof."""
     for chunk, _, node in _list_honest_receipts(run):
         if f"data/{node.name}" in run.stores:
-            verdict.require(
+            check_result.require(
                 not has_lost_chunk(run, node, chunk.address, chunk.earliest_s),
                 f"{node.name} signed for {chunk} and lacks it",
             )
 
 
-def check_deletions(run: Run, verdict: Verdict) -> None:
+def check_deletions(run: Run, check_result: CheckResult) -> None:
     """A node drops an intact copy only for lack of space, and if a whole group has the chunk."""
     for node in run.truth.nodes.values():
         for address in run.observations.nodes[node.name].chunks if node.is_honest else ():
             removal_times_s = run.observations.nodes[node.name].list_removal_times(address)
             times_s = [t for t in removal_times_s if not node.is_copy_destroyed(address, 0, t)]
-            verdict.require_with_grace(
+            check_result.require_with_grace(
                 (DETECTION,),
                 partial(_are_deletions_allowed, run, node, address, times_s),
                 f"{node.name} dropped {address} by {times_s} s",
             )
 
 
-def check_verified_holders(run: Run, verdict: Verdict) -> None:
+def check_verified_holders(run: Run, check_result: CheckResult) -> None:
     """Each holder that `verify` names has the intact chunk, and its counts follow from them."""
     for command in run.record.list_commands("verify"):
         if command["exit_status"] != 0:
@@ -114,13 +114,13 @@ def check_verified_holders(run: Run, verdict: Verdict) -> None:
             < run.parameters.group_size
             for c in chunks
         )
-        verdict.require(
+        check_result.require(
             command["stdout"]["under_replicated_count"] >= incomplete_count,
             f"{incomplete_count} chunks are under-replicated: {describe_command(command)}",
         )
         for chunk in chunks:
             for node in filter(None, map(run.truth.nodes_by_id.get, chunk["holders"])):
-                verdict.require(
+                check_result.require(
                     not has_lost_chunk(run, node, chunk["address"], command["started"]),
                     f"{node.name} lacks {chunk['address']}: {describe_command(command)}",
                 )

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from checker.check_result import CheckResult
 from checker.checks.prices import compute_price, list_agreed_prices
 from checker.placement import CANDIDATE_COUNT, Layout, Placement
 from checker.record import Parameters
@@ -13,7 +14,6 @@ from checker.report import expand_check_names
 from checker.series import Series
 from checker.statements import Attestation
 from checker.storm_metrics import list_rate_ratios
-from checker.verdict import Verdict
 from testbed.scenario import load_scenario
 
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -65,9 +65,9 @@ def test_series_lists_every_value_of_an_interval():
     assert series.list_values(0, 3) == ["a", "b", "c"]
 
 
-def test_verdict_without_cases_is_not_a_pass():
-    assert Verdict().status == "not_exercised"
-    assert Verdict(case_count=9, undecided_count=1).status == "undecided"
+def test_check_without_cases_is_not_a_pass():
+    assert CheckResult().status == "not_exercised"
+    assert CheckResult(case_count=9, undecided_count=1).status == "undecided"
 
 
 def test_rate_ratio_leaves_out_the_ramp_up_and_uploads_that_began_in_the_storm():

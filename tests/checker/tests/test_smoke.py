@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from checker.books import Payment
+from checker.accounts import Payment
 from checker.copies import has_reachable_copy
 from checker.goodput import Window
 from checker.ground_truth import compute_planned_id
@@ -64,7 +64,7 @@ def test_product_passes_every_check(run_directory):
     exit_status = run_module("checker", run_directory).returncode
     report = json.loads((run_directory / "report.json").read_text())
     assert {name: report["checks"][name] for name in report["failed_checks"]} == {}
-    # Other tests load the machine, so the shaper may add latency, which excuses no violation.
+    # Other tests load the machine, so the shaper may add latency, which exempts no violation.
     assert all("shaper was saturated" in reason for reason in report["invalid_reasons"])
     assert exit_status == (1 if report["invalid_reasons"] else 0)
     assert (run_directory / "timeline.png").stat().st_size > 0
@@ -93,7 +93,7 @@ def test_emptied_segments_are_found(run_directory, copied_directory):
         ("P4.books", "UPDATE journal SET amount = 2 * amount WHERE kind = 'payment'"),
     ],
 )
-def test_falsified_books_fail(copied_directory, name, statement):
+def test_falsified_accounts_fail(copied_directory, name, statement):
     with sqlite3.connect(copied_directory / "ledger.sqlite") as database:
         database.execute(statement)
     assert run_check(Run(Record(copied_directory)), name).status == "failed"
@@ -167,7 +167,7 @@ def test_status_samples_identify_nodes_whose_start_was_missed(copied_directory):
     assert Run(record).truth.nodes_by_id.keys() == expected_ids
 
 
-def test_destroyed_chunk_excuses_a_read_that_names_it(copied_directory):
+def test_destroyed_chunk_exempts_a_read_that_names_it(copied_directory):
     record = Record(copied_directory)
     fail_read_beside_destroyed_chunk(record, chunk_index=0)
     assert run_check(Run(record), "P1.retrievable").status == "passed"
@@ -193,7 +193,7 @@ def test_report_counts_the_uses_of_a_grace_period(copied_directory):
     assert report["grace_periods"]["handoff"] == {"bound_s": 180, "case_count": 1 + chunk_count}
 
 
-def test_earlier_overload_excuses_no_failed_upload(copied_directory, monkeypatch):
+def test_earlier_overload_exempts_no_failed_upload(copied_directory, monkeypatch):
     record = Record(copied_directory)
     put = record.list_commands("put")[-1]
     put["exit_status"] = 75
@@ -227,8 +227,8 @@ def test_overpriced_payment_of_an_unsaved_chunk_fails(copied_directory):
             "UPDATE payments SET address = zeroblob(32), price = 136"
             " WHERE address = (SELECT min(address) FROM payments)"
         )
-    verdict = run_check(Run(Record(copied_directory)), "P4.agreed_price")
-    assert "chunk 000000000000 cost {136}" in verdict.violations[0]
+    check_result = run_check(Run(Record(copied_directory)), "P4.agreed_price")
+    assert "chunk 000000000000 cost {136}" in check_result.violations[0]
 
 
 @pytest.mark.parametrize("time_s", [500, 800])

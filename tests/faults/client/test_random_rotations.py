@@ -56,7 +56,7 @@ class RotationModel:
         return self.network.recover_client(self.make_path().name, kit)
 
     def read_ledger_keys(self):
-        return self.network.query_books("SELECT * FROM account_keys ORDER BY public_key")
+        return self.network.query_database("SELECT * FROM account_keys ORDER BY public_key")
 
     def record_attempt(self, client, earlier_keys, has_succeeded=False):
         if client.kit_copy_path.exists():

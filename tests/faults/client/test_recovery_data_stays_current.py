@@ -51,5 +51,5 @@ def test_unused_secret_gets_no_key_record(stack, directory):
     network.start_ledgers()
     (kit := directory / "three-secrets").write_text(" ".join(first_keys + later_keys[1:]))
     network.recover_client("new", kit)[1].require_success()
-    ((record_count,),) = network.query_books("SELECT count(*) FROM catalog_records")
+    ((record_count,),) = network.query_database("SELECT count(*) FROM catalog_records")
     assert_no_bug(record_count != 1, f"{record_count} key records after one rotation")

@@ -1,4 +1,4 @@
-"""A member whose own account has never had a balance cannot lock a thief out of the team.
+"""A member whose own account has never had a balance cannot lock an attacker out of the team.
 
 In the control, that account has a balance.
 """
@@ -15,10 +15,10 @@ def test_unfunded_member_cannot_rotate(stack, directory):
     owner = network.create_client("owner", BALANCE if IS_CONTROL else 0)
     team = owner.run_command("team", "create", "Production")["account"]
     network.run_command("deposit", team, BALANCE, "--reference", "bank-1")
-    thief = Client(shutil.copytree(owner.home, directory / "stolen"))
+    attacker = Client(shutil.copytree(owner.home, directory / "stolen"))
     rotation = owner.try_command("key", "rotate")
-    transfer = ("wallet", "transfer", network.create_client("thief").get_account(), BALANCE)
-    theft = thief.try_command(*transfer, "--reference", "1", "--team", "Production")
+    transfer = ("wallet", "transfer", network.create_client("attacker").get_account(), BALANCE)
+    theft = attacker.try_command(*transfer, "--reference", "1", "--team", "Production")
     assert_no_bug(
         rotation.exit_status != 0 or theft.get_error_code() != "permission_denied",
         f"key rotate: {describe_outcome(rotation)}; transfer: {describe_outcome(theft)}",

@@ -49,7 +49,7 @@ def test_backup_after_upgrade_pays_deposit(stack, directory):
     expected_amount = volunteer.get_balance()
     time.sleep(2)
     restore_in_place(network, backup)
-    volunteer.get_balance()  # Waits until the books have caught up.
+    volunteer.get_balance()  # Waits until the accounts have caught up.
     network.run_command("deposit", account, 10**10, "--reference", "bank-1")
     network.run_command("reconcile", "--no-payouts")
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]

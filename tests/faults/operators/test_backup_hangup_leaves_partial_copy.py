@@ -1,4 +1,4 @@
-"""A `backup` that SIGHUP stops, as when its terminal closes, leaves a partial copy of the books
+"""A `backup` that SIGHUP stops, as when its terminal closes, leaves a partial copy of the accounts
 that no later backup removes. In the control the signal is SIGTERM.
 """
 

@@ -1,4 +1,4 @@
-"""The books record a node's return within seconds of `leave --cancel`, without a census.
+"""The accounts record a node's return within seconds of `leave --cancel`, without a census.
 
 In the control, the node never leaves.
 """
@@ -24,7 +24,7 @@ def test_cancelled_leave_counts_as_departure(stack, directory):
     if not IS_CONTROL:
         leave = ("larkspur-node", "leave", "--data-dir", network.get_data_directory(7))
         run_program(*leave)
-        wait_until(list_departed_nodes, 30, "the books record the departure")
+        wait_until(list_departed_nodes, 30, "the accounts record the departure")
         time.sleep(100)  # Censuses are frequent until the node count is stable.
         run_program(*leave, "--cancel")
     time.sleep(8)
@@ -36,7 +36,7 @@ def test_departed_node_takes_no_positions_until_ledger_records_its_return(stack,
     leave = ("larkspur-node", "leave", "--data-dir", network.get_data_directory(7))
     run_program(*leave)
     query = "SELECT node_id FROM nodes WHERE has_departed = 1"
-    wait_until(lambda: network.query_books(query), 30, "the ledger records the departure")
+    wait_until(lambda: network.query_database(query), 30, "the ledger records the departure")
     network.ledgers[0].kill()
 
     outcome = run_json_command(build_command(*leave, "--cancel", "--timeout", "6s"))
@@ -45,4 +45,4 @@ def test_departed_node_takes_no_positions_until_ledger_records_its_return(stack,
 
     network.ledgers[0].start()
     wait_until(lambda: network.fetch_node_status(7)["positions"], 60, "the node has positions")
-    assert not network.query_books(query)
+    assert not network.query_database(query)

@@ -1,4 +1,4 @@
-"""M10: an import on old books must not credit a transfer whose manual deposit is replayed later.
+"""M10: an import on old accounts must not credit a transfer whose manual deposit is replayed later.
 
 The ledger starts on a snapshot, and the import precedes the nodes' return. In the control, they
 stay up.

@@ -72,7 +72,7 @@ def test_lost_commit_drops_revocations(directory):
             is_excluded = False
         assert_no_bug(
             not (is_recovered and is_excluded),
-            f"first revocation in the books: {is_recovered}; second revoke-node "
+            f"first revocation in the accounts: {is_recovered}; second revoke-node "
             f"got sequence {revocation['sequence']}; its node left the peer table within "
             f"{REVOCATION_TIMEOUT_S} s: {is_excluded}",
         )

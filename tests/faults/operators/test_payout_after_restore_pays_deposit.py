@@ -1,6 +1,6 @@
 """`payout` pays no deposit, also if the earnings were spent between a backup and its restore.
 
-In the control, the books are not restored.
+In the control, the accounts are not restored.
 """
 
 import time

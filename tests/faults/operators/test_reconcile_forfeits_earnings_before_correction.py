@@ -29,7 +29,7 @@ def test_reconcile_forfeits_earnings_before_correction(stack, directory):
     network.run_command("reverse", "--reference", "bank-1")
     if not IS_CONTROL:
         restore_in_place(network, backup)
-        volunteer.get_balance()  # Waits until the books have caught up.
+        volunteer.get_balance()  # Waits until the accounts have caught up.
         network.run_command("reconcile", "--no-payouts")
     network.run_command("deposit", account, 2 * 10**10, "--reference", "bank-1")
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]

@@ -44,6 +44,6 @@ def test_reconcile_ignores_absent_holders(stack, directory, restore_ledger):
         outcome.exit_status == 0 and not is_pending and debit != expected_debit,
         f"reconcile with {len(absent)} of {NODE_COUNT} nodes off: {describe_outcome(outcome)}; "
         f"after "
-        f"their return the books debit {debit} of {expected_debit}, "
+        f"their return the accounts debit {debit} of {expected_debit}, "
         f"is_restore_pending={is_pending}",
     )

@@ -1,4 +1,4 @@
-"""P4: chunks that were prepaid before a restore and are sent after `reconcile` are in the books.
+"""P4: chunks that were prepaid before a restore and are sent after `reconcile` are in the accounts.
 
 The upload's transfers stall meanwhile. In the control, it ends before the restore.
 """
@@ -47,7 +47,7 @@ def test_reconcile_misses_prepaid_chunks(stack, directory, restore_ledger):
     debit = BALANCE - client.get_balance()
     assert_no_bug(
         outcome.exit_status == 0 and debit != price,
-        f"reconcile: {describe_outcome(outcome)}; the saved chunks cost {price}, the books debit "
+        f"reconcile: {describe_outcome(outcome)}; the saved chunks cost {price}, the ledger debits "
         f"{debit}",
     )
 

@@ -1,4 +1,4 @@
-"""A repeated `reconcile --last-payout X` succeeds although the books lack payout X, and
+"""A repeated `reconcile --last-payout X` succeeds although the accounts lack payout X, and
 refuses X's file. The next payout pays the same earnings again.
 
 The first `reconcile` names the payout before the last. In the control it names the last one.

@@ -34,7 +34,7 @@ def test_restore_drops_installation_id(stack, directory):
         restore_in_place(network, backup)
         network.run_command("reconcile", "--no-payouts")
     time.sleep(10)
-    log_message(network.query_books("SELECT length(installation_id) FROM nodes"))
+    log_message(network.query_database("SELECT length(installation_id) FROM nodes"))
     node.stop()
     node.data_directory.rename(directory / "disk")
     node.data_directory.mkdir()

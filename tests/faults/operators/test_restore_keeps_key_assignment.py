@@ -35,7 +35,7 @@ def test_restore_keeps_key_assignment(stack, directory, procedure):
         network.run_command("freeze", account)
         repetition = network.try_command(*unfreeze)
     if procedure == "replay_and_repeat" and not IS_CONTROL:
-        # After a complete replay the freeze is a new one, and a thief may have made the rotation.
+        # After a complete replay the freeze is a new one, and the rotation may be an attack.
         assert_no_bug(repetition.exit_status == 0, "unfreeze with a replaced key is not refused")
         network.run_command("unfreeze", account)
     network.run_command("reconcile", "--no-payouts")

@@ -31,9 +31,9 @@ def test_restore_loses_rotation(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     client.run_command("put", write_random_file(directory / "clip"))
-    thief = Client(shutil.copytree(client.home, directory / "thief"))
+    attacker = Client(shutil.copytree(client.home, directory / "attacker"))
     restore_in_place(network, rotate_after_backup(network, client))
-    outcome, stolen_outcome = client.try_command("ls"), thief.try_command("wallet", "balance")
+    outcome, stolen_outcome = client.try_command("ls"), attacker.try_command("wallet", "balance")
     assert_no_bug(
         outcome.exit_status != 0 or stolen_outcome.exit_status == 0,
         f"new secret: {describe_outcome(outcome)}; old secret: {describe_outcome(stolen_outcome)}",

@@ -1,6 +1,6 @@
 """M14: a restore must not turn a corrected deposit into earnings that an upload had spent.
 
-The upload lies between the reversal and the corrected deposit. In the control, the books are not
+The upload lies between the reversal and the corrected deposit. In the control, the accounts are not
 restored.
 """
 

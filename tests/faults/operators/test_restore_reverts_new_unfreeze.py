@@ -1,4 +1,4 @@
-"""M15: an `unfreeze` that restored books have confirmed must outlast the nodes' older freeze.
+"""M15: an `unfreeze` that restored accounts have confirmed must outlast the nodes' older freeze.
 
 The nodes return after step 3 of "Restore" and a new `unfreeze`. In the control, they stay up.
 """

@@ -25,10 +25,10 @@ from harness.ledger import LedgerNetwork, create_ledger_network
 def interrupt_upload(network: LedgerNetwork, client: Client, path: Path) -> None:
     url = f"file:{network.ledger_directory / 'ledger.sqlite'}?mode=ro"
     query = "SELECT COUNT(*) FROM catalog_records"
-    with closing(sqlite3.connect(url, uri=True)) as books:
-        record_count = books.execute(query).fetchall()
+    with closing(sqlite3.connect(url, uri=True)) as database:
+        record_count = database.execute(query).fetchall()
         with client.start_command("put", path) as process:
-            while books.execute(query).fetchall() == record_count and process.poll() is None:
+            while database.execute(query).fetchall() == record_count and process.poll() is None:
                 time.sleep(0.002)
             process.send_signal(signal.SIGINT)
             print("interrupted put:", process.communicate()[0].decode()[:200])

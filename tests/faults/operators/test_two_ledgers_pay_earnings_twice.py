@@ -1,4 +1,4 @@
-"""M14: two running copies of the books must not both confirm a payout of the same earnings.
+"""M14: two running copies of the accounts must not both confirm a payout of the same earnings.
 
 A short stall of the nodes makes the two commands overlap. In the control, they run in sequence.
 """

@@ -34,7 +34,7 @@ def test_full_node_is_never_reinstated(stack, directory):
         # status runs a census, which an idle ledger does only every 10 minutes.
         network.run_command("status")
         time.sleep(2)
-        rows = network.query_books("SELECT kind FROM sanctions ORDER BY sequence DESC LIMIT 1")
+        rows = network.query_database("SELECT kind FROM sanctions ORDER BY sequence DESC LIMIT 1")
         return rows == [(SANCTION_KIND_SUSPENDED,)]
 
     def get_fullness():
@@ -68,8 +68,8 @@ def test_full_node_is_never_reinstated(stack, directory):
         wait_until(lambda: not is_suspended(), REINSTATEMENT_TIMEOUT_S, "the node is reinstated")
     print_status("after the fault:")
     node_id = bytes.fromhex(network.fetch_node_status(NODE_INDEX)["node_id"])
-    audits = network.query_books("SELECT recent_audits FROM earnings WHERE node_id = ?", node_id)
-    overdue = network.query_books("SELECT count(*) FROM open_challenges WHERE is_overdue = 1")
+    audits = network.query_database("SELECT recent_audits FROM earnings WHERE node_id = ?", node_id)
+    overdue = network.query_database("SELECT count(*) FROM open_challenges WHERE is_overdue = 1")
     is_broken = is_suspended()
     assert_no_bug(
         is_broken,

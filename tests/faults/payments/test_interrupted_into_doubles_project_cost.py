@@ -18,7 +18,7 @@ def test_interrupted_into_doubles_project_cost(stack, directory):
     network = FaultNetwork(directory, stack)
 
     def has_catalog_record():
-        return bool(network.query_books("SELECT 1 FROM catalog_records"))
+        return bool(network.query_database("SELECT 1 FROM catalog_records"))
 
     network.start_proxied_ledger()
     network.add_custom_nodes([[]] * 5)

@@ -19,7 +19,7 @@ from testbed.shaper import DEVICE, Shaper
 
 NODE = Endpoint("127.1.0.1", 10001)
 PEER = Endpoint("127.1.0.2", 10002)
-STRANGER = Endpoint("127.1.0.3", 10003)
+UNKNOWN_PEER = Endpoint("127.1.0.3", 10003)
 LINK = Link(up_mbit=1000, down_mbit=1000, latency_ms=1, jitter_ms=0, loss_percent=0, queue_ms=100)
 SILENCE_TIMEOUT_S = 0.5
 TIMEOUT_S = 10
@@ -29,7 +29,7 @@ SO_RCVBUFFORCE = 33
 @pytest.fixture
 def shaper(network_namespace, tools):
     with contextlib.closing(Shaper(tools, NetworkSettings(congestion_control="reno"), 1)) as shaper:
-        for endpoint in (NODE, PEER, STRANGER):
+        for endpoint in (NODE, PEER, UNKNOWN_PEER):
             shaper.set_link(endpoint.address, LINK)
         yield shaper
 
@@ -37,7 +37,7 @@ def shaper(network_namespace, tools):
 @pytest.fixture
 def firewall(shaper):
     with contextlib.ExitStack() as stack:
-        for endpoint in (NODE, PEER, STRANGER):
+        for endpoint in (NODE, PEER, UNKNOWN_PEER):
             stack.enter_context(socket.create_server((endpoint.address, endpoint.port)))
         yield Firewall("test", nat_timeout_s=120, is_shaped=True)
 
@@ -184,10 +184,10 @@ def test_nat_admits_only_contacted_addresses_and_keeps_them_across_rule_changes(
     firewall.set_reachabilities({NODE: "nat"})
     dial(NODE, PEER).close()
     time.sleep(SILENCE_TIMEOUT_S)
-    firewall.set_reachabilities({STRANGER: "drop"})
+    firewall.set_reachabilities({UNKNOWN_PEER: "drop"})
     dial(PEER, NODE).close()
     with pytest.raises(TimeoutError):
-        dial(STRANGER, NODE, SILENCE_TIMEOUT_S)
+        dial(UNKNOWN_PEER, NODE, SILENCE_TIMEOUT_S)
 
 
 @pytest.mark.parametrize(
@@ -209,7 +209,7 @@ def test_partition_cuts_open_connections(firewall, direction, can_send, can_rece
         firewall.add_partition(0, [NODE.address], direction)
         assert is_delivered(node_socket, peer_socket, can_send) == can_send
         assert is_delivered(peer_socket, node_socket, can_receive) == can_receive
-    dial(PEER, STRANGER).close()
+    dial(PEER, UNKNOWN_PEER).close()
     firewall.heal_partition(0)
     dial(PEER, NODE).close()
 
@@ -225,7 +225,7 @@ def test_silent_address_neither_ends_nor_refuses_connections(firewall):
         peer_socket.recv(1)
     with pytest.raises(TimeoutError):
         dial(PEER, server, SILENCE_TIMEOUT_S)
-    dial(PEER, STRANGER).close()
+    dial(PEER, UNKNOWN_PEER).close()
 
 
 def test_unbound_socket_cannot_bypass_the_shaper(firewall):

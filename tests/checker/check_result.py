@@ -11,7 +11,7 @@ Status = Literal["passed", "failed", "undecided", "not_exercised"]
 
 
 @dataclass
-class Verdict:
+class CheckResult:
     case_count: int = 0
     undecided_count: int = 0
     """Cases that the record can neither confirm nor refute."""

@@ -27,20 +27,20 @@ class Payment:
 
 
 @dataclass(frozen=True)
-class Books:
+class Accounts:
     balances: dict[str, int]
     journal: dict[int, JournalEntry]
     payments: list[Payment]
     catalog_addresses: frozenset[str] = frozenset()
 
 
-def read_books(path: Path) -> Books:
+def read_accounts(path: Path) -> Accounts:
     with contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as db:
         journal = db.execute(
             "SELECT id, unix_time_s, kind, debit_account, credit_account, amount FROM journal"
         )
         payments = db.execute("SELECT * FROM payments")
-        return Books(
+        return Accounts(
             balances=dict(db.execute("SELECT account, balance FROM accounts")),
             journal={row[0]: JournalEntry(*row[1:]) for row in journal},
             payments=[Payment(address.hex(), *values) for address, *values in payments],
