@@ -29,7 +29,7 @@ Release 0.3.0 made the treasurer reverse a manual deposit or type in the row; bo
 
 ## What failed
 
-- I first distrusted a CSV file's ids after its first day, as for statements. `test_csv_date_range_title_blocks_import` then had 3 of 15 transfers held back: equal transfers of one day in separate files.
+- I first distrusted a CSV file's ids after its first day, as for statements. `test_csv_accepts_date_range_title` then had 3 of 15 transfers held back: equal transfers of one day in separate files.
   The treasurer has confirmed that column, so it is now trusted unless its values look like row numbers.
 - The first message named the oldest similar deposit. For a standing order that 0.3.0 imported at each month's end, that is the previous month's, and a treasurer who compares the two
   would pass `--new-rows` and credit twice. It now names the most likely ones and counts the rest.

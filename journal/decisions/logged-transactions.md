@@ -54,7 +54,7 @@ administrator knows which it is. The default is now "new", which can neither ove
   and upgraded again: a second log started on the bootstrap nodes, and paid the earnings twice. The fence now identifies its log.
 - The same tester saw a restored ledger close an epoch under the backup's parameters. Each new term now adopts the logged network file first.
 - The snapshot at first replaced whatever a converted database had. But after an abandoned upgrade that database is newer than the log, and lost a freeze
-  (`test_second_upgrade_ends_freeze`). Its own changes are now replayed on top, and it counts as restored.
+  (`test_second_upgrade_keeps_freeze`). Its own changes are now replayed on top, and it counts as restored.
 
 ## Checks
 

@@ -30,7 +30,7 @@ Another program that creates the very same name during that one round trip is ov
 protocol has both properties, because the share's only exclusive operation creates an empty entry. A kill is far more likely than that
 collision. A file takes about five more calls. A share that caches listings can hide a claimant; that was not tested.
 
-**Tests:** `test_get_claims_names_on_share.py` stops a `get` at each step; `test_killed_get_leaves_empty_file_on_share`.
+**Tests:** `test_get_claims_names_on_share.py` stops a `get` at each step; `test_killed_get_leaves_no_empty_file_on_share`.
 
 ## Reversed: the reservation is back
 
@@ -47,7 +47,7 @@ lost connection), and renaming whole directories (not for one file, or `--update
 What the reservation does not stop: a program that overwrites without checking, in the same interval. A local drive keeps its lock and no
 reservation, as in 0.3.0; there the interval is two local system calls.
 
-**Tests:** `test_get_reserves_names_on_share.py` replaces the claim's tests. `test_killed_get_leaves_empty_file_on_share` is expected to fail again.
+**Tests:** `test_get_reserves_names_on_share.py` replaces the claim's tests. `test_killed_get_leaves_no_empty_file_on_share` is expected to fail again.
 
 ## A child process makes both calls
 
@@ -60,4 +60,4 @@ close a copy of each descriptor, which on NFS and FUSE flushes the file and can 
 
 A disconnection between the calls still leaves an empty file, by the proof above. The command then fails.
 
-**Tests:** `test_get_reserves_names_on_exfat.py`; `test_killed_get_leaves_empty_file_on_share` has lost its marker.
+**Tests:** `test_get_reserves_names_on_exfat.py`; `test_killed_get_leaves_no_empty_file_on_share` has lost its marker.

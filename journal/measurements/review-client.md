@@ -40,5 +40,5 @@ the other client's interrupted, throttled uploads in both runs; the cause was no
 |---|---|
 | `test_failed_producer_fails_put`, `test_link_is_hidden_from_first_instruction` | stricter for the new options; a bare pipe and a link as an argument are limits |
 | `test_lone_empty_mount_point_denies_verdict` | weaker, and rightly: a directory that was never a mount point does not differ from a camera's empty one |
-| `test_killed_get_leaves_empty_file_on_share` | passed only by giving up exclusive creation, which no test required; now one does |
-| `test_get_misses_shared_write_error`, `payment_test.cpp`, `dishonest_test.cpp`, `upload_log_test.cpp`, the removed markers | as strict |
+| `test_killed_get_leaves_no_empty_file_on_share` | passed only by giving up exclusive creation, which no test required; now one does |
+| `test_get_detects_shared_write_error`, `payment_test.cpp`, `dishonest_test.cpp`, `upload_log_test.cpp`, the removed markers | as strict |

@@ -58,5 +58,5 @@ Not tried: write-offs, PostgreSQL, night members, and a NAT that translates addr
 | `JoinTest.TimersOf*`, `synchronized-start` | weaker: the first counts requests, not bytes; the second skips every window in which the ledger dials |
 | `request_fuzzer` | `PullPayload` has no accepted seed |
 | `PagedCheckTest.FindsViolationOfEachRule` | deletes an entry's payments, no longer just the last address |
-| `test_mapped_write_is_not_noticed`, `test_unknown_fields_exhaust_node_memory` | only the set-ups change; as strict |
+| `test_put_detects_mapped_write`, `test_unknown_fields_stay_within_node_memory` | only the set-ups change; as strict |
 | `test_open_bugs.py` | weaker for `partitions` and `slow-nodes-fail`, which may now fail `P5.sent_bytes`; otherwise stricter |

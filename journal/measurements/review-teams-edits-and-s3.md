@@ -10,7 +10,7 @@ All of these are fixed.
 |---|---|---|---|
 | Debian 12's boto3 saves an empty object, and then one that is refused | success after 30 s, for an absent object | The server sent no `100 Continue` for an empty body. That botocore then keeps the status for the connection's next request | `test_refusal_after_empty_object_is_reported` |
 | `rclone sync` to a new bucket `film`, beside the project `Film` | A verified card of `Film` was removed | Buckets were found as typed names are, in any letter case | `test_bucket_name_must_match_project_exactly` |
-| `key rotate` by a member who has never had a balance | refused; the thief transferred the team's balance | A rule from before teams: such an account had nothing to protect | `test_unfunded_member_cannot_rotate` |
+| `key rotate` by a member who has never had a balance | refused; the thief transferred the team's balance | A rule from before teams: such an account had nothing to protect | `test_unfunded_member_can_rotate` |
 | `rm` a clip, add another of its name, `undo`, and `rm` the numbered copy | SAFE TO ERASE for the first link | An edit and its undo cancelled, although the path had changed | `ClipRemovedUnderItsNumberedName*` |
 | `rm` two cards, and add the first again with 0.3.0 | SAFE TO ERASE for the second, and nothing to undo | That release repeats an earlier link, and the history followed each link's first entry | `HistorySurvivesRepeatedLink` |
 | The endpoint restarts with a full spool, and the tool starts a new upload | `SlowDown` for each part | Only a request for the old upload started its stream | `test_upload_abandoned_before_restart_*` |

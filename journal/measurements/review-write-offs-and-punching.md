@@ -13,7 +13,7 @@ A model that wrote none of the code read it, and used the programs of 023374c4 o
 | A lost deposit is repeated after the write-off of the payments that it had covered | a gift of 2,100 | Nothing repays a write-off | open |
 | The punched paths of a `get` fall to 60 KB/s in all | 64 MiB took 86 to 303 s in seven runs; 16 and 31 s if they drop everything, and 11 s without a fault | By the code, only a failed transfer returns to the relays | open |
 
-Tests: `test_copied_card_is_misjudged.py`, `WriteOffTest` and `test_slow_punched_path_stalls_read`. My first version of the last limited the paths from the start, and showed nothing: 13 s with and without the limit.
+Tests: `test_copied_card_is_identified_after_restart.py`, `WriteOffTest` and `test_read_abandons_slow_punched_path`. My first version of the last limited the paths from the start, and showed nothing: 13 s with and without the limit.
 
 A default of 666 client connections, which an earlier entry mentioned, is not in the code. The default is 256.
 
@@ -46,7 +46,7 @@ Not tried: a read at 1 Gbit/s, a full NAT table, punches with older peers, Postg
 | `segment_store_test` | As strict: `ReadsAtMostOneLeafForASummaryAfterAChange` replaces the removed case |
 | `slot_ranking_test` | As strict: its helper moved, and draws more weights |
 | `test_idle_ledger_keeps_departed_witnesses` | Deleted, although a payout still polls the nodes: **restored** as `test_idle_ledger_pays_out_after_departures` |
-| `test_webdav_behind_path_prefix` | The `Accept` header is right, but left the plain error unchecked: **added** |
+| `test_webdav_copies_files_behind_path_prefix` | The `Accept` header is right, but left the plain error unchecked: **added** |
 | `testing/world/transport.cpp` | No check changed. It follows the product, which is milder twice: a payload's first bytes count as progress at once, and a port check costs a quarter of a handshake, for which I found no measurement |
 | `year_one_scenarios.cpp` | As strict for years one and two: by reading, the cells include every affected address. Year five compares 8 of 64 sections, so its worst is a lower bound |
 | `scaled_repair.cpp` | Unchanged for equal weights. At year five a heavy node may fetch more than a mean uplink sends |

@@ -379,25 +379,25 @@ Each verdict is that of an independent tester (a model) who did not write the ch
 | `payout_file_test` | Stricter on dates |
 | `test_client_variants` | Stricter on money, but only a unit test now covers the refund of a second variant |
 | `SuspensionTest.Cheaters*` starts its cheater before the upload | The same assertions, but it no longer covers a cheater that joins later, which now never becomes active |
-| `test_upgrade_counts_unsent_as_lost`, `test_node_health`, `test_format_versions`, and the set-up of the ledger's, the HTTP server's and the node's unit tests | As strict |
+| `test_upgrade_counts_no_unsent_chunk_as_lost`, `test_node_health`, `test_format_versions`, and the set-up of the ledger's, the HTTP server's and the node's unit tests | As strict |
 | The storage, catch-up and overload tests of the nodes | Stricter, or the old ones asserted the bug |
 | `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair`, a new test | Weaker than at first: 450 s is an expected failure, and only 500 s fails. It has four seeds and a limit on bytes |
 | `ModelTest` | Exact, but it copies the rule for spent earnings |
-| `test_one_subnet_holds_two_copies` puts the dialable node into the announced subnet | As strict; it fails on 0.2.0 |
+| `test_one_subnet_holds_one_copy` puts the dialable node into the announced subnet | As strict; it fails on 0.2.0 |
 | `test_ledger_postgresql` in shards; `certificate_test`; `state_database_test` | As strict |
 | `bank_export_test`, `catalog_test`, `last_copy_check_test`, `network_test`, `catch_up_test`, `model_test`, `overload_test`, `listener_test`; the tests of mapped writes, layered caches and the path prefix | Stricter |
-| `test_ledger_administration` (balance after a restore), `paced_transport_test`, `test_home_lost_after_rotation` | The old ones asserted the bug, or required a disabled kit to work |
+| `test_ledger_administration` (balance after a restore), `paced_transport_test`, `test_kit_recovers_home_lost_after_rotation` | The old ones asserted the bug, or required a disabled kit to work |
 | `PayoutTest.TransferDuringRestoreDoesNotOverdraw` | One tester saw a lost guarantee: repeated transfers were refused. After that fix, another judged it stricter |
-| `test_misread_card_keeps_its_name` | Its case now ends with `source_changed`; an added case covers the rename |
+| `test_misread_card_yields_its_name` | Its case now ends with `source_changed`; an added case covers the rename |
 | `LeaveVerdict.IsWithdrawnForOneChunk*` lets the holders notice their loss | Narrower. The other case is now an expected failure of its own |
 | The simulator's `bandwidth*` limit of 1.5 times the bound, and the daily checks of `nights-long` | Stricter than in 0.2.0 |
 | `Repair.AJoinerReportsItsBacklog*`, `Fetcher.AJoinerFinishesItsCatchUp*` | Looser on purpose: standby copies may follow the activation. Member copies and the deadline are still checked |
 | `fast-start`, a new simulation of the old start of `one-section`, without its storm | Its limit was raised from 5 to 15 minutes after a failure. The reviewer restored 5, and it is an expected failure |
 | The checkers' exemption after a partition, and the excuse for lost relays | Stricter. The reviewer shortened the excuse from 149 s to the former 120 s |
-| `test_replay_reverses_separate_deposit`, `test_import_before_replay_credits_twice` | The same verdicts. The early import is now refused, so a unit test covers the reversal |
-| `test_lost_rotation_empties_history`, `test_restore_orphans_unreplicated_rotation` also erase the nodes' change logs | The same assertions. The log now keeps a rotation, so the old fault no longer lost it; `test_restore_loses_rotation` covers that fault |
+| `test_replay_keeps_separate_deposit`, `test_import_before_replay_credits_once` | The same verdicts. The early import is now refused, so a unit test covers the reversal |
+| `test_history_survives_lost_rotation`, `test_unreplicated_rotation_keeps_uploads_after_restore` also erase the nodes' change logs | The same assertions. The log now keeps a rotation, so the old fault no longer lost it; `test_restore_keeps_rotation` covers that fault |
 | `test_exhausted_limit_survives_a_crash_and_is_not_exceeded`, formerly `..._and_the_node_stays_a_member`; `TrafficMeterTest.ALimitThatIsSetLater*` | The old ones allowed traffic beyond `monthly_traffic_limit`, and the first required it. Both now allow no byte. The node must be evicted, and return with its chunks |
-| `test_limited_relays_stall_read`: 300 s instead of 400 | Stricter: the unfixed programs passed once with 400 s |
+| `test_read_succeeds_through_limited_relays`: 300 s instead of 400 | Stricter: the unfixed programs passed once with 400 s |
 | `P1.group` bounds each sample by its recorded start, instead of by one interval | Its author holds it stricter for prompt samples; slow ones prove less |
 | The shaper coalesces the TCP segments of one tick, and the runner has a higher priority than the nodes | Loss, queues and lateness still count single packets; receivers on fast links send fewer acknowledgments |
 | `OneWayTest.MemberThatCannotDialKnowsItUntilItCan` waits for the admission before the convergence, both within the same 90 s | Changed after seed 1 failed: it converged after 3 s, by returning peers, and was admitted after 4 |
@@ -422,11 +422,11 @@ By a developer (a model) who wrote none of the changes, from their diffs. Added 
 | `MemberThatCannotDialKnowsItUntilItCan` | Yes: it assumed an order | As strict: both conditions within the same 90 s |
 | Two rotation tests erase the change logs | Their fault no longer lost the rotation | As strict |
 | `test_exhausted_limit_*`, `TrafficMeterTest` | Yes: they allowed traffic beyond the limit | Stricter on bytes. The node's membership is given up by the product, not by the test |
-| `test_limited_relays_stall_read`, `Source.ItsHandoffKeeps*` | No | Stricter |
+| `test_read_succeeds_through_limited_relays`, `Source.ItsHandoffKeeps*` | No | Stricter |
 | The simulated store's count of losses; the simulated transport's progress | They follow the product | No assertion changed. The simulated count is immediate, so `IsWithdrawnForALossThat*` does not test how soon a real store notices |
 | `8b78e26`: the relay excuse | Yes: 149 s exceeded the former window | Stricter: the fault must lie within the sample's settling time |
 | `ad8a127`: a mutation's anchor | Yes: it no longer matched | The same mutation |
-| `1c22090`: `test_ranged_get_deadlocks` | Yes: it passed if every `get` failed | Stricter, though one success of 30 suffices |
+| `1c22090`: `test_ranged_get_ends_when_holders_fail` | Yes: it passed if every `get` failed | Stricter, though one success of 30 suffices |
 
 ## Skipped under Wine only
 
@@ -445,7 +445,7 @@ Its handling of long names on exFAT and NTFS, of sparse files on a small drive a
 ## Returned nodes
 
 `DepartureTest.RestoreWaitsForNodesThatHaveReturnedSinceLastCensus` now sends the report of the return itself, as its fixture does for the departure:
-simulated nodes have no `DepartureReporter`. `test_cancelled_leave_counts_as_departure` covers the real node.
+simulated nodes have no `DepartureReporter`. `test_cancelled_leave_ends_departure` covers the real node.
 
 ## Not yet reviewed: a lazy unmount
 

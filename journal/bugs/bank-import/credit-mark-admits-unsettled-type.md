@@ -13,4 +13,4 @@ words for ordinary transfers, such as `FPI` or `Echtzeitüberweisung`, unless th
 
 **Open:** an unknown title above the header cannot be told from the name of a bank or an account holder, nor one numeric type code from another.
 
-**Tests:** `tests/faults/operators/test_credit_mark_admits_unsettled_type.py`, `BankExportTest.UnknownTypeOfUnsettledTransferIsHeldBack` and the two tests after it.
+**Tests:** `tests/faults/operators/test_credit_mark_admits_no_unsettled_type.py`, `BankExportTest.UnknownTypeOfUnsettledTransferIsHeldBack` and the two tests after it.

@@ -13,5 +13,5 @@ before the status.
 **Cost.** A dated note without an amount is now an unknown heading. A booked total still does not end a pending section, since it
 can be a summary above mixed rows.
 
-**Tests.** `tests/faults/operators/test_csv_credits_below_explained_pending_heading.py`, `BankExportTest.StatusInAnyCell*`,
+**Tests.** `tests/faults/operators/test_csv_holds_rows_below_explained_pending_heading.py`, `BankExportTest.StatusInAnyCell*`,
 `BankExportTest.NameNegatedStatus*`.

@@ -12,4 +12,4 @@ A row's hash still covers the file's own bytes, so rows that 0.2.0 imported are 
 
 **Cost:** a harmless unknown word needs `--accept`. So does a transfer that the bank converted, if a column names its original currency.
 
-**Tests:** `tests/faults/operators/test_csv_credits_foreign_currency.py`, `BankExportTest`.
+**Tests:** `tests/faults/operators/test_csv_holds_foreign_currency.py`, `BankExportTest`.

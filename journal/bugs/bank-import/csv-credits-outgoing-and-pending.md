@@ -11,4 +11,4 @@ A mark that contradicts the sign is a doubt too. A file without signs or marks c
 
 **Cost:** the option `--accept`, for words that the lists lack.
 
-**Tests:** `tests/faults/operators/test_csv_credits_outgoing_and_pending.py`, `BankExportTest`.
+**Tests:** `tests/faults/operators/test_csv_credits_no_outgoing_or_pending_row.py`, `BankExportTest`.

@@ -8,4 +8,4 @@
 
 **Fix:** a negation reverses a heading, and only an amount makes it a total.
 
-**Tests:** `tests/faults/operators/test_csv_credits_pending_section.py`.
+**Tests:** `tests/faults/operators/test_csv_holds_pending_section.py`.

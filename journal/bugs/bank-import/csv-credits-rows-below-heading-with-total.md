@@ -10,4 +10,4 @@
 
 **Cost.** A total with an unknown label between the rows holds back those below it.
 
-**Tests.** `BankExportTest.HeadingWithTotalHoldsRowsBack`, `PageNumberWeekdayOrTotalHoldsNoRowBack`; `tests/faults/operators/test_csv_credits_rows_below_heading_with_total.py`.
+**Tests.** `BankExportTest.HeadingWithTotalHoldsRowsBack`, `PageNumberWeekdayOrTotalHoldsNoRowBack`; `tests/faults/operators/test_csv_holds_rows_below_heading_with_total.py`.

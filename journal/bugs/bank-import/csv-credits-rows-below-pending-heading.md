@@ -11,4 +11,4 @@ the first header of an export with sections.
 
 **Cost:** Such a total at the end of its section holds back the rows below it, until a heading calls them booked.
 
-**Tests:** `tests/faults/operators/test_csv_credits_rows_below_pending_heading.py`. No tester has tried this fix.
+**Tests:** `tests/faults/operators/test_csv_holds_rows_below_pending_heading.py`. No tester has tried this fix.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a date does. Lines above the header count if a later heading above a repeated header marks its section as completed.
 
-**Tests.** `tests/faults/operators/test_csv_credits_rows_below_unknown_heading.py`.
+**Tests.** `tests/faults/operators/test_csv_holds_rows_below_unknown_heading.py`.

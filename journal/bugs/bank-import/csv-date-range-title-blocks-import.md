@@ -16,5 +16,5 @@ tests have these shapes in our own words. No real export was available.
 
 **Cost.** An unknown text alone directly above the header still needs `--accept`, the same one each month.
 
-**Tests.** `tests/faults/operators/test_csv_date_range_title_blocks_import.py`, `BankExportTest.ClassifiesLines*`,
+**Tests.** `tests/faults/operators/test_csv_accepts_date_range_title.py`, `BankExportTest.ClassifiesLines*`,
 `BankExportTest.AcceptedHeading*`.

@@ -21,5 +21,5 @@ transfer without a code, and holds nothing back. Nor does an unknown title that 
 program on 448 generated exports showed that `8.1.2027,Paid,12,` ended a pending section, and that a dated total of returned
 payments was ignored. Both are now in the table.
 
-**Tests.** `tests/faults/operators/test_csv_dated_pending_heading_is_ignored.py`; `BankExportTest.ClassifiesLines*`, which has the
+**Tests.** `tests/faults/operators/test_csv_holds_rows_below_dated_pending_heading.py`; `BankExportTest.ClassifiesLines*`, which has the
 cases on both sides in one table.

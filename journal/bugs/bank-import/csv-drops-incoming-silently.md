@@ -14,4 +14,4 @@ Comparing the rows' numbers in any order survives a spreadsheet's date formats, 
 
 **Cost:** a resaved export without a transaction id ends with status 1 when it is imported again. Nothing is credited twice.
 
-**Tests:** `tests/faults/operators/test_csv_drops_incoming_silently.py`, `BankExportTest`, `test_only_a_unique_id_identifies_a_changed_row`.
+**Tests:** `tests/faults/operators/test_csv_credits_or_names_each_incoming_row.py`, `BankExportTest`, `test_only_a_unique_id_identifies_a_changed_row`.

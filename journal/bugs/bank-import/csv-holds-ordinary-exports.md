@@ -8,4 +8,4 @@
 
 **Fix:** one explicit mark settles the direction of its row. Within other words, a currency code counts only in capitals.
 
-**Tests:** `tests/faults/operators/test_csv_holds_ordinary_exports.py`.
+**Tests:** `tests/faults/operators/test_csv_credits_ordinary_exports.py`.

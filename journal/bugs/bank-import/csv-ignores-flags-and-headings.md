@@ -9,4 +9,4 @@
 **Fix:** a column's name can be the mark and its cell a flag, and a heading's status applies until the next such heading. The type of a row
 whose direction is known is still judged by a list of adverse words, because banks name types freely.
 
-**Tests:** `tests/faults/operators/test_csv_ignores_flags_and_headings.py`.
+**Tests:** `tests/faults/operators/test_csv_obeys_flags_and_headings.py`.

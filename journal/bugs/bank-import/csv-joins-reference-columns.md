@@ -11,4 +11,4 @@ were credited once. Both imports ended with status 0.
 
 **Cost:** A resaved export that is imported again with several reference columns ends with status 1. A colliding row must be entered by hand.
 
-**Tests:** `tests/faults/operators/test_csv_joins_reference_columns.py`, whose case `Transaction ID` fails without the fix.
+**Tests:** `tests/faults/operators/test_csv_separates_reference_columns.py`, whose case `Transaction ID` fails without the fix.

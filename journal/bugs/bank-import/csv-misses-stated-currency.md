@@ -9,4 +9,4 @@
 **Fix:** headings count wherever they stand, unless each row states its own currency. A cell in any column that is just another currency,
 with or without a number, holds its row back.
 
-**Tests:** `tests/faults/operators/test_csv_misses_stated_currency.py`.
+**Tests:** `tests/faults/operators/test_csv_holds_stated_foreign_currency.py`.

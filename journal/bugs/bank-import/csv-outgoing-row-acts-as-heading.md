@@ -10,4 +10,4 @@ Lee" held all later rows back (a regression of 51552d8).
 **Fix.** One list of headings serves the checks of status and currency. It omits each row with a payment code, an id, or a date
 and an amount. A later cell ends a pending section only if all its words are known.
 
-**Tests.** `tests/faults/operators/test_csv_outgoing_row_acts_as_heading.py`, `BankExportTest.TextOfTransferIsNoHeading`.
+**Tests.** `tests/faults/operators/test_csv_outgoing_row_is_no_heading.py`, `BankExportTest.TextOfTransferIsNoHeading`.

@@ -8,4 +8,4 @@
 
 **Fix:** only a row's label is a heading, and the words are whole ones.
 
-**Tests:** `tests/faults/operators/test_csv_reads_name_as_status.py`.
+**Tests:** `tests/faults/operators/test_csv_reads_no_name_as_status.py`.

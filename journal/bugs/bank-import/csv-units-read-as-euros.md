@@ -10,4 +10,4 @@
 mixed file would credit almost nothing. `--amounts-in currency` is refused on a network without one. On the command line `4.20` remains the
 documented way to write the currency, and the command prints what it credited.
 
-**Tests:** `tests/faults/operators/test_csv_units_read_as_euros.py`, `BankExportTest`.
+**Tests:** `tests/faults/operators/test_csv_units_are_not_read_as_euros.py`, `BankExportTest`.

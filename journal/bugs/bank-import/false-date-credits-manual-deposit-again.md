@@ -11,4 +11,4 @@ year.
 
 **Cost.** Under an unknown name of the date column, a row is compared with manual deposits of any age.
 
-**Tests.** `tests/faults/operators/test_false_date_credits_manual_deposit_again.py`, `BankExportTest.OnlyDateColumnsDateRow`.
+**Tests.** `tests/faults/operators/test_false_date_credits_manual_deposit_once.py`, `BankExportTest.OnlyDateColumnsDateRow`.

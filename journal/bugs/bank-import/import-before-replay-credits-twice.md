@@ -12,4 +12,4 @@
 
 **Failed attempt.** The replay reversed the manual deposit, which [lost money](../ledger/replay-reverses-separate-deposit.md).
 
-**Tests.** `tests/faults/operators/test_import_before_replay_credits_twice.py`.
+**Tests.** `tests/faults/operators/test_import_before_replay_credits_once.py`.

@@ -9,4 +9,4 @@
 **Fix:** the import tries its refused rows again after the recorded ones. A dry run links nothing beyond one batch of 100 rows, so it can
 still name such a row.
 
-**Tests:** `tests/faults/operators/test_import_holds_row_before_manual_row.py`.
+**Tests:** `tests/faults/operators/test_manual_deposit_holds_no_other_row.py`.

@@ -13,4 +13,4 @@ candidate rows would release the other.
 **Cost:** one more index in version 3 of the books. Deposits that 0.1.0 imported have no row hash, and count as hand-entered.
 Each new row scans its account's deposits: the test with 3,000 equal rows for one account takes 10 s instead of 2 s (one run each, on a busy machine).
 
-**Tests:** `tests/faults/operators/test_manual_deposit_credited_again.py`, `test_row_that_may_be_a_manual_deposit_is_held_back`.
+**Tests:** `tests/faults/operators/test_manual_deposit_is_credited_once.py`, `test_row_that_may_be_a_manual_deposit_is_held_back`.

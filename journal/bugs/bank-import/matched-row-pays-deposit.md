@@ -8,4 +8,4 @@
 
 **Fix.** Such a change states no deficit, and does not mark its entry as recovered.
 
-**Tests.** `tests/faults/operators/test_matched_row_pays_deposit.py`.
+**Tests.** `tests/faults/operators/test_matched_row_pays_no_deposit.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One change per linked row.
 
-**Tests.** `tests/faults/operators/test_restore_drops_next_standing_order.py`.
+**Tests.** `tests/faults/operators/test_restore_credits_next_standing_order.py`.

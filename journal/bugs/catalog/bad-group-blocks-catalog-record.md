@@ -14,5 +14,5 @@ continues while any record succeeds.
 
 **Cost:** The added field `CatalogEntry.variant`, which earlier releases ignore.
 
-**Tests:** `tests/faults/client/test_bad_group_blocks_catalog_record.py`,
+**Tests:** `tests/faults/client/test_catalog_record_avoids_bad_group.py`,
 `CatalogIndex.EachVariantOfARecordHasTheSameEntry`, `PaymentTest.CheckOfAGroupNeedsAMajority`.

@@ -10,4 +10,4 @@
 
 **Cost:** A second writer gets `busy` after 3 s.
 
-**Tests:** `tests/faults/client/test_concurrent_rotations_leave_dead_kit.py`.
+**Tests:** `tests/faults/client/test_concurrent_rotations_leave_valid_kit.py`.

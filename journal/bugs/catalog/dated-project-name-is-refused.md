@@ -8,4 +8,4 @@
 
 **Fix:** Such a name is refused only if an upload has that ID, or the name before the `@`.
 
-**Tests:** `tests/faults/client/test_dated_project_name_is_refused.py`.
+**Tests:** `tests/faults/client/test_dated_project_name_is_accepted.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Such a search decodes every file list.
 
-**Tests:** `tests/faults/client/test_find_wildcard_misses_sharp_s.py`.
+**Tests:** `tests/faults/client/test_find_wildcard_matches_sharp_s.py`.

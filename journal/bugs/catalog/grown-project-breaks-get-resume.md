@@ -13,5 +13,5 @@ entries.
 **Cost:** An entry named `.larkspur-partial-tree` is
 restored under an escaped name.
 
-**Tests:** `tests/faults/client/test_grown_project_breaks_get_resume.py`,
+**Tests:** `tests/faults/client/test_get_resumes_after_project_grows.py`,
 `RestoreTest.OnlyTheSameArgumentResumesUnderAnotherLink`, `RestoreTest.UploadMayContainAStagingDirectory`.

@@ -15,4 +15,4 @@ stolen home that the rotation is to disable.
 **Cost:** A script that runs `key rotate` needs the option. The program cannot know whether the path is on a drive that
 is kept elsewhere.
 
-**Tests:** `tests/faults/client/test_home_lost_after_rotation.py`.
+**Tests:** `tests/faults/client/test_kit_recovers_home_lost_after_rotation.py`.

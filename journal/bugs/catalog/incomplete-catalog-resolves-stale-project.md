@@ -13,4 +13,4 @@ parity fail as `ls` does, a verdict stays in the home, and `init` gives no uploa
 **Cost:** While no node supplies a record, each command that reads the catalog takes up to 8 s longer. If the ledger,
 the nodes and all homes have lost it, those commands fail until [its loss is accepted](lost-catalog-record-blocks-names.md); links, and `put` without `--into`, still work.
 
-**Tests:** `tests/faults/client/test_incomplete_catalog_resolves_stale_project.py`.
+**Tests:** `tests/faults/client/test_incomplete_catalog_resolves_no_name.py`.

@@ -9,4 +9,4 @@
 **Fix:** A damaged secret or kit is renamed to `corrupt-*` and written again from the other one, or from
 `--recovery-key`.
 
-**Tests:** `tests/faults/client/test_init_damaged_secret.py`.
+**Tests:** `tests/faults/client/test_init_repairs_damaged_secret.py`.

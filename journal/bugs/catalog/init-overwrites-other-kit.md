@@ -9,4 +9,4 @@
 **Fix:** `init` reads both files, refuses if their accounts differ, and takes the newer secret. One function
 replaces either file, and first keeps each secret that the new content lacks.
 
-**Tests:** `tests/faults/client/test_init_overwrites_other_kit.py`.
+**Tests:** `tests/faults/client/test_init_keeps_other_kit.py`.

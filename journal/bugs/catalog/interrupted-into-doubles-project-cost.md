@@ -12,4 +12,4 @@ amount, and a repetition adds only the rest. Uploads, additions and repairs shar
 
 **Cost:** One added field of `CatalogEntry`.
 
-**Tests:** `tests/faults/payments/test_interrupted_into_doubles_project_cost.py`.
+**Tests:** `tests/faults/payments/test_interrupted_into_counts_project_cost_once.py`.

@@ -14,7 +14,7 @@ or a holder that is stuck for 2 minutes. The first fix kept the lease in one pro
 **Cost:** Three added wire fields, and two more round trips for an addition. After a killed addition, the next
 one waits up to 15 s.
 
-**Tests:** `tests/faults/payments/test_into_conflict_pays_for_each_retry.py`,
+**Tests:** `tests/faults/payments/test_into_conflict_pays_for_no_retry.py`,
 `CatalogTest.LeaseExcludesOtherWritersUntilItsReleaseOrExpiry`.
 
 **Rejected:** Swapping before paying: the link depends on the variants, which only the payment fixes.

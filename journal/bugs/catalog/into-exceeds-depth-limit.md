@@ -9,7 +9,7 @@
 **Fix:** The manifest's limit is derived from the other two: 16 + 1 + 256. The writer also counts the entries of stored
 subtrees against the reader's limit.
 
-**Tests:** `tests/faults/client/test_into_exceeds_depth_limit.py`, `GraftTest.DeepestSourceIsReadableAtDeepestPath`,
+**Tests:** `tests/faults/client/test_into_respects_depth_limit.py`, `GraftTest.DeepestSourceIsReadableAtDeepestPath`,
 `GraftTest.RefusesWhatAReaderWouldRefuse`.
 
 The first fix left `get --mhl`, which scans its output as a source, at 256 levels.

@@ -13,5 +13,5 @@ damaged one.
 them from the start. `test_link_is_hidden_from_first_instruction` shows that, and is expected to fail. A name in the catalog
 discloses nothing.
 
-**Tests:** `tests/faults/client/test_into_link_stays_in_process_list.py`,
+**Tests:** `tests/faults/client/test_into_link_is_hidden_from_process_list.py`,
 `PastedText.RecognizesKeyInOptionAndDamagedLink`.

@@ -9,5 +9,5 @@
 **Fix:** The ID of an earlier link leads to the project too, in every command. `--into` refuses an unknown
 name of that form.
 
-**Tests:** `tests/faults/client/test_into_with_id_forks_project.py`,
+**Tests:** `tests/faults/client/test_into_with_id_forks_no_project.py`,
 `CatalogIndex.IdOfEarlierLinkFindsProject`.

@@ -9,5 +9,5 @@
 **Fix:** The kit is written first. The end of each `put` and each erase verdict checks that the kit has the
 secret, writes it again with a warning if not, and fails if it is another account's.
 
-**Tests:** `tests/faults/client/test_killed_rotation_leaves_dead_kit.py`,
+**Tests:** `tests/faults/client/test_killed_rotation_gives_no_verdict_without_valid_kit.py`,
 `tests/system/test_killed_commands.py` (a kill at each sync of `init` and `key rotate`).

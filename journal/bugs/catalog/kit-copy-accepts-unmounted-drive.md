@@ -9,4 +9,4 @@ covered.
 
 **Fix:** It refuses a path at or below a designated mount point without its drive.
 
-**Tests:** `tests/faults/client/test_kit_copy_accepts_unmounted_drive.py`.
+**Tests:** `tests/faults/client/test_kit_copy_refuses_unmounted_drive.py`.

@@ -13,4 +13,4 @@ other callers were not tested.
 
 **Cost:** One more request.
 
-**Tests:** `tests/faults/client/test_lost_rotation_empties_history.py`.
+**Tests:** `tests/faults/client/test_history_survives_lost_rotation.py`.

@@ -9,7 +9,7 @@
 **Fix:** If no connection exists after 1.5 s, every ledger call also tries the other endpoints and the host's
 next address.
 
-**Tests:** `tests/faults/operators/test_ls_never_fails_over.py`.
+**Tests:** `tests/faults/operators/test_ls_fails_over_to_second_ledger.py`.
 
 **Rejected:** The first version did not hedge once any endpoint was connected, so a call stayed on the dead
 host if a concurrent one had just reached the other.

@@ -8,4 +8,4 @@
 
 **Fix:** All secrets of the account are merged. See `bug-repeated-rotation-disables-kept-kit.md`.
 
-**Tests:** `tests/faults/client/test_middle_secret_home_ignores_new_kit.py`.
+**Tests:** `tests/faults/client/test_middle_secret_home_adopts_new_kit.py`.

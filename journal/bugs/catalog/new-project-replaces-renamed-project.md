@@ -9,4 +9,4 @@
 **Fix:** An addition whose link leads to another listed upload gives its root directory a time, and so another
 link. `repair` leaves an upload listed as it is if its new link is listed under another name.
 
-**Tests:** `tests/faults/client/test_new_project_replaces_renamed_project.py`.
+**Tests:** `tests/faults/client/test_new_project_keeps_renamed_project.py`.

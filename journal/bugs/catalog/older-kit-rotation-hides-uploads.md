@@ -15,4 +15,4 @@ records that do not decrypt, and appends a key record for each that helps. See
 **Cost:** A home changes to a newer kit only while the ledger answers. Records under a secret that no home of the
 current one has seen still only warn, because they look like a thief's.
 
-**Tests:** `tests/faults/client/test_older_kit_rotation_hides_uploads.py`.
+**Tests:** `tests/faults/client/test_older_kit_rotation_keeps_uploads.py`.

@@ -9,4 +9,4 @@
 **Fix.** They answer `unavailable`, with the cause, until they have [caught up](../../decisions/ledger-checkpoints.md).
 
 **Tests.** `NetworkTest.RestoreRecoversPaymentsAndRevocations`,
-`tests/faults/operators/test_pending_restore_serves_stale_catalog.py`.
+`tests/faults/operators/test_pending_restore_serves_no_stale_catalog.py`.

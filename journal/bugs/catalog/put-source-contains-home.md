@@ -8,4 +8,4 @@
 
 **Fix:** The home is skipped and listed. It denies the verdict until it is excluded, because it has the secret.
 
-**Tests:** `tests/faults/client/test_put_source_contains_home.py`.
+**Tests:** `tests/faults/client/test_put_handles_source_that_contains_home.py`.

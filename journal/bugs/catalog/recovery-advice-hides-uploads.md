@@ -15,5 +15,5 @@ the new kit alone reads their records.
 **Cost:** One more catalog record for each unused pending secret. Records under a secret that no kit has stay
 unreadable, with a warning.
 
-**Tests:** `tests/faults/client/test_recovery_advice_hides_uploads.py`,
+**Tests:** `tests/faults/client/test_recovery_advice_restores_uploads.py`,
 `test_rotation_uses_all_secrets_of_kit`.

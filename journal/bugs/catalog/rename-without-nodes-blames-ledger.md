@@ -8,4 +8,4 @@
 
 **Fix:** Every command ends with that check.
 
-**Tests:** `tests/faults/client/test_rename_without_nodes_blames_ledger.py`.
+**Tests:** `tests/faults/client/test_rename_without_nodes_names_their_outage.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** It passes over one free number for each renamed copy.
 
-**Tests:** `tests/faults/client/test_renamed_copy_duplicates_numbered_card.py`.
+**Tests:** `tests/faults/client/test_renamed_copy_duplicates_no_numbered_card.py`.

@@ -12,5 +12,5 @@ with equal content.
 
 **Cost:** The index keeps two entries for each link in memory.
 
-**Tests:** `tests/faults/client/test_renamed_project_is_not_stored_again.py`,
-`tests/faults/client/test_later_addition_is_not_stored_again.py`.
+**Tests:** `tests/faults/client/test_renamed_project_is_stored_again.py`,
+`tests/faults/client/test_later_addition_is_stored_again.py`.

@@ -10,5 +10,5 @@
 of this source, or a path that no longer exists. A larger attempt at another path stays: saving `day/A001`
 does not finish `day`.
 
-**Tests:** `tests/faults/payments/test_renamed_source_stays_unfinished.py`,
+**Tests:** `tests/faults/payments/test_renamed_source_replaces_unfinished_upload.py`,
 `StateDatabaseTest.LargerUploadMergesOnlyAttemptsThatItCanContain`.

@@ -11,4 +11,4 @@ also stores each upload's catalog record again.
 
 **Cost:** About two more probes for each addition, also with `--sample`.
 
-**Tests:** `tests/faults/client/test_repair_all_skips_shared_links.py`.
+**Tests:** `tests/faults/client/test_repair_all_covers_shared_links.py`.

@@ -12,4 +12,4 @@ is lost, the card is added as `NAME (2)`.
 
 **Cost:** Repeating a differently packed card fetches its earlier packs.
 
-**Tests:** `tests/faults/client/test_repeated_put_into_keeps_lost_card.py`, `GraftTest.AddsCardWhoseEarlierPackIsLost`.
+**Tests:** `tests/faults/client/test_repeated_put_into_replaces_lost_card.py`, `GraftTest.AddsCardWhoseEarlierPackIsLost`.

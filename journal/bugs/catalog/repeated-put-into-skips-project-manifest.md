@@ -11,5 +11,5 @@ addition on the link that the catalog says it replaced, and stores the result if
 
 **Cost:** If both copies are lost, only the source of that very addition restores them, and it is read once more.
 
-**Tests:** `tests/faults/client/test_repeated_put_into_skips_project_manifest.py`,
+**Tests:** `tests/faults/client/test_repeated_put_into_stores_project_manifest.py`,
 `GraftTest.RepeatedAdditionStoresTheChunksOnItsPath`, `GraftTest.ReplayedAdditionRestoresRootAndMirror`.

@@ -11,4 +11,4 @@ value.
 if the log has it, otherwise charged and refused for a frozen account.
 
 **Tests:** `CatalogTest.RepeatedRotationChargesAnotherValueLikeAnyRecord`,
-`tests/faults/protocol/test_repeated_rotation_bypasses_catalog_quota.py`.
+`tests/faults/protocol/test_repeated_rotation_stays_within_catalog_quota.py`.

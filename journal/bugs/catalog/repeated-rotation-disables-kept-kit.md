@@ -26,5 +26,5 @@ its home had taken the kit of another rotation; that would revive disabled copie
 fourth, an assigned secret that was never used had no key record, so another home's records failed `ls`. A home that has
 a secret of each earlier generation now only warns of those, like one that has all key records.
 
-**Tests:** `tests/faults/client/test_repeated_rotation_disables_kept_kit.py`, `test_random_rotations.py`,
+**Tests:** `tests/faults/client/test_repeated_rotation_keeps_advised_kit_valid.py`, `test_random_rotations_keep_invariants.py`,
 `test_previous_release_home_rotates.py`.

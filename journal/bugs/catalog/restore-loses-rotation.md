@@ -16,4 +16,4 @@ with nodes of 0.2.0.
 and `repair --all` fail with `not_found`, and open no account, also before this fix. `wallet history` was [fixed
 earlier](lost-rotation-empties-history.md).
 
-**Tests.** `tests/faults/operators/test_restore_loses_rotation.py`.
+**Tests.** `tests/faults/operators/test_restore_keeps_rotation.py`.

@@ -15,4 +15,4 @@ it with the remedy if it lacks that rotation.
 
 **Cost:** Two added wire fields, which an older ledger ignores. The home's other commands fail until `key rotate` is repeated.
 
-**Tests:** `tests/faults/client/test_restore_orphans_unreplicated_rotation.py`.
+**Tests:** `tests/faults/client/test_unreplicated_rotation_keeps_uploads_after_restore.py`.

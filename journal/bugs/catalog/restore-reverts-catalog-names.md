@@ -10,7 +10,7 @@
 
 **Cost:** One more free chunk for each such record. Both commands now need the nodes.
 
-**Tests:** `tests/faults/operators/test_restore_reverts_catalog_names.py`.
+**Tests:** `tests/faults/operators/test_restore_keeps_catalog_names.py`.
 
 **Rejected:** A first version stored only the records of links. `ls` then failed for good after damage to a
 verdict's record, since no client can know what a lost record said.

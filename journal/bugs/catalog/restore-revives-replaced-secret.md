@@ -12,4 +12,4 @@ carries keyed hashes of the frozen accounts and revoked invitations, so neither 
 **Cost.** Uploads wait for the scan.
 
 **Tests.** `CatchUpTest.FreezeAndUsedOrRevokedTokensOutliveRestore`, `ModelTest`,
-`tests/faults/operators/test_restore_revives_replaced_secret.py`.
+`tests/faults/operators/test_restore_revives_no_replaced_secret.py`.

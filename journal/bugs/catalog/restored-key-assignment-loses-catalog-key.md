@@ -11,4 +11,4 @@
 **Fix:** Before it removes the marker, `key rotate` appends and replicates that record if the catalog lacks the old
 secret's key. Until then, `ls` fails with `corrupt_data` and advises that command.
 
-**Tests:** `tests/faults/client/test_restored_key_assignment_loses_catalog_key.py`.
+**Tests:** `tests/faults/client/test_restored_key_assignment_keeps_catalog_key.py`.

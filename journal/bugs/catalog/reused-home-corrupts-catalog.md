@@ -12,4 +12,4 @@ none decrypts. Commands refuse it, and `init` renames it.
 
 **Cost:** One table in the unreleased version 3.
 
-**Tests:** `tests/faults/client/test_reused_home_corrupts_catalog.py`.
+**Tests:** `tests/faults/client/test_reused_home_corrupts_no_catalog.py`.

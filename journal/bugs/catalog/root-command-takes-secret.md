@@ -9,4 +9,4 @@
 
 **Fix:** It writes only the kit, and only if the effective user owns it.
 
-**Tests:** `tests/faults/client/test_root_command_takes_secret.py`.
+**Tests:** `tests/faults/client/test_root_command_leaves_secret_readable.py`.

@@ -14,5 +14,5 @@ new rotation.
 **Rejected:** Rotating twice in one command. It would disable the kit that the failed command told the user to
 keep, and a lost home would then lose the account.
 
-**Tests:** `tests/faults/client/test_rotation_keeps_earlier_kit_valid.py`,
+**Tests:** `tests/faults/client/test_rotation_disables_earlier_kit.py`,
 `test_rotation_after_resumed_one_disables_copies`.

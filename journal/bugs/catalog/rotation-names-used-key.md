@@ -9,4 +9,4 @@
 **Fix:** A rotation is resumed only if the ledger has not replaced its secret. See
 `bug-repeated-rotation-disables-kept-kit.md`.
 
-**Tests:** `tests/faults/client/test_rotation_names_used_key.py`.
+**Tests:** `tests/faults/client/test_refused_rotation_names_assignable_key.py`.

@@ -11,4 +11,4 @@
 `unavailable`, and leaves both secrets in the kit's copy, because a restored ledger may expect the old one. A marker in
 the home makes a repetition store the record before it rotates again, so that a loop cannot use up the 100 rotations.
 
-**Tests:** `tests/faults/client/test_rotation_on_full_network_locks_account.py`.
+**Tests:** `tests/faults/client/test_rotation_on_full_network_keeps_access.py`.

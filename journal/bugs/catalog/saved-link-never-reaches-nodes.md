@@ -13,5 +13,5 @@ that add a link or rotate the secret; `verify --all` and `repair --all` fail if 
 **Cost:** `state.sqlite` has version 3. An upgraded or recovered home stores each such record once. While one
 cannot be stored, a command that reads the catalog takes up to 15 s longer.
 
-**Tests:** `tests/faults/operators/test_saved_link_never_reaches_nodes.py`,
+**Tests:** `tests/faults/operators/test_saved_link_reaches_nodes.py`,
 `tests/system/test_killed_commands.py`.

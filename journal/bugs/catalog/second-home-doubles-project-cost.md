@@ -14,5 +14,5 @@ have covered a recovered home that stores lost chunks again.
 **Cost:** One commit of `state.sqlite` before each payment batch (not measured), and the table
 `unanswered_payments` in version 3. [A later fix](../client/unanswered-payment-counts-twice.md) asks the ledger about these requests.
 
-**Tests:** `tests/faults/payments/test_second_home_doubles_project_cost.py`,
+**Tests:** `tests/faults/payments/test_second_home_counts_project_cost_once.py`,
 `StateDatabaseTest.TransferOfChunkThatAnotherHomePaidAddsNoCharge`.

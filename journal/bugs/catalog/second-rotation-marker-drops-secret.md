@@ -9,4 +9,4 @@ unreplicated rotation and a ledger restore, the upload was not listed (`corrupt_
 
 **Fix:** The marker, and so the kit, has all of them. `key rotate` adds each missing catalog key before it removes the marker.
 
-**Tests:** `tests/faults/client/test_second_rotation_marker_drops_secret.py`.
+**Tests:** `tests/faults/client/test_second_rotation_keeps_middle_secret.py`.

@@ -9,5 +9,5 @@
 **Fix:** The check is repeated inside the catalog's conditional append. A verdict for a parent directory counts too, if it
 was given after the copy was added.
 
-**Tests:** `tests/faults/client/test_stale_catalog_renames_verified_copy.py`,
+**Tests:** `tests/faults/client/test_stale_catalog_renames_no_verified_copy.py`,
 `CatalogIndex.AVerdictForADirectoryCoversOnlyEarlierAdditions`.

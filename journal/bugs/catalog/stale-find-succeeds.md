@@ -12,7 +12,7 @@ ledger was not read or a record is absent or does not decrypt. A damaged file li
 
 **Cost:** A script that runs `ls` without the ledger now gets status 75, with the same output.
 
-**Tests:** `tests/faults/client/test_stale_find_succeeds.py`.
+**Tests:** `tests/faults/client/test_stale_find_reports_no_false_absence.py`.
 
 **Rejected:** Failing for every record that does not decrypt: a thief could then block these commands for
 good. Such records only warn once the secret is rotated and all its earlier keys are known.

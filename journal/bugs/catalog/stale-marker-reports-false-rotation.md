@@ -9,4 +9,4 @@
 **Fix:** The command always writes the kit, and a resumed rotation says that copies since its first attempt still work.
 See `bug-repeated-rotation-disables-kept-kit.md`.
 
-**Tests:** `tests/faults/client/test_stale_marker_reports_false_rotation.py`.
+**Tests:** `tests/faults/client/test_stale_marker_reports_no_false_rotation.py`.

@@ -9,6 +9,6 @@
 **Open:** The home cannot tell them from the owner's, and a refusal would let a thief block names for good. An explicit acceptance,
 as for [lost records](lost-catalog-record-blocks-names.md), could replace the warning; it was not tried.
 
-**Test:** `test_undecrypted_record_resolves_stale_project`, expected to fail.
+**Test:** `test_undecrypted_record_resolves_no_stale_project`, expected to fail.
 
 **Since fixed:** see [unknown catalog entries](../client/unknown-catalog-entries.md).

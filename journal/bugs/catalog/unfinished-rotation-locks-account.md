@@ -14,7 +14,7 @@ uploads since the rotation are then missing.
 
 **Cost:** One more line in the kit, which earlier releases ignore.
 
-**Tests:** `tests/faults/client/test_unfinished_rotation_locks_account.py`,
+**Tests:** `tests/faults/client/test_unfinished_rotation_keeps_access.py`,
 `tests/system/test_killed_commands.py`.
 
 **Rejected:** Letting a recovered home rotate to the kit's pending key while the current one still works: a

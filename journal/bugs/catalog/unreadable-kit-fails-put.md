@@ -11,4 +11,4 @@ does not depend.
 **Fix:** `put`, `verify` and `repair` report that error as a warning and continue. `init` and `key rotate`,
 which must write the kit, still refuse.
 
-**Tests:** `tests/faults/client/test_unreadable_kit_fails_put.py`.
+**Tests:** `tests/faults/client/test_put_succeeds_with_unreadable_kit.py`.

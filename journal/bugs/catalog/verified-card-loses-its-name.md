@@ -10,4 +10,4 @@ name (a regression).
 **Fix:** `put` gives that label only to a copy that the same run has added, and removes it only after a read that no
 cache has answered. A copy that an earlier, interrupted run has added keeps its name.
 
-**Tests:** `tests/faults/client/test_verified_card_loses_its_name.py`.
+**Tests:** `tests/faults/client/test_verified_card_keeps_its_name.py`.

@@ -10,5 +10,5 @@ advised an upgrade.
 **Fix:** The stream discards that flight. A listener that selects no protocol is `wrong_peer`, since no
 Larkspur program does that.
 
-**Tests:** `test_account_key_sent_to_wrong_server.py` in `tests/faults`;
+**Tests:** `test_account_key_reaches_only_the_ledger.py` in `tests/faults`;
 `PlainPeerTest.AServerWithoutProtocolGetsNoCertificate`.

@@ -12,5 +12,5 @@ bracket is kept. Any other text is an error.
 
 **Cost.** A URL with a path and a foreign query or a fragment is refused.
 
-**Tests.** `tests/faults/client/test_bracketed_link_shares_whole_upload.py`;
+**Tests.** `tests/faults/client/test_bracketed_link_keeps_its_path.py`;
 `PastedText.RefusesTextThatMayBePartOfThePath`.

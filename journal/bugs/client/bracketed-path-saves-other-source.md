@@ -9,5 +9,5 @@
 **Fix:** All three programs append a NUL to such words, which hides them from the parser, and remove it from every
 value.
 
-**Tests:** `tests/faults/client/test_bracketed_path_saves_other_source.py`,
+**Tests:** `tests/faults/client/test_bracketed_source_path_is_literal.py`,
 `test_paths_that_resemble_the_parsers_syntax_are_saved`.

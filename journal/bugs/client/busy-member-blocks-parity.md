@@ -14,4 +14,4 @@ if there was one.
 
 **Cost.** Under a long overload, a reader also fetches the rest of the stripe.
 
-**Tests.** `tests/faults/membership/test_busy_member_blocks_parity.py`.
+**Tests.** `tests/faults/membership/test_get_uses_parity_despite_busy_member.py`.

@@ -9,4 +9,4 @@
 **Fix:** A conflict in the files that describe a drive is a warning. One in deleted or recovered files is still a
 failure, since they may be footage.
 
-**Tests:** `tests/faults/client/test_card_cannot_be_fetched_to_new_drive.py`.
+**Tests:** `tests/faults/client/test_card_is_fetched_to_drive_with_system_directory.py`.

@@ -9,4 +9,4 @@
 **Fix:** A single file replaces the idle attempts of its path, and a directory also those that never paid.
 Another directory at that path may be another card, so its attempt stays until `forget SOURCE`.
 
-**Tests:** `tests/faults/client/test_changed_source_stays_unfinished.py`.
+**Tests:** `tests/faults/client/test_changed_source_leaves_no_unfinished_upload.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An unchanged file is not rewritten. A restore into another database than the recorded one still needs room for that file.
 
-**Tests.** `tests/faults/operators/test_complete_restore_reports_full_disk.py`.
+**Tests.** `tests/faults/operators/test_restore_succeeds_after_full_disk.py`.

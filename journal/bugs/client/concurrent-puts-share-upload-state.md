@@ -8,4 +8,4 @@
 
 **Fix:** A source of one path and size is locked while it is saved. Each stream has its own row.
 
-**Tests:** `tests/faults/client/test_concurrent_puts_share_upload_state.py`.
+**Tests:** `tests/faults/client/test_concurrent_puts_share_no_upload_state.py`.

@@ -9,4 +9,4 @@
 **Fix.** Each probe records whether it went through the proxy. The cause and the line `connection` follow from
 that.
 
-**Tests.** `tests/faults/connectors/test_doctor_blames_bypassed_proxy.py`.
+**Tests.** `tests/faults/connectors/test_doctor_ignores_bypassed_proxy.py`.

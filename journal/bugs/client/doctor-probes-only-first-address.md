@@ -10,4 +10,4 @@ refused".
 **Fix.** It calls all at once, and one answer suffices. That also holds for the diagnosis of a stalled
 command.
 
-**Tests.** `tests/faults/connectors/test_doctor_probes_only_first_address.py`.
+**Tests.** `tests/faults/connectors/test_doctor_probes_all_addresses.py`.

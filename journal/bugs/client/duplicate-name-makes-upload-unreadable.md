@@ -10,5 +10,5 @@
 entry. The writer checks the order of names. The reader skips an entry with the name, type and totals of its
 predecessor: earlier releases read both through one path.
 
-**Tests:** `tests/faults/client/test_duplicate_name_makes_upload_unreadable.py`,
+**Tests:** `tests/faults/client/test_duplicate_name_makes_no_unreadable_upload.py`,
 `HostileManifestTest.ReadsNameThatWasSavedTwice`.

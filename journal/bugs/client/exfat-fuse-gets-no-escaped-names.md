@@ -8,5 +8,5 @@
 
 **Fix:** At the first name that some drive would refuse, `get` tries such names on that drive.
 
-**Tests:** `tests/faults/client/test_exfat_fuse_gets_no_escaped_names.py`,
+**Tests:** `tests/faults/client/test_exfat_fuse_gets_escaped_names.py`,
 `test_refused_names_are_escaped_also_on_a_second_drive`.

@@ -10,4 +10,4 @@
 with the exit (see `bug-interrupted-get-cannot-resume.md`). Closing it would need every `get` to read and accept an
 equal existing output, which today is always refused. That was not tried.
 
-**Tests:** `tests/faults/client/test_get_killed_after_last_file_is_refused.py`.
+**Tests:** `tests/faults/client/test_get_killed_after_last_file_resumes.py`.

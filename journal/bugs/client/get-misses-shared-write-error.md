@@ -14,4 +14,4 @@ the report on to one caller.
 the error, and reads the unwritten bytes from the device's page cache, which that user cannot evict. Refusing such
 drives would refuse the usual way in which desktops mount NTFS. The erase verdict is denied there.
 
-**Tests:** `test_get_misses_shared_write_error`; without access to the device it is expected to fail.
+**Tests:** `test_get_detects_shared_write_error`; without access to the device it is expected to fail.

@@ -11,4 +11,4 @@
 **Cost:** A kill between the reservation and the rename leaves an empty file. A resumed `get` on FUSE replaces it if the
 complete partial file is still there.
 
-**Tests:** `tests/faults/client/test_get_overwrites_on_share.py`.
+**Tests:** `tests/faults/client/test_get_overwrites_nothing_on_share.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** It is ignored on FUSE.
 
-**Tests:** `tests/faults/client/test_get_rclone_mount_inodes.py`.
+**Tests:** `tests/faults/client/test_get_ignores_inode_count_of_rclone_mount.py`.

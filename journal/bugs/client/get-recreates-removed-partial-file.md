@@ -9,4 +9,4 @@
 **Fix:** The file is opened once, and never created if some of its pieces may have been counted as intact. Before a
 rename, the lock file must still be at its name, or another process could have created the names again.
 
-**Tests:** `tests/faults/client/test_get_recreates_removed_partial_file.py`, `RestoreTest.RemovedPartialFileGetsNoName`.
+**Tests:** `tests/faults/client/test_get_detects_removed_partial_file.py`, `RestoreTest.RemovedPartialFileGetsNoName`.

@@ -11,7 +11,7 @@ cache, the same command with `--trust-cache` compares every file.
 
 **Cost:** A script that fetches to such a drive needs `--trust-cache`, or access to the device.
 
-**Tests:** `test_get_misses_shared_write_error`, `test_get_behind_unreadable_device_is_not_checked`.
+**Tests:** `test_get_detects_shared_write_error`, `test_get_reports_unreadable_device_as_not_checked`.
 
 ## `already_exists` after a kill between the last step and the report
 
@@ -20,4 +20,4 @@ If the output has exactly the selected names and sizes, it is compared as with `
 
 **Cost:** An output with the right names and sizes but other content fails only after it was read, and keeps a staging directory.
 
-**Tests:** `test_get_killed_after_last_file_is_refused`, `test_repeated_get_confirms_only_an_equal_output`.
+**Tests:** `test_get_killed_after_last_file_resumes`, `test_repeated_get_confirms_only_an_equal_output`.

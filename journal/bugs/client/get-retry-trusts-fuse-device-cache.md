@@ -13,4 +13,4 @@ because most users may not.
 
 **Cost:** After a failed sync on FUSE, unfinished files are fetched from their start.
 
-**Tests:** `tests/faults/client/test_get_retry_trusts_fuse_device_cache.py`.
+**Tests:** `tests/faults/client/test_get_retry_bypasses_fuse_device_cache.py`.

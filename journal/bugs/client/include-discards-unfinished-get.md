@@ -9,5 +9,5 @@
 **Fix:** The marker's name has a hash of the patterns. A run completes the markers with its own patterns, and a run
 without patterns all of that upload.
 
-**Tests:** `tests/faults/client/test_include_discards_unfinished_get.py`,
+**Tests:** `tests/faults/client/test_include_keeps_unfinished_get.py`,
 `RestoreTest.SelectionCompletesOnlyItsOwnRestore`.

@@ -13,4 +13,4 @@ SIGKILL at that moment the output is complete, and `--update` confirms it.
 Random signals showed a gap in the first fix: the handler went with the command, so a signal just before the report
 killed the process. It now stays until the exit.
 
-**Tests:** `tests/faults/client/test_interrupted_get_cannot_resume.py`.
+**Tests:** `tests/faults/client/test_get_resumes_after_interrupted_sync.py`.

@@ -16,7 +16,7 @@ That has no fix which also never overwrites. The only exclusive operation of suc
 empty entry, so the final name is either taken that way, or replaced by a rename after a check that another computer
 can overtake. A lock file under another name excludes no other program, and must be broken after a timeout, when its
 holder may only be paused. The staging directory marks the output as unfinished, and the repeated `get` replaces the
-empty file on any share. `test_killed_get_leaves_empty_file_on_share` shows both, and is expected to fail.
+empty file on any share. `test_killed_get_leaves_no_empty_file_on_share` shows both, and is expected to fail.
 
-**Tests:** `tests/faults/client/test_interrupted_get_leaves_empty_file.py`, with SIGINT and SIGKILL.
-On a share: `tests/faults/client/test_interrupted_get_on_share.py`.
+**Tests:** `tests/faults/client/test_interrupted_get_leaves_no_empty_file.py`, with SIGINT and SIGKILL.
+On a share: `tests/faults/client/test_interrupted_get_leaves_no_empty_file_on_share.py`.

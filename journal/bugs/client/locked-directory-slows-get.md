@@ -8,4 +8,4 @@
 
 **Fix:** After one timeout, the renames in that directory make one attempt each, until one succeeds.
 
-**Tests:** `tests/faults/client/test_locked_directory_slows_get.py`.
+**Tests:** `tests/faults/client/test_locked_directory_does_not_slow_get.py`.

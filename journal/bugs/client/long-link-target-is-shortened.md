@@ -12,5 +12,5 @@ are converted.
 
 **Cost:** A target with a name that is not portable reads the directories on its path.
 
-**Tests:** `tests/faults/client/test_long_link_target_is_shortened.py`,
+**Tests:** `tests/faults/client/test_long_link_target_is_not_shortened.py`,
 `RestoreTest.LinkTargetChangesOnlyInNamesOfEntries`.

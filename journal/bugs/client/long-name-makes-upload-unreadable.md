@@ -16,6 +16,6 @@ ext4.
 **Cost:** The manifest keeps version 2, because a new version would change every address and make a repeated `put` pay
 again. Release 0.2.0 still cannot read such names.
 
-**Tests:** `tests/faults/client/test_long_name_makes_upload_unreadable.py`,
+**Tests:** `tests/faults/client/test_long_name_makes_no_unreadable_upload.py`,
 `HostileManifestTest.MalformedEntryHidesNoOtherEntry`, `HostileManifestTest.ShortensLongNamesToDistinctOnes`,
 `test_ordinary_card_is_safe_to_erase_and_returns_identical`.

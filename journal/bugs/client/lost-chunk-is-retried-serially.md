@@ -14,7 +14,7 @@ the chunk that it rebuilds, since a stripe in which that chunk has returned may 
 **Cost:** An outage longer than the retry budget can fail more directories of one `get`, which its repetition restores. Distinct lost
 stripes and manifest chunks still take one budget each, in each traversal.
 
-**Tests:** `tests/faults/client/test_lost_chunk_is_retried_serially.py`; `LostManifestTest`, `ChunkLoaderTest.ARepairAwaitsALostStripeOnce`,
+**Tests:** `tests/faults/client/test_lost_chunk_is_retried_once_per_command.py`; `LostManifestTest`, `ChunkLoaderTest.ARepairAwaitsALostStripeOnce`,
 `ReadTest.ProbesOfLostChunks*`.
 
 **Attempts:** With the caches alone, the test's `repair` fell from 121 s only to 42 s. A probe that found no holder counted as progress, so

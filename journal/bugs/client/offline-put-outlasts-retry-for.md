@@ -11,4 +11,4 @@
 
 **Cost:** None; unanswered payments are still reported as `unconfirmed_amount`.
 
-**Tests:** `tests/faults/client/test_offline_put_outlasts_retry_for.py`.
+**Tests:** `tests/faults/client/test_offline_put_ends_after_retry_for.py`.

@@ -12,5 +12,5 @@ timeout, so a common cause still ends the upload within minutes.
 
 **Cost:** Earlier releases refuse a manifest with a variant above 15. They could not have saved that upload.
 
-**Tests:** `tests/faults/payments/test_one_refusing_node_exhausts_variants.py`,
+**Tests:** `tests/faults/payments/test_upload_succeeds_with_one_refusing_node.py`,
 `DishonestTest.AnUploadCompletesWhileOneOfSixNodesRefusesQuotes`.

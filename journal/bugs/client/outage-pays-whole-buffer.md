@@ -11,5 +11,5 @@ of its retry budget.
 
 **Cost:** Many stalled groups at once now pause the other chunks sooner.
 
-**Tests:** `tests/faults/payments/test_outage_pays_whole_buffer.py`,
+**Tests:** `tests/faults/payments/test_outage_pays_only_seconds_ahead.py`,
 `PaymentTest.PaymentsStopWhileTransfersFail`.

@@ -11,5 +11,5 @@ s. What is still unanswered is reported as `unconfirmed_amount`.
 
 **Cost:** Ctrl-C can take 3 s while the ledger is down.
 
-**Tests:** `tests/faults/payments/test_paid_amount_omits_batches_in_flight.py`,
+**Tests:** `tests/faults/payments/test_paid_amount_includes_batches_in_flight.py`,
 `PaymentTest.SettledStatisticsIncludeTheBatchesOfCancelledCalls`.

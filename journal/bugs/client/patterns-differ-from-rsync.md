@@ -13,5 +13,5 @@ its own text.
 
 A comparison with rsync on 500 random patterns found one more difference in the first fix, a leading `***/`.
 
-**Tests:** `tests/faults/client/test_patterns_differ_from_rsync.py`,
+**Tests:** `tests/faults/client/test_patterns_match_rsync.py`,
 `PathPatternsTest.WildcardsAndEscapesAreThoseOfRsync`.

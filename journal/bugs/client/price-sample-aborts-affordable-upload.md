@@ -9,5 +9,5 @@
 **Fix:** One acceptable price suffices, from the sample or from the upload itself. The sample grows to 128
 groups before it gives up. The estimate shares this rule.
 
-**Tests:** `tests/faults/payments/test_price_sample_aborts_affordable_upload.py`,
+**Tests:** `tests/faults/payments/test_price_sample_aborts_no_affordable_upload.py`,
 `PaymentTest.AnUploadSucceedsWhileHalfOfTheGroupsAreTooExpensive`.

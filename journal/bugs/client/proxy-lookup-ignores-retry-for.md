@@ -10,4 +10,4 @@
 repeats the lookup each second until it succeeds, and then every 15 s. Of several addresses it takes one that
 accepts connections.
 
-**Tests.** `tests/faults/connectors/test_proxy_lookup_ignores_retry_for.py`.
+**Tests.** `tests/faults/connectors/test_proxy_lookup_is_retried.py`.

@@ -12,4 +12,4 @@
 
 **Failed attempt.** Only the command made that distinction, so the library's result depended on whether a payment or a transfer failed first.
 
-**Tests.** `UploadTest.AnOutageEndsTransfersWithinTheirRetryBudgets`; `tests/faults/operators/test_put_without_nodes_blames_ledger.py`.
+**Tests.** `UploadTest.AnOutageEndsTransfersWithinTheirRetryBudgets`; `tests/faults/operators/test_put_without_nodes_names_their_outage.py`.

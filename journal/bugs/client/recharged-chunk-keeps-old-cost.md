@@ -8,5 +8,5 @@
 
 **Fix:** It relieves it of the price that it had recorded.
 
-**Tests:** `tests/faults/payments/test_recharged_chunk_keeps_old_cost.py`,
+**Tests:** `tests/faults/payments/test_recharged_chunk_gets_new_cost.py`,
 `StateDatabaseTest.ChargeAtAnotherPriceReplacesTheLostOne`.

@@ -14,4 +14,4 @@ points on Windows.
 
 **Cost:** Up to 512 open files, or a sixteenth of the limit. Many small files are slower on an overlay.
 
-**Tests:** `tests/faults/client/test_resumed_get_swallows_write_error.py`.
+**Tests:** `tests/faults/client/test_resumed_get_reports_write_error.py`.

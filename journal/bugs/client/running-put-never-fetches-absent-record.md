@@ -12,6 +12,6 @@ It was a regression of the [check for missing records](../catalog/incomplete-cat
 **Still open:** The fetch is one attempt of 8 s, outside `--retry-for`. If the nodes are unreachable then, the command exits with 75 and works when
 repeated. No fix was tried; a retry must skip the records whose loss was accepted.
 
-**Tests:** `tests/faults/client/test_running_put_never_fetches_absent_record.py`.
+**Tests:** `tests/faults/client/test_running_put_fetches_absent_record.py`.
 
 **Since fixed:** see [unknown catalog entries](unknown-catalog-entries.md).

@@ -13,6 +13,6 @@ its own row, and a running upload whose row is removed creates another.
 
 **Cost:** `state.sqlite` has version 3, and one more row per chunk until the upload ends.
 
-**Tests:** `tests/faults/payments/test_shared_chunk_moves_cost_to_other_upload.py`,
+**Tests:** `tests/faults/payments/test_shared_chunk_cost_stays_with_its_payer.py`,
 `StateDatabaseTest.OneSharedChunkMergesNoUpload`,
 `StateDatabaseTest.StreamMergesEarlierAttemptButNoRunningOne`.

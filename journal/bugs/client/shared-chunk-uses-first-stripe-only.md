@@ -12,5 +12,5 @@ lacked.
 
 **Cost:** A chunk that is in two stripes may be fetched twice.
 
-**Tests:** `tests/faults/client/test_shared_chunk_uses_first_stripe_only.py`,
+**Tests:** `tests/faults/client/test_shared_chunk_is_rebuilt_from_any_stripe.py`,
 `GraftTest.ChunkIsRebuiltFromAnyOfItsStripes`.

@@ -9,4 +9,4 @@
 **Fix:** All three programs print their results with a write that resumes after a signal. After a real write
 error, a list prints nothing more.
 
-**Tests:** `tests/faults/client/test_signal_corrupts_json_output.py`.
+**Tests:** `tests/faults/client/test_json_output_survives_signal.py`.

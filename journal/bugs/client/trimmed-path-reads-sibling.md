@@ -10,4 +10,4 @@
 
 **Cost:** One lookup per trimmed byte; more than 64 are not trimmed.
 
-**Tests:** `tests/faults/client/test_trimmed_path_reads_sibling.py`.
+**Tests:** `tests/faults/client/test_exact_name_precedes_trimmed_sibling.py`.

@@ -15,7 +15,7 @@ entry of unknown content. Each case below was first reproduced in `src/sdk/lost_
 
 - *Blocking on every undecrypted record.* Every theft with a rotation leaves one, the thief's key record. Key and loss records have at most 104 bytes
   and an entry has a longer link, so only longer records block.
-- *Failing `ls` too.* `test_random_rotations` requires that each valid kit lists what it can, and the listing is how the owner finds links. It warns, and counts the records.
+- *Failing `ls` too.* `test_random_rotations_keep_invariants` requires that each valid kit lists what it can, and the listing is how the owner finds links. It warns, and counts the records.
 - *The client's clock for revisions.* A laptop that is an hour ahead would lose the case that the skip already handled.
 - *The clock for every revision.* It costs a round trip per entry, and a client of 0.3.0, which only skips, would lose against any returning entry of a newer one. It now does so only after two losses, as before.
 - *A flag for amendments.* 0.3.0 copies unknown fields, so its deliberate `rename` of a replaced link would inherit the flag. The field therefore repeats the revision.

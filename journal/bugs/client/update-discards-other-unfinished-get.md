@@ -9,5 +9,5 @@
 **Fix:** Each restore has one marker, of its link and argument. It removes only its own while another is left, and
 warns. A directory with such a marker does not count as empty.
 
-**Tests:** `tests/faults/client/test_update_discards_other_unfinished_get.py`,
+**Tests:** `tests/faults/client/test_update_keeps_other_unfinished_get.py`,
 `RestoreTest.OtherLinkLeavesUnfinishedRestoreResumable`.

@@ -9,4 +9,4 @@
 **Fix:** It also creates and lists a device name and names with a final dot and space. If the drive keeps them, only
 forbidden characters are escaped.
 
-**Tests:** `tests/faults/client/test_update_duplicates_escaped_names.py`.
+**Tests:** `tests/faults/client/test_update_duplicates_no_escaped_names.py`.

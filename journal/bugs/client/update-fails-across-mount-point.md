@@ -9,4 +9,4 @@
 **Fix:** On another drive, a partial file is written beside its final name and synced by itself. Where a rename fails
 within one file system, as across a bind mount, the file is copied.
 
-**Tests:** `tests/faults/client/test_update_fails_across_mount_point.py`, `test_update_adds_files_below_a_bind_mount`.
+**Tests:** `tests/faults/client/test_update_crosses_mount_point.py`, `test_update_adds_files_below_a_bind_mount`.

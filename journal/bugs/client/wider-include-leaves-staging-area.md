@@ -8,4 +8,4 @@
 
 **Fix:** The marker has a hash of each of up to 20 patterns, and any superset completes it.
 
-**Tests:** `tests/faults/client/test_wider_include_leaves_staging_area.py`.
+**Tests:** `tests/faults/client/test_wider_include_removes_staging_area.py`.

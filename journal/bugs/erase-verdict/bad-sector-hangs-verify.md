@@ -10,5 +10,5 @@ waited for them.
 **Fix:** The first error is the result of the comparison, and cancels the rest, as in the writer and in `get`. Reading
 the other waits of the archive and MHL modules found none that an error leaves unanswered.
 
-**Tests:** `tests/faults/client/test_bad_sector_hangs_verify.py`,
+**Tests:** `tests/faults/client/test_verify_ends_on_bad_sector.py`,
 `RestoreTest.ComparisonEndsAtAnErrorWhileOtherPiecesWait`.

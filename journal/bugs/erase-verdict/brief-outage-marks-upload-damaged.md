@@ -9,4 +9,4 @@
 **Fix:** Such a chunk is probed first. If a holder proves it, the manifest is listed again, and if the holders cannot be
 asked there is an error and no verdict.
 
-**Tests:** `tests/faults/client/test_brief_outage_marks_upload_damaged.py`.
+**Tests:** `tests/faults/client/test_brief_outage_marks_no_upload_damaged.py`.

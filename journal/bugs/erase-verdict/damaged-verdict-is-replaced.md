@@ -11,4 +11,4 @@ good sample replaces no bad result.
 
 **Cost:** `verify` and `repair` with a home synchronize the catalog, and write a record when damage appears or ends.
 
-**Tests:** `tests/faults/client/test_damaged_verdict_is_replaced.py`.
+**Tests:** `tests/faults/client/test_damaged_verdict_stays_until_repair.py`.

@@ -9,4 +9,4 @@
 **Fix:** A good result is recorded only if the verified path has the same totals in the present link. The source is also
 scanned before the record, not only after it.
 
-**Tests:** `tests/faults/client/test_earlier_link_verdict_covers_project.py`.
+**Tests:** `tests/faults/client/test_earlier_link_verdict_excludes_later_additions.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** That now happens only on a share, and an empty generation that the chain file does not list is skipped.
 
-**Tests:** `tests/faults/client/test_empty_generation_blocks_mhl.py`.
+**Tests:** `tests/faults/client/test_unchained_empty_generation_is_ignored.py`.

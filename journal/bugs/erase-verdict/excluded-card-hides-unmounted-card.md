@@ -8,4 +8,4 @@
 
 **Fix:** The scan also reads the system's mount table, which shows excluded mounts and bind mounts.
 
-**Tests:** `tests/faults/client/test_excluded_card_hides_unmounted_card.py`.
+**Tests:** `tests/faults/client/test_exclusion_hides_no_unmounted_card.py`.

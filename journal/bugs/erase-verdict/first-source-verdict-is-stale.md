@@ -11,5 +11,5 @@ source was read. Then every source is scanned again.
 
 **Cost:** The holders of earlier sources read each chunk twice. An interrupted command calls no source safe to erase.
 
-**Tests:** `tests/faults/client/test_first_source_verdict_is_stale.py`,
+**Tests:** `tests/faults/client/test_first_source_verdict_covers_late_clip.py`,
 `test_holders_of_the_first_source_are_challenged_at_the_end`.

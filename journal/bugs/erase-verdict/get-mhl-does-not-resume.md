@@ -8,5 +8,5 @@
 
 **Fix:** The generation is written inside the restore, before its last step.
 
-**Tests:** `tests/faults/client/test_get_mhl_does_not_resume.py`,
+**Tests:** `tests/faults/client/test_get_mhl_resumes_after_interrupted_hashing.py`,
 `RestoreTest.UnfinishedLastStepResumesAndProtectsDirectories`.

@@ -9,4 +9,4 @@
 **Fix:** Before anything is written, `ascmhl` must be absent or a directory. Generations and chain files must be regular
 files, which also ends a wait on a FIFO of such a name.
 
-**Tests:** `tests/faults/client/test_get_mhl_follows_symbolic_link.py`.
+**Tests:** `tests/faults/client/test_get_mhl_follows_no_symbolic_link.py`.

@@ -19,4 +19,4 @@ overlay.
 **Limit:** The calls on macOS and Windows rest on their documentation. On Windows, only `--verify` finds a mapping that
 is both created and closed during the upload, if the system leaves the times unchanged.
 
-**Tests:** `tests/faults/client/test_mapped_write_is_not_noticed.py`.
+**Tests:** `tests/faults/client/test_put_detects_mapped_write.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** They are a set, and a file must have every hash of every history above it.
 
-**Tests:** `tests/faults/client/test_mhl_inner_history_hides_damage.py`.
+**Tests:** `tests/faults/client/test_mhl_inner_history_hides_no_damage.py`.

@@ -9,4 +9,4 @@
 
 **Fix:** A listed path names the file with exactly that path, and another form only if there is none.
 
-**Tests:** `tests/faults/client/test_mhl_merges_equivalent_names.py`.
+**Tests:** `tests/faults/client/test_mhl_distinguishes_equivalent_names.py`.

@@ -12,6 +12,6 @@ Generations without a chain file are a damaged history, and `get --mhl` reports 
 **Cost:** `get --mhl` now fails for a card that was saved without some of its listed files, unless `--include` omits
 them.
 
-**Tests:** `tests/faults/client/test_mhl_missing_card_safe_to_erase.py`,
+**Tests:** `tests/faults/client/test_mhl_missing_card_denies_verdict.py`,
 `test_referenced_card_may_be_renamed_but_not_lose_its_history`, `test_history_without_chain_file_denies_verdict`,
 `test_get_names_listed_clip_that_the_upload_lacks`.

@@ -8,5 +8,5 @@
 
 **Fix:** The last matching pattern decides, as in gitignore.
 
-**Tests:** `tests/faults/client/test_mhl_negation_cancels_ignore_patterns.py`,
+**Tests:** `tests/faults/client/test_mhl_negation_keeps_ignore_patterns.py`,
 `PathPatternsTest.GitignoreAnchorsAndSkipsComponents`.

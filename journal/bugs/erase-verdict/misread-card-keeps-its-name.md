@@ -16,4 +16,4 @@ of a dying card hangs, and the first read may be its last.
 **Cost:** Two chunks and a new link for each rename. A copy whose comparison never ended keeps its name, like one
 without `--verify`; so does one whose rename cannot be paid, with a warning.
 
-**Tests:** `tests/faults/client/test_misread_card_keeps_its_name.py`, `GraftTest.LabelFreesNameAndCanBeReplayed`.
+**Tests:** `tests/faults/client/test_misread_card_yields_its_name.py`, `GraftTest.LabelFreesNameAndCanBeReplayed`.

@@ -9,7 +9,7 @@
 **Fix:** The targets that ntfs-3g invents, for unknown tags and for junctions to other drives, deny the verdict. Every
 other dangling link is listed. A link that a history lists is judged by its target's hash.
 
-**Tests:** `tests/faults/client/test_ntfs_reparse_file_safe_to_erase.py`,
+**Tests:** `tests/faults/client/test_ntfs_reparse_file_denies_verdict.py`,
 `test_listed_symbolic_link_is_judged_by_its_target`.
 
 Denying every dangling link was rejected: a true one has no bytes to lose, and ordinary trees have them.

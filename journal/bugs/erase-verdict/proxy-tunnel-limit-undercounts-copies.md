@@ -13,5 +13,5 @@ connection to a holder that has just answered succeeds. Otherwise its error name
 
 **Cost.** Behind a proxy, a dial to a dead node closes a few idle connections.
 
-**Tests.** `tests/faults/connectors/test_proxy_tunnel_limit_undercounts_copies.py` and
-`test_proxy_refuses_further_tunnels.py`.
+**Tests.** `tests/faults/connectors/test_verify_counts_all_copies_under_tunnel_limit.py` and
+`test_refused_tunnels_count_as_no_lost_copies.py`.

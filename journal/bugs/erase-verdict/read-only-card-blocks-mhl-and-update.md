@@ -9,5 +9,5 @@
 **Fix:** Modes come last. An existing directory that is read-only in the upload too is writable during the run, and a
 marker lets a resumed run protect it again.
 
-**Tests:** `tests/faults/client/test_read_only_card_blocks_mhl_and_update.py`,
+**Tests:** `tests/faults/client/test_read_only_card_allows_mhl_and_update.py`,
 `RestoreTest.UnfinishedLastStepResumesAndProtectsDirectories`.

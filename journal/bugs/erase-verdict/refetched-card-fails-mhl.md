@@ -12,4 +12,4 @@ files are checked. An absent history still fails.
 **Cost:** The erase verdict of that directory is still denied, on purpose: the absent generation may have listed other
 files.
 
-**Tests:** `tests/faults/client/test_refetched_card_fails_mhl.py`.
+**Tests:** `tests/faults/client/test_refetched_card_passes_mhl.py`.

@@ -16,4 +16,4 @@ A new entry skips one revision per absent record.
 
 **Limit:** An absent record that itself skipped revisions, after an earlier loss, can still exceed a new entry's revision (by the code; not run).
 
-**Tests:** `test_put_during_outage_lists_forgotten_upload`, `test_missing_forget_record_denies_verdict`, `test_returned_record_does_not_override_later_verdict`.
+**Tests:** `test_put_during_outage_lists_no_forgotten_upload`, `test_missing_forget_record_denies_verdict`, `test_returned_record_does_not_override_later_verdict`.

@@ -18,5 +18,5 @@ through a pidfd, but only one that has found the producer while it ran. A produc
 gone before `put` starts; one behind `ssh` or a container is never visible. Refusing plain pipes would break every
 script that rightly uses `set -o pipefail`.
 
-**Tests:** `tests/faults/client/test_truncated_stream_is_saved.py`, in which `test_failed_producer_fails_put` is
+**Tests:** `tests/faults/client/test_truncated_stream_is_not_saved_silently.py`, in which `test_failed_producer_fails_put` is
 expected to fail; `test_stream_is_saved_only_with_the_expected_size`.

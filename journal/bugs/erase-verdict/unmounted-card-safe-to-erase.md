@@ -17,6 +17,6 @@ nothing of the absent card.
 
 **Cost:** An empty directory that root has made in a user's tree needs `--exclude`.
 
-**Tests:** `tests/faults/client/test_unmounted_card_safe_to_erase.py`, in which
+**Tests:** `tests/faults/client/test_unmounted_card_is_named_by_verdict.py`, in which
 `test_lone_empty_mount_point_denies_verdict` is expected to fail;
 `test_ordinary_card_is_safe_to_erase_and_returns_identical`.

@@ -8,5 +8,5 @@
 
 **Fix:** The existing chain must equal the upload's, or name each of its generations with the same hash.
 
-**Tests:** `tests/faults/client/test_update_accepts_damaged_mhl_chain.py`,
+**Tests:** `tests/faults/client/test_update_detects_damaged_mhl_chain.py`,
 `test_update_refuses_chain_that_lacks_a_generation_of_the_upload`.

@@ -11,4 +11,4 @@ passes `--trust-cache`. The image of a loop device is evicted too.
 
 **Cost:** A source on a share needs the option.
 
-**Tests:** `tests/faults/client/test_verdict_reads_fuse_cache.py`.
+**Tests:** `tests/faults/client/test_verdict_bypasses_fuse_cache.py`.

@@ -9,4 +9,4 @@ with cached bytes.
 
 **Fix:** The search descends through overlay layers, partitions, mapped devices and the file system of each image.
 
-**Tests:** `tests/faults/client/test_verdict_reads_layered_cache.py`. Mapped devices have no test.
+**Tests:** `tests/faults/client/test_verdict_bypasses_layered_cache.py`. Mapped devices have no test.

@@ -12,5 +12,5 @@ Btrfs, whose device id is anonymous, is followed through its mount's source.
 
 **Cost:** A source on a container's root needs `--trust-cache`. A volume does not.
 
-**Tests:** `tests/faults/client/test_verdict_skips_relative_layer.py`, `test_verdict_reads_layered_cache.py`. Btrfs has
+**Tests:** `tests/faults/client/test_verdict_covers_relative_layer.py`, `test_verdict_bypasses_layered_cache.py`. Btrfs has
 no test.

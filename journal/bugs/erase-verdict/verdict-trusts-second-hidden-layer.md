@@ -8,4 +8,4 @@
 
 **Fix:** Every file of an overlay is examined. That costs a read of the mount table for each file, also on tmpfs.
 
-**Tests:** `tests/faults/client/test_verdict_trusts_second_hidden_layer.py`.
+**Tests:** `tests/faults/client/test_verdict_distrusts_second_hidden_layer.py`.

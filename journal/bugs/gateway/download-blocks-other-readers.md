@@ -13,7 +13,7 @@ has the lower one. A new reader so gets the next transfer slots, and two downloa
 **Cost:** Running transfers are not preempted, so a fetch on a full link still takes as long as one of theirs. Beside a download, a
 player buffers only as far ahead as that download does.
 
-**Tests:** `tests/faults/connectors/test_download_blocks_other_readers.py`; `RankedGateTest`, `ReadTest.AChunkOfRankZero*`,
+**Tests:** `tests/faults/connectors/test_download_blocks_no_other_reader.py`; `RankedGateTest`, `ReadTest.AChunkOfRankZero*`,
 `FileReaderTest.AFetchRank*`, `ChunkLoaderTest.APieceQueueRanks*`.
 
 **Alternatives, not built:** Preferring only the awaited chunk leaves a second reader one slot until its read-ahead has crossed the queue.

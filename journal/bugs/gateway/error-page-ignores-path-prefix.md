@@ -8,4 +8,4 @@
 
 **Fix:** It is relative to the request's path. The page for a request that could not be read has no such link.
 
-**Tests:** `tests/faults/connectors/test_webdav_behind_path_prefix.py`.
+**Tests:** `tests/faults/connectors/test_webdav_copies_files_behind_path_prefix.py`.

@@ -8,5 +8,5 @@
 
 **Fix.** Such a file has no `Last-Modified` until its time has passed. Its entity tag remains.
 
-**Tests.** `tests/faults/connectors/test_future_file_fails_date_conditions.py`;
+**Tests.** `tests/faults/connectors/test_future_file_passes_date_conditions.py`;
 `test_last_modified_is_never_in_the_future`.

@@ -11,5 +11,5 @@ of the URL.
 
 **Cost.** An invisible character that a mail program inserts into the path gives `not_found`.
 
-**Tests.** `tests/faults/client/test_gateway_url_path_is_normalized.py`;
+**Tests.** `tests/faults/client/test_gateway_url_path_is_literal.py`;
 `PastedText.KeepsEveryCharacterOfThePath`.

@@ -16,5 +16,5 @@ link. `get` and `cat` keep their shared deadline, because their work is finite.
 **Cost.** A server gives up on a chunk that stays overloaded for `--retry-for`, even while others succeed. An
 outage of a few seconds can start a rebuild that is then cancelled.
 
-**Tests.** `tests/faults/connectors/test_lost_chunk_hangs_busy_gateway.py`;
+**Tests.** `tests/faults/connectors/test_lost_chunk_read_ends_on_busy_gateway.py`;
 `RetryPolicyTest.OtherSuccessesDoNotExtendTheTimeoutOfAFetch` and `ChunkLoaderTest`.

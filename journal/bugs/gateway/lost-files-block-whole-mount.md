@@ -10,5 +10,5 @@
 sends it only after the reads have ended. The two decoder slots had the same mistake: a stripe that lacks too
 many chunks now gives up its slot while it waits.
 
-**Tests.** `tests/faults/connectors/test_lost_files_block_whole_mount.py`;
+**Tests.** `tests/faults/connectors/test_lost_files_block_no_other_mount_read.py`;
 `ChunkLoaderTest.ARebuildWaitsNeitherForRetriesNorForLostStripes`.

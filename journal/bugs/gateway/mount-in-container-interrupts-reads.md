@@ -12,4 +12,4 @@ the PID namespace.
 **Cost:** Such a reader, if killed during an outage, stays until its request ends, as in 0.2.0. FUSE does not tell the
 signal.
 
-**Tests:** `tests/faults/connectors/test_mount_in_container_interrupts_reads.py`.
+**Tests:** `tests/faults/connectors/test_mount_in_container_restarts_interrupted_reads.py`.

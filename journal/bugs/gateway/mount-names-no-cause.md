@@ -10,4 +10,4 @@
 log the cause. The 503 page refers to `larkspur doctor`, so it shows remote viewers nothing about the host's
 network.
 
-**Tests.** `tests/faults/connectors/test_mount_names_no_cause.py`.
+**Tests.** `tests/faults/connectors/test_mount_names_cause_of_outage.py`.

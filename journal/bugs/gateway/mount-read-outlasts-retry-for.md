@@ -12,5 +12,5 @@ answers the kernel's repeat.
 
 **Cost.** A read of that piece within those 3 s fails without a new attempt.
 
-**Tests.** `tests/faults/connectors/test_mount_read_outlasts_retry_for.py`;
+**Tests.** `tests/faults/connectors/test_mount_read_ends_after_retry_for.py`;
 `ChunkLoaderTest.ALostStripeFailsAfterOneRetryDuration`.

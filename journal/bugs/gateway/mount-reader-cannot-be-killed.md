@@ -10,5 +10,5 @@
 direct reads are synchronous. Answering every interrupt was rejected: a timer or SIGCHLD would fail a
 `readdir`, and raise SIGBUS in a mapped file.
 
-**Tests.** `tests/faults/connectors/test_mount_reader_cannot_be_killed.py`;
+**Tests.** `tests/faults/connectors/test_mount_reader_can_be_killed.py`;
 `tests/system/test_mount_signals.py`.

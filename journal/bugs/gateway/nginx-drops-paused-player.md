@@ -10,4 +10,4 @@
 
 **Cost.** An installed copy of the configuration must be replaced.
 
-**Tests.** `tests/faults/connectors/test_nginx_drops_paused_player.py`.
+**Tests.** `tests/faults/connectors/test_nginx_keeps_paused_player.py`.

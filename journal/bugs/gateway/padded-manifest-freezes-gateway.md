@@ -13,5 +13,5 @@ member. Every read of a block yields to the loop, which also lets a signal stop 
 
 **Cost.** One turn of the loop for each block.
 
-**Tests.** `tests/faults/connectors/test_padded_manifest_freezes_gateway.py`;
+**Tests.** `tests/faults/connectors/test_gateway_responds_despite_padded_manifest.py`;
 `HostileManifestTest.RefusesPaddedIndexAndRecord` and `TraversalOfCachedBlocksYieldsToTheLoop`.

@@ -9,5 +9,5 @@
 **Fix.** The gateway parses `prop`, `propname`, `allprop` and `include`, and refuses a malformed or oversized
 body. The server answers `Expect: 100-continue`, without which it would not get the body.
 
-**Tests.** `tests/faults/connectors/test_propfind_ignores_body.py`;
+**Tests.** `tests/faults/connectors/test_propfind_reports_unknown_property.py`;
 `test_webdav_gives_each_requested_property_a_status`.

@@ -10,4 +10,4 @@ and waited for the lease of another node. Such fetches waited for each other, an
 **Fix:** A failed flow releases its lease and permits before the fetch waits. The other callers of `PeerSelector`
 (delivery, quotes, relayed transfers) hold a lease only during its own request.
 
-**Tests:** `tests/faults/client/test_ranged_get_deadlocks.py`, `ReadTest.FetchesWhoseFlowsFailAfterOneBlockDoNotDeadlock`.
+**Tests:** `tests/faults/client/test_ranged_get_ends_when_holders_fail.py`, `ReadTest.FetchesWhoseFlowsFailAfterOneBlockDoNotDeadlock`.

@@ -13,5 +13,5 @@ window grows with what is read.
 **Cost.** Archives together read at most 128 MiB ahead, which may lower their rate on a long, fast path; that
 was not measured. Pieces that are taken back are fetched again.
 
-**Tests.** `tests/faults/connectors/test_read_ahead_exceeds_224_mib.py`;
+**Tests.** `tests/faults/connectors/test_read_ahead_stays_within_224_mib.py`;
 `FileReaderTest.PausedStreamsShareWhatOthersLeaveOfTheReadAhead`.

@@ -11,5 +11,5 @@ the state of a closed descriptor, and delivers its queued event to the next sock
 could take a silent port for an open one; it now polls the socket. The transport's connections and listener
 repeat their non-blocking call, so a false event does no harm there.
 
-**Tests.** `tests/faults/connectors/test_reset_closes_other_gateway_connection.py`;
+**Tests.** `tests/faults/connectors/test_reset_closes_no_other_gateway_connection.py`;
 `HttpServerTest.AnErrorEventWithoutAnErrorDoesNotCancelTheHandler`.

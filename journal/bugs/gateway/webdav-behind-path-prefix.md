@@ -13,4 +13,4 @@ allows only absolute paths there, so other clients keep those, with the proxy's 
 **Limit:** Without that header, a request through such a proxy equals a direct one, so no answer that RFC 4918 allows is
 right for both.
 
-**Tests:** `tests/faults/connectors/test_webdav_behind_path_prefix.py`.
+**Tests:** `tests/faults/connectors/test_webdav_copies_files_behind_path_prefix.py`.

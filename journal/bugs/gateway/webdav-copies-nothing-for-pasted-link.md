@@ -11,5 +11,5 @@ asked for.
 **Fix.** Each `href` starts with the request's own path, decoded and encoded again. That also covers `//` and
 `/./`.
 
-**Tests.** `tests/faults/connectors/test_webdav_copies_nothing_for_pasted_link.py`;
+**Tests.** `tests/faults/connectors/test_webdav_copies_files_for_pasted_link.py`;
 `test_rclone_lists_every_spelling_of_a_directory`.

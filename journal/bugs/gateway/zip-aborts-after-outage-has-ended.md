@@ -10,4 +10,4 @@ also failed on a block of the manifest that they did not need yet.
 **Fix.** Both use `PieceQueue`, which repeats a fetch that failed before its piece was needed. After an error
 in the manifest they use up the queue, and continue from the consumer's position.
 
-**Tests.** `tests/faults/connectors/test_zip_aborts_after_outage_has_ended.py`; `ReadAheadOutageTest`.
+**Tests.** `tests/faults/connectors/test_zip_continues_after_outage_has_ended.py`; `ReadAheadOutageTest`.

@@ -12,4 +12,4 @@ length of the final name: it had left out the root's name, so a 16-bit length co
 
 **Cost.** Such a directory cannot be downloaded as one archive.
 
-**Tests.** `tests/faults/connectors/test_zip_has_duplicate_member_names.py`.
+**Tests.** `tests/faults/connectors/test_zip_has_unique_member_names.py`.

@@ -11,5 +11,5 @@
 
 **Cost.** 5 bytes for each 64 KiB, and one more copy of the bytes.
 
-**Tests.** `tests/faults/connectors/test_zip_refused_by_streaming_reader.py`;
+**Tests.** `tests/faults/connectors/test_zip_is_read_by_streaming_reader.py`;
 `test_zip_archive_restores_the_tree`.

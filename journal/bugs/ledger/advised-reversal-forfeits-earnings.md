@@ -10,4 +10,4 @@
 
 **Cost.** An unrelated row of exactly that amount also leaves the earnings payable.
 
-**Tests.** `tests/faults/operators/test_advised_reversal_forfeits_earnings.py`, `PayoutTest.RowThatReplacesManualDeposit*`.
+**Tests.** `tests/faults/operators/test_advised_reversal_keeps_earnings.py`, `PayoutTest.RowThatReplacesManualDeposit*`.

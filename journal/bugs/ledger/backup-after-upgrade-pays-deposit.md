@@ -11,4 +11,4 @@ lookup, 30 s later.
 
 **Wrong guess.** Skipping an idle process's delay before it replaces witnesses changed nothing.
 
-**Tests.** `tests/faults/operators/test_backup_after_upgrade_pays_deposit.py`.
+**Tests.** `tests/faults/operators/test_backup_after_upgrade_pays_no_deposit.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Two columns. If such a late payout in fact preceded those earnings, they return to the escrow.
 
-**Tests.** `tests/faults/operators/test_backup_during_restore_pays_earnings_twice.py`, `PayoutTest.BackupFromDuringRestoreDoesNotRepeatPayout`.
+**Tests.** `tests/faults/operators/test_backup_during_restore_pays_earnings_once.py`, `PayoutTest.BackupFromDuringRestoreDoesNotRepeatPayout`.

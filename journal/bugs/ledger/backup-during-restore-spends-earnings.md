@@ -9,4 +9,4 @@ so a replayed transfer preceded the deposit that had covered it.
 
 **Fix.** Both are sorted by time. A replayed entry still precedes every deposit or transfer with a higher id, whatever the clock did.
 
-**Tests.** `tests/faults/operators/test_backup_during_restore_spends_earnings.py`.
+**Tests.** `tests/faults/operators/test_backup_during_restore_spends_no_earnings.py`.

@@ -11,4 +11,4 @@ minutes.
 wait. The node's offloaded hashing already owns a payload with its permit, and the transaction queue drops
 cancelled jobs.
 
-**Tests:** `test_cancelled_payments_queue_without_limit.py` in `tests/faults`.
+**Tests:** `test_cancelled_payments_stay_within_limits.py` in `tests/faults`.

@@ -9,4 +9,4 @@ It is a regression of the [refusal on a ledger of 0.2.0](previous-release-ignore
 
 **Fix.** The probe sets `is_version_probe`, which the ledger answers at once.
 
-**Test.** `tests/faults/operators/test_checked_reversal_waits_for_census.py`.
+**Test.** `tests/faults/operators/test_checked_reversal_needs_no_census.py`.

@@ -9,4 +9,4 @@ of the two marked the earnings as spent.
 
 **Fix.** A correction must follow its reversal in the journal.
 
-**Tests.** `tests/faults/operators/test_correction_during_restore_pays_deposit.py`.
+**Tests.** `tests/faults/operators/test_correction_during_restore_pays_no_deposit.py`.

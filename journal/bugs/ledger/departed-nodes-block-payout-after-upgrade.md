@@ -8,4 +8,4 @@
 
 **Fix.** While no recorded witness has stored a checkpoint, any as many nodes will do.
 
-**Tests.** `tests/faults/operators/test_departed_nodes_block_payout_after_upgrade.py`, `WitnessesTest.AssumedWitnessesThatAreGoneAreReplaced`.
+**Tests.** `tests/faults/operators/test_departed_nodes_block_no_payout_after_upgrade.py`, `WitnessesTest.AssumedWitnessesThatAreGoneAreReplaced`.

@@ -15,4 +15,4 @@ A node gets at most 16 such changes, so it cannot fill the log.
 **Cost.** One method, one kind of change and one column. While the ledger is down, `leave` takes 2 s longer. A node that is switched off
 then, or that runs 0.2.0, looks like a crashed one, and a restore still waits for it.
 
-**Tests.** `tests/faults/operators/test_departed_nodes_block_restore.py`, `DepartureTest.*`, `DepartureReporterTest.*`.
+**Tests.** `tests/faults/operators/test_departed_nodes_block_no_restore.py`, `DepartureTest.*`, `DepartureReporterTest.*`.

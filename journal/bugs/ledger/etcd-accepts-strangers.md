@@ -13,6 +13,6 @@ members and clients; Patroni's API and PostgreSQL serve only TLS.
 **Cost:** An existing cluster keeps its files and works as before. It adopts the new ones through a backup and
 a restore.
 
-**Tests:** `test_etcd_accepts_strangers.py` in `tests/faults`.
+**Tests:** `test_etcd_refuses_unauthenticated_hosts.py` in `tests/faults`.
 
 The test fails if etcd requires no certificate, and separately if PostgreSQL allows plaintext.

@@ -11,4 +11,4 @@
 
 **Cost.** A second copy whose database has just restarted yields one checkpoint later, as a restarted process does.
 
-**Tests.** `tests/faults/operators/test_failover_process_yields_to_dead_process.py`.
+**Tests.** `tests/faults/operators/test_uploads_resume_on_second_process_after_failover.py`.

@@ -15,6 +15,6 @@ returns an account that a thief has rotated first, or whose newest kit is lost.
 **Cost:** One added field of `FreezeAccountRequest`. The rotation of a frozen account needs the treasurer.
 
 **Tests:** `CatalogTest.FrozenAccountTakesOnlyAssignedKey`, `CatalogTest.AssignedKeyUndoesRotationsOfThief`,
-`tests/faults/client/test_frozen_account_can_be_rotated.py`.
+`tests/faults/client/test_frozen_account_cannot_be_taken_by_rotation.py`.
 
 **Rejected:** Only refusing: between `unfreeze` and the owner's rotation, the thief could still be first.

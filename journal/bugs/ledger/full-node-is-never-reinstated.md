@@ -12,4 +12,4 @@ excuses a full standby, and a full member if another holder is full too, since n
 member's word alone is no excuse.
 
 **Tests.** `SuspensionTest.SuspendedNodeReturnsAlthoughItIsTooFullForStandbyCopies`,
- `tests/faults/payments/test_full_node_is_never_reinstated.py`.
+ `tests/faults/payments/test_full_node_is_reinstated.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** `format_text_cell` also puts an apostrophe after each semicolon, tab or `|` that a formula follows.
 
-**Tests:** `tests/faults/operators/test_label_formula_in_semicolon_spreadsheet.py`, `BankExportTest.TextCellHasNoFormulaUnderAnyDelimiter`.
+**Tests:** `tests/faults/operators/test_label_is_no_formula_in_semicolon_spreadsheet.py`, `BankExportTest.TextCellHasNoFormulaUnderAnyDelimiter`.

@@ -11,4 +11,4 @@ Closing such an epoch instead would let two hosts with different clocks drain th
 a process closes at most one epoch per `epoch_s`.
 
 **Tests.** `PayoutTest.EpochsContinueAfterClockWasAhead`,
-`tests/faults/operators/test_ledger_clock_step_stops_earnings.py`.
+`tests/faults/operators/test_earnings_continue_after_ledger_clock_step.py`.

@@ -17,7 +17,7 @@ under their own name, and no node fails an audit for a chunk that nobody has.
 that saved a chunk. Not benchmarked. The census remains the only evidence for older clients, and for the last chunks of
 a command that is interrupted or cannot reach the ledger (`HealthTest.UnreportedChunkThatNoCensusHasSeenIsMissing`).
 
-**Tests.** `tests/faults/operators/test_lost_chunks_count_as_unsent.py`,
+**Tests.** `tests/faults/operators/test_lost_chunks_count_as_at_risk.py`,
 `HealthTest.SavedChunkThatNoCensusHasSeenIsMissing`, `HealthTest.OnlyItsPayerCanReportChunkAsSaved`.
 
 **Why the rest has no fix.** If the client never reports and every disk with a copy is erased before the ledger asks, then the books and all

@@ -10,4 +10,4 @@ reused its number.
 **Fix.** It writes lost revocations back from its cache, and asks the books whether a node is registered.
 
 **Tests.** `CatchUpTest.RunningLedgerRestoresLostRevocationsAndRegistrations`,
-`tests/faults/operators/test_lost_commit_drops_revocations.py`.
+`tests/faults/operators/test_revocations_survive_lost_commit.py`.

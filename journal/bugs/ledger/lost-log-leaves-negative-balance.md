@@ -4,8 +4,8 @@ Fixed as far as a program can know. It needs the loss of both the database and a
 
 | Case | Result | Test, with `lost_log` |
 |---|---|---|
-| After the backup, a volunteer spends earnings, earns as much again, and is paid that | The balance was 0, and is −400,000 after `reconcile` | `test_reconcile_omits_paid_out_earnings` |
-| Chunks are paid before the loss and reach a node after `reconcile`; the restored balance is spent meanwhile | −1,200 | `test_prepaid_balance_is_spent_again_after_restore` |
+| After the backup, a volunteer spends earnings, earns as much again, and is paid that | The balance was 0, and is −400,000 after `reconcile` | `test_reconcile_credits_paid_out_earnings` |
+| Chunks are paid before the loss and reach a node after `reconcile`; the restored balance is spent meanwhile | −1,200 | `test_prepaid_chunks_leave_no_negative_balance_after_restore` |
 
 In the first case `consume_backup_earnings` takes the payout from the backup's earnings, and the recovered payment then has no cover. The second
 earnings are back in the escrow, so the books balance. Release 0.3.0 read the spent amount from its witnesses. A payout's CSV file lacks it: a column

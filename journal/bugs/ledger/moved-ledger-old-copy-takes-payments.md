@@ -12,4 +12,4 @@ witnesses, so each copy catches up on the other before it answers, logs an error
 **Cost.** While clients use both copies, each keeps scanning the nodes, which delays uploads.
 
 **Tests.** `CatchUpTest.SecondRunningCopyDoesNotAnswerFromItsOwnBooks`,
-`tests/faults/operators/test_moved_ledger_old_copy_takes_payments.py`.
+`tests/faults/operators/test_moved_ledger_old_copy_takes_no_payment.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Each attempt to register, and a repeated `init`, first apply the stored file and ask for a newer one.
 
-**Tests:** `test_new_node_never_finds_moved_ledger.py` in `tests/faults`.
+**Tests:** `test_new_node_finds_moved_ledger.py` in `tests/faults`.

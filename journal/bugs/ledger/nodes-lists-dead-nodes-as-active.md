@@ -8,4 +8,4 @@
 
 **Fix.** Every census is recorded.
 
-**Tests.** `tests/faults/operators/test_nodes_lists_dead_nodes_as_active.py`.
+**Tests.** `tests/faults/operators/test_nodes_lists_no_dead_node_as_active.py`.

@@ -11,4 +11,4 @@
 **Cost.** A node that blocks the ledger earns nothing, but keeps its rank until it is revoked.
 
 **Tests.** `SuspensionTest.NodeThatOnlyLedgerCannotReachIsNotSuspended`,
-`tests/faults/operators/test_offline_node_is_suspended.py`.
+`tests/faults/operators/test_offline_node_is_not_suspended.py`.

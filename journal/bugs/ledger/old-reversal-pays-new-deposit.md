@@ -8,4 +8,4 @@
 
 **Fix.** A reversal counts only until the next payment or outgoing transfer, as it does outside a restore.
 
-**Tests.** `tests/faults/operators/test_old_reversal_pays_new_deposit.py`.
+**Tests.** `tests/faults/operators/test_old_reversal_pays_no_new_deposit.py`.

@@ -13,6 +13,6 @@ among the repeated deposits is unknown.
 deposit.
 
 **Tests.** `PayoutTest.DepositDoesNotReplaceEarningsThatWereSpentDuringRestore`,
-`tests/faults/operators/test_payout_after_restore_pays_deposit.py`.
+`tests/faults/operators/test_payout_after_restore_pays_no_deposit.py`.
 
 **Later.** The [change log](../../decisions/ledger-change-log.md) has removed the cases that this fix left open.

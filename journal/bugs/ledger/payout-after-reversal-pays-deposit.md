@@ -14,4 +14,4 @@ with the reference of one that was reversed on this account. The migration does 
 
 **Tests.** `PayoutTest.DepositDoesNotReplaceEarningsThatCoveredReversal`,
 `PayoutTest.DepositDoesNotReplaceEarningsThatCoveredDebt`,
-`tests/faults/operators/test_payout_after_reversal_pays_deposit.py`.
+`tests/faults/operators/test_payout_after_reversal_pays_no_deposit.py`.

@@ -9,4 +9,4 @@
 **Fix.** It comes from the column `payout_number`. `payout` also checks its rows against the total before it
 exports them.
 
-**Tests.** `tests/faults/operators/test_payout_file_name_blocks_payouts.py`.
+**Tests.** `tests/faults/operators/test_payout_file_name_blocks_no_payout.py`.

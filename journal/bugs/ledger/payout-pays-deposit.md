@@ -16,4 +16,4 @@ real earnings for good. So both are deducted later ([reversals](payout-after-rev
 **Cost.** Books of format version 3; one more statement in the payment of an account with earnings.
 
 **Tests.** `PayoutTest.DepositDoesNotReplaceEarningsThatWereSpentOrTransferred`, `PayoutTest.CorrectedDepositLeavesEarningsPayable`,
-`LedgerTest.MigrationFindsSpentEarningsInJournal`, `tests/faults/operators/test_payout_pays_deposit.py`.
+`LedgerTest.MigrationFindsSpentEarningsInJournal`, `tests/faults/operators/test_payout_pays_no_deposit.py`.

@@ -12,4 +12,4 @@ reference](../../../docs/reference/accounting.md#invariants) allows a debt after
 the nodes have none, and the client may be asleep. Every payment would have to be in the change log, where 16,384 batches displace
 all deposits, and restored books would have to match each late proof with its batch.
 
-**Tests.** `test_prepaid_balance_is_spent_again_after_restore`. The log, and [a write-off](lost-log-leaves-negative-balance.md) where that is lost, have since fixed it.
+**Tests.** `test_prepaid_chunks_leave_no_negative_balance_after_restore`. The log, and [a write-off](lost-log-leaves-negative-balance.md) where that is lost, have since fixed it.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request, which waits for the first census of a ledger that has just started.
 
-**Tests.** `tests/faults/operators/test_previous_release_ignores_reversal_amount.py`.
+**Tests.** `tests/faults/operators/test_previous_release_reverses_no_other_amount.py`.

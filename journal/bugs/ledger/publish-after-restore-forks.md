@@ -11,4 +11,4 @@ node answers. A backup includes `peers.cache`. The exchange of files now uses th
 relayed nodes.
 
 **Tests.** `CatchUpTest.OldDiskIsNoticedAfterMoreCommitsThanItLostAndDaysLater`,
-`tests/faults/operators/test_publish_after_restore_forks.py`.
+`tests/faults/operators/test_publish_after_restore_reuses_no_sequence_number.py`.

@@ -10,4 +10,4 @@
 public name passes `--force`. The first fix took `--connect` for that, but every move uses `--connect`, so a mistyped
 endpoint was still published.
 
-**Tests.** `tests/faults/operators/test_published_ledger_port_is_not_served.py`, `test_dead_endpoint_needs_force`.
+**Tests.** `tests/faults/operators/test_published_ledger_port_is_served.py`, `test_dead_endpoint_needs_force`.

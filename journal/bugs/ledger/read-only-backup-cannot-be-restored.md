@@ -8,4 +8,4 @@
 
 **Fix.** `restore` and `check --offline` open a file without a log as immutable.
 
-**Tests.** `tests/faults/operators/test_read_only_backup_cannot_be_restored.py`.
+**Tests.** `tests/faults/operators/test_read_only_backup_can_be_restored.py`.

@@ -11,4 +11,4 @@
 **Cost.** The file of a reference such as `spring-2027` must be named after it, as the guide has always said.
 
 **Tests.** `PayoutFileTest.DetectsReferenceThatSpreadsheetHasRewritten`,
-`tests/faults/operators/test_reconcile_accepts_localized_date_reference.py`.
+`tests/faults/operators/test_reconcile_detects_localized_date_reference.py`.

@@ -10,4 +10,4 @@ Reading it showed the converse too: a correction during a restore skipped the wh
 
 **Fix.** The recomputation tracks the share that a payment or transfer has made final, and uses it in both places. No cost.
 
-**Tests.** `PayoutTest.RestoreBeforeCorrectedDeposit*`, `PayoutTest.CorrectionDuringRestoreDoesNotReplace*` and `test_reconcile_forfeits_earnings_before_correction`.
+**Tests.** `PayoutTest.RestoreBeforeCorrectedDeposit*`, `PayoutTest.CorrectionDuringRestoreDoesNotReplace*` and `test_reconcile_keeps_earnings_before_correction`.

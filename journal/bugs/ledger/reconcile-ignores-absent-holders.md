@@ -13,4 +13,4 @@ states. Fewer than three may be missing, or a tenth. Each absent node is scanned
 `--ignore-absent-nodes`.
 
 **Tests.** `CatchUpTest.EvictedHoldersAreAwaitedOrScannedOnTheirReturn`,
-`tests/faults/operators/test_reconcile_ignores_absent_holders.py`.
+`tests/faults/operators/test_reconcile_accounts_for_absent_holders.py`.

@@ -11,4 +11,4 @@ of at least one second per node.
 
 **Cost.** About 20 more scans at 30,000 nodes.
 
-**Tests.** `tests/faults/operators/test_reconcile_misses_prepaid_chunks.py`.
+**Tests.** `tests/faults/operators/test_reconcile_recovers_prepaid_chunks.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One logged change per payout and account that has ever spent earnings.
 
-**Tests.** `tests/faults/operators/test_reconcile_omits_paid_out_earnings.py`, `ModelTest`.
+**Tests.** `tests/faults/operators/test_reconcile_credits_paid_out_earnings.py`, `ModelTest`.

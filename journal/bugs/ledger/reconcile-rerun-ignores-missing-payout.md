@@ -10,4 +10,4 @@
 payout, the checkpoint shows that: `reconcile` reports `missing_payout_count`, and payouts stay frozen.
 
 **Tests.** `PayoutTest.PayoutThatIsNamedAfterRestoreHasEndedIsNotRepeated`,
-`tests/faults/operators/test_reconcile_rerun_ignores_missing_payout.py`.
+`tests/faults/operators/test_reconcile_rerun_detects_missing_payout.py`.

@@ -9,4 +9,4 @@
 **Fix.** It is covered by `backup_earnings`, which a restore records.
 
 **Tests.** `PayoutTest.ImportedPayoutSparesEarningsSinceRestore`, `ModelTest`,
-`tests/faults/operators/test_reconcile_takes_new_earnings.py`.
+`tests/faults/operators/test_reconcile_keeps_new_earnings.py`.

@@ -10,4 +10,4 @@
 the books lack that step, and never after the current time.
 
 **Tests.** `CatchUpTest.RecoversPaymentsAfterClockWasAheadOrBehind`,
-`tests/faults/operators/test_reconcile_trusts_ledger_clock.py`.
+`tests/faults/operators/test_reconcile_ignores_ledger_clock.py`.

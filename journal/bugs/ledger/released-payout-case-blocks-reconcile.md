@@ -9,4 +9,4 @@
 **Fix.** Only an equal reference or number conflicts.
 
 **Tests.** `PayoutTest.ImportsPayoutsWhoseReferencesDifferInCase`,
-`tests/faults/operators/test_released_payout_case_blocks_reconcile.py`.
+`tests/faults/operators/test_released_payout_case_does_not_block_reconcile.py`.

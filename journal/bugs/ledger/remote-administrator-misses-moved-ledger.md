@@ -10,4 +10,4 @@
 
 **Cost.** The file is not stored, so each such command takes 2 s longer.
 
-**Tests.** `tests/faults/operators/test_remote_administrator_misses_moved_ledger.py`.
+**Tests.** `tests/faults/operators/test_remote_administrator_finds_moved_ledger.py`.

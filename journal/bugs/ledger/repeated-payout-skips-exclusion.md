@@ -10,4 +10,4 @@
 
 **Cost.** After a restore, the last payout can be printed again only after `reconcile`.
 
-**Tests.** `tests/faults/operators/test_repeated_payout_skips_exclusion.py`.
+**Tests.** `tests/faults/operators/test_repeated_payout_keeps_exclusion.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** As for [repeated deposits](repeated-deposit-of-previous-release-spends-earnings.md).
 
-**Tests.** `PayoutTest.RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog`; `tests/faults/operators/test_repeated_transfer_of_previous_release_is_refused.py`.
+**Tests.** `PayoutTest.RepeatedCommandsPrecedeRecoveredPaymentsWithoutChangeLog`; `tests/faults/operators/test_repeated_transfer_of_previous_release_is_accepted.py`.

@@ -14,4 +14,4 @@
 can still precede the replay of a manual deposit with another reference. Both are then credited, and the log names them (`ImportAfterIgnoringAbsentNodesCreditsManualDepositOnce`).
 The books are the same as for two transfers of one amount, so only the treasurer can decide.
 
-**Tests.** `CatchUpTest.ImportWaitsForReplayAndReversesNoManualDeposit`; `tests/faults/operators/test_replay_reverses_separate_deposit.py`.
+**Tests.** `CatchUpTest.ImportWaitsForReplayAndReversesNoManualDeposit`; `tests/faults/operators/test_replay_keeps_separate_deposit.py`.

@@ -11,4 +11,4 @@
 `--amount`, which must match.
 
 **Tests.** `AccountTest.RepeatedReversalSparesCorrectedDeposit`,
-`tests/faults/operators/test_replayed_reversal_takes_corrected_deposit.py`.
+`tests/faults/operators/test_replayed_reversal_keeps_corrected_deposit.py`.

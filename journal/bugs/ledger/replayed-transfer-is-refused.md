@@ -11,6 +11,6 @@
 **Cost.** The ledger cannot tell a new transfer from a repeated one, so until `reconcile` a new one can overdraw an
 account by those payments.
 
-**Tests.** `tests/faults/operators/test_replayed_transfer_is_refused.py`.
+**Tests.** `tests/faults/operators/test_replayed_transfer_is_accepted.py`.
 
 **Later.** The [change log](../../decisions/ledger-change-log.md) has removed the cases that this fix left open.

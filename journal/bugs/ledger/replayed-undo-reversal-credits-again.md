@@ -12,4 +12,4 @@ deposit shows that the undo is recorded already.
 
 **Cost.** Undoing a second reversal needs `--number`.
 
-**Tests.** `AccountTest.RepeatedUndoOfReversalCreditsNothing`, `tests/faults/operators/test_replayed_undo_reversal_credits_again.py`.
+**Tests.** `AccountTest.RepeatedUndoOfReversalCreditsNothing`, `tests/faults/operators/test_replayed_undo_reversal_credits_nothing.py`.

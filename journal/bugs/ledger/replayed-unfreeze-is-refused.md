@@ -8,4 +8,4 @@
 
 **Fix.** Only a freeze that the nodes report counts. The [change log](../../decisions/ledger-change-log.md) returns the `unfreeze` by itself.
 
-**Tests.** `tests/faults/operators/test_replayed_unfreeze_is_refused.py`.
+**Tests.** `tests/faults/operators/test_replayed_unfreeze_is_accepted.py`.

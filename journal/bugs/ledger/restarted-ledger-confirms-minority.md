@@ -10,4 +10,4 @@
 
 **Cost:** That file has up to 50,000 nodes instead of a sample of 256, and is decoded at each start. That was not measured in a large network.
 
-**Tests:** `test_restarted_ledger_confirms_minority.py`, `LongPartition.MinorityDoesNotAttestAfterACensusThatReachedNoNode`.
+**Tests:** `test_restarted_ledger_confirms_no_minority.py`, `LongPartition.MinorityDoesNotAttestAfterACensusThatReachedNoNode`.

@@ -12,4 +12,4 @@
 
 **Cost** One column in version 3 of the books, and one write when a probe finds a change. Nodes that fail while the ledger is down still get their 5 minutes from its start.
 
-**Tests** `tests/faults/membership/test_restarted_ledger_counts_dead_nodes.py` (`slow`), `LivenessTest.*`.
+**Tests** `tests/faults/membership/test_restarted_ledger_counts_no_dead_nodes.py` (`slow`), `LivenessTest.*`.

@@ -8,4 +8,4 @@
 
 **Fix.** It asks all bootstrap nodes directly before each scan, and after a failed first lookup.
 
-**Tests.** `tests/faults/operators/test_restore_before_sections_finds_no_node.py`.
+**Tests.** `tests/faults/operators/test_restore_before_sections_finds_nodes.py`.

@@ -9,4 +9,4 @@
 **Fix.** They recover the bindings before they take a payment. The refund of a second variant remains for
 proofs that an absent node brings later.
 
-**Tests.** `tests/faults/operators/test_restore_charges_second_manifest.py`.
+**Tests.** `tests/faults/operators/test_restore_charges_no_second_manifest.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The replay fills in an empty installation id.
 
-**Tests.** `tests/faults/operators/test_restore_drops_installation_id.py`.
+**Tests.** `tests/faults/operators/test_restore_keeps_installation_id.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The [change log](../../decisions/ledger-change-log.md) has every sanction.
 
-**Tests.** `tests/faults/operators/test_restore_drops_recent_revocation.py`.
+**Tests.** `tests/faults/operators/test_restore_keeps_recent_revocation.py`.

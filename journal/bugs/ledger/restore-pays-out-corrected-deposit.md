@@ -8,4 +8,4 @@
 
 **Fix.** It logs the account's spent earnings.
 
-**Tests.** `tests/faults/operators/test_restore_pays_out_corrected_deposit.py`.
+**Tests.** `tests/faults/operators/test_restore_pays_out_no_corrected_deposit.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The latest change in the log decides.
 
-**Tests.** `tests/faults/operators/test_restore_reverts_new_unfreeze.py`.
+**Tests.** `tests/faults/operators/test_restore_keeps_new_unfreeze.py`.

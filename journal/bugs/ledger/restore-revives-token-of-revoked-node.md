@@ -8,4 +8,4 @@
 
 **Fix.** The [change log](../../decisions/ledger-change-log.md) has every registration.
 
-**Tests.** `tests/faults/operators/test_restore_revives_token_of_revoked_node.py`, `CatchUpTest.TokenOfNodeThatHasNotRunStaysUsedAfterRestore`.
+**Tests.** `tests/faults/operators/test_restore_revives_no_token_of_revoked_node.py`, `CatchUpTest.TokenOfNodeThatHasNotRunStaysUsedAfterRestore`.

@@ -12,6 +12,6 @@ certificate of an earlier release has none, and a node that never runs again is 
 **Cost.** 9 bytes in the record of each new node.
 
 **Tests.** `CatchUpTest.FreezeAndUsedOrRevokedTokensOutliveRestore`,
-`tests/faults/operators/test_restore_revives_used_token.py`.
+`tests/faults/operators/test_restore_revives_no_used_token.py`.
 
 **Later.** The [change log](../../decisions/ledger-change-log.md) has removed the cases that this fix left open.

@@ -12,4 +12,4 @@ have needed the ledger's secret wherever an account is created.
 **Cost.** 34 instead of 8 bytes for each frozen account in a checkpoint.
 
 **Tests.** `WitnessesTest.FreezeOfUnknownAccountSurvivesRestoresThatCountPastTheNodes`,
-`tests/faults/operators/test_restore_unfreezes_new_account.py`.
+`tests/faults/operators/test_restore_keeps_freeze_of_new_account.py`.

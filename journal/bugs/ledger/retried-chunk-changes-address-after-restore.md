@@ -10,5 +10,5 @@ without its proof, and the restored ledger accepted another variant.
 **Fix:** The uploader keeps the proof of a failed chunk, and a repeated call delivers under it without asking
 the ledger. The sink fails if a chunk is ever saved under another address than it has published.
 
-**Tests:** `tests/faults/client/test_retried_chunk_changes_address_after_restore.py`,
+**Tests:** `tests/faults/client/test_retried_chunk_keeps_address_after_restore.py`,
 `PaymentTest.ARepeatedCallKeepsItsAddressWithoutAskingTheLedger`.

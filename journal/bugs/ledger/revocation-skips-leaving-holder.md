@@ -17,4 +17,4 @@ no directory answers, and it waits for a first census that is still running. The
 
 **Attempts.** The reader's lookup waits for silent directories. Both after and during the census, it made the revocation of a silent node exceed one request's timeout.
 
-**Tests.** `tests/faults/membership/test_revocation_skips_leaving_holder.py`.
+**Tests.** `tests/faults/membership/test_revocation_checks_leaving_holder.py`.

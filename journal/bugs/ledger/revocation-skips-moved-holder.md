@@ -10,4 +10,4 @@
 
 **Cost.** One wire field. The check of an offline node covers at least two sections, and refuses if any chunk there is lost, whoever held it. Nodes of 0.2.0 answer from their index.
 
-**Tests.** `tests/faults/operators/test_revocation_skips_moved_holder.py`, `NetworkTest.ALastHolderThatIsBrieflyOfflineIsNotRevoked` and the three tests after it.
+**Tests.** `tests/faults/operators/test_revocation_checks_moved_holder.py`, `NetworkTest.ALastHolderThatIsBrieflyOfflineIsNotRevoked` and the three tests after it.

@@ -10,4 +10,4 @@
 frozen until the books have that number.
 
 **Tests.** `CatchUpTest.OldDiskCatchesUpBeforeItsFirstAnswer`, `ModelTest`,
-`tests/faults/operators/test_rollback_pays_earnings_twice.py`.
+`tests/faults/operators/test_rollback_pays_earnings_once.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read transaction for each witness and round. Not benchmarked.
 
-**Tests.** `CatchUpTest.RunningLedgerReplaysLostDepositReversalAndTransfer`; `tests/faults/operators/test_running_ledger_replays_no_changes.py`.
+**Tests.** `CatchUpTest.RunningLedgerReplaysLostDepositReversalAndTransfer`; `tests/faults/operators/test_running_ledger_replays_changes.py`.

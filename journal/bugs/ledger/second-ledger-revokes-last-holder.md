@@ -8,4 +8,4 @@
 
 **Fix.** It loads them first, and the revocation commits only if their number is unchanged.
 
-**Tests.** `tests/faults/operators/test_second_ledger_revokes_last_holder.py`.
+**Tests.** `tests/faults/operators/test_second_ledger_keeps_last_holder.py`.

@@ -14,4 +14,4 @@ for that. This covers the payout number and revoked invitations too.
 **Cost.** One more commit in that case.
 
 **Tests.** `WitnessesTest.FreezeOfUnknownAccountSurvivesRestoresThatCountPastTheNodes`,
-`tests/faults/operators/test_second_restore_drops_freeze.py`.
+`tests/faults/operators/test_second_restore_keeps_freeze.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It logs them.
 
-**Tests.** `tests/faults/operators/test_second_upgrade_ends_freeze.py`.
+**Tests.** `tests/faults/operators/test_second_upgrade_keeps_freeze.py`.

@@ -12,4 +12,4 @@ commit empties the pool.
 
 **Cost.** While a host is unreachable, each new connection takes 2 s.
 
-**Tests.** `tests/faults/operators/test_stalled_patroni_stops_payments.py`.
+**Tests.** `tests/faults/operators/test_payments_continue_when_patroni_stalls.py`.

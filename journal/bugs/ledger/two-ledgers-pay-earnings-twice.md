@@ -10,4 +10,4 @@
 
 **Cost.** It stays recorded in that copy, which must be discarded.
 
-**Tests.** `tests/faults/operators/test_two_ledgers_pay_earnings_twice.py`.
+**Tests.** `tests/faults/operators/test_two_ledgers_pay_earnings_once.py`.

@@ -9,4 +9,4 @@
 **Fix.** A row without a state counts as an asynchronous standby. A disconnected standby without a slot is
 invisible to any role; the loss after its promotion is now noticed by the [checkpoint](../../decisions/ledger-checkpoints.md).
 
-**Tests.** `tests/faults/operators/test_unprivileged_role_hides_async_standby.py`.
+**Tests.** `tests/faults/operators/test_unprivileged_role_detects_async_standby.py`.

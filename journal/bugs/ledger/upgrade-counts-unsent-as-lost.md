@@ -13,9 +13,9 @@ until a census sees a copy. `status` counts the rest apart, and `at-risk` warns 
 **Cost.** The conversion writes one row per payment, which the first census deletes. Books that 0.2.0 has converted do not
 record when that was, so their unsent chunks of 0.1.0 still count as lost until the cancelled `put` is repeated.
 
-**Tests.** `tests/faults/operators/test_upgrade_counts_unsent_as_lost.py`, `MigrationTest.MarksPaymentsUndetermined`,
+**Tests.** `tests/faults/operators/test_upgrade_counts_no_unsent_chunk_as_lost.py`, `MigrationTest.MarksPaymentsUndetermined`,
 `HealthTest.PaymentOfVersion1IsUndeterminedUntilCopyIsSeen`.
 
 **Why the rest has no fix.** After a conversion by 0.2.0, an unsent chunk of 0.1.0 has the same rows as a chunk that a census of 0.2.0 has confirmed:
 both releases use 32 random bytes as the batch id, and the conversion wrote no time. Marking both as undetermined would take real losses out of
-`at_risk_share`. `test_upgrade_counts_unsent_as_lost[True]` is expected to fail.
+`at_risk_share`. `test_upgrade_counts_no_unsent_chunk_as_lost[True]` is expected to fail.

@@ -12,7 +12,7 @@ no copy, a chunk is missing only if no other node lists it.
 **Cost.** A second lookup per audit.
 
 **Tests.** `NetworkTest.HolderWhoseRankSyncingNodesWillTakeIsSubstitute`,
-`tests/faults/operators/test_upgrade_fails_audits_of_honest_nodes.py`.
+`tests/faults/operators/test_upgrade_passes_audits_of_honest_nodes.py`.
 
 **Second fix.** The test still failed in about one run of three. The first guess was a timeout on a saturated machine, but a log of the
 answers showed "not stored" from a member that had two bands left to sync, in groups with four substitutes. Why that node lacked the

@@ -8,4 +8,4 @@
 
 **Fix.** The [change log](../../decisions/ledger-change-log.md) returns the deposit before any account is served, and `reconcile` recomputes the spent earnings.
 
-**Tests.** `tests/faults/operators/test_upload_during_restore_spends_earnings.py`, `ModelTest`.
+**Tests.** `tests/faults/operators/test_upload_during_restore_spends_deposit.py`, `ModelTest`.

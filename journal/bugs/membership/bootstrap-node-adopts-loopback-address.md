@@ -10,4 +10,4 @@ set that first address. The same line also permitted dials to loopback addresses
 **Fix:** Only another registered node can supply the first guess, and a loopback address only over loopback. While the node is
 `probing`, each node that it calls corrects the guess. A bootstrap name permits local addresses only if all names resolve to such.
 
-**Tests:** `tests/faults/membership/test_bootstrap_node_adopts_loopback_address.py`; `PeerAddressTest` in `tests/membership/`.
+**Tests:** `tests/faults/membership/test_bootstrap_node_ignores_loopback_address.py`; `PeerAddressTest` in `tests/membership/`.

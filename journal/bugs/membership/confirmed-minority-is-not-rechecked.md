@@ -6,4 +6,4 @@
 
 **Fix:** A node keeps asking while it lacks over 40% of the nodes that it remembers. After a real loss, that costs the ledger one request from each survivor every 20 to 160 s for 72 hours.
 
-**Tests:** `LongPartition.ConfirmedMinorityStopsOnceTheLedgerReachesTheOthers`, `test_confirmed_minority_is_not_rechecked.py`.
+**Tests:** `LongPartition.ConfirmedMinorityStopsOnceTheLedgerReachesTheOthers`, `test_confirmed_minority_is_rechecked.py`.

@@ -17,5 +17,5 @@ an IPv6-only bootstrap node, 2 of 5 nodes were still active after 7 minutes.
 
 **Cost:** Such a node stores nothing. It can be active for the few minutes that the evidence takes.
 
-**Tests:** `tests/faults/membership/test_ipv6_only_nodes_join_nothing.py`,
+**Tests:** `tests/faults/membership/test_ipv6_only_nodes_form_no_separate_network.py`,
 `OneWayTest.MemberThatCannotDialKnowsItUntilItCan`. The simulated network has no IPv6.

@@ -18,4 +18,4 @@ A probe waits for that check before it reports a chunk as missing. Reads and upl
 **Limits:** Without the ledger, a new client cannot leave a minority that has all bootstrap nodes. Of a smaller side, it asks only the ledger's sample of 32 nodes.
 The ledger's own census still lists one side; its effect on `at-risk` was not examined.
 
-**Tests:** `BootstrapMinorityTest.*`; `tests/faults/membership/test_bootstrap_minority_hides_majority.py` (`slow`).
+**Tests:** `BootstrapMinorityTest.*`; `tests/faults/membership/test_client_finds_majority_behind_bootstrap_minority.py` (`slow`).

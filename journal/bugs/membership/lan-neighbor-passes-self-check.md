@@ -18,4 +18,4 @@ requests a dial, and also follows a round whose first witness did not pass, and 
 **Cost:** Three added wire fields. A survey is 24 pings and 12 probes. A filter that affects under a third of the
 siblings is not acted on.
 
-**Tests:** `tests/faults/membership/test_lan_neighbor_passes_self_check.py`, `OneWayTest`.
+**Tests:** `tests/faults/membership/test_lan_neighbor_cannot_pass_self_check.py`, `OneWayTest`.

@@ -15,7 +15,7 @@ has a credit queue for each class.
 before it sends it, so a read with one block in flight gets a quarter of the limit.
 
 **Tests:** `ListenerTest.DownloadLimitLetsClientPayloadPassQueuedRepair`, `ListenerTest.RateLimitsGiveClientsHalfBesideManyRepairConnections`
-and `test_limited_relays_stall_read.py`.
+and `test_read_succeeds_through_limited_relays.py`.
 
 **Wrong guesses:** That the limits already took turns, so that only the relay's two hops were the cause. Then, that the order of credit
 was the only one: with that fixed, a block still took 3 to 11 s.

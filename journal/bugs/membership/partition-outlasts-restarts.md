@@ -13,5 +13,5 @@ answer, a revocation or 256 later evictions remove one.
 **Cost:** An added field of up to 256 records in `state/routing`. It is a hint that older programs ignore, so the
 version stays 2.
 
-**Tests:** `tests/faults/membership/test_partition_outlasts_restarts.py`,
+**Tests:** `tests/faults/membership/test_partition_heals_after_restarts.py`,
 `LivenessTest.PartitionHealsAfterRestartsWithoutABootstrapNode`.

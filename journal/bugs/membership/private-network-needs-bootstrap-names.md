@@ -10,5 +10,5 @@
 resolve. One public contact keeps the ban, so a peer cannot lift it by adding records. This also closes the opposite
 fault: in a DNS outage, one name that the hosts file maps to loopback permitted dials to loopback.
 
-**Tests:** `tests/faults/membership/test_private_network_needs_bootstrap_names.py`,
+**Tests:** `tests/faults/membership/test_private_network_rejoins_without_bootstrap_names.py`,
 `PeerAddressTest.KnownRecordsStandInForBootstrapNamesThatDoNotResolve`.

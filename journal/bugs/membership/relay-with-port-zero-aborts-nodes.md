@@ -10,5 +10,5 @@ other, and treated the failed validation of its own record as a bug.
 **Fix:** Such a node is not selected as a relay. If a new own record is invalid for any reason, the node logs that and keeps the
 previous one. No other `check_invariant` in routing or replication depends on a peer's data.
 
-**Tests:** `tests/faults/protocol/test_relay_with_port_zero_aborts_nodes.py`;
+**Tests:** `tests/faults/protocol/test_relay_with_port_zero_aborts_no_node.py`;
 `PeerAddressTest.AnInvalidRelayLeavesTheOwnRecordUnchanged`.

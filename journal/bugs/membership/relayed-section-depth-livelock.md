@@ -10,5 +10,5 @@ enough, and narrowed it again.
 
 **Fix:** A subtree without a dialable node is never dense. Its own nodes apply the same rule, so both halves share one table.
 
-**Tests:** `tests/faults/membership/test_relayed_section_depth_livelock.py`;
+**Tests:** `tests/faults/membership/test_depth_settles_beside_relayed_section.py`;
 `SectionTest.ASectionWithoutADialableNodeSharesItsSiblingsTable`.

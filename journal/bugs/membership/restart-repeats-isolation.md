@@ -13,4 +13,4 @@ of the same restart, and never grew beyond the uptime.
 **Cost.** One small write in 15 minutes while a node is absent.
 
 **Tests.** `Minority.IsNotIsolatedAgainByALaterRestart`, `Absence.KeepsGrowingAcrossFrequentRestarts`;
-`tests/faults/storage/test_restart_repeats_isolation.py`.
+`tests/faults/storage/test_restart_repeats_no_isolation.py`.

@@ -8,4 +8,4 @@
 
 **Fix:** Such a node takes each node that reserves it as a relay for a candidate.
 
-**Tests:** `Source.RelayedMembersAreReadAfterTheirLeavingRelaysHaveRestarted`, `test_restarted_relays_hide_all_members.py`.
+**Tests:** `Source.RelayedMembersAreReadAfterTheirLeavingRelaysHaveRestarted`, `test_restarted_relays_find_relayed_members.py`.

@@ -12,4 +12,4 @@ message of the node, it is a refusal.
 **Cost:** A restarted relay answers with the code `syncing`. Release 0.2.0 counts that as a timeout of that relay.
 A first version recognized the answer by its text.
 
-**Tests:** `RelayedNodeTest.DeadNodeIsEvictedWhileItsRelaysRestart`, `test_restarted_relays_keep_dead_node.py`.
+**Tests:** `RelayedNodeTest.DeadNodeIsEvictedWhileItsRelaysRestart`, `test_restarted_relays_keep_no_dead_node.py`.

@@ -10,7 +10,7 @@
 passes nothing to a revoked node. A record names its relays by key and not by id, so callers rely on the relayed node to
 replace them.
 
-**Tests:** `tests/faults/membership/test_revoked_node_stays_relay.py`,
+**Tests:** `tests/faults/membership/test_revoked_relay_is_replaced.py`,
 `RelayedNodeTest.RevokedRelaysAreReplacedAndNoLongerCalled`.
 
 **Still open:** `PeerTransport::try_relays` calls a revoked relay that an old record names.

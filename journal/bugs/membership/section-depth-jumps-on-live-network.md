@@ -8,4 +8,4 @@
 
 **Fix.** The jump needs books in which no census has ever seen a node.
 
-**Tests.** `tests/faults/operators/test_section_depth_jumps_on_live_network.py`.
+**Tests.** `tests/faults/operators/test_section_depth_rises_stepwise_on_live_network.py`.

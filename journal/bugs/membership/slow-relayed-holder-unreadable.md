@@ -14,7 +14,7 @@ no longer cancels the others.
 
 **Cost:** One new request, `GetDeliveryStatus`. A relay notices a stalled target after 30 s instead of 10 or 20.
 
-**Tests:** `tests/faults/membership/test_slow_relayed_holder_unreadable.py`; `SlowRelayedSource` in
+**Tests:** `tests/faults/membership/test_slow_relayed_holder_is_readable.py`; `SlowRelayedSource` in
 `src/replication/source_test.cpp`.
 
 **Attempts:** The status request alone fixed only whole chunks. In blocks, four chunks made 64 requests, for each of which a relay

@@ -9,5 +9,5 @@
 **Fix:** The reader [asks responders without positions](../replication/all-holders-leaving-unreadable.md) for the chunk, at the endpoint that
 answered, since their record may have no address yet.
 
-**Tests:** `tests/faults/membership/test_sole_holder_restart.py`; `Source.TheLastNodeIsReadAlthoughItHasNoWitnessAndNoAddress` in
+**Tests:** `tests/faults/membership/test_sole_holder_serves_after_restart.py`; `Source.TheLastNodeIsReadAlthoughItHasNoWitnessAndNoAddress` in
 `src/replication/source_test.cpp`.

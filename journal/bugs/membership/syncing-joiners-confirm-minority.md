@@ -17,4 +17,4 @@ about 190 requests a second at 30,000 nodes, and leaves minutes in which both si
 
 **Cost** New nodes no longer end the outage of a minority, or of an even split. After a real loss of over 40%, joiners stay syncing while the ledger is down.
 
-**Tests** `GrowingMinority.*`; `tests/faults/membership/test_syncing_joiners_confirm_minority.py` (`slow`).
+**Tests** `GrowingMinority.*`; `tests/faults/membership/test_syncing_joiners_confirm_no_minority.py` (`slow`).

@@ -12,4 +12,4 @@ closed that subnet's new connections, which probers count as refusals.
 **Cost:** A flooding subnet can add 12 KiB/s instead of 4. A flood of handshakes still resets the probes of
 its own subnet.
 
-**Tests:** `ListenerTest.AcceptsProbeFromSubnetWhoseTransfersAreThrottled`, `test_throttle_evicts_limited_node.py`.
+**Tests:** `ListenerTest.AcceptsProbeFromSubnetWhoseTransfersAreThrottled`, `test_throttle_evicts_no_limited_node.py`.

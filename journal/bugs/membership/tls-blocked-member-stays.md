@@ -9,4 +9,4 @@ A direct member became relayed only after 220 to 251 s, and a relayed one was st
 
 **Fix.** None was tried.
 
-**Test.** `tests/faults/membership/test_tls_blocked_member_stays.py`.
+**Test.** `tests/faults/membership/test_tls_blocked_member_is_evicted.py`.

@@ -6,4 +6,4 @@
 
 **Fix:** They ask until the ledger answers. Until then they still attest, because a restart must work without the ledger.
 
-**Tests:** `test_unanswered_majority_check_is_not_repeated.py`.
+**Tests:** `test_unanswered_majority_check_is_repeated.py`.

@@ -11,5 +11,5 @@ returns to it.
 
 **Cost:** A new state file, `traffic-months`. While the clock is ahead, the node has the limit of that month.
 
-**Tests:** `test_clock_step_resets_monthly_traffic.py` in `tests/faults`;
+**Tests:** `test_monthly_traffic_survives_clock_step.py` in `tests/faults`;
 `TrafficMeterTest.TheCountSurvivesAWrongClockAndStillEndsWithItsMonth`.

@@ -6,4 +6,4 @@
 
 **Fix:** Fetching counts as stalled only if under 256 KiB of any payloads have arrived since the first failure.
 
-**Tests:** `test_doctor_fails_slow_joiner.py`, which showed the bug in 2 of 7 runs.
+**Tests:** `test_doctor_passes_slow_joiner.py`, which showed the bug in 2 of 7 runs.

@@ -9,5 +9,5 @@
 **Fix:** A node without positions fails. Each failed maintenance starts a test write, whose failure withdraws
 the positions.
 
-**Tests:** `test_doctor_passes_node_that_cannot_earn.py` in `tests/faults`;
+**Tests:** `test_doctor_fails_node_that_cannot_earn.py` in `tests/faults`;
 `HealthTest.ANodeThatCannotEarnFailsUnlessItIsCatchingUp`.

@@ -8,4 +8,4 @@
 
 **Cost:** `/status` has the new key `is_fetching_stalled`.
 
-**Tests:** `HealthTest.ANodeWhoseCatchUpHasStalledFails`, `BlockedFetches.*`, `test_doctor_passes_stalled_node.py`.
+**Tests:** `HealthTest.ANodeWhoseCatchUpHasStalledFails`, `BlockedFetches.*`, `test_doctor_fails_stalled_node.py`.

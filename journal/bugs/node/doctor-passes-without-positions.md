@@ -8,5 +8,5 @@
 
 **Fix:** It fails for a node that is leaving, or has neither an active nor a syncing position.
 
-**Tests:** `test_doctor_passes_without_positions.py` in `tests/faults`;
+**Tests:** `test_doctor_fails_without_positions.py` in `tests/faults`;
 `HealthTest.ANodeThatCannotEarnFailsUnlessItIsCatchingUp`.

@@ -11,4 +11,4 @@ default port.
 
 **Cost:** `--data-dir` needs a user who can read that directory.
 
-**Tests:** `test_doctor_reports_another_node.py` in `tests/faults`.
+**Tests:** `test_doctor_reports_no_other_node.py` in `tests/faults`.

@@ -9,4 +9,4 @@ file.
 
 **Fix:** `init` always replaces an unreadable measurement, and fails if it cannot.
 
-**Tests:** `tests/faults/operators/test_init_does_not_repair_uplink.py`.
+**Tests:** `tests/faults/operators/test_init_repairs_uplink_file.py`.

@@ -11,5 +11,5 @@ did not use the invitation, and when the certificate allows fewer positions than
 
 **Cost:** One added wire field. `init` cannot tell while the ledger is down.
 
-**Tests:** `test_init_reports_revoked_node_as_registered.py` in `tests/faults`;
+**Tests:** `test_init_does_not_report_revoked_node_as_registered.py` in `tests/faults`;
 `HealthTest.ANodeThatCannotEarnFailsUnlessItIsCatchingUp`.

@@ -13,7 +13,7 @@ the invitation's other nodes; `init` only in the second, which still matches the
 **Cost:** One added wire field. Machines that share a token, a machine id and a path register with `init`, or
 get a token each.
 
-**Tests:** `test_new_hostname_gives_new_identity.py` in `tests/faults`.
+**Tests:** `test_new_hostname_gives_no_new_identity.py` in `tests/faults`.
 
 Dropping the host name altogether would refuse the second of several containers that follow the guide, since
 the image has no machine id.

@@ -8,4 +8,4 @@
 
 **Fix:** The node checks the form before it asks the ledger, and accepts capital letters.
 
-**Tests:** `test_node_pasted_token.py` in `tests/faults`.
+**Tests:** `test_pasted_token_is_accepted_or_malformed.py` in `tests/faults`.

@@ -10,5 +10,5 @@
 
 **Cost:** A change moves chunks on all nodes at once.
 
-**Tests:** `test_published_position_count_ignored.py` in `tests/faults`; `tests/system/test_position_count.py`
+**Tests:** `test_published_position_count_is_applied.py` in `tests/faults`; `tests/system/test_position_count.py`
 also lowers the count.

@@ -8,4 +8,4 @@
 
 **Fix:** The script sets its own.
 
-**Tests:** `test_setup_inherits_umask.py` in `tests/faults`.
+**Tests:** `test_setup_ignores_umask.py` in `tests/faults`.

@@ -9,4 +9,4 @@
 **Fix:** Each port is the first that appears in no node's `listen` or `status_listen`, and not in the
 arguments.
 
-**Tests:** `test_setup_instances_share_status_port.py` in `tests/faults`.
+**Tests:** `test_setup_instances_get_distinct_status_ports.py` in `tests/faults`.

@@ -9,4 +9,4 @@ link's disk either.
 
 **Fix:** The script records the resolved path, and checks that the service's user can read the identity.
 
-**Tests:** `test_setup_skips_linked_data_directory.py` in `tests/faults`.
+**Tests:** `test_setup_handles_linked_data_directory.py` in `tests/faults`.

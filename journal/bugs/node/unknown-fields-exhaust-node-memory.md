@@ -13,7 +13,7 @@ at most 2 KiB.
 
 **Cost:** Later fields of these requests must fit into 2 KiB.
 
-**Tests:** `test_unknown_fields_exhaust_node_memory.py` in `tests/faults`;
+**Tests:** `test_unknown_fields_stay_within_node_memory.py` in `tests/faults`;
 `NodeTest.RefusesPaddedRequestsThatItWouldKeep`.
 
 Discarding unknown fields was the first idea, but the lite runtime cannot do that, and a known field can be

@@ -10,5 +10,5 @@
 (`UnrankedResponders`). If no node is ranked, sources announce themselves to those, and readers ask those.
 A leaving node also remains a relay while it knows no other dialable node.
 
-**Tests:** `tests/faults/storage/test_all_holders_leaving_unreadable.py`; `Source.IsReadWhileNoNodeHasPositions` in
+**Tests:** `tests/faults/storage/test_chunks_are_readable_while_all_holders_leave.py`; `Source.IsReadWhileNoNodeHasPositions` in
 `src/replication/source_test.cpp`.

@@ -9,4 +9,4 @@
 **Fix.** It takes a band only if it expects to stay below 70%. That alone would not do, because bands differ in size. So a release that
 follows a retake also delays the next retake, by an hour at first and up to a week, unless the capacity grows by a quarter.
 
-**Tests.** `BandRelease.IsNotUndoneAgainAndAgain`; `tests/faults/storage/test_band_release_loop.py`.
+**Tests.** `BandRelease.IsNotUndoneAgainAndAgain`; `tests/faults/storage/test_nearly_full_node_keeps_stable_bands.py`.

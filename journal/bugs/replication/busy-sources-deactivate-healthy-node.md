@@ -11,4 +11,4 @@ A guaranteed share for background payloads would still be too slow under a low l
 
 **Cost:** A starved node takes up to one chunk a minute from the readers' bandwidth.
 
-**Tests:** `BlockedFetches.OfBackgroundPriorityAloneDoNotDeactivateANode`, `test_busy_sources_deactivate_healthy_node.py`.
+**Tests:** `BlockedFetches.OfBackgroundPriorityAloneDoNotDeactivateANode`, `test_busy_sources_deactivate_no_healthy_node.py`.

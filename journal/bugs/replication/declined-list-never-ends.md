@@ -11,4 +11,4 @@ copies.
 more. Reading on within one round would let an endless false list hold that round.
 
 **Tests.** `RemoteLists.ALongListIsContinuedAndItsStartIsReadAgainOnlyAfterAChange`;
-`tests/faults/storage/test_declined_list_never_ends.py`.
+`tests/faults/storage/test_declined_list_is_read_to_its_end.py`.

@@ -14,4 +14,4 @@ After a timeout the lock is held until a later write has ended.
 
 **Cost.** A batch that takes over 40 s is proved again. A removal that the disk has already begun still finishes.
 
-**Tests.** `RunningDeletion.*` in `src/replication/proof_expiry_test.cpp`; `tests/faults/storage/test_deletion_on_stale_proofs.py`.
+**Tests.** `RunningDeletion.*` in `src/replication/proof_expiry_test.cpp`; `tests/faults/storage/test_deletion_needs_fresh_proofs.py`.

@@ -11,5 +11,5 @@ After the join, the blocks are slices of the joined chunk.
 
 **Cost:** A hedged block waits while that class is full.
 
-**Tests:** `test_duplicate_blocks_bypass_payload_pool.py` in `tests/faults`;
+**Tests:** `test_duplicate_blocks_share_payload_pool.py` in `tests/faults`;
 `NodeTest.DuplicatesOfAnArrivingBlockAreChargedToThePool`.

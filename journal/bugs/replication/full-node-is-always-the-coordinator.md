@@ -11,6 +11,6 @@ penalty for failing.
 fewest. An unresponsive node gets the lowest rate of the candidates. A claimed rate, which had no bound,
 counts up to 8 times the next highest one.
 
-**Tests:** `tests/faults/payments/test_full_node_is_always_the_coordinator.py`.
+**Tests:** `tests/faults/payments/test_upload_succeeds_when_coordinator_is_full.py`.
 
 `CoordinatorPoolTest.AClaimedRateCountsUpToEightTimesTheNextHighest` fails without the bound on a claimed rate.

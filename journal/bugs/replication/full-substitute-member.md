@@ -15,4 +15,4 @@ other. For a node without room, the space of their standby copies counts as spar
 **Cost.** One added wire field. While absent nodes are awaited nothing can be proved, so a full node may release more bands than it must.
 
 **Tests.** `BandRelease.CompletesTheGroupsOfANodeThatFailuresFill`, `DoesNotSpreadIfFailuresFillAllNodes` and
-`UsesTheStandbySpaceOfNearlyFullNeighbors`; `tests/faults/storage/test_full_substitute_member.py`.
+`UsesTheStandbySpaceOfNearlyFullNeighbors`; `tests/faults/storage/test_full_substitute_member_withdraws.py`.

@@ -9,4 +9,4 @@
 **Fix.** A node of 0.1.0 counts in both until a census has seen it with its whole share. Counting every
 syncing node would keep them above 0 for good, since a large network always has joiners.
 
-**Tests.** `tests/faults/operators/test_handoff_count_zero_too_early.py`.
+**Tests.** `tests/faults/operators/test_handoff_count_lasts_until_chunks_have_moved.py`.

@@ -20,4 +20,4 @@ Beside a slow member, the last of 200 sole copies gets its second after 16 s ins
 
 **Cost:** One round trip before each further copy of a chunk, and up to 30 s for each batch if the members cannot fetch from each other.
 
-**Tests:** `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair`; `test_slow_member_delays_handoff.py` for the regression of the first attempt.
+**Tests:** `Source.ItsHandoffKeepsTheBandwidthBoundOfRepair`; `test_slow_member_delays_no_handoff.py` for the regression of the first attempt.

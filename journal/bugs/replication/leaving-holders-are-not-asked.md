@@ -22,7 +22,7 @@ order: 300 chunks at 1 MiB/s take 408 to 452 s in five simulated seeds, where on
 source makes a lookup per section every 30 s. A read that finds no copy on the seven holders makes one more lookup and seven more
 calls. After all five directory nodes restart, a source is unlisted for up to 30 s.
 
-**Tests:** `tests/faults/membership/test_leaving_holders_are_not_asked.py`; `LeavingSource` and `Source` in
+**Tests:** `tests/faults/membership/test_leaving_holders_serve_reads.py`; `LeavingSource` and `Source` in
 `src/replication/source_test.cpp`.
 
 **Attempts:** Rejected on paper: keeping unranked nodes in the peer tables, which does not reach another section and lets every

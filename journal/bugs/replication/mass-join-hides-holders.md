@@ -8,5 +8,5 @@
 
 **Fix:** The [directory of sources](leaving-holders-are-not-asked.md).
 
-**Tests:** `tests/faults/membership/test_mass_join_hides_holders.py`; `Source.AnActiveNodeOfAnotherSectionIsRead` in
+**Tests:** `tests/faults/membership/test_holders_are_found_after_mass_join.py`; `Source.AnActiveNodeOfAnotherSectionIsRead` in
 `src/replication/source_test.cpp`.

@@ -8,5 +8,5 @@
 
 **Fix:** `put` enables it at its start, and `repair` before it checks the funds.
 
-**Tests:** `tests/faults/payments/test_offline_while_counting_ends_early.py`, `RetryPolicyTest` for the wait
+**Tests:** `tests/faults/payments/test_put_waits_when_offline_while_counting.py`, `RetryPolicyTest` for the wait
 itself.

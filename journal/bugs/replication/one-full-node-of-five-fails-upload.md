@@ -12,5 +12,5 @@ majority of the counted quotes must be no refusals.
 **Cost:** Two added wire fields. A dishonest or older node of exactly five can still leave unequal prices
 undecided: the ledger cannot tell its silence from a payer who omits its quote.
 
-**Tests:** `tests/faults/payments/test_one_full_node_of_five_fails_upload.py`,
+**Tests:** `tests/faults/payments/test_upload_succeeds_with_one_full_node_of_five.py`,
 `PaymentTest.TheRefusalOfAFullMemberCountsAsTheCeiling`.

@@ -12,5 +12,5 @@ ranks itself against a pool now ranks its whole table again.
 **Cost:** Where a pool ranks before all other nodes of its /16, none of them holds the chunk, so a network within one /16 cannot
 save those addresses, and an upload moves to another variant. Programs of 0.2.0 rank such groups differently.
 
-**Tests:** `tests/faults/membership/test_one_subnet_holds_two_copies.py`;
+**Tests:** `tests/faults/membership/test_one_subnet_holds_one_copy.py`;
 `SlotRanking.AnAddressPoolAndItsSubnetsExcludeEachOther`.

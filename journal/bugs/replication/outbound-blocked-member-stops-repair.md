@@ -14,5 +14,5 @@ been simpler, but a source must dial to announce itself, so its chunks would hav
 
 **Cost:** One comparison a minute from each sibling, also for a restarted node whose catch-up takes over a minute.
 
-**Tests:** `tests/faults/membership/test_outbound_blocked_member_stops_repair.py`,
+**Tests:** `tests/faults/membership/test_repair_continues_despite_outbound_blocked_member.py`,
 `OutboundBlock.MemberLosesItsRankAndItsLastCopiesAreRepaired`.

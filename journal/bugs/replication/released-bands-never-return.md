@@ -12,4 +12,4 @@ whenever it is below 90%, with [backoff](band-release-loop.md).
 **Cost.** `state/replication` has one more optional field, which 0.2.0 ignores.
 
 **Tests.** `BandRelease.IsNotSubtractedFromALowerSetting` and `OfTheLastBandEndsOnceTheNetworkHasGrown`;
-`tests/faults/storage/test_released_bands_never_return.py`.
+`tests/faults/storage/test_released_bands_return.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** Leaving nodes get some of those dials, whose total rate is unchanged.
 
-**Tests:** `OutboundBlock.LastCopiesOfARestartedMemberAreRepaired`, `test_restart_hides_outbound_blocked_holder.py`.
+**Tests:** `OutboundBlock.LastCopiesOfARestartedMemberAreRepaired`, `test_outbound_blocked_holder_is_found_after_restart.py`.

@@ -9,5 +9,5 @@
 **Fix:** The [directory of sources](leaving-holders-are-not-asked.md). A node announces itself in every other section of its
 chunks, also while its own table still covers that section, because the tables there may have split already.
 
-**Tests:** `tests/faults/storage/test_restart_in_split_hides_chunks.py`; `Source.AnActiveNodeOfAnotherSectionIsRead` in
+**Tests:** `tests/faults/storage/test_chunks_stay_readable_after_restart_in_split.py`; `Source.AnActiveNodeOfAnotherSectionIsRead` in
 `src/replication/source_test.cpp`.

@@ -10,4 +10,4 @@ it lacks, so it answered with an unsigned `syncing` indefinitely, which leaves u
 **Fix:** A refusal states nothing about the chunk, so it no longer requires that. Quotes and receipts still do,
 and an isolated, leaving or unreachable node still signs nothing.
 
-**Tests:** `tests/faults/payments/test_restarted_full_node_fails_upload.py`.
+**Tests:** `tests/faults/payments/test_upload_succeeds_with_restarted_full_node.py`.

@@ -14,6 +14,6 @@ the check, so that a dishonest node cannot prevent its revocation.
 **Cost:** One new request, `ListStoredChunks`, and a field in `RevokeNode`. The command takes a round of index queries for each
 1,024 chunks, and a running node of 0.2.0 needs `--force`.
 
-**Tests:** `tests/faults/membership/test_revoked_holders_are_unreadable.py`; `src/ledger/last_copy_check_test.cpp`.
+**Tests:** `tests/faults/membership/test_revocation_keeps_chunks_readable.py`; `src/ledger/last_copy_check_test.cpp`.
 
 **Attempts:** Rejected on paper: asking revoked nodes last, which breaks the promise that nobody dials them.

@@ -10,5 +10,5 @@ chunk.
 **Fix:** The [directory of sources](leaving-holders-are-not-asked.md). Here nearly every node is a source in several sections,
 so an announcement has a bitmap of 256 parts of the section, and a reader gets only the sources of its chunk's part.
 
-**Tests:** `tests/faults/membership/test_sectioned_upgrade_hides_chunks.py`; `Source.AnActiveNodeOfAnotherSectionIsRead` in
+**Tests:** `tests/faults/membership/test_chunks_stay_readable_during_sectioned_upgrade.py`; `Source.AnActiveNodeOfAnotherSectionIsRead` in
 `src/replication/source_test.cpp`.

@@ -14,5 +14,5 @@ A last round waits for all targets, in case a slow one is needed.
 
 **Cost:** Up to two cancelled transfers per slow target and batch.
 
-**Tests:** `test_slow_member_delays_handoff.py`; `Source.LeavesWithoutWaitingForASlowMember`, `Source.LeavesAlthoughItNeedsASlowMember`.
+**Tests:** `test_slow_member_delays_no_handoff.py`; `Source.LeavesWithoutWaitingForASlowMember`, `Source.LeavesAlthoughItNeedsASlowMember`.
 With 44 chunks the first of those two passed without the fix. With 200 it takes 620 s without it, and 33 s with it; the second takes 1,727 s either way.

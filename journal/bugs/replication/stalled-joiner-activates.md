@@ -16,4 +16,4 @@ chunk with two sources would let two liars keep all nodes out. An active node wh
 **Cost.** A node stays `syncing` for as long as it cannot fetch, or has no room in a full network.
 
 **Tests.** `BlockedFetches.*` and `CatchUp.*` in `src/replication/catch_up_test.cpp`;
-`tests/faults/membership/test_stalled_joiner_activates.py`.
+`tests/faults/membership/test_stalled_joiner_stays_inactive.py`.

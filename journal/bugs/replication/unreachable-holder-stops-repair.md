@@ -10,5 +10,5 @@ found the same.
 **Fix:** It rebuilds a chunk that no node has proved, whether or not all have answered. One failed store no longer
 abandons the others. The error of `verify` names a file of the undecided chunk.
 
-**Tests:** `tests/faults/client/test_unreachable_holder_stops_repair.py`,
-`tests/faults/membership/test_unreachable_holder_blocks_repair.py`.
+**Tests:** `tests/faults/client/test_repair_rebuilds_despite_unreachable_holder.py`,
+`tests/faults/membership/test_repair_uses_parity_despite_unreachable_holder.py`.

@@ -10,4 +10,4 @@
 **Fix:** The [directory of sources](leaving-holders-are-not-asked.md). A node that cannot list its store announces its own
 section.
 
-**Tests:** `tests/faults/storage/test_withdrawn_holder_is_never_asked.py`; `LeavingSource` in `src/replication/source_test.cpp`.
+**Tests:** `tests/faults/storage/test_withdrawn_holder_serves_reads.py`; `LeavingSource` in `src/replication/source_test.cpp`.

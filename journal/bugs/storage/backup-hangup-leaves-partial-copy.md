@@ -9,4 +9,4 @@
 **Fix.** SIGHUP does too. A backup locks its partial directory, and removes the unlocked ones beside it, which
 covers SIGKILL and a power loss.
 
-**Tests.** `tests/faults/operators/test_backup_hangup_leaves_partial_copy.py`.
+**Tests.** `tests/faults/operators/test_backup_hangup_leaves_no_partial_copy.py`.

@@ -13,7 +13,7 @@ After a restart, the intent file shows that it may have.
 
 **Limit:** Receipts do not wait for the report, so the bug remains while the node cannot reach the ledger.
 
-**Tests:** `tests/faults/operators/test_cancelled_leave_counts_as_departure.py`, `DepartureReporterTest.ReportsReturn*`, `DepartureTest.*SinceLastCensus`.
+**Tests:** `tests/faults/operators/test_cancelled_leave_ends_departure.py`, `DepartureReporterTest.ReportsReturn*`, `DepartureTest.*SinceLastCensus`.
 
 Three related limits are no bugs, and the administrator's guide gives the next step for each:
 
@@ -21,4 +21,4 @@ Three related limits are no bugs, and the administrator's guide gives the next s
 |---|---|---|
 | A restore waits for nodes that left while the ledger was down | They look like nodes that crashed with the only proofs | `CatchUpTest.EvictedHoldersAreAwaited*` |
 | Imports and payouts need a majority of the witnesses | The absent half may have a later deposit or payout | `SmallNetworkCatchUpTest.ImportNeedsMajorityOfWitnesses` |
-| A rotation that no node has is lost | Neither the backup nor a node has a trace of it | `test_lost_rotation_empties_history` |
+| A rotation that no node has is lost | Neither the backup nor a node has a trace of it | `test_history_survives_lost_rotation` |

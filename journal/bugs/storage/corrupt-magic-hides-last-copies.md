@@ -8,4 +8,4 @@
 
 **Fix:** A damaged record explains only its own size, and the data after it is another one. [The same change](leave-miscounts-damaged-records.md) has the cost.
 
-**Tests:** `tests/faults/storage/test_corrupt_magic_hides_last_copies.py` (`slow`).
+**Tests:** `tests/faults/storage/test_leave_counts_last_copies_with_corrupt_magic.py` (`slow`).

@@ -12,4 +12,4 @@ that touches one.
 **Cost.** The start reads the extents of each segment.
 
 **Tests.** `FullIndexTest.NeverListsAnErasedChunk` in `src/storage/full_index_test.cpp`;
-`tests/faults/storage/test_crash_on_full_disk_leaves_phantom_copy.py`.
+`tests/faults/storage/test_crash_on_full_disk_leaves_no_phantom_copy.py`.

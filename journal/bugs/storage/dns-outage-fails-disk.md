@@ -12,4 +12,4 @@ resolver, so it queues one lookup.
 
 **Cost:** Four more threads in a process that resolves a name.
 
-**Tests:** `test_dns_outage_fails_disk.py` in `tests/faults`; `HostResolver.BlockedLookupsDoNotDelayDiskWork`.
+**Tests:** `test_dns_outage_is_no_disk_failure.py` in `tests/faults`; `HostResolver.BlockedLookupsDoNotDelayDiskWork`.

@@ -9,4 +9,4 @@
 **Fix.** A lack of space that the capacity does not show, also from a quota, is a disk fault. The node withdraws, reports it, and returns
 with backoff.
 
-**Tests.** `BandRelease.FollowsALackOfSpaceThatTheCapacityDoesNotShow`; `tests/faults/storage/test_enospc_with_free_blocks.py`.
+**Tests.** `BandRelease.FollowsALackOfSpaceThatTheCapacityDoesNotShow`; `tests/faults/storage/test_node_withdraws_on_enospc_with_free_blocks.py`.

@@ -9,4 +9,4 @@
 **Fix.** `leave` fails at its next progress report, within 10 s, and names the limit. The request to leave remains, and `--cancel` still works.
 `status` gives the limit as the reason of the state, and the health checks no longer blame the connection or the ledger. `state_reason` in the JSON is unchanged.
 
-**Tests.** `tests/faults/membership/test_exhausted_limit_hangs_leave.py` (`slow`); `HealthTest.ExhaustedTrafficLimit*`.
+**Tests.** `tests/faults/membership/test_leave_ends_at_exhausted_limit.py` (`slow`); `HealthTest.ExhaustedTrafficLimit*`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a start scans all segments, and needs about 70 bytes of memory for each chunk.
 
-**Tests.** `FullIndexTest.IsRebuiltInMemory`; `tests/faults/storage/test_full_disk_and_power_loss_stop_start.py`.
+**Tests.** `FullIndexTest.IsRebuiltInMemory`; `tests/faults/storage/test_node_starts_after_power_loss_on_full_disk.py`.

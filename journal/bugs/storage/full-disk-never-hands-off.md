@@ -9,4 +9,4 @@
 **Fix.** After two attempts that make no room, the node releases 1, 2, 3 and more bands every 10 s, until a deletion succeeds. That needs no
 write, and releases 64 bands within about 2 minutes.
 
-**Tests.** `BandRelease.NeedsNoDeletion`; `tests/faults/storage/test_full_disk_never_hands_off.py`.
+**Tests.** `BandRelease.NeedsNoDeletion`; `tests/faults/storage/test_node_with_full_disk_hands_off.py`.

@@ -10,4 +10,4 @@ Probably the client gave up on a small sample of groups, as in [bug-price-sample
 **Fix:** That of the other bug. At `c42e4b5` the unchanged scenario passes: 420 uploads and 4,407 reads, none with an error.
 A network in which hardly any group is below 80% still refuses uploads at the default cap, as it is meant to.
 
-**Tests:** `tests/scenarios/test_open_bugs.py`; `test_price_sample_aborts_affordable_upload.py`.
+**Tests:** `tests/scenarios/test_open_bugs.py`; `test_price_sample_aborts_no_affordable_upload.py`.

@@ -10,4 +10,4 @@
 
 **Cost:** The command can fail although a receiver would make room some minutes later. The node continues to leave.
 
-**Tests:** `Leaving.IsBlockedWhileTheFifthReceiverIsFull`; `tests/faults/storage/test_full_receivers_make_leave_endless.py` (`slow`).
+**Tests:** `Leaving.IsBlockedWhileTheFifthReceiverIsFull`; `tests/faults/storage/test_leave_ends_when_receivers_are_full.py` (`slow`).

@@ -13,6 +13,6 @@ start verifies all rows and their order. A running node verifies a page every 10
 scrubber finds the others. Each put and removal updates one more row.
 
 **Tests.** `CorruptionTest.NoFlippedBit*`, `IndexDamagedWhileOpen*` and `IndexOfVersion2*` in `src/storage/corruption_test.cpp`;
-`tests/faults/storage/test_index_bit_flip_undetected.py`.
+`tests/faults/storage/test_index_bit_flip_is_detected.py`.
 
 `IndexDamagedWhileOpen*` fails without the rebuild at run time.

@@ -12,4 +12,4 @@
 
 **Cost** A new file with 32 bytes for each corrupt record. `leave` never succeeds while a header's address is destroyed and no read of this release has recorded its location, as after an index rebuild or for damage that 0.2.0 found. By reading, still not counted: records that read as zeros, deleted segments, and headers without the magic that follow another corrupt record or a gap in the last 8 MiB.
 
-**Tests** `tests/faults/storage/test_index_rebuild_forgets_corrupt_last_copies.py` (`slow`), `OutageTest.RebuildReports*`.
+**Tests** `tests/faults/storage/test_index_rebuild_keeps_corrupt_last_copies.py` (`slow`), `OutageTest.RebuildReports*`.

@@ -20,4 +20,4 @@ the operator decides with the new `leave --ignore-damaged`. Tolerating a few unk
 rebuild of a copy whose holes were filled, and after the loss of segments with over 8,192 chunks. If a segment and the index vanish together,
 nothing in the directory names those chunks, and deleting it loses nothing more.
 
-**Tests:** `DamageReportTest.*`, of which nine failed before; `tests/faults/storage/test_leave_with_damaged_records.py` (`slow`), of which all three did.
+**Tests:** `DamageReportTest.*`, of which nine failed before; `tests/faults/storage/test_leave_counts_damaged_last_copies.py` (`slow`), of which all three did.

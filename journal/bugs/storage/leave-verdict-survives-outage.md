@@ -17,4 +17,4 @@ handoff's own completion could not be used, because one failing member would pre
 **Cost.** About 240 bytes of queries for each chunk and full check. A repeated `leave` takes a few seconds. `/status` has the new key
 `leave_verdict_age_seconds`. Copies that become corrupt after their proof are found only by the samples.
 
-**Tests.** `LeaveVerdict.*` in `src/replication/proof_expiry_test.cpp`; `tests/faults/storage/test_leave_verdict_survives_outage.py`.
+**Tests.** `LeaveVerdict.*` in `src/replication/proof_expiry_test.cpp`; `tests/faults/storage/test_leave_verdict_is_withdrawn_after_outage.py`.

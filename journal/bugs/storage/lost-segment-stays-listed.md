@@ -14,4 +14,4 @@ anti-entropy would take an hour to ask 400 peers. A leaving node proves its chun
 **Cost.** One `stat` for each GiB every 10 s.
 
 **Tests.** `CorruptionTest.RunningStoreFollows*`, `AppendDoesNotConcealATruncation` and `ReadOfAnOverwrittenRecord*` in
-`src/storage/corruption_test.cpp`; `tests/faults/storage/test_lost_segment_stays_listed.py`.
+`src/storage/corruption_test.cpp`; `tests/faults/storage/test_lost_segment_is_unlisted.py`.

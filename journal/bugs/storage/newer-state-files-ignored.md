@@ -15,5 +15,5 @@ save is now repeated, and the others are errors.
 **Cost:** A node does not start with an unreadable `uplink` file, or with a monthly limit and an unreadable
 count. The message names the remedy.
 
-**Tests:** `test_newer_state_files_ignored.py` in `tests/faults`;
+**Tests:** `test_newer_state_files_are_refused.py` in `tests/faults`;
 `TrafficMeterTest.AReadErrorDoesNotResetTheCountOfALimit`.

@@ -11,4 +11,4 @@ them, and there is no verdict.
 
 **Cost.** With a permanent read error in an unindexed part, `leave` hands off all else and then fails with that reason.
 
-**Tests.** `OutageTest.UnreadableSegmentIsReported*`; `tests/faults/storage/test_read_error_in_recovery_hides_chunks_from_leave.py`.
+**Tests.** `OutageTest.UnreadableSegmentIsReported*`; `tests/faults/storage/test_leave_counts_chunks_after_read_error_in_recovery.py`.

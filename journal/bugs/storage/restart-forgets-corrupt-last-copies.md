@@ -10,4 +10,4 @@
 
 **Cost:** A new file with 32 bytes for each corrupt chunk. Records that the start itself unlists, and those of a deleted segment, are not counted.
 
-**Tests:** `RestoreTest.ChunksWithCorruptHeadersAreReported`, `test_restart_forgets_corrupt_last_copies.py`.
+**Tests:** `RestoreTest.ChunksWithCorruptHeadersAreReported`, `test_restart_keeps_corrupt_last_copies.py`.

@@ -16,4 +16,4 @@ if it is a day old. [A scan](restored-segment-stays-unindexed.md) lists the reco
 
 **Cost.** A corrupt or torn record keeps its space until the node stores that chunk again: up to 8 MiB for a power loss. Replacing a copy takes one more read.
 
-**Tests.** `src/storage/restore_test.cpp`; `test_restored_records_are_erased.py` and `test_transient_misread_erases_segment.py` in `tests/faults/storage`.
+**Tests.** `src/storage/restore_test.cpp`; `test_restored_records_are_kept.py` and `test_transient_misread_erases_no_segment.py` in `tests/faults/storage`.

@@ -15,4 +15,4 @@ Saving each file's modification time was rejected: `cp -p` restores it, and a di
 With blocks of over 4 KiB (ZFS), an erasure leaves zeros beside its hole, which needed
 [another fix](restored-records-on-zfs.md).
 
-**Tests.** `src/storage/restore_test.cpp`; `test_restored_segment_stays_unindexed.py` and `test_leave_right_after_restore.py` in `tests/faults/storage`.
+**Tests.** `src/storage/restore_test.cpp`; `test_restored_segment_is_indexed.py` and `test_leave_covers_just_restored_segment.py` in `tests/faults/storage`.

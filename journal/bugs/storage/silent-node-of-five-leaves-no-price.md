@@ -16,4 +16,4 @@ where a variant finds an exact price.
 
 **Cost:** While an honest member is silent, a chunk can cost more than with its quote.
 
-**Tests:** `tests/faults/payments/test_silent_node_of_five_leaves_no_price.py`.
+**Tests:** `tests/faults/payments/test_upload_succeeds_with_one_silent_node_of_five.py`.

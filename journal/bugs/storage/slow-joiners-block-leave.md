@@ -9,4 +9,4 @@ holds for a minute.
 
 **Fix.** All three use the class of possession proofs, whose permits wait for no link.
 
-**Tests.** `Leaving.IsNotDelayedByJoinersOnSlowLinks`; `tests/faults/storage/test_slow_joiners_block_leave.py`.
+**Tests.** `Leaving.IsNotDelayedByJoinersOnSlowLinks`; `tests/faults/storage/test_leave_finishes_despite_slow_joiners.py`.

@@ -10,5 +10,5 @@
 
 **Cost:** The first batch of an empty store still looks like a rebuild, and then needs `--ignore-damaged`.
 
-**Tests:** `DamageReportTest.OmitsTheTornFirstWriteOfASegment`; `test_torn_first_write_blocks_leave.py` (`slow`).
+**Tests:** `DamageReportTest.OmitsTheTornFirstWriteOfASegment`; `test_leave_succeeds_after_torn_first_write.py` (`slow`).
 `DamageReportTest.OmitsTheTornFirstWriteOfAnEmptyStore` shows the cost, and is expected to fail.

@@ -10,4 +10,4 @@
 and three withdraw the node. It returns only after it can write and read that chunk. Counting failed reads would be wrong: a disk with bad
 sectors heals by rewriting.
 
-**Tests.** `FailingDisk.OneThatCannotReadItsWritesStaysWithdrawn`; `tests/faults/storage/test_unreadable_disk_stays_member.py`.
+**Tests.** `FailingDisk.OneThatCannotReadItsWritesStaysWithdrawn`; `tests/faults/storage/test_node_with_unreadable_disk_withdraws.py`.

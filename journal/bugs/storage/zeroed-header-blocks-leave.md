@@ -8,4 +8,4 @@
 
 **Fix:** The log has each damaged record's size, and a scan skips all of it. [The same change](leave-miscounts-damaged-records.md) has the cost.
 
-**Tests:** `tests/faults/storage/test_zeroed_header_blocks_leave.py` (`slow`), `DamageReportTest.OmitsThePayloadAfterAZeroedHeader*`.
+**Tests:** `tests/faults/storage/test_leave_succeeds_after_zeroed_header_is_repaired.py` (`slow`), `DamageReportTest.OmitsThePayloadAfterAZeroedHeader*`.

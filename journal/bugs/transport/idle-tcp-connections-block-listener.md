@@ -12,7 +12,7 @@ the most, if that has over four.
 **Cost:** A subnet that dials more than 128 handshakes at once for over 2 s loses some. 32 or more subnets can
 still slow the queue.
 
-**Tests:** `test_idle_tcp_connections_block_listener.py` in `tests/faults`;
+**Tests:** `test_idle_tcp_connections_block_no_listener.py` in `tests/faults`;
 `ListenerTest.SilentConnectionsOfFewSubnetsDoNotBlockAnother`.
 
 Marking the subnet of a handshake that reaches 2 s would not do: an attacker closes its own at 1.9 s.

@@ -11,5 +11,5 @@ next peer.
 **Fix:** `decrypt` moves whatever a read wrote to its own stream, which sends it before its next bytes. More
 than 4 KiB of such replies close the connection.
 
-**Tests:** `test_key_update_corrupts_other_connections.py` in `tests/faults`;
+**Tests:** `test_key_update_affects_no_other_connection.py` in `tests/faults`;
 `PlainPeerTest.KeyUpdateRepliesStayOnTheirStream`.
