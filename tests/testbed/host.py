@@ -23,6 +23,7 @@ from testbed.firewall import Firewall
 from testbed.holder_faults import HolderFaults
 from testbed.host_network import configure_host_network
 from testbed.identities import replace_ledger_key
+from testbed.log_mirror import mirror_logs
 from testbed.plan import HOLDERS, LEDGER, NETWORK, Action, ClientPlan, Plan
 from testbed.product import LEDGER_DATABASE_NAME, LedgerCommands, NodeCommands
 from testbed.recorder import Recorder
@@ -65,6 +66,7 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
     settings = plan.scenario.network
     with contextlib.ExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(event_file)))
+        stack.enter_context(mirror_logs(plan, options.index, event_file))
         shaper, processes = None, {}
         if plan.is_shaped:
             shaper = Shaper(paths.tools, settings, plan.scenario.seed)

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from testbed.host import EVENT_FILE_NAME
+from testbed.log_mirror import get_mirror_path
 from testbed.plan import Plan
 from testbed.product import LEDGER_DATABASE_NAME, NETWORK_FILE_NAME
 
@@ -22,7 +23,7 @@ def merge_outputs(plan: Plan, host_outputs: Sequence[Path], run_directory: Path)
     events = [
         event | {"host": index}
         for index, directory in enumerate(host_outputs)
-        for event in _read_events(directory)
+        for event in _read_events(directory, get_mirror_path(host_outputs[plan.ledger.host], index))
     ]
     start_time = min((e["start_time"] for e in events if e["kind"] == "host_ready"), default=0)
     events += _list_host_losses(plan, events, start_time)
@@ -46,14 +47,16 @@ def merge_outputs(plan: Plan, host_outputs: Sequence[Path], run_directory: Path)
     return invalid_reasons
 
 
-def _read_events(directory: Path) -> list[Event]:
+def _read_events(directory: Path, mirror_path: Path) -> list[Event]:
     """A host that did not finish has left an uncompressed log, whose last line may be partial."""
     path = directory / EVENT_FILE_NAME
     compressed_path = path.with_suffix(".jsonl.xz")
     if path.exists():
         content = path.read_bytes()
+    elif compressed_path.exists():
+        content = lzma.decompress(compressed_path.read_bytes())
     else:
-        content = lzma.decompress(compressed_path.read_bytes()) if compressed_path.exists() else b""
+        content = mirror_path.read_bytes() if mirror_path.exists() else b""
     return [json.loads(line) for line in content.split(b"\n")[:-1]]
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -186,6 +187,12 @@ def test_hosts_run_independently_resume_and_merge(start_testbed, tmp_path):
 
     assert start_testbed("merge", *merge_options, "--set", "seed=2").wait() == 1
     assert "another plan" in (tmp_path / "run/run.json").read_text()
+
+    # Without its own output, the host's log reaches as far as the copy on the ledger's host.
+    shutil.rmtree(tmp_path / "out2")
+    assert start_testbed("merge", *merge_options).wait() == 0
+    (loss,) = find_events(tmp_path / "run", "host_lost", host=2)
+    assert loss["t"] > resumption["t"]
 
 
 def test_late_and_lost_node_hosts_are_faults_of_a_valid_run(start_testbed, tmp_path):
