@@ -96,7 +96,8 @@ class Account {
   Task<Result<EditOutcome>> undo_edit(Job& job, std::string upload);
 
   static Task<Result<wire::OpenAccountResponse>> fetch_balance(Job& job);
-  // Returns the next entries after `after_id`, which are none at the end.
+  // Returns the next entries after `after_id`, which are none at the end. A running upload's
+  // entry still grows, so a later listing starts again from 0.
   static Task<Result<wire::ListHistoryResponse>> fetch_history(Job& job, uint64_t after_id = 0);
   // Passes the home's receipts to `on_batch`, at least once. Fails if those of a chunk are absent.
   Task<Result<>> read_receipts(Job& job, std::string upload,

@@ -2,15 +2,16 @@
 
 import os
 import shutil
+import sqlite3
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 
 from harness.formats import execute_sql
 from harness.ledger import create_ledger_network
 from harness.postgresql import run_postgresql
-from harness.programs import build_command, wait_until
+from harness.programs import build_command, run_json_command, wait_until
 
 BALANCE = 10**9
 NODE_COUNT = 7
@@ -363,6 +364,39 @@ def test_restore_moves_file_but_replaces_no_database(network, tmp_path):
     network.start_ledgers()
     assert client.get_balance() == BALANCE
     assert network.run_command("check")["is_balanced"]
+
+
+@pytest.mark.parametrize("create_link", [os.link, os.symlink])
+def test_restore_moves_no_file_with_another_name(network, tmp_path, create_link):
+    network.start_ledgers()
+    client = network.create_client("early", BALANCE)
+    network.run_command("backup", tmp_path / "backup")
+    network.stop_ledgers()
+    shutil.rmtree(network.ledger_directory)
+    path, other_path = tmp_path / "backup/ledger.sqlite", tmp_path / "other.sqlite"
+    path.rename(other_path)
+    create_link(other_path, path)
+    content = path.read_bytes()
+
+    outcome = network.try_command("restore", tmp_path / "backup", "--move")
+    assert outcome.get_error_code() == "invalid_argument"
+    assert path.read_bytes() == content
+    network.run_command("restore", tmp_path / "backup")
+    network.start_ledgers()
+    assert client.get_balance() == BALANCE
+
+
+def test_restore_does_not_mark_database_of_running_ledger(network, tmp_path):
+    network.start_ledgers()
+    network.create_client("early", BALANCE)
+    path = network.ledger_directory / "ledger.sqlite"
+    query = "SELECT copy_id, restore_state FROM log_state, books"
+    with closing(sqlite3.connect(path)) as database:
+        expected_rows = database.execute(query).fetchall()
+        arguments = ("--dir", tmp_path / "new", "restore", network.ledger_directory, "--move")
+        outcome = run_json_command(build_command("larkspur-ledger", *arguments))
+        assert outcome.get_error_code() == "invalid_argument"
+        assert database.execute(query).fetchall() == expected_rows
 
 
 def test_restore_replaces_damaged_keys(network, tmp_path):

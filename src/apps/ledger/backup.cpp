@@ -109,6 +109,25 @@ Result<accounting::RestoreState> copy_database(Database& source, const std::stri
   return state;
 }
 
+Result<> require_unused_file(const std::string& path) {
+  if (is_absent(path + "-wal")) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "'{}' has a -wal file, so a process uses it or has crashed; restore it "
+                    "without --move",
+                    path);
+}
+
+// The moved file becomes the live database, so no other name or process may reach it.
+Result<> require_movable_file(const std::string& path) {
+  std::error_code error;
+  if (!fs::is_regular_file(fs::symlink_status(path, error)) ||
+      fs::hard_link_count(path, error) != 1)
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is a symbolic link or has another hard link; restore it without --move",
+                      path);
+  return require_unused_file(path);
+}
+
 // The rename is the last step, so an interruption leaves a whole backup or a whole database.
 Result<accounting::RestoreState> move_database(const std::string& source_url,
                                                const std::string& url) {
@@ -119,9 +138,9 @@ Result<accounting::RestoreState> move_database(const std::string& source_url,
   if (!is_absent(path) || !is_absent(path + "-wal"))
     return make_error(ErrorCode::kAlreadyExists,
                       "'{}' or its -wal file exists; move them away first", path);
+  RETURN_IF_ERROR(require_movable_file(source_path));
   ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(source_path));
-  if (!is_absent(source_path + "-wal"))
-    return make_error(ErrorCode::kInvalidArgument, "another process uses '{}'", source_path);
+  RETURN_IF_ERROR(require_unused_file(source_path));
   if (const auto moved = rename_sibling(fs::absolute(source_path), path, Overwrite::kNo); !moved) {
     return make_error(moved.error().code,
                       "{}; --move needs the backup on the database's file system",
