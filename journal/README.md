@@ -1,7 +1,7 @@
 # Journal
 
 Why the design is as it is: each problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time.
-[The docs](../README.md#documentation) describe the present.
+[The docs](../docs/README.md) describe the present.
 
 ## Bugs
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs clang-format, clang-tidy, ruff, mypy and Biome, and checks that system code stays in
+# Runs clang-format, clang-tidy, ruff, mypy and Biome, and checks links and that system code stays in
 # src/platform. Needs the release build's compilation database.
 # Usage: lint.sh [PATH...]    (default: the whole repository)
 set -euo pipefail
@@ -30,6 +30,7 @@ list_files '\.py$' | xargs -r ruff format --check || status=1
 list_files '\.py$' | xargs -r ruff check || status=1
 list_files '\.py$' | { grep -vE '(^|/)(test_[^/]*|conftest)\.py$' || true; } |
   xargs -r /usr/bin/python3 -m mypy || status=1
+list_files '\.md$' | xargs -r /usr/bin/python3 tools/check_links.py || status=1
 list_files '\.js$' | xargs -r biome lint --error-on-warnings || status=1
 # The files of other systems need those systems' headers.
 list_files '\.cpp$' | { grep -vE '/(macos|other_systems|windows)/' || true; } |
