@@ -37,6 +37,29 @@ TEST_F(QuorumTest, ChangeWithoutMajorityFailsAndNamesReplicas) {
   EXPECT_EQ(get_balance(payer), kBalance + 11);
 }
 
+TEST_F(QuorumTest, RestartsOfLedgerDoNotLowerQuorum) {
+  kill_replicas({0, 1, 2});
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    world.run_for(15min);
+    EXPECT_THAT(deposit(payer, 1, "bank"), fails_with(ErrorCode::kUnavailable));
+    start_ledger();
+  }
+  start_replicas({0, 1});
+  EXPECT_THAT(deposit(payer, 1, "bank"), succeeds());
+}
+
+TEST_F(QuorumTest, FreezeOfAccountWithoutBalanceSurvivesRepeatedRestores) {
+  const auto backup = copy_database(*database);
+  const PublicKey account = create_payer(0);
+  set_frozen(account, true);
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    serve_database(snapshot_database(*backup));
+    for (int index = 0; index < 10; ++index)
+      ASSERT_THAT(deposit(payer, 1, fmt::format("bank-{}-{}", restore_count, index)), succeeds());
+    EXPECT_TRUE(call(account, wire::OpenAccountRequest()).value().is_frozen());
+  }
+}
+
 TEST_F(QuorumTest, NoAnswerRevealsUnconfirmedPayment) {
   const wire::PayRequest batch = make_batch(1);
   wire::PayRequest lookup = batch;

@@ -95,8 +95,17 @@ void run_restart_claims(Simulation& simulation) {
   simulation.verify_recovery();
 }
 
+class RequestCounter final : public sim::RequestObserver {
+ public:
+  void observe_request(const IncomingRequest& /*request*/) override { ++request_count; }
+
+  uint64_t request_count = 0;
+};
+
 void run_synchronized_start(Simulation& simulation) {
   constexpr uint64_t kMaxBurstFactor = 3;
+  // Of at least 30 independent timers, at most this many more fire in one window by chance.
+  constexpr uint64_t kChanceCount = 10;
   const auto sum_sent_bytes = [&] {
     uint64_t byte_count = 0;
     for (const NodeMachine& node : simulation.nodes) {
@@ -111,12 +120,26 @@ void run_synchronized_start(Simulation& simulation) {
   simulation.start_network(0s);
   simulation.run_for(1min);
   std::vector<uint64_t> byte_counts;
+  std::vector<uint64_t> ledger_request_counts;
+  RequestCounter counter;
+  sim::Host& ledger_host = simulation.cluster.get_ledger_host();
+  sim::RequestObserver* const payment_observer = std::exchange(ledger_host.observer, &counter);
   while (byte_counts.size() < 330) {
     const uint64_t earlier_count = sum_sent_bytes();
     simulation.run_for(2s);
-
     byte_counts.push_back(sum_sent_bytes() - earlier_count);
+    ledger_request_counts.push_back(std::exchange(counter.request_count, 0));
   }
+  ledger_host.observer = payment_observer;
+  const uint64_t request_count =
+      std::reduce(ledger_request_counts.begin(), ledger_request_counts.end());
+  const uint64_t peak_request_count = std::ranges::max(ledger_request_counts);
+  simulation.figures["ledger_request_count"] = request_count;
+  simulation.figures["peak_ledger_request_count"] = peak_request_count;
+  simulation.expect_that(
+      peak_request_count <= kMaxBurstFactor * request_count / byte_counts.size() + kChanceCount,
+      fmt::format("the peak of {} of {} requests to the ledger in 2 s is near the mean",
+                  peak_request_count, request_count));
   const uint64_t mean = std::reduce(byte_counts.begin(), byte_counts.end()) / byte_counts.size();
   const uint64_t peak = std::ranges::max(byte_counts);
   simulation.expect_that(
@@ -137,27 +160,33 @@ void run_slow_member(Simulation& simulation) {
   simulation.expect_that(count_evictions(simulation) == 0, "the slow node is not evicted");
 }
 
+// Returns whether one of the first `variant_count` variants of a new chunk is saved in time, after
+// the nearest node of its variant 0 has lost power.
+bool save_without_nearest_node(Simulation& simulation, uint8_t variant_count) {
+  const uint64_t content_id = simulation.create_content_id();
+  std::vector<ChunkAddress> addresses;
+  addresses.reserve(variant_count);
+  for (uint8_t variant = 0; variant < variant_count; ++variant)
+    addresses.push_back(compute_chunk_address(make_chunk(content_id, variant).get_bytes()));
+  simulation.get_truth().get_group(addresses.front()).front()->cut_power();
+  simulation.clients.front().start_upload(content_id);
+  const auto is_saved = [&] {
+    const auto& saved_addresses = simulation.checker.get_saved_addresses();
+    return std::ranges::find_first_of(saved_addresses, addresses) != saved_addresses.end();
+  };
+  return simulation.run_until(is_saved, kViewDelay);
+}
+
 void run_black_hole(Simulation& simulation) {
   start_loaded_network(simulation);
-  const uint64_t content_id = simulation.create_content_id();
-  const ChunkAddress address = compute_chunk_address(make_chunk(content_id).get_bytes());
-  simulation.get_truth().get_group(address).front()->cut_power();
-  simulation.clients.front().start_upload(content_id);
-  // After a recent failure, the client may choose a variant whose group is complete.
-  const std::vector<ChunkAddress> addresses = [&] {
-    std::vector<ChunkAddress> variants{address};
-    for (uint8_t variant = 1; variant < kVariantCount; ++variant) {
-      variants.push_back(
-          compute_chunk_address(apply_variant(make_chunk(content_id), variant).get_bytes()));
-    }
-    return variants;
-  }();
-  const auto is_saved = [&] {
-    return std::ranges::any_of(simulation.checker.get_saved_addresses(), [&](const auto& saved) {
-      return std::ranges::count(addresses, saved) > 0;
-    });
-  };
-  simulation.expect_that(simulation.run_until(is_saved, kViewDelay),
+  // After a failed delivery of another chunk, the client chooses a variant with a complete group.
+  simulation.expect_that(save_without_nearest_node(simulation, kVariantCount),
+                         "a variant of the chunk is saved under load");
+  simulation.verify_recovery();
+  // A new process has had no failure, so it must get the receipts from the other four members.
+  simulation.clients.front().kill_process();
+  simulation.clients.front().start_process();
+  simulation.expect_that(save_without_nearest_node(simulation, 1),
                          "the chunk is saved without its nearest node");
   simulation.verify_recovery();
 }
