@@ -45,6 +45,13 @@ Result<std::shared_ptr<Database>> open_ledger_database(const std::string& url,
     const std::string path = url.substr(sql::kSqliteScheme.size());
     if (is_absent(path) && !is_absent(path + kPartialCopySuffix))
       RETURN_IF_ERROR(accounting::check_format_version(accounting::kIncompleteCopyVersion));
+    // Opening it would create an empty file.
+    if (create != CreateDatabase::kIfMissing && path != ":memory:" && is_absent(path)) {
+      return make_error(ErrorCode::kNotInitialized,
+                        "the database '{}' does not exist; check its path, restore a backup into "
+                        "it, or if it was a backup, write a new one",
+                        path);
+    }
   }
   ASSIGN_OR_RETURN(auto database, Database::from_url(url, create == CreateDatabase::kReadOnly
                                                               ? sql::Access::kRead

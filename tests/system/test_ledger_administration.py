@@ -356,12 +356,17 @@ def test_restore_moves_file_but_replaces_no_database(network, tmp_path):
     command = ("restore", tmp_path / "backup", "--move")
     assert network.try_command(*command).get_error_code() == "already_exists"
 
+    (tmp_path / "backup/ledger.sqlite").chmod(0o666)
     inode = (tmp_path / "backup/ledger.sqlite").stat().st_ino
     shutil.rmtree(network.ledger_directory)
     network.run_command(*command)
     assert (network.ledger_directory / "ledger.sqlite").stat().st_ino == inode
+    assert (network.ledger_directory / "ledger.sqlite").stat().st_mode & 0o777 == 0o600
     assert network.try_command(*command).exit_status != 0
     network.start_ledgers()
+    update = network.try_command("backup", "--update", tmp_path / "backup")
+    assert "backup/ledger.sqlite' does not exist" in update.output["error"]["message"]
+    assert not (tmp_path / "backup/ledger.sqlite").exists()
     assert client.get_balance() == BALANCE
     assert network.run_command("check")["is_balanced"]
 

@@ -48,15 +48,13 @@ def merge_outputs(plan: Plan, host_outputs: Sequence[Path], run_directory: Path)
 
 
 def _read_events(directory: Path, mirror_path: Path) -> list[Event]:
-    """A host that did not finish has left an uncompressed log, whose last line may be partial."""
+    """Reads the longest copy. Unless the host has finished, its last line may be partial."""
     path = directory / EVENT_FILE_NAME
     compressed_path = path.with_suffix(".jsonl.xz")
-    if path.exists():
-        content = path.read_bytes()
-    elif compressed_path.exists():
-        content = lzma.decompress(compressed_path.read_bytes())
-    else:
-        content = mirror_path.read_bytes() if mirror_path.exists() else b""
+    copies = [copy.read_bytes() for copy in (path, mirror_path) if copy.exists()]
+    if compressed_path.exists():
+        copies.append(lzma.decompress(compressed_path.read_bytes()))
+    content = max(copies, key=len, default=b"")
     return [json.loads(line) for line in content.split(b"\n")[:-1]]
 
 

@@ -62,14 +62,21 @@ Result<accounting::RestoreState> mark_sqlite_copy(const std::string& path) {
   return state;
 }
 
+Result<> restrict_to_owner(const std::string& path) {
+  std::error_code error;
+  fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write, error);
+  if (!error) return {};
+  return make_system_error(error.value(), fmt::format("cannot set the mode of '{}'", path));
+}
+
 // VACUUM INTO verifies the structure of every page, but the disk copies a file many times faster.
 Result<> copy_sqlite_file(const fs::path& source_path, const std::string& path) {
   std::error_code error;
   fs::copy_file(source_path, path, fs::copy_options::overwrite_existing, error);
-  if (!error) fs::permissions(path, fs::perms::owner_read | fs::perms::owner_write, error);
   if (error)
     return make_system_error(error.value(),
                              fmt::format("cannot copy '{}' to '{}'", source_path.string(), path));
+  RETURN_IF_ERROR(restrict_to_owner(path));
   spdlog::warn(
       "the backup is too large to verify first; run `larkspur-ledger check` once the ledger "
       "serves");
@@ -139,6 +146,7 @@ Result<accounting::RestoreState> move_database(const std::string& source_url,
     return make_error(ErrorCode::kAlreadyExists,
                       "'{}' or its -wal file exists; move them away first", path);
   RETURN_IF_ERROR(require_movable_file(source_path));
+  RETURN_IF_ERROR(restrict_to_owner(source_path));
   ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(source_path));
   RETURN_IF_ERROR(require_unused_file(source_path));
   if (const auto moved = rename_sibling(fs::absolute(source_path), path, Overwrite::kNo); !moved) {
