@@ -17,12 +17,15 @@ constexpr int kLeadRoundTripCount = 3;
 constexpr uint64_t kMinMemoryBytes = 96 * kMiB;
 // Quote, payment, transfer and forwarding take about 3 s, which at 1 Gbit/s is this much.
 constexpr uint64_t kGigabitMemoryBytes = 384 * kMiB;
-constexpr double kGigabitRate = 130e6 / kMaxChunkSize;
+// The measured rate of 1 Gbit/s stays below this, although sockets take bytes in bursts.
+constexpr double kGigabitRate = 150e6 / kMaxChunkSize;
 // A slower link keeps more seconds in memory, so that a few stalled groups cannot idle it.
 constexpr Duration kMemoryDuration = 20s;
 // About twice the round trips of a chunk's quote, payment and transfer under loss-based TCP.
 constexpr int kMemoryRoundTripCount = 60;
-constexpr Duration kFastMemoryDuration = 6s;
+// A faster link keeps this much of its further rate in memory. A LAN needs almost none.
+constexpr Duration kMaxFastMemoryDuration = 6s;
+constexpr int kFastMemoryRoundTripCount = 200;
 constexpr Duration kStallCheckInterval = 1s;
 constexpr int kStallRoundTripCount = 4;
 // An echo per 128 KiB keeps the probes below 0.5% of a slow link.
@@ -31,14 +34,16 @@ constexpr double kProbeCountPerChunk = 8;
 }  // namespace
 
 // The sizes are from journal/measurements/scale-0.4.0.md.
-uint64_t compute_gigabit_memory(int section_depth, uint64_t connection_count) {
+uint64_t compute_gigabit_memory(int section_depth, uint64_t max_transfer_count) {
   constexpr uint64_t kBytesPerSection = kMiB;
   // The caches of records hold no more sections than this depth has.
   constexpr int kMaxCachedDepth = 7;
-  constexpr uint64_t kBytesPerConnection = 20 * kKiB;
+  // The transport keeps eight connections of 20 KiB for seven transfers. All count from the start,
+  // because the heap does not return the memory of freed chunks when more connections open.
+  constexpr uint64_t kBytesPerTransfer = 23 * kKiB;
   constexpr uint64_t kSpareBytes = 32 * kMiB;
   const uint64_t peer_bytes = (kBytesPerSection << std::min(section_depth, kMaxCachedDepth)) +
-                              connection_count * kBytesPerConnection;
+                              max_transfer_count * kBytesPerTransfer;
   return kGigabitMemoryBytes + kSpareBytes -
          std::clamp(peer_bytes, kSpareBytes, kGigabitMemoryBytes / 2);
 }
@@ -51,6 +56,7 @@ TransferWindow::TransferWindow(const NetworkContext& context, const ClientOption
       probe_(probe),
       payload_bytes_(payload_bytes),
       max_memory_bytes_(options.max_memory_bytes),
+      max_transfer_count_(options.max_transfer_count),
       controller_(options.max_transfer_count),
       memory_(loop_, kMinMemoryBytes),
       lead_(loop_, kInitialLeadCount),
@@ -118,8 +124,10 @@ size_t TransferWindow::count_chunks(Duration duration) const {
 
 uint64_t TransferWindow::compute_memory_limit(uint64_t base_bytes) const {
   const double excess_rate = std::max(controller_.get_peak_rate() - kGigabitRate, 0.0);
+  const Duration duration =
+      std::min(kFastMemoryRoundTripCount * estimate_path_rtt(), kMaxFastMemoryDuration);
   const auto excess_bytes =
-      static_cast<uint64_t>(excess_rate * to_seconds(kFastMemoryDuration)) * kMaxChunkSize;
+      static_cast<uint64_t>(excess_rate * to_seconds(duration)) * kMaxChunkSize;
   return std::max(base_bytes, std::min(base_bytes + excess_bytes, max_memory_bytes_));
 }
 
@@ -164,8 +172,8 @@ Task<> TransferWindow::sample_link() {
     memory_.set_capacity(std::clamp<uint64_t>(
         count_chunks(kMemoryDuration + kMemoryRoundTripCount * estimate_path_rtt()) * kMaxChunkSize,
         kMinMemoryBytes,
-        compute_memory_limit(compute_gigabit_memory(
-            parameters_.section_depth, transport_.get_statistics().connection_count))));
+        compute_memory_limit(
+            compute_gigabit_memory(parameters_.section_depth, max_transfer_count_))));
     spdlog::debug(
         "link at {:.2f} s: {:.1f} Mbit/s, queue {} ms, {}+{} of {} flows, {} waiting, {} MiB held",
         to_seconds(loop_.get_time().time_since_epoch()),

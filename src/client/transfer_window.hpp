@@ -10,7 +10,7 @@ namespace larkspur::client {
 
 // Returns the memory for an upload's chunks that keeps the process under 512 MiB, beside the nodes'
 // records and connections.
-uint64_t compute_gigabit_memory(int section_depth, uint64_t connection_count);
+uint64_t compute_gigabit_memory(int section_depth, uint64_t max_transfer_count);
 
 // Admits chunks to one direction of the client's link, as its ConcurrencyController allows. A chunk
 // passes three bounds, all of which follow the link's rate: memory, the lead, and a transfer slot.
@@ -57,7 +57,7 @@ class TransferWindow {
   }
   // Returns how many chunks the link moves in `duration`.
   size_t count_chunks(Duration duration) const;
-  // Returns `base_bytes` up to 1 Gbit/s, and more for a faster link.
+  // Returns `base_bytes` up to 1 Gbit/s, and more for a faster link with long round trips.
   uint64_t compute_memory_limit(uint64_t base_bytes) const;
   // Estimates how long a transfer takes at an equal share of the rate. Returns nothing if the link
   // has been silent for seconds.
@@ -79,6 +79,7 @@ class TransferWindow {
   QueueProbe& probe_;
   ByteCounter payload_bytes_;
   uint64_t max_memory_bytes_;
+  size_t max_transfer_count_;
   ConcurrencyController controller_;
   Semaphore memory_;
   Semaphore lead_;

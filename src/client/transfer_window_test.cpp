@@ -7,9 +7,9 @@ namespace {
 
 // The two uploads of `full-scale` needed 130 and 204 MiB beside their chunks.
 TEST(TransferWindowTest, ChunksLeaveMemoryForLargeNetwork) {
-  EXPECT_LE(compute_gigabit_memory(6, 256) / kMiB + 130, 490);
-  EXPECT_LE(compute_gigabit_memory(6, 4096) / kMiB + 204, 490);
-  EXPECT_EQ(compute_gigabit_memory(3, 1024) / kMiB, 384);
+  EXPECT_LE(compute_gigabit_memory(6, 448) / kMiB + 130, 490);
+  EXPECT_LE(compute_gigabit_memory(6, 3584) / kMiB + 204, 490);
+  EXPECT_EQ(compute_gigabit_memory(3, 448) / kMiB, 384);
 }
 
 }  // namespace
