@@ -35,7 +35,11 @@ constexpr double kMinLimitChange = 1.1;
 constexpr double kMinElasticity = 0.3;
 constexpr double kFactorIncrease = 1.5;
 constexpr double kFactorDecrease = 0.8;
-constexpr Duration kMinPathRtt = 60ms;
+// The flows' round trips can be this many times that of the few probed nodes, within these bounds.
+// In a LAN, further flows would only keep more chunks incomplete, which a lost connection discards.
+constexpr int kMaxRttSpread = 30;
+constexpr Duration kMinFlowRtt = 10ms;
+constexpr Duration kTypicalFlowRtt = 60ms;
 // Flows that are faster than a chunk in this time share connections, which hides their round trips.
 constexpr Duration kPipelineDuration = 750ms;
 constexpr Duration kDeepQueueDelay = 150ms;
@@ -52,6 +56,12 @@ constexpr double kNegligibleRate = 1.0 / 512;
 
 double compute_decay(Duration interval, Duration time_constant) {
   return std::exp(-to_seconds(interval) / to_seconds(time_constant));
+}
+
+// `path_rtt` is zero while it is unknown.
+Duration estimate_flow_rtt(Duration path_rtt) {
+  if (path_rtt == 0s) return kTypicalFlowRtt;
+  return std::max(path_rtt, std::clamp(kMaxRttSpread * path_rtt, kMinFlowRtt, kTypicalFlowRtt));
 }
 
 }  // namespace
@@ -77,7 +87,7 @@ void ConcurrencyController::add_sample(const Sample& sample) {
   peak_rate_ = std::max(peak_rate_, smoothed_rate_);
 
   const double bytes_in_flight =
-      get_peak_rate() * kMaxChunkSize * to_seconds(std::max(sample.path_rtt, kMinPathRtt));
+      get_peak_rate() * kMaxChunkSize * to_seconds(estimate_flow_rtt(sample.path_rtt));
   // Without a visible queue, nothing would take back the flows that a fast link does not need.
   const double max_limit =
       std::max(is_starting_ ? std::max(max_limit_ / 2, kInitialLimit) : max_limit_,

@@ -58,6 +58,14 @@ TEST_F(ConcurrencyControllerTest, TheRateBoundsTheLimitIfNoQueueIsVisible) {
   EXPECT_EQ(controller.get_limit(), 2);
 }
 
+TEST_F(ConcurrencyControllerTest, ALimitedRateInALanKeepsASecondOfChunksInFlight) {
+  has_fair_queueing = true;
+  rtt = 200us;
+  run_for(5s);
+  EXPECT_EQ(link_share, 1);
+  EXPECT_LE(controller.get_limit(), 13);
+}
+
 TEST_F(ConcurrencyControllerTest, ASlowLinkLosesTheInitialLimitWithinSeconds) {
   has_fair_queueing = true;
   link_mbit_per_second = 0.5;
