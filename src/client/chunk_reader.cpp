@@ -22,6 +22,10 @@ using transfer::kBlockSize;
 constexpr size_t kMaxTransferCountPerHolder = 16;
 // With the caches and the buffers of the transport, this stays below 512 MiB.
 constexpr uint64_t kGigabitReadAheadBytes = 224 * kMiB;
+// Below this round trip, and until it is known, fewer chunks fill the link. Further ones would
+// only wait for the cipher and the disk.
+constexpr Duration kMaxNearRtt = 2ms;
+constexpr uint64_t kNearReadAheadBytes = 64 * kMiB;
 // The end of a download has at least this many chunks.
 constexpr size_t kMinEndCount = 40;
 constexpr size_t kMaxUrgentCount = 4;
@@ -115,8 +119,9 @@ class ChunkReader::Fetch {
     received_indices_.clear();
     transfer::RangeTransfer transfer(context_.loop, changed_);
     for (size_t index = 0; index < blocks_.size(); ++index) transfer.add_block(index);
+    const TimePoint transfer_start_time = context_.loop.get_time();
     for (size_t previous_block_count = 0;;) {
-      transfer.schedule_blocks(reader_.is_urgent());
+      schedule_blocks(transfer, transfer_start_time);
       if (has_all_blocks()) co_return {};
       // Fetches that kept the lease of a failed flow while they wait for another would deadlock.
       for (SourcePtr& supplier : suppliers_) {
@@ -139,6 +144,15 @@ class ChunkReader::Fetch {
       }
       co_await changed_.wait_for(uses_ranges ? transfer::kCheckInterval : kMinReadHedgeDelay);
     }
+  }
+
+  // A near source answers a request before its cancellation arrives, so blocks change their flow
+  // only in a transfer that is slow.
+  void schedule_blocks(transfer::RangeTransfer& transfer, TimePoint transfer_start_time) const {
+    const bool is_slow = context_.loop.get_time() - transfer_start_time >= kMinRangedDuration;
+    transfer.allow_duplicates(is_slow);
+    transfer.set_max_queue_length(is_slow ? SIZE_MAX : transfer::kInFlightRequestCount);
+    transfer.schedule_blocks(reader_.is_urgent());
   }
 
   // The first short block ends the chunk.
@@ -340,7 +354,8 @@ std::shared_ptr<Semaphore> ChunkReader::get_block_slots(const NodeRecord& node) 
 }
 
 uint64_t ChunkReader::get_read_ahead_bytes() const {
-  return window_.compute_memory_limit(kGigabitReadAheadBytes);
+  return window_.compute_memory_limit(
+      window_.estimate_path_rtt() < kMaxNearRtt ? kNearReadAheadBytes : kGigabitReadAheadBytes);
 }
 
 bool ChunkReader::is_urgent() const {

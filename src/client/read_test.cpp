@@ -131,6 +131,25 @@ TEST_F(ReadTest, ABurstOfReadsFillsASlowLinkWithoutDuplicates) {
   EXPECT_LT(process->context.transport.get_statistics().received_payload_bytes, 110 * kMiB);
 }
 
+TEST_F(ReadTest, AShortReadFromNearHoldersReceivesEachByteOnce) {
+  const Chunks chunks = upload(*process, {"short", 4});
+  world.run_for(5s);
+  process = cluster.start_client(user);
+  ASSERT_TRUE(fetch(address));
+  ASSERT_TRUE(
+      world.run_task(download_file(user.host.loop, process->client, list_addresses(chunks))));
+  EXPECT_LT(process->context.transport.get_statistics().received_payload_bytes, 5500 * kKiB);
+}
+
+TEST_F(ReadTest, TheReadAheadIsSmallUntilALongRoundTripIsKnown) {
+  const Chunks chunks = upload(*process, {"long", 100});
+  process = cluster.start_client(user);
+  EXPECT_EQ(process->client.get_read_ahead_bytes(), 64 * kMiB);
+  ASSERT_TRUE(
+      world.run_task(download_file(user.host.loop, process->client, list_addresses(chunks))));
+  EXPECT_EQ(process->client.get_read_ahead_bytes(), 224 * kMiB);
+}
+
 TEST_F(ReadTest, CorruptReplicasAreSkipped) {
   for (size_t rank = 0; rank < 6; ++rank) {
     holders[rank]->host.disk.content.replicas.at(address).is_corrupt = true;

@@ -14,8 +14,6 @@ constexpr Duration kFlowStartDuration = 700ms;
 constexpr Duration kMinFlowInterval = 300ms;
 // Four blocks are a round trip of 70 ms at 30 Mbit/s.
 constexpr size_t kUrgentQueueLength = 4;
-// So many of a flow's first requests may have sent their bytes, so a moved one is a duplicate.
-constexpr size_t kInFlightRequestCount = 3;
 
 }  // namespace
 
@@ -44,7 +42,7 @@ void RangeTransfer::schedule_blocks(bool is_urgent) {
     }
     for (Flow& flow : flows_) {
       find_work(flow);
-      if (is_urgent) queue_duplicates(flow);
+      if (is_urgent && may_duplicate_) queue_duplicates(flow);
     }
   } while (take_result());
 }

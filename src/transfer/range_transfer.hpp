@@ -13,6 +13,8 @@ namespace larkspur::transfer {
 
 // How often the owner of a RangeTransfer that may get further flows calls its methods.
 inline constexpr Duration kCheckInterval = 100ms;
+// So many of a flow's first requests may have sent their bytes, so a moved one is a duplicate.
+inline constexpr size_t kInFlightRequestCount = 3;
 
 // Spreads the blocks of one chunk over flows by work stealing, in either direction. A flow requests
 // several blocks at once, so that no round trip idles it. A flow that runs out takes the later part
