@@ -10,7 +10,9 @@ import statistics
 import subprocess
 import sys
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, dataclass
+from functools import partial
 from itertools import product
 from pathlib import Path
 
@@ -48,11 +50,15 @@ def find_slowest_share(record: Record, shares: list[float]) -> float:
     return min(shares) if planned <= saved else 0
 
 
-def run_scenario(scenario: str, seed: int | None, programs: str, work_directory: Path) -> RunResult:
+def run_scenario(
+    work_directory: Path, settings: list[str], case: tuple[str, int | None, str]
+) -> RunResult:
+    scenario, seed, programs = case
     with tempfile.TemporaryDirectory(dir=work_directory) as run_directory:
         path = SCENARIO_DIRECTORY / f"{scenario}.toml"
         command = [sys.executable, "-m", "testbed", "run", str(path), "--programs", programs]
         command += ["--output", run_directory, *([] if seed is None else ["--set", f"seed={seed}"])]
+        command += [f"--set={setting}" for setting in settings]
         # An invalid run has a record too, whose report says so.
         subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
         record = Record(Path(run_directory))
@@ -83,12 +89,15 @@ def main() -> int:
     parser.add_argument("--programs", nargs="+", default=["build/release/bin"], help="directories")
     parser.add_argument("--seeds", nargs="+", type=int, default=[None], help="default: the file's")
     parser.add_argument("--work", type=Path, default=Path("/dev/shm"), help="for the stores")
+    parser.add_argument("--set", action="append", default=[], help="as in `testbed run`")
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs, of 8 cores each")
     arguments = parser.parse_args()
     results = []
     cases = product(arguments.scenarios, arguments.seeds, arguments.programs)
-    for scenario, seed, programs in cases:
-        results.append(run_scenario(scenario, seed, programs, arguments.work))
-        print(json.dumps(asdict(results[-1])), flush=True)
+    with ProcessPoolExecutor(arguments.jobs) as pool:
+        for result in pool.map(partial(run_scenario, arguments.work, arguments.set), cases):
+            results.append(result)
+            print(json.dumps(asdict(result)), flush=True)
     print("| Scenario | Programs | Slowest run | Median run | Passed |\n|---|---|---|---|---|")
     for key in product(arguments.scenarios, arguments.programs):
         print(format_table_row([item for item in results if (item.scenario, item.programs) == key]))
