@@ -76,6 +76,12 @@ class ChunkSender::Delivery {
         co_await changed_.wait_for(sender_.has_urgent_tail() ? transfer::kCheckInterval : 1s);
       }
     }
+    // Direct copies have overtaken the coordinator, whose request is now cancelled.
+    if (has_sent_ && !job_.queue_entry.was_handed_over()) {
+      const std::vector<NodeStatement> receipts = view_.list_receipts();
+      const auto is_relayed = [](const auto& receipt) { return receipt.signer->is_relayed(); };
+      sender_.caller_.start_forwarding(view_, std::ranges::min(receipts, {}, is_relayed).signer);
+    }
     co_return has_sent_;
   }
 

@@ -85,6 +85,8 @@ Task<Result<>> GroupCaller::look_up_group(GroupView& view, const RetryBudget& re
   CO_ASSIGN_OR_RETURN(const auto holders,
                       co_await locator_.find_holders(view.get_address(), on_listing));
   view.set_candidates(holders);
+  // The minority of a partition can have enough nodes for a group, which then signs nothing.
+  if (view.has_syncing_member()) locator_.start_omission_check(view.get_address());
   if (retry.get_elapsed_time() >= kUnconfirmedDuration) view.remove_unconfirmed_nodes();
   const auto has_majority = [&] {
     return view.list_members().size() >= context_.get_parameters().get_majority();
@@ -138,6 +140,18 @@ Task<Result<bool>> GroupCaller::collect_receipts(GroupView& view, RecordPtr coor
                                                               wait_duration + kResponseTimeout));
   scheduler_.add_report(coordinator, parse_report(response));
   co_return response.is_pending();
+}
+
+void GroupCaller::start_forwarding(const GroupView& view, RecordPtr holder) {
+  wire::CollectReceiptsRequest request;
+  complete_request(request, view);
+  forwarding_requests_.spawn(request_forwarding(std::move(holder), std::move(request)));
+}
+
+Task<> GroupCaller::request_forwarding(RecordPtr holder, wire::CollectReceiptsRequest request) {
+  // If this fails, the holders' hinted handoff makes the missing copies.
+  std::ignore = co_await call_rpc(context_.transport, get_relayable_destination(holder), request,
+                                  {.timeout = kResponseTimeout});
 }
 
 template <typename Request>

@@ -30,6 +30,8 @@ class GroupCaller {
   // Returns whether `coordinator` is still forwarding after `wait_duration`.
   Task<Result<bool>> collect_receipts(GroupView& view, RecordPtr coordinator,
                                       Duration wait_duration);
+  // Has `holder` forward the chunk from its disk, and does not wait for that.
+  void start_forwarding(const GroupView& view, RecordPtr holder);
 
  private:
   template <typename Request>
@@ -38,12 +40,14 @@ class GroupCaller {
   std::unexpected<Error> record_error(GroupView& view, const NodeRecord& node, Error error);
   Task<> request_attestation(GroupView& view, RecordPtr member, Duration timeout,
                              size_t& pending_count, Condition& changed);
+  Task<> request_forwarding(RecordPtr holder, wire::CollectReceiptsRequest request);
   Task<> add_attestations(GroupView& view, std::vector<wire::Attestation> attestations);
 
   ClientContext context_;
   GroupLocator& locator_;
   UploadScheduler& scheduler_;
   transfer::FlowTable flows_{context_.transport};
+  TaskScope forwarding_requests_{context_.loop};
 };
 
 }  // namespace larkspur::client

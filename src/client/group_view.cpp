@@ -101,6 +101,13 @@ bool GroupView::has_majority_of_quotes() const {
   return std::cmp_greater_equal(quote_count, parameters_.get_majority());
 }
 
+bool GroupView::has_syncing_member() const {
+  return std::ranges::any_of(list_members(), [&](const RecordPtr& member) {
+    const std::optional<Error>& error = candidates_.at(member->id).error_answer;
+    return error && error->code == ErrorCode::kSyncing;
+  });
+}
+
 bool GroupView::has_receipt(const NodeId& id) const {
   const auto entry = candidates_.find(id);
   return entry != candidates_.end() && entry->second.receipt && payment_ &&

@@ -63,6 +63,8 @@ class GroupView {
   // Returns the members without an attestation, which are likely slow or dead.
   std::vector<RecordPtr> list_silent_members() const;
   bool has_majority_of_quotes() const;
+  // Returns whether a member's last answer was kSyncing.
+  bool has_syncing_member() const;
   bool has_attestation(const NodeId& id) const {
     return candidates_.at(id).quote || candidates_.at(id).receipt;
   }

@@ -51,6 +51,18 @@ TEST_P(BootstrapMinorityTest, NewClientUploadsToTheMajority) {
   EXPECT_TRUE(download(chunks));
 }
 
+// No quote shows such a client that its lookups end in the minority.
+TEST_P(BootstrapMinorityTest, NewClientDeliversPaidChunksToTheMajority) {
+  for (size_t index = 0; const UploadedChunk& chunk : earlier_chunks) {
+    const auto sender = cluster.start_client(user);
+    const TimePoint start_time = world.get_time();
+    const auto saved = world.run_task(sender->client.save_paid_chunk(
+        chunk.address, TestFile{"earlier"}.make_payload(index++), chunk.saved.proof));
+    ASSERT_TRUE(saved) << saved.error().message;
+    EXPECT_LT(to_seconds(world.get_time() - start_time), 60);
+  }
+}
+
 TEST_P(BootstrapMinorityTest, NewClientFindsTheHoldersOfEachChunk) {
   for (const UploadedChunk& chunk : earlier_chunks) {
     const auto reader = cluster.start_client({world.add_host(), world.generate_key_pair()});

@@ -325,6 +325,18 @@ TEST_F(UploadTest, AChunkThatOnlyHedgesHaveSavedReachesItsStandbys) {
   for (const NodeHost& node : cluster.nodes) EXPECT_TRUE(node.has_chunk(chunk.address));
 }
 
+TEST_F(UploadTest, ASmallChunkThatOvertakesItsCoordinatorReachesAllHolders) {
+  cluster.add_nodes(7);
+  const bool is_blocking = true;
+  const auto process =
+      cluster.start_client(user, {}, [&](NetworkContext context, const NodeIdentity&) {
+        return std::make_unique<CoordinatorBlocker>(context, is_blocking);
+      });
+  const UploadedChunk chunk = upload(*process, {"manifest", 1, kKiB}).at(0);
+  world.run_for(1s);  // Hinted handoff would take 12 to 17 s.
+  for (const NodeHost& node : cluster.nodes) EXPECT_TRUE(node.has_chunk(chunk.address));
+}
+
 TEST_F(UploadTest, AHedgeToAStalledMemberIsFollowedByAnother) {
   cluster.add_nodes(5);
   user.host.link.up_bytes_per_second = 12.5e6;
