@@ -97,8 +97,9 @@ void ConcurrencyController::add_sample(const Sample& sample) {
       kMinLimit + clean_flow_count + (flow_factor_ - 1) * std::max(clean_flow_count - 1, 0.0),
       active_duration_ < kInitialDuration ? kInitialLimit : kMinLimit, max_limit);
 
-  // The bursts of a long path's flows are long too.
-  const Duration target_delay = std::max(kTargetDelay, sample.path_rtt / 4);
+  // The bursts of a long link's flows are long too. Distant nodes must not raise the target, which
+  // could exceed the whole queue of a short link.
+  const Duration target_delay = std::max(kTargetDelay, sample.link_rtt / 4);
   // From 1 for an empty queue, through 0 at `target_delay`, to -1.
   const double headroom =
       std::max(1 - to_seconds(sample.queueing_delay.value_or(0s)) / to_seconds(target_delay), -1.0);

@@ -23,6 +23,7 @@ class ConcurrencyController {
     bool has_waiter = false;  // Whether a transfer waits for the limit.
     std::optional<Duration> queueing_delay{};
     Duration path_rtt{};  // The round trip to a typical node, without queues.
+    Duration link_rtt{};  // The same to the nearest node.
   };
 
   explicit ConcurrencyController(size_t max_limit);

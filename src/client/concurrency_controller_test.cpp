@@ -24,13 +24,15 @@ class ConcurrencyControllerTest : public testing::Test {
                              .byte_count = static_cast<uint64_t>(byte_count),
                              .has_waiter = has_waiter,
                              .queueing_delay = has_fair_queueing ? 0s : queueing_delay,
-                             .path_rtt = rtt});
+                             .path_rtt = std::max(rtt, median_probe_rtt),
+                             .link_rtt = rtt});
     }
   }
 
   ConcurrencyController controller{4000};
   double link_mbit_per_second = 100;
   Duration rtt = 75ms;
+  Duration median_probe_rtt{};
   bool has_fair_queueing = false;
   bool is_online = true;
   bool has_waiter = true;
@@ -46,6 +48,14 @@ TEST_F(ConcurrencyControllerTest, FillsAChangingLinkWithAShortQueue) {
     EXPECT_EQ(link_share, 1);
     EXPECT_LT(queueing_delay, 60ms);
   }
+}
+
+TEST_F(ConcurrencyControllerTest, DistantProbedNodesDoNotLengthenTheQueue) {
+  link_mbit_per_second = 20;
+  median_probe_rtt = 1300ms;
+  run_for(1min);
+  EXPECT_EQ(link_share, 1);
+  EXPECT_LT(queueing_delay, 60ms);
 }
 
 TEST_F(ConcurrencyControllerTest, TheRateBoundsTheLimitIfNoQueueIsVisible) {

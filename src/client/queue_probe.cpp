@@ -40,12 +40,22 @@ std::optional<Duration> QueueProbe::estimate_queueing_delay() const {
 }
 
 Duration QueueProbe::estimate_path_rtt() const {
+  const std::vector<Duration> rtts = list_sorted_rtts();
+  return rtts.empty() ? 0s : rtts[(rtts.size() - 1) / 2];
+}
+
+Duration QueueProbe::estimate_link_rtt() const {
+  const std::vector<Duration> rtts = list_sorted_rtts();
+  return rtts.empty() ? 0s : rtts.front();
+}
+
+std::vector<Duration> QueueProbe::list_sorted_rtts() const {
   std::vector<Duration> rtts;
   for (const auto& [id, reference] : references_) {
     if (reference.rtt.has_sample()) rtts.push_back(reference.rtt.get_min_rtt());
   }
   std::ranges::sort(rtts);
-  return rtts.empty() ? 0s : rtts[(rtts.size() - 1) / 2];
+  return rtts;
 }
 
 Task<> QueueProbe::probe_reference(RecordPtr node, Reference& reference) {

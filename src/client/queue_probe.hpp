@@ -24,6 +24,8 @@ class QueueProbe {
   std::optional<Duration> estimate_queueing_delay() const;
   // Returns the median of the references' least round trips, or zero.
   Duration estimate_path_rtt() const;
+  // The same for the nearest one, which bounds the part that is due to the client's link.
+  Duration estimate_link_rtt() const;
 
  private:
   struct Reference {
@@ -32,6 +34,7 @@ class QueueProbe {
     std::optional<TimePoint> request_time;  // Of the unanswered request.
   };
 
+  std::vector<Duration> list_sorted_rtts() const;
   Task<> probe_reference(RecordPtr node, Reference& reference);
 
   EventLoop& loop_;

@@ -162,7 +162,8 @@ Task<> TransferWindow::sample_link() {
                                                .byte_count = total_bytes - previous_bytes,
                                                .has_waiter = get_waiter_count() > 0,
                                                .queueing_delay = probe_.estimate_queueing_delay(),
-                                               .path_rtt = estimate_path_rtt()};
+                                               .path_rtt = estimate_path_rtt(),
+                                               .link_rtt = probe_.estimate_link_rtt()};
     controller_.add_sample(sample);
     if (sample.has_waiter || (sample.queueing_delay && get_transfer_count() > 0)) request_probes();
     slots_.set_capacity(controller_.get_limit());
