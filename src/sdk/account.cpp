@@ -144,6 +144,15 @@ bool Account::is_secret_outdated() const {
   return kit && (kit->secret != used.secret || kit->other_secrets != used.other_secrets);
 }
 
+Task<Result<>> Account::classify_failure(Job& job, Result<> result) const {
+  result = co_await job.classify_outage(std::move(result));
+  if (result || result.error().code != ErrorCode::kPermissionDenied || !is_secret_outdated())
+    co_return result;
+  co_return make_error(
+      ErrorCode::kBusy,
+      "another command has replaced the secret of this home; the same command resumes");
+}
+
 Catalog& Account::get_catalog() {
   check_invariant(catalog_ != nullptr, "the Account was opened with Access::kAccount");
   return *catalog_;

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/name_access.hpp"
 #include "gateway/request_handler.hpp"
 #include "home/pasted_text.hpp"
-#include "platform/local_peer.hpp"
 #include "session/connectivity_monitor.hpp"
 
 namespace larkspur::client_app {
@@ -13,14 +13,7 @@ namespace {
 Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, bool allows_anyone,
                                     const http::Request& request, std::string text) {
   if (!workspace.is_name(text)) co_return LinkPath::from_text(text);
-  for (const char* header : {"forwarded", "via", "x-forwarded-for", "x-forwarded-prefix"}) {
-    if (!allows_anyone && !request.get_header(header).empty())
-      co_return make_error(ErrorCode::kPermissionDenied, "through a proxy, names need --names");
-  }
-  if (!allows_anyone && !platform::is_own_connection(request.peer_port, request.server_port)) {
-    co_return make_error(ErrorCode::kPermissionDenied,
-                         "this request may be another user's, so names need --names");
-  }
+  if (!allows_anyone) CO_RETURN_IF_ERROR(gateway::check_own_request(request));
   co_return co_await workspace.resolve_text(std::move(text));
 }
 

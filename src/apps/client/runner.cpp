@@ -36,14 +36,7 @@ Task<Result<>> wait_for_stop(CommandContext& context, int& number) {
 }
 
 Task<Result<>> run_with_classification(CommandContext& context, const Command& command) {
-  const Result<> result = co_await context.job.classify_outage(co_await command(context));
-  if (result || result.error().code != ErrorCode::kPermissionDenied ||
-      !context.account.is_secret_outdated()) {
-    co_return result;
-  }
-  co_return make_error(
-      ErrorCode::kBusy,
-      "another command has replaced the secret of this home; the same command resumes");
+  co_return co_await context.account.classify_failure(context.job, co_await command(context));
 }
 
 }  // namespace

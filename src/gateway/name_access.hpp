@@ -1,0 +1,11 @@
+#pragma once
+
+#include "http/server.hpp"
+
+namespace larkspur::gateway {
+
+// A name is no secret, unlike a link. Fails with kPermissionDenied unless `request` comes directly
+// from a process of this user.
+Result<> check_own_request(const http::Request& request);
+
+}  // namespace larkspur::gateway
