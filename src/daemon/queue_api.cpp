@@ -74,7 +74,8 @@ Task<Result<Json>> estimate_job(ApiContext& context, const ApiArguments& argumen
   CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
                       co_await scan_source_tree(job, path, arguments.get_list("exclude")));
   Json warnings = Json::array();
-  for (const Result<>& check : {check_self_contained(source), check_uncached(source)}) {
+  for (const Result<>& check : {job.get_session().check_role(wire::TEAM_ROLE_WRITER, "an upload"),
+                                check_self_contained(source), check_uncached(source)}) {
     if (!check) warnings.push_back(check.error().message);
   }
   const Result<CostEstimate> cost = co_await run_with_timeout(

@@ -71,6 +71,8 @@ class Pages:
     def check_width(self):
         script = "const root = document.documentElement; return root.scrollWidth - root.clientWidth"
         assert self.browser.execute_script(script) == 0
+        for table in self.browser.find_elements(By.XPATH, "//*[table]"):
+            assert table.get_property("scrollWidth") == table.get_property("clientWidth")
 
 
 @pytest.fixture
@@ -230,3 +232,23 @@ def test_team_is_created_funded_and_used_in_pages(devnet, client, open_pages, tm
     pages.wait_until(expected_conditions.alert_is_present()).accept()
     pages.wait_until(lambda browser: member_account not in browser.page_source)
     assert len(client.run_command("team", "list", MARKUP_NAME)["members"]) == 1
+
+
+@pytest.mark.parametrize(
+    ("role_options", "expected_warning"),
+    [(("writer", "--budget", 1), "of your budget is left"), (("reader",), "needs the role writer")],
+)
+def test_member_is_warned_of_an_upload_that_would_fail(
+    devnet, client, open_pages, tmp_path, role_options, expected_warning
+):
+    member = devnet.create_client(tmp_path / "member")
+    team_account = client.run_command("team", "create", "Film")["account"]
+    client.run_command("team", "add", "Film", member.get_account(), "--role", *role_options)
+    pages = open_pages(member.home)
+    pages.press_button("Teams")
+    pages.type_text("account", f"{team_account}{Keys.ENTER}")
+    pages.find_visible("//*[@id = 'members']/li")
+    pages.press_button("Cards")
+    pages.choose_path("Choose a folder", write_clips(tmp_path / "A001", "clip.mov"))
+    pages.wait_for_text("Save A001 for team Film")
+    pages.wait_for_text(expected_warning)

@@ -3,6 +3,7 @@ import { callApi, formatAmount, getElement, refreshState, setAction, state, stat
 import { pickPath } from "./picker.js";
 
 const limitInput = getElement("limit-form").elements.bwlimit;
+if (team) getElement("balance-title").textContent = `Balance of team ${team.name}`;
 
 export async function refreshBalance() {
   if (!state?.account) return;

@@ -32,6 +32,7 @@ function showPage() {
   for (const element of document.querySelectorAll("main > div")) element.hidden = element.id !== `${page}-page`;
   getElement("navigation").hidden = !PAGES.has(page);
   for (const link of getElement("navigation").children) link.ariaCurrent = link.hash === `#${page}` ? "page" : null;
+  document.title = PAGES.has(page) ? `${document.querySelector("[aria-current]").textContent} · Larkspur` : "Larkspur";
   PAGES.get(page)?.();
 }
 

@@ -95,6 +95,16 @@ export function renderSections(container, items, getKey, renderItem) {
   });
 }
 
+// A narrow screen stacks the cells of each row, so each cell carries the heading of its column.
+export function replaceRows(tableBody, rows) {
+  const headings = [...tableBody.closest("table").querySelectorAll("th")].map((cell) => cell.textContent);
+  tableBody.replaceChildren();
+  for (const row of rows) {
+    for (const cell of row.cells) cell.dataset.heading = headings[cell.cellIndex];
+    tableBody.append(row);
+  }
+}
+
 export const createNotice = (text, className = "") => createElement("p", { className: `notice ${className}` }, text);
 
 export function createHeading(title, [badge, className]) {

@@ -1,6 +1,6 @@
 // Adds a card to the queue, after showing its cost.
 import { callApi, createButton, createElement, formatAmount, formatCount, formatSize, getElement, readProjectPath,
-  refreshState, renderChanges, runAction, setAction } from "./common.js";
+  refreshState, renderChanges, runAction, setAction, team } from "./common.js";
 import { pickPath } from "./picker.js";
 
 const MAX_COPY_COUNT = 3;
@@ -35,16 +35,23 @@ async function showEstimate() {
   getElement("start-job").disabled = true;
   getElement("estimate").textContent = "Estimating the cost…";
   getElement("estimate-warnings").textContent = "";
-  const estimate = await callApi("estimate-job", getSourceArguments()).catch((error) => error);
+  const [estimate, { remaining_budget: budget }] = await Promise.all([
+    callApi("estimate-job", getSourceArguments()).catch((error) => error),
+    team ? callApi("get-balance").catch(() => ({})) : {}]);
   if (number !== estimateCount) return;
   getElement("estimate").textContent = "";
   if (estimate instanceof Error) throw estimate;
   const { warnings, cost, balance } = estimate;
   if (estimate.skipped_count) warnings.push(`${formatCount(estimate.skipped_count, "path")} will NOT be saved.`);
   if (estimate.cost_error) warnings.push(`The cost is unknown, because ${estimate.cost_error.message}`);
-  if (cost > balance) warnings.push("If your balance is too low, the upload waits for a deposit. See Account.");
+  if (cost > balance) warnings.push("If the balance is too low, the upload waits for a deposit. See Account.");
+  if (cost > (budget ?? Infinity)) {
+    warnings.push(`Only ${formatAmount(budget)} of your budget is left. If that is too little, the upload fails ` +
+      "until an owner raises it.");
+  }
   getElement("estimate").textContent = `${formatCount(estimate.file_count, "file")}, ${formatSize(estimate.bytes)}.` +
-    (cost === null ? "" : ` Saving them costs about ${formatAmount(cost)}, once. Your balance is ${formatAmount(balance)}.`);
+    (cost === null ? "" : ` Saving them costs about ${formatAmount(cost)}, once. ` +
+      `${team ? "The team's" : "Your own"} balance is ${formatAmount(balance)}.`);
   getElement("estimate-warnings").textContent = warnings.join("\n");
   getElement("start-job").disabled = false;
 }
@@ -54,7 +61,8 @@ function openDialog(directory) {
   // An exclusion must not carry over to another card unseen.
   form.elements.exclude.value = "";
   form.elements.trusts_cache.checked = false;
-  getElement("offload-title").textContent = `Save ${directory.name || directory.path}`;
+  getElement("offload-title").textContent = `Save ${directory.name || directory.path}` +
+    (team ? ` for team ${team.name}` : "");
   getElement("offload-dialog").showModal();
   runAction(getElement("estimate"), showEstimate);
 }

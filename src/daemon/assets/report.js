@@ -1,6 +1,6 @@
 // A printable list of one day's cards. It has no links, so it can be handed to anyone.
 import { callApi, createElement, formatAmount, formatCount, formatSize, formatTime, getElement, getFileName,
-  runAction, setAction, state } from "./common.js";
+  replaceRows, runAction, setAction, state } from "./common.js";
 import { describeVerdict } from "./queue.js";
 
 const dayInput = getElement("report-form").elements.day;
@@ -11,7 +11,7 @@ function createRow(job) {
   const createTextCell = (title, ...lines) => createElement("td", { className: "text" },
     title && createElement("strong", {}, `${title}\n`), lines.filter(Boolean).join("\n"));
   return createElement("tr", {},
-    createTextCell(getFileName(job.source), job.clip_range, job.into && `in ${job.into}`),
+    createTextCell(getFileName(job.source), job.clip_range, job.into && `in ${job.into}`, job.team && `team ${job.team}`),
     createCell(job.file_count.toLocaleString()),
     createCell(formatSize(job.bytes)),
     createTextCell("", ...job.copies.map((copy) => `${copy.path} (${copy.is_verified ? "verified" : "UNVERIFIED"})`)),
@@ -31,7 +31,7 @@ async function renderReport() {
   getElement("report-summary").textContent = `${sumValues("safe_to_erase")} of ${formatCount(jobs.length, "card")} ` +
     `safe to erase · ${formatCount(sumValues("file_count"), "file")} · ${formatSize(sumValues("bytes"))} · ` +
     `${formatAmount(sumValues("paid_amount"))} · as of ${formatTime(state.unix_time_s)}`;
-  getElement("report-rows").replaceChildren(...jobs.map(createRow));
+  replaceRows(getElement("report-rows"), jobs.map(createRow));
 }
 
 export const showReport = () => runAction(dayInput, renderReport);

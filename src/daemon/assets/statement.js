@@ -1,6 +1,7 @@
 // Statements and transfers.
 import { refreshBalance } from "./account.js";
-import { addCurrency, callApi, createElement, formatTime, getElement, runAction, setAction, state } from "./common.js";
+import { addCurrency, callApi, createElement, formatTime, getElement, replaceRows, runAction, setAction,
+  state, team } from "./common.js";
 
 const statementForm = getElement("statement-form");
 const transferForm = getElement("transfer-form");
@@ -29,7 +30,7 @@ export function showStatement() {
     getElement("statement-summary").textContent = "";
     const statement = await fetchStatement();
     if (requestNumber !== requestCount) return;
-    for (const entry of statement.entries) getElement("statement-rows").append(createRow(entry));
+    replaceRows(getElement("statement-rows"), statement.entries.map(createRow));
     const sums = statement.closing_balance === null ? [["Total of your payments", statement.total]]
       : [["Opening balance", statement.opening_balance], ["Change", statement.total], ["Closing balance", statement.closing_balance]];
     getElement("statement-summary").textContent =
@@ -46,7 +47,8 @@ setAction(getElement("save-statement"), async () => {
 setAction(transferForm, async () => {
   const fields = Object.fromEntries(new FormData(transferForm));
   fields.amount = addCurrency(fields.amount);
-  if (!confirm(`Send ${fields.amount} to ${fields.account}? This cannot be undone.`)) return;
+  const sender = team ? `team ${team.name}` : "your own account";
+  if (!confirm(`Send ${fields.amount} from ${sender} to ${fields.account}? This cannot be undone.`)) return;
   const transfer = await callApi("transfer-funds", fields);
   getElement("transfer-status").textContent = transfer.is_new ? `Sent ${formatExactAmount(transfer.amount)}.`
     : "Nothing was sent now, because this reference has already sent that amount.";

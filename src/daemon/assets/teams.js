@@ -1,6 +1,6 @@
 // The choice between the own account and a team, and a team's members.
 import { addCurrency, callApi, createButton, createElement, formatAmount, formatCount, getElement, runAction,
-  setAction, team } from "./common.js";
+  setAction, state, team } from "./common.js";
 
 const selector = getElement("team-selector");
 const memberForm = getElement("member-form");
@@ -36,6 +36,7 @@ async function removeMember({ account }) {
 
 function createMemberItem(member) {
   const facts = [member.role, `spent ${formatAmount(member.spent)}`];
+  if (member.account === state.account.id) facts.unshift("you");
   if (member.role !== "reader") facts.push(member.budget === null ? "no limit" : `budget ${formatAmount(member.budget)}`);
   if (member.rejected_record_count) facts.push(`REJECTED: ${formatCount(member.rejected_record_count, "change")}`);
   return createElement("li", {},
@@ -61,6 +62,7 @@ export function showTeams() {
 }
 
 renderSelector([]);
+getElement("team-account-id").textContent = team?.account ?? "";
 for (const method of ["create-team", "join-team"]) {
   const form = getElement(`${method}-form`);
   setAction(form, async () => selectTeam(await callApi(method, Object.fromEntries(new FormData(form)))));
@@ -69,6 +71,5 @@ setAction(memberForm, async () => {
   const fields = Object.fromEntries(new FormData(memberForm));
   await callApi("set-member", { ...fields, budget: addCurrency(fields.budget) });
   memberForm.reset();
-  getElement("member-status").textContent = `A new member now joins with the team's account: ${team.account}`;
   await refreshMembers();
 });
