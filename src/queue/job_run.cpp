@@ -43,6 +43,7 @@ JobOptions JobRun::make_job_options() {
 void JobRun::set_stage(Stage stage) {
   if (stage <= stage_) return;
   stage_ = stage;
+  spdlog::debug("job {} is at stage {}", record_.id(), std::to_underlying(stage));
   context_.on_stage_changed();
 }
 
