@@ -50,7 +50,8 @@ platform::Timestamp get_timestamp(const SourceEntry& entry) {
 std::unexpected<Error> make_foreign_copy_error(const fs::path& path, std::string_view reason) {
   return make_error(ErrorCode::kAlreadyExists,
                     "'{}' exists and is no copy of this source: {}. Nothing was overwritten. Give "
-                    "another card its own --name, or remove it to resume the earlier card's upload",
+                    "another card its own --name, or eject that card to resume the upload of "
+                    "the earlier one",
                     path.string(), reason);
 }
 

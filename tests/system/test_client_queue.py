@@ -172,3 +172,7 @@ def test_install_defines_a_user_service(client, tmp_path):
     subprocess.run(client.build_command("daemon", "uninstall"), env=environment, check=True)
     assert calls.read_text().split() == ["enable", "start", "stop", "disable"]
     assert not unit.exists()
+
+
+def test_standard_input_is_refused_by_name(client):
+    assert "standard input" in client.try_command("queue", "add", "-").output["error"]["message"]

@@ -94,7 +94,6 @@ std::string describe_job(const QueuedJob& job) {
 
 // Adds none of the sources unless it can scan all.
 Result<CommandOutput> add_jobs(const QueueContext& context) {
-  RETURN_IF_ERROR(check_put_options(context.arguments.put));
   ASSIGN_OR_RETURN(const wire::UploadOptions options, encode_options(context));
   AsioLoop loop;
   std::vector<QueuedJob> jobs;
@@ -102,6 +101,7 @@ Result<CommandOutput> add_jobs(const QueueContext& context) {
     ASSIGN_OR_RETURN(jobs.emplace_back(),
                      loop.run_task(prepare_job(loop, context.home, path, options)));
   }
+  RETURN_IF_ERROR(check_put_options(context.arguments.put));
   CommandOutput output;
   Json items;
   for (QueuedJob& job : jobs) {
