@@ -35,7 +35,7 @@ faults and limits.
 | A fault's `fraction` counts relayed nodes. `withheld-quotes` and `refused-quotes` have 15 and 23 dishonest nodes, not 10 and 15, and `overload` 32 clients, not 21 | The holders are half as many again, and the shares stay the same. A fault's `count` is unchanged. |
 | `test_firewall.py`, one port mapping test, two handoff tests, `CheckerTest` and the scenarios `unreachable-signers` and `signers` set `relayed_nodes` off | They are about unreachable nodes. |
 | CI runs `shared-core-storm` with `relayed_nodes` off, as it was calibrated | **It fails with them on**: see [the journal](../decisions/relayed-nodes.md#saturated-cores). |
-| A simulated machine whose disk is replaced loses its NAT mappings | That fault never hit undialable nodes before. It avoids a [known limit](../../docs/design/membership.md#limits). |
+| A simulated machine whose disk is replaced loses its NAT mappings | That fault never hit undialable nodes before. It avoids a [known limit](../../docs/design/reachability.md#limits). |
 
 ## The cost under faults
 
@@ -208,7 +208,7 @@ saturated machine one took 16 s instead of 5, and the check failed on an intact 
 | Test and change | Verdict |
 |---|---|
 | CI's `shared-core-storm` has `relayed_nodes` off | **Not as strict.** It is the old run, but no longer of the default network, on which it fails. The system has to be fixed. |
-| `NodeBehindStatefulNatStaysRelayedAfterItLosesItsState` has 3 rounds, not 4 | **Looser.** It was cut after its fourth round failed, and the test was not wrong. That is the same open fault as the admission failure of `crashes`: a [limit of the self-check](../../docs/design/membership.md#limits). |
+| `NodeBehindStatefulNatStaysRelayedAfterItLosesItsState` has 3 rounds, not 4 | **Looser.** It was cut after its fourth round failed, and the test was not wrong. That is the same open fault as the admission failure of `crashes`: a [limit of the self-check](../../docs/design/reachability.md#limits). |
 | `nights` does not time a joiner's activation before its first catch-up | Looser, and right: bandwidth bounds that catch-up. The scenario is new, and still judges the groups. |
 | `overload` has 32 clients | Stricter. The workload grew by half, but relayed nodes rarely coordinate, so the capacity did not. It stays, and the run with 21 is reported beside it. |
 | `P1.verified_holders` counts standbys | It follows the new rule of `verify`. It compared the holders with the reported group, which may be short; now with 5. |

@@ -8,7 +8,7 @@ namespace larkspur::membership {
 
 // The state machine that decides, from the results of rounds, whether other nodes can dial this
 // one, and when the next round is due. It does no I/O. See "Self-check" in
-// docs/design/membership.md.
+// docs/design/reachability.md.
 class Dialability {
  public:
   // What the node knows apart from its rounds.

@@ -6,7 +6,7 @@
 
 namespace larkspur::membership {
 
-// The names are part of the log's format; see "Evictions" in docs/design/membership.md.
+// The names are part of the log's format; see docs/design/failure-detector.md.
 enum class EvictionReason { kRefused, kDropped, kStalled, kSilent, kRelayReports, kRevoked };
 
 inline std::string_view get_reason_name(EvictionReason reason) {

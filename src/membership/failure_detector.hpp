@@ -18,7 +18,7 @@ enum class ProbeOutcome {
 };
 
 // The state machine that decides when to probe one peer, and when to report and evict it. It does
-// no I/O. See "Failure detector" in docs/design/membership.md.
+// no I/O. See docs/design/failure-detector.md.
 class FailureDetector {
  public:
   // What the section's failure reports say about the peer.
