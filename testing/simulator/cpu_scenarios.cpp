@@ -281,6 +281,21 @@ void run_saturated_cores(Simulation& simulation) {
   simulation.verify_recovery();
 }
 
+// The start of the test bed's slow-nodes-fail: a quarter of the nodes have satellite links.
+void run_distant_start(Simulation& simulation) {
+  const NodeList bootstrap_nodes = simulation.list_bootstrap_nodes();
+  for (NodeMachine& node : simulation.nodes) {
+    if (std::ranges::count(bootstrap_nodes, &node) == 0 && node.host.index % 4 == 0)
+      node.host.link.latency = 500ms + simulation.get_random().generate_below(250) * 1ms;
+  }
+  start_on_shared_cores(simulation, 8s, std::array{0.2}, 10, 2min);
+  simulation.expect_that(count_evictions(simulation) == 0, "no node is evicted");
+}
+
+void use_four_sections(FleetOptions& options, Random& /*random*/) {
+  options.world.parameters.section_depth = 2;
+}
+
 void use_full_sections(FleetOptions& options, Random& /*random*/) {
   constexpr size_t kSectionSize = 470;
   const size_t node_count = options.dialable_count + options.undialable_count;
@@ -301,6 +316,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"fast-restart",
      "a section of 470 starts within 40 s and restarts within 30 s, with 10 nodes on each core",
      run_fast_restart, 314, 314, use_full_sections},
+    {"distant-start", "240 nodes start together, a quarter of them on satellite links",
+     run_distant_start, 160, 160, use_four_sections},
     {"saturated-cores", "joins, restarts and closing ports under uploads, on saturated cores",
      run_saturated_cores, 130, 130, use_full_sections},
 });
