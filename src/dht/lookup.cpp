@@ -79,7 +79,7 @@ class LookupRunner::Lookup {
       if (!has_useful_answer_) start_fallback();
     }
     while (context_.loop.get_time() < deadline && listing_count_ < kMaxListingCount) {
-      LookupState::Plan plan = state_.make_plan();
+      LookupState::Plan plan = state_.make_plan(start_.needs_exact_ranking);
       if (plan.is_settled) co_return std::move(state_);
       start_queries(plan);
       if (!has_useful_answer_ && (running_count_ == 0 || stall_count_ >= 2)) start_fallback();

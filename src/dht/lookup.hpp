@@ -22,6 +22,9 @@ struct LookupStart {
   RecordPtr own_record;
   // Asks kParallelQueryCount nodes at each hop, so that the fastest one sets its duration.
   bool is_parallel = false;
+  // False if the asker only needs responders or candidates. While many nodes join, two responders
+  // nearly always differ, and each dispute costs a dial.
+  bool needs_exact_ranking = true;
   // Both are optional. They receive the ranking so far after each listing, and each member of the
   // target's section that has answered with authority, unless it is a bootstrap node.
   std::function<void(std::vector<RecordPtr>)> on_listing;

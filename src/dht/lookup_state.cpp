@@ -165,7 +165,7 @@ std::vector<const Candidate*> LookupState::select_ranked(const Responders& respo
   return ranked;
 }
 
-LookupState::Plan LookupState::make_plan() const {
+LookupState::Plan LookupState::make_plan(bool needs_exact_ranking) const {
   Plan plan;
   const auto front = select_front();
   const Responders responders = find_responders(front);
@@ -173,7 +173,9 @@ LookupState::Plan LookupState::make_plan() const {
   bool has_dispute = false;
   for (size_t rank = 0; rank < ranked.size(); ++rank) {
     const Candidate& candidate = *ranked[rank];
-    if (!is_disputed(candidate, {candidate, responders})) continue;
+    const ListingCounts listings(candidate, responders);
+    if (!is_disputed(candidate, listings) || (!needs_exact_ranking && listings.listed_count > 0))
+      continue;
     has_dispute = true;
     if (candidate.state == QueryState::kUnasked || candidate.state == QueryState::kCached)
       plan.disputed_nodes.push_back(candidate.record);

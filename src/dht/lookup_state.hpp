@@ -65,7 +65,8 @@ class LookupState {
     std::vector<RecordPtr> unasked_nodes;
     size_t missing_responder_count = 0;  // Beyond those that have answered or are pending.
   };
-  Plan make_plan() const;
+  // Without `needs_exact_ranking`, only a node that no responder lists is disputed.
+  Plan make_plan(bool needs_exact_ranking) const;
 
   std::vector<RecordPtr> get_ranking() const;
   // Returns the nearest nodes that have answered, the authoritative ones first.

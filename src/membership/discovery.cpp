@@ -36,6 +36,9 @@ Discovery::Discovery(LocalView& view, Admission& admission, Monitor& monitor,
 }
 
 void Discovery::join_section() {
+  // Only pings count as contacts, so after a slow self-check the first one would look like the end
+  // of an outage, and cause another listing.
+  view_.health.record_contact();
   if (generation_ == 0) scope_.spawn(run_maintenance());
   ++generation_;
   for (RecordPtr& peer :
@@ -84,10 +87,19 @@ Task<Result<dht::LookupState>> Discovery::run_lookup(dht::Query query) {
   return lookups_.run_lookup(make_start(query));
 }
 
+dht::LookupStart Discovery::make_member_start(Position target) {
+  dht::LookupStart start = make_start(dht::make_member_query(target));
+  start.needs_exact_ranking = false;
+  return start;
+}
+
+Task<Result<dht::LookupState>> Discovery::find_members(Position target) {
+  return lookups_.run_lookup(make_member_start(target));
+}
+
 Task<Result<dht::SectionListing>> Discovery::list_section(Position target,
                                                           std::vector<RecordPtr> known_records) {
-  return lookups_.list_section(make_start(dht::make_member_query(target)),
-                               std::move(known_records));
+  return lookups_.list_section(make_member_start(target), std::move(known_records));
 }
 
 Task<> Discovery::merge_with(std::vector<RecordPtr> seeds) {
@@ -152,6 +164,7 @@ Task<bool> Discovery::converge_view() {
   if (view_.table.get_peer_count() == 0) co_return false;
   update_depth();
   if (generation == generation_) {
+    spdlog::debug("the view is complete, with {} peers", view_.table.get_peer_count());
     view_.known_depth = view_.table.get_depth();
     view_.changes.report_own_change();
   }
@@ -181,6 +194,8 @@ Task<Result<size_t>> Discovery::admit_siblings() {
     target = listing.range.get_last();
     if (target >= view_.table.get_sibling_range().get_last()) break;
   }
+  spdlog::debug("the section has {} listed nodes, of which {} need a dial", listed.size(),
+                candidates.size());
   co_await admission_.wait_for_dials(candidates);
   const size_t missing_count = std::ranges::count_if(
       listed, [&](const RecordPtr& record) { return view_.needs_dial(*record); });
@@ -203,7 +218,7 @@ Task<bool> Discovery::fill_bucket(int index) {
   for (size_t size = old_size; size < dht::kBucketSize; size += 2) {
     const Position target =
         bucket.first | (view_.context.random() & (bucket.get_last() ^ bucket.first));
-    const auto state = co_await run_lookup(dht::make_member_query(target));
+    const auto state = co_await find_members(target);
     if (!state) co_return false;
     std::vector<RecordPtr> candidates;
     empty_buckets_.set(index);

@@ -32,13 +32,16 @@ class Discovery {
   // bootstrap node. No peer may know those, as after a partition.
   Task<> merge_with(std::vector<RecordPtr> seeds);
 
-  // Both start from the table and the seeds, and work in every state.
+  // All three start from the table and the seeds, and work in every state.
   Task<Result<dht::LookupState>> run_lookup(dht::Query query);
+  // Finds a few nodes of the section of `target`, whose ranking need not be exact.
+  Task<Result<dht::LookupState>> find_members(Position target);
   Task<Result<dht::SectionListing>> list_section(Position target,
                                                  std::vector<RecordPtr> known_records);
 
  private:
   dht::LookupStart make_start(const dht::Query& query);
+  dht::LookupStart make_member_start(Position target);
   Task<> run_maintenance();
   // Returns false unless other nodes were found, and most of them could be admitted.
   Task<bool> converge_view();

@@ -169,7 +169,7 @@ Task<Result<>> RelayLinks::replace_lost_relays() {
   const AddressRange section =
       view_.table.get_own_subtree(view_.context.get_parameters().section_depth);
   const Position target = section.first | (random() & (section.get_last() ^ section.first));
-  if (const auto state = co_await discovery_.run_lookup(dht::make_member_query(target))) {
+  if (const auto state = co_await discovery_.find_members(target)) {
     if (co_await try_options(state->get_ranking())) co_return {};
   }
   co_return co_await try_options(seeds_.list_usable_records());

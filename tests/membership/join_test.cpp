@@ -244,6 +244,31 @@ TEST_F(JoinTest, LongPathDoesNotCountAsLoad) {
   EXPECT_EQ(count_evictions(), 0);
 }
 
+TEST_F(JoinTest, SlowSelfCheckCausesNoFurtherListing) {
+  start_network(20);
+  const auto count_listings = [&](Duration self_check_delay) {
+    const TimePoint resume_time = world.get_time() + self_check_delay;
+    const Member& joiner = network.start_new_member();
+    int listing_count = 0;
+    for (const Member& member : network.members) {
+      member.running->interceptor = [&](const IncomingRequest& request) {
+        const bool is_from_joiner = request.peer_key == joiner.identity.key_pair.public_key;
+        listing_count += is_from_joiner && request.method == Rpc<wire::ListSectionRequest>::kMethod;
+        return is_from_joiner && world.get_time() < resume_time
+                   ? std::optional(answer_with(make_error(ErrorCode::kBusy, "overloaded")))
+                   : std::nullopt;
+      };
+    }
+    EXPECT_TRUE(
+        world.run_until([&] { return joiner.get_router().has_complete_view(); }, 1min, 10ms));
+    for (const Member& member : network.members) member.running->interceptor = nullptr;
+    return listing_count;
+  };
+  const int prompt_count = count_listings(0s);
+  world.run_for(10s);
+  EXPECT_EQ(count_listings(35s), prompt_count);
+}
+
 // Each method has its own limit, so that frequent pings hide no burst of a rare and large request.
 TEST_F(JoinTest, TimersOfNodesThatStartTogetherDoNotFireTogether) {
   constexpr int kSecondCount = 600;
