@@ -93,8 +93,15 @@ Duration Dialability::apply_round(const RoundResult& result, const Evidence& evi
       // In a small network, a round that timed out counts toward the wait for a witness.
       if (result.server_count > 0 && result.uncontacted_count < kFailureQuorum && !unproven_time_)
         unproven_time_ = evidence.now - result.duration;
-      // A round among dead contacts can take a minute, which counts toward the delay.
-      if (is_undialable()) return std::max<Duration>(backoff_.take_delay() - result.duration, 0s);
+      if (is_undialable()) {
+        // The backoff is for rounds that confirm the state, but this one may have missed an open
+        // port.
+        Duration delay = backoff_.take_delay();
+        if (result.server_count > 0 && !evidence.is_overloaded)
+          delay = std::min(delay, kRecoveryInterval);
+        // A round among dead contacts can take a minute, which counts toward the delay.
+        return std::max<Duration>(delay - result.duration, 0s);
+      }
       break;
   }
   return is_dialable() && evidence.is_overloaded && !failures_ ? kSelfCheckInterval

@@ -81,6 +81,15 @@ TEST_F(DialabilityTest, PassOfTheLastUncontactedWitnessRefutesANat) {
   EXPECT_TRUE(state.is_dialable());
 }
 
+TEST_F(DialabilityTest, UndialableNodeRepeatsAnInconclusiveRoundSoonUnlessItIsOverloaded) {
+  apply_rounds({drop, drop, drop, drop, drop, drop});
+  const RoundResult silence = make_result(RoundOutcome::kInconclusive, 3, false);
+  EXPECT_EQ(state.apply_round(silence, evidence), kRecoveryInterval);
+  EXPECT_EQ(state.apply_round(drop, evidence), kMaxUndialableCheckInterval);
+  evidence.is_overloaded = true;
+  EXPECT_EQ(state.apply_round(silence, evidence), kMaxUndialableCheckInterval);
+}
+
 TEST_F(DialabilityTest, StalledHandshakesCountOnlyAfterTheGracePeriod) {
   apply_rounds({pass, stall, stall, stall});
   EXPECT_TRUE(state.is_dialable());

@@ -236,9 +236,15 @@ RoundPlan SelfCheck::make_plan() const {
   std::optional<TimePoint> max_contact_time;
   if (state_.get_nat_state() == wire::NAT_VERDICT_ABSENT)
     max_contact_time = view_.get_time() - kMaxNatTimeout / 5;
-  RoundPlan plan =
-      plan_round(seeds_.list_round_candidates(), view_.get_own_record()->endpoint.address,
-                 address.is_v4() || address.is_unspecified(), max_contact_time);
+  std::vector<RoundCandidate> candidates = seeds_.list_round_candidates();
+  // One failure ends a round of an undialable node, so one faulty witness must not be in each.
+  for (RoundCandidate& candidate : candidates) {
+    if (state_.is_undialable() && !last_failure_.failed_witnesses.empty() &&
+        candidate.record->id == last_failure_.failed_witnesses.back()->id)
+      candidate.witness_rank = UINT64_MAX;
+  }
+  RoundPlan plan = plan_round(std::move(candidates), view_.get_own_record()->endpoint.address,
+                              address.is_v4() || address.is_unspecified(), max_contact_time);
   for (const RecordPtr& witness : state_.get_failed_witnesses()) {
     if (!view_.revocations.is_revoked(witness->id)) plan.failed_witnesses.push_back(witness);
   }

@@ -26,6 +26,7 @@ inline constexpr Duration kProbeInterval = 16s;
 inline constexpr Duration kRelayRenewalInterval = 20s;
 // A node tests whether it is dialable, can make handshakes, and is revoked.
 inline constexpr Duration kSelfCheckInterval = 30s;
+inline constexpr Duration kMaxUndialableCheckInterval = 40s;
 // For bucket entries and bootstrap nodes. It is below the idle timeout of a connection.
 inline constexpr Duration kKeepAliveInterval = 56s;
 
@@ -51,7 +52,7 @@ inline constexpr Duration kDropDeferral = 40s;
 inline constexpr Backoff kCandidateBackoff(20s, 40s);
 inline constexpr Backoff kJoinBackoff(100ms, 8s);
 inline constexpr Backoff kRefreshBackoff(250ms, 1min);
-inline constexpr Backoff kUndialableBackoff(5s, 1min);
+inline constexpr Backoff kUndialableBackoff(5s, kMaxUndialableCheckInterval);
 inline constexpr Backoff kNotificationBackoff(100ms, 3200ms);
 inline constexpr Backoff kSnapshotBackoff(2s, 10min);
 
@@ -69,6 +70,9 @@ static_assert(add_max_jitter(kSelfCheckInterval) + 2 * (kWitnessDialTimeout + 3 
                       kProbeHedgeDelay <=
                   kMaxFailureDetectionTime,
               "a node that only its monitors can still dial withdraws in time");
+static_assert(2 * (add_max_jitter(kMaxUndialableCheckInterval) + kWitnessDialTimeout) <=
+                  2 * kMaxFailureDetectionTime,
+              "a node notices its open port within two minutes, although one witness fails");
 static_assert(kKeepAliveInterval + kEvictionDelay + kProbeTimeout <= 2 * kMaxFailureDetectionTime,
               "a dead node leaves all buckets within two minutes");
 static_assert(add_max_jitter(kRelayRenewalInterval) + kProbeHedgeDelay + 2 * kProbeTimeout <=

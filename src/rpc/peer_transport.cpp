@@ -247,7 +247,10 @@ Task<Delivery> PeerTransport::run_attempts(const RelayedCall& call,
   if (delivery) co_return delivery;
   // No single relay decides what the failure says about the target.
   Error error{.code = ErrorCode::kTimeout, .timeout_phase = CallPhase::kRequest};
-  if (2 * attempts.broken_path_count > relays.size()) error.timeout_phase = CallPhase::kConnect;
+  // A busy relay has the node's reservation, so one path may still work.
+  if (2 * attempts.broken_path_count > relays.size() &&
+      attempts.busy_count == attempts.restart_count)
+    error.timeout_phase = CallPhase::kConnect;
   if (attempts.refusal_count == relays.size()) error.code = ErrorCode::kConnectionFailed;
   if (attempts.busy_count == relays.size()) error.code = ErrorCode::kBusy;
   // A prober would take kBusy for a sign of the target's life.

@@ -112,6 +112,27 @@ TEST_F(RelayedNodeTest, OneWorkingRelayPreventsEvictionAndTheOthersAreReplaced) 
                              testing::Each(testing::Not(testing::AnyOf(relays[0], relays[1])))));
 }
 
+// The section's probes of a reported node can occupy all call slots of its last relay.
+TEST_F(RelayedNodeTest, NodeWhoseOnlyWorkingRelayIsBusyIsNotEvicted) {
+  start_network(14);
+  const Member& member = network.start_new_member(sim::Firewall::kDrop);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const std::vector<Member*> relays = list_relays(member);
+  for (Member* relay : relays) {
+    const ErrorCode code = relay == relays.back() ? ErrorCode::kBusy : ErrorCode::kUnavailable;
+    relay->running->interceptor = [code](const IncomingRequest& request) {
+      return request.method == Rpc<wire::RequestDialBackRequest>::kMethod
+                 ? std::optional(answer_with(make_error(code, "no dial-back")))
+                 : std::nullopt;
+    };
+  }
+  for (const size_t index : {0, 1})
+    send_false_report(world, *relays.at(index), member, *relays.back(),
+                      get_record(member)->sequence);
+  world.run_for(15s);
+  EXPECT_EQ(count_evictions(), 0);
+}
+
 TEST_F(RelayedNodeTest, WithoutAWorkingRelayItIsUnreachableAndInNoTable) {
   start_network(14);
   const Member& member = network.start_new_member(sim::Firewall::kDrop);
@@ -135,6 +156,23 @@ TEST_F(RelayedNodeTest, RouteFollowsThePortAsItClosesAndOpens) {
     EXPECT_EQ(network.members[6].get_router().find_peer(member.identity.id), get_record(member));
     EXPECT_TRUE(network.wait_until_converged(0s));
   }
+}
+
+TEST_F(RelayedNodeTest, OpenedPortIsNoticedWithinTwoMinutesAlthoughTheLastWitnessKeepsFailing) {
+  parameters.section_depth = 1;
+  start_network(90);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  const sim::Host* witness = nullptr;
+  world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& target) {
+    if (&target != &member.host) return false;
+    if (member.host.firewall != sim::Firewall::kOpen) witness = &source;
+    return member.host.firewall == sim::Firewall::kOpen && &source == witness;
+  });
+  world.run_for(5min);
+  ASSERT_NE(witness, nullptr);
+  member.host.firewall = sim::Firewall::kOpen;
+  EXPECT_TRUE(world.run_until([&] { return !get_record(member)->is_relayed(); }, 2min, 1s));
+  world.get_network().set_dial_filter({});
 }
 
 TEST_F(RelayedNodeTest, ClosedPortIsInNoTableAfterOneMinute) {
