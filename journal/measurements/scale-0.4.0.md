@@ -70,7 +70,8 @@ Three hosts were lost without a plan. The checker dates such a loss to the end o
 | 66 | 1,861 | 2,020 | 2 | 2,071 |
 
 Each of the five had lost two holders in the storm, and had a third on such a host. So the network repaired them within a minute of noticing the loss, while the checker counted minutes in which the host still ran.
-They also show that a standby that becomes a member is not replaced for at least ten minutes.
+They also show that a standby that becomes a member is not replaced for at least ten minutes. That is [intended](../../docs/design/replication.md#who-should-hold-a-chunk):
+the refill waits for `standby_refill_delay_s`, an hour, as `Repair.OneFailureCostsNoTransferUntilTheStandbyRefill` requires.
 
 ### A census slowed the payments
 
