@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "placement/section_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 #include "testing/world/world.hpp"
 
 namespace larkspur::placement {
@@ -102,6 +103,19 @@ TEST_F(LargeSlotTest, ListsUnderATenthOfTheChunksWhenOneSiblingFailsOrReturns) {
   EXPECT_GT(listed_count, 0);
   EXPECT_LT(listed_count / 80, 800);
   expect_equal_to_new_index(index);
+}
+
+TEST_F(LargeSlotTest, ListsUnderHalfOfTheChunksAtAStartWhileManySiblingsAreAbsent) {
+  constexpr size_t kChunkCount = 2000;
+  store_chunks(kChunkCount);
+  update_index(index);
+  SlotIndex restored(store);
+  restored.restore_snapshot(index.take_snapshot());
+  section.records.resize(section.records.size() * 7 / 10);
+  section.update_view();
+  const uint64_t listed_count = update_index(restored);
+  expect_equal_to_new_index(restored);
+  EXPECT_KNOWN_BUG(listed_count < kChunkCount / 2) << "listed_count is " << listed_count;
 }
 
 TEST_F(LargeSlotTest, ListsNothingForChunksThatItIsToldOf) {
