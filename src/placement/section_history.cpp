@@ -20,6 +20,18 @@ SectionNode make_node(RecordPtr record, FailureDomain failure_domain) {
   return node;
 }
 
+bool has_new_bands(const SectionNode& node) {
+  return (node.bands.syncing_mask & ~node.held_mask) != 0;
+}
+
+// Returns whether the joiners are so many that most groups are about to change again.
+bool is_mass_join(const SectionView& view) {
+  const size_t present_count =
+      std::ranges::count_if(view.nodes, &RecordPtr::operator bool, &SectionNode::record);
+  const size_t joiner_count = std::ranges::count_if(view.nodes, has_new_bands);
+  return is_mass_absence(present_count - joiner_count, present_count);
+}
+
 SectionNode make_absent_node(TimePoint now, const RememberedNode& remembered) {
   // Nodes that left just before the own node are part of the same restart.
   const bool was_present = remembered.absence_duration < kIsolationTimeout;
@@ -136,19 +148,19 @@ SectionNode SectionHistory::make_present_node(TimePoint now, RecordPtr record,
 }
 
 Presence SectionHistory::classify_present_node(TimePoint now, const SectionNode& node,
-                                               bool is_own_node_joining) {
+                                               bool awaits_join) {
   const BandMask resumed_mask = node.bands.syncing_mask & node.held_mask & ~node.bands.parent_mask;
   if (resumed_mask != 0 && is_before(now, node.change_time + kReturnTimeout))
     return Presence::kReturning;
-  const bool is_joining = (node.bands.syncing_mask & ~node.held_mask) != 0;
-  return is_joining && is_own_node_joining ? Presence::kAwaitedJoiner : Presence::kPresent;
+  return has_new_bands(node) && awaits_join ? Presence::kAwaitedJoiner : Presence::kPresent;
 }
 
 void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
   using enum Presence;
   const SectionNode& own = *view.find_node(view.own_id_prefix);
-  const bool is_joining =
-      (own.bands.syncing_mask & ~own.held_mask) != 0 || is_before(now, joiner_deadline_);
+  // A join can take days, during which the own active bands are members in place of the others.
+  const bool awaits_joiners = (has_new_bands(own) && (own.held_mask == 0 || is_mass_join(view))) ||
+                              is_before(now, joiner_deadline_);
   view.has_restarted =
       own.change_time != TimePoint() && is_before(now, own.change_time + kReturnTimeout);
   size_t present_count = 0;  // All three count only nodes that have held chunks.
@@ -156,7 +168,7 @@ void SectionHistory::classify_nodes(TimePoint now, SectionView& view) {
   size_t awaited_count = 0;
   for (SectionNode& node : view.nodes) {
     if (node.record) {
-      node.presence = classify_present_node(now, node, is_joining);
+      node.presence = classify_present_node(now, node, awaits_joiners || &node == &own);
       if (node.presence == kReturning) ++returning_count;
       if (node.held_mask != 0) ++present_count;
       continue;

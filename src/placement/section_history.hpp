@@ -54,7 +54,7 @@ class SectionHistory {
  private:
   SectionNode make_present_node(TimePoint now, RecordPtr record, const SectionView& previous,
                                 const SectionView& view);
-  Presence classify_present_node(TimePoint now, const SectionNode& node, bool is_own_node_joining);
+  Presence classify_present_node(TimePoint now, const SectionNode& node, bool awaits_join);
   void classify_nodes(TimePoint now, SectionView& view);
   // Returns whether `now` precedes `deadline`, and if so makes the view expire by then.
   bool is_before(TimePoint now, TimePoint deadline);

@@ -14,7 +14,7 @@ constexpr size_t kMaxNeedCount = 8 * kWindowSize;
 constexpr size_t kMaxUnconfirmedCountPerPeer = kWindowSize / 32;
 // More copies make no difference to the order.
 constexpr size_t kSafeCopyCount = 5;
-// The attestations of a standby do not count, so a new band waits only this long for such a copy.
+// The attestations of a standby do not count, so a band waits only this long for such a copy.
 constexpr Duration kStandbyCopyTimeout = 1min;
 
 auto get_order_key(const Need& need) {
@@ -24,8 +24,8 @@ auto get_order_key(const Need& need) {
 }  // namespace
 
 Urgency Need::get_urgency() const {
-  if (catch_up_mask != 0 && is_resumption) return Urgency::kResumption;
-  // A new band activates without its standby copies, which a failure can then promote.
+  if (catch_up_mask != 0 && is_resumption && is_member) return Urgency::kResumption;
+  // A band activates without its standby copies, which a failure can then promote.
   if (catch_up_mask != 0 && !is_active_member) return Urgency::kCatchUp;
   return is_member ? Urgency::kRepair : Urgency::kRefill;
 }
@@ -137,8 +137,7 @@ void NeedQueue::add_to_remainder(TimePoint now, CatchUp::Remainder& remainder,
                                  const std::function<bool(const Need&)>& is_corroborated) const {
   for (const auto& [address, need] : needs_) {
     if ((need.catch_up_mask & ~remainder.corroborated_mask) == 0) continue;
-    if (!need.is_member && !need.is_resumption && now - need.queue_time >= kStandbyCopyTimeout)
-      continue;
+    if (!need.is_member && now - need.queue_time >= kStandbyCopyTimeout) continue;
     if (is_corroborated(need)) {
       remainder.corroborated_mask |= need.catch_up_mask;
     } else {

@@ -75,7 +75,11 @@ TEST(NeedQueue, OrdersAResumptionThenMembersThenNextMembersThenANewBandsStandbys
   queue.add_need({.entry = {{{1}}}, .sources = sources, .catch_up_mask = 1});
   queue.add_need({.entry = {{{2}}}, .sources = sources, .is_next_member = true});
   queue.add_need({.entry = {{{3}}}, .sources = {1, 2, 3}, .is_member = true});
-  queue.add_need({.entry = {{{4}}}, .sources = sources, .catch_up_mask = 1, .is_resumption = true});
+  queue.add_need({.entry = {{{4}}},
+                  .sources = sources,
+                  .catch_up_mask = 1,
+                  .is_resumption = true,
+                  .is_member = true});
   queue.add_need({.entry = {{{5}}}, .sources = {1, 2}});
   std::vector<int> numbers;
   for (const auto& [need, source_hash] : queue.get_needs())

@@ -21,8 +21,22 @@ A log of each fetch found it: the link was always busy, and every chunk counted 
 
 Day 9 now takes 7 minutes.
 
-**Open:** Day 10 has a second replacement, and still fails: 8,040 s after a departure for a bound of 5,866, and 6,960 s after the replacement for 1,891. The run was stopped there.
-Not examined: a band that activates without the chunks that it inherits would make a group incomplete again, which the meter counts from the last departure.
-In `nights-replacement` with seed 1 and before the fix, a returning node needed 33 minutes to activate on day 3. That was not examined.
+## Two joiners
 
-**Tests:** that scenario; `NeedQueueTest`.
+Day 10 has a second replacement, and still failed: 8,040 s after a departure for a bound of 5,866, and 6,960 s after the replacement for 1,891.
+
+**Cause:** So that a mass join copies each chunk once, a joiner counted the syncing bands of all other joiners as members, for as long as it had a syncing band itself. That is days.
+Where the other joiner would displace it, it took its copy for a standby's, or for nobody's, although its own band was active and the other's was not.
+
+**Fix:** A node with an active band awaits other joiners only for a minute after each activation, unless over 40% of the section are joining. Never awaiting them was rejected
+by reasoning: each chunk of a mass join would pass through its intermediate groups.
+
+I had suspected the meter. The cause came from reading which nodes `Scope::kExpected` counts, and a test of 14 nodes then showed it in 5 s.
+
+## A restart waited for standby copies
+
+In `nights-replacement` with seed 1, a returning node needed 33 minutes to activate on day 3. That run was not examined, but reading found a cause with this symptom.
+A new band activates without its standby copies, and a resumed one waited for all of them, ahead of the member copies that it inherits. So a joiner that restarted soon after its
+last activation was out of its groups until it had fetched up to two sevenths of its share. Both kinds of band now wait a minute for a standby copy.
+
+**Tests:** `nights-replacement`; `NeedQueueTest`; `SlowJoiner.*`.
