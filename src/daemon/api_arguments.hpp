@@ -11,12 +11,10 @@ namespace larkspur::user_daemon {
 // the name of any file.
 class ApiArguments {
  public:
-  explicit ApiArguments(std::string body) : body_(std::move(body)) {}
+  explicit ApiArguments(std::string_view body) : parameters_(http::parse_parameters(body)) {}
 
   // Returns "" for an absent argument.
-  std::string get_text(std::string_view name) const {
-    return http::find_parameter(body_, name).value_or("");
-  }
+  std::string get_text(std::string_view name) const { return find_text(name).value_or(""); }
   Result<std::string> require_text(std::string_view name) const {
     if (std::string text = get_text(name); !text.empty()) return text;
     return make_error(ErrorCode::kInvalidArgument, "the argument '{}' is empty", name);
@@ -31,13 +29,18 @@ class ApiArguments {
   // Returns the values of NAME0, NAME1 and so on.
   std::vector<std::string> get_list(std::string_view name) const {
     std::vector<std::string> values;
-    while (auto value = http::find_parameter(body_, fmt::format("{}{}", name, values.size())))
+    while (auto value = find_text(fmt::format("{}{}", name, values.size())))
       values.push_back(*std::move(value));
     return values;
   }
 
  private:
-  std::string body_;
+  std::optional<std::string> find_text(std::string_view name) const {
+    const auto [first, end] = parameters_.equal_range(name);
+    return first == end ? std::nullopt : std::optional(first->second);
+  }
+
+  http::Parameters parameters_;
 };
 
 }  // namespace larkspur::user_daemon

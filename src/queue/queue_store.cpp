@@ -62,6 +62,9 @@ Result<std::vector<Record>> QueueStore::read_records(std::string_view sql,
   bool is_valid = true;
   RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
     is_valid &= records.emplace_back().ParseFromString(std::string(row.get_bytes(0)));
+    // The parser accepts any number for an enum.
+    if constexpr (std::is_same_v<Record, QueuedJob>)
+      is_valid &= QueuedJob::State_IsValid(records.back().state());
   }));
   if (is_valid) return records;
   return make_error(ErrorCode::kCorruptData, "queue.sqlite has a malformed record");
