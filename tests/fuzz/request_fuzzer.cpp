@@ -6,13 +6,14 @@
 #include "rpc/chunk_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
 #include "rpc/punch_rpc.hpp"
+#include "rpc/team_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {
 namespace {
 
 constexpr size_t kInputsPerCluster = 1000;
-constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetBeaconRequest>::kMethod;
+constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetTeamRequest>::kMethod;
 constexpr MethodId kLastPublicMethod = 79;
 
 // Some methods are only for an account, for a node or for the ledger.

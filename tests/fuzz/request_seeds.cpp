@@ -7,6 +7,8 @@
 #include "rpc/ledger_rpc.hpp"
 #include "rpc/punch_rpc.hpp"
 #include "rpc/replication_rpc.hpp"
+#include "rpc/team_rpc.hpp"
+#include "rpc/wallet_rpc.hpp"
 
 namespace larkspur::fuzz {
 namespace {
@@ -134,12 +136,55 @@ void add_ledger_requests(Samples& samples, TappedCluster& tapped) {
   add_request(samples, rotation);
 }
 
+void add_team_requests(Samples& samples, TappedCluster& tapped) {
+  const auto roster = parse_message<wire::TeamRoster>(tapped.team_roster.body()).value();
+  wire::GetTeamRequest team;
+  team.set_team_account(roster.team());
+  *team.mutable_roster() = tapped.team_roster;
+  team.set_joins_team(true);
+  add_request(samples, team);
+
+  wire::TransferFundsRequest transfer;
+  transfer.set_team(roster.team());
+  transfer.set_destination(AccountId{tapped.user->account_key.public_key}.to_text());
+  transfer.set_amount(100);
+  transfer.set_reference("transfer");
+  add_request(samples, transfer);
+
+  wire::ListStatementRequest statement;
+  statement.set_team(roster.team());
+  statement.set_since_unix_time_s(1);
+  statement.set_until_unix_time_s(INT32_MAX);
+  statement.set_before_id(100);
+  add_request(samples, statement);
+
+  wire::SyncCatalogRequest catalog;
+  catalog.set_team(roster.team());
+  catalog.set_team_ciphertext("record");
+  catalog.set_roster_version(roster.version());
+  add_request(samples, catalog);
+
+  constexpr MethodId kPayMethod = Rpc<wire::PayRequest>::kMethod;
+  const auto recorded = MessageInput::from_bytes(*tapped.tap.requests.at(kPayMethod).begin());
+  auto payment = parse_message<wire::PayRequest>(recorded->message.body).value();
+  payment.set_team(roster.team());
+  payment.add_labels("label");
+  payment.mutable_chunks(0)->set_label_number(1);
+  add_request(samples, payment);
+
+  wire::UpdateTeamRequest rotation;
+  *rotation.mutable_roster() = roster;
+  rotation.mutable_roster()->set_earlier_secrets(Digest().to_bytes());
+  add_request(samples, rotation);
+}
+
 }  // namespace
 
 std::vector<std::string> construct_requests(TappedCluster& tapped) {
   Samples samples;
   add_chunk_requests(samples, tapped);
   add_node_requests(samples, tapped);
+  add_team_requests(samples, tapped);
   add_ledger_requests(samples, tapped);
   wire::AppendLogRequest heartbeat;
   heartbeat.set_term(1);

@@ -1,6 +1,8 @@
 #include "tapped_cluster.hpp"
 
+#include "rpc/catalog_rpc.hpp"
 #include "rpc/forwarding_transport.hpp"
+#include "rpc/team_rpc.hpp"
 #include "testing/cluster/test_accounting.hpp"
 
 namespace larkspur::fuzz {
@@ -81,10 +83,33 @@ TappedCluster::TappedCluster()
                     sim::Cluster::kDefaultBalance)
       .value();
   client_ = cluster.start_client(*user, {}, wrapper);
+  create_team();
   run_client_workload();
   run_leaving_workload();
   run_restart_workload();
   cluster.start_nodes();
+}
+
+void TappedCluster::create_team() {
+  sim::World& world = cluster.world;
+  const KeyPair team_key = world.generate_key_pair();
+  wire::UpdateTeamRequest request;
+  request.mutable_roster()->set_team(team_key.public_key.to_bytes());
+  wire::TeamMember& owner = *request.mutable_roster()->add_members();
+  owner.set_account(user->account_key.public_key.to_bytes());
+  owner.set_role(wire::TEAM_ROLE_OWNER);
+  wire::TeamMember& writer = *request.mutable_roster()->add_members();
+  writer.set_account(cluster.nodes.back().identity.key_pair.public_key.to_bytes());
+  writer.set_role(wire::TEAM_ROLE_WRITER);
+  writer.set_budget(1000);
+  wire::KeyAcceptance acceptance;
+  acceptance.set_account(owner.account());
+  *request.mutable_acceptance() = client_->context.get_codec().sign(team_key, acceptance);
+  const Destination ledger{sim::get_endpoint(cluster.get_ledger_host()), std::nullopt};
+  const auto reply = world.run_task(call_rpc(client_->context.transport, ledger, request));
+  team_roster = reply.value().body.state().roster();
+  sim::fund_account(cluster.get_database(), 0, {team_key.public_key}, sim::Cluster::kDefaultBalance)
+      .value();
 }
 
 TappedCluster& TappedCluster::get_shared(size_t max_use_count) {

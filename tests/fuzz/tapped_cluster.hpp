@@ -56,8 +56,12 @@ class TappedCluster {
   Tap tap;
   sim::Cluster cluster;
   std::optional<sim::User> user;
+  // The ledger's roster of a funded team that `user` owns, and in which the last node is a writer.
+  wire::Signed team_roster;
 
  private:
+  void create_team();
+
   std::unique_ptr<sim::ClientProcess> client_;
   size_t workload_count_ = 0;
 };
