@@ -22,14 +22,8 @@ bench-playback: release packages-test
 # Example: make bench-links BENCH_OPTIONS='--scenarios link-300 --seeds 1 2 3 4 5'
 BASELINE_COMMIT ?= 02ebdfc3
 BASELINE_BIN := build/$(BASELINE_COMMIT)/build/release/bin
-$(BASELINE_BIN): COMMIT := $(BASELINE_COMMIT)
 bench-links: release packages-test $(BASELINE_BIN)
 	$(PYTHON) tools/compare_builds.py --programs $(BASELINE_BIN) build/release/bin $(BENCH_OPTIONS)
-
-.PHONY: test-mixed-uploads
-
-test-mixed-uploads: release packages-test $(BASELINE_BIN)
-	BASELINE_BIN=$(abspath $(BASELINE_BIN)) $(PYTHON) -m pytest tests/upgrade/mixed_uploads.py
 
 .PHONY: bench-s3
 bench-s3: programs packages-test build/s3-clients/bin/aws

@@ -1,12 +1,5 @@
 # Placement and repair; see docs/design/replication.md.
-.PHONY: bench-slots bench-storm-memory sim-year-one sim-released-year-one sim-nights test-upgrade
-
-# Release 0.1.0.
-RELEASED_COMMIT := 2f6a5d8
-RELEASED_BIN ?= build/released/build/release/bin
-# Release 0.2.0.
-PREVIOUS_COMMIT := 7588595
-PREVIOUS_BIN ?= build/previous/build/release/bin
+.PHONY: bench-slots bench-storm-memory sim-year-one sim-released-year-one sim-nights
 
 bench-slots: release
 	build/release/bin/slots_benchmark
@@ -33,13 +26,3 @@ sim-released-year-one: release
 sim-nights: release
 	printf '%s\n' nights nights-most nights-full | \
 	  xargs -P 3 -n 1 env $(SIMULATOR) run --json --log-level off
-
-build/released/build/release/bin: COMMIT := $(RELEASED_COMMIT)
-build/previous/build/release/bin: COMMIT := $(PREVIOUS_COMMIT)
-build/%/build/release/bin:
-	mkdir -p build/$*
-	git archive $(COMMIT) | tar -x -C build/$*
-	$(MAKE) -C build/$* programs
-
-test-upgrade: release packages-test $(RELEASED_BIN)
-	RELEASED_BIN=$(abspath $(RELEASED_BIN)) $(PYTHON) -m pytest -rA tests/upgrade/campaign.py

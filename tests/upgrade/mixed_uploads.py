@@ -1,4 +1,4 @@
-"""Uploads between the present programs and those of BASELINE_BIN: `make test-mixed-uploads`."""
+"""Uploads between the present programs and those of 0.3.0: `make test-mixed-uploads`."""
 
 import os
 from pathlib import Path
@@ -24,7 +24,7 @@ def test_both_clients_save_every_copy_and_pay_once(
     tmp_path: Path,
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    directories = {"old": Path(os.environ["BASELINE_BIN"]), "new": programs.PROGRAM_DIRECTORY}
+    directories = {"old": Path(os.environ["RELEASE_0_3_BIN"]), "new": programs.PROGRAM_DIRECTORY}
 
     def select_release(release: str) -> None:
         monkeypatch.setattr(programs, "PROGRAM_DIRECTORY", directories[release])

@@ -12,6 +12,7 @@ import pytest
 
 from harness import programs
 from harness.fault_network import BALANCE, FaultNetwork
+from harness.postgresql import query_database, run_postgresql
 from harness.programs import run_json_command, wait_until
 
 pytestmark = pytest.mark.slow
@@ -88,11 +89,13 @@ def wait_for_copies(network, copy_count):
     wait_until(lambda: not count_missing_copies(network, copy_count), REPAIR_TIMEOUT_S, description)
 
 
-def test_upgraded_network_adopts_new_ranking(stack, directory):
+@pytest.mark.parametrize("database", ["sqlite", "postgresql"])
+def test_upgraded_network_adopts_new_ranking(stack, directory, database):
+    url = stack.enter_context(run_postgresql()) if database == "postgresql" else ""
     new_programs, old_programs = programs.PROGRAM_DIRECTORY, Path(os.environ["RELEASE_0_3_BIN"])
     programs.PROGRAM_DIRECTORY = old_programs
     network = FaultNetwork(directory, stack, standby_refill_delay_s=100)
-    network.start_ledgers()
+    network.start_ledgers("--database", url)
     network.add_custom_nodes(
         [("--positions", 64 if index == LARGE_INDEX else 16) for index in range(NODE_COUNT)]
     )
@@ -142,5 +145,7 @@ def test_upgraded_network_adopts_new_ranking(stack, directory):
         balance = workload.try_command("wallet", "balance").require_success()["balance"]
         assert balance == BALANCE - workload.cost
     addresses = set().union(*map(network.list_chunks, range(NODE_COUNT)))
-    assert old.cost + new.cost == 100 * network.count_payments() <= 100 * len(addresses)
+    query = "SELECT count(*) FROM payments"
+    payment_count = query_database(url, query)[0][0] if url else network.count_payments()
+    assert old.cost + new.cost == 100 * payment_count <= 100 * len(addresses)
     assert network.run_command("check")["is_balanced"]
