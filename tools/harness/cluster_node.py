@@ -110,3 +110,12 @@ def corrupt_chunks(node: ClusterNode, size: int) -> None:
 
 def get_read_bytes(node: ClusterNode) -> int:
     return int(Path(f"/proc/{node.pid}/io").read_text().split()[1])
+
+
+def flip_bits(path: Path, block_offset: int = 100) -> None:
+    """Inverts one bit at `block_offset` of each block. A second call restores the file."""
+    data = bytearray(path.read_bytes())
+    for offset in range(block_offset, len(data), BLOCK_SIZE):
+        data[offset] ^= 1
+    with path.open("r+b") as file:
+        file.write(data)

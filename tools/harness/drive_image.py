@@ -10,7 +10,7 @@ from pathlib import Path
 from harness.devnet import Client
 from harness.footage import MIB
 from harness.fuse_drive import can_mount_drive
-from harness.programs import wait_until
+from harness.programs import run_tool, wait_until
 
 OTHER_USER_ID = 4321
 FORMAT_COMMANDS = {
@@ -45,7 +45,7 @@ class DriveImage:
         # wineserver closes a program's files only after its exit.
         command = ["umount", str(self.mount_point)]
         wait_until(lambda: subprocess.run(command).returncode == 0, 10, "the drive is unmounted")
-        _run_tool(*self.mount_command)
+        run_tool(*self.mount_command)
 
     def damage_content(self, prefix: bytes) -> None:
         """Inverts the first byte of the data that starts with `prefix`, below all caches."""
@@ -58,23 +58,17 @@ def can_mount_image() -> bool:
     return can_mount_drive() and os.access("/dev/loop-control", os.R_OK | os.W_OK)
 
 
-def _run_tool(*command: object) -> str:
-    return subprocess.run(
-        list(map(str, command)), check=True, capture_output=True, text=True
-    ).stdout
-
-
 @contextmanager
 def mount_image(directory: Path, file_system: str) -> Iterator[DriveImage]:
     mount_point, image_path = directory / "mount", directory / "image"
     mount_point.mkdir(parents=True)
     image_path.touch()
     os.truncate(image_path, 32 * MIB)
-    _run_tool(*FORMAT_COMMANDS[file_system], image_path)
+    run_tool(*FORMAT_COMMANDS[file_system], image_path)
     with ExitStack() as cleanup:
-        device = _run_tool("losetup", "--find", "--show", image_path).strip()
-        cleanup.callback(_run_tool, "losetup", "--detach", device)
+        device = run_tool("losetup", "--find", "--show", image_path)
+        cleanup.callback(run_tool, "losetup", "--detach", device)
         command: list[object] = [*MOUNT_COMMANDS[file_system], device, mount_point]
-        _run_tool(*command)
-        cleanup.callback(_run_tool, "umount", "--lazy", mount_point)
+        run_tool(*command)
+        cleanup.callback(run_tool, "umount", "--lazy", mount_point)
         yield DriveImage(mount_point, image_path, command)

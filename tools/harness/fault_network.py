@@ -79,6 +79,16 @@ class FaultNetwork(LedgerNetwork):
 
         wait_until(lambda: all(map(is_ready, range(len(self.nodes)))), 180, "all nodes are active")
 
+    def set_min_free_space(self, size: str) -> None:
+        """Restarts the nodes one at a time. With a huge `size`, they store nothing more."""
+        for node in self.nodes:
+            node.stop()
+            if "--min-free-space" in node.command:
+                del node.command[-2:]
+            node.command += ["--min-free-space", size]
+            node.start()
+            self.wait_for_nodes()
+
     def set_fullness(self, index: int, fullness: float) -> None:
         """Restarts a node with the capacity of which its owed bytes are the share `fullness`."""
         capacity = int(self.fetch_node_status(index)["owed_bytes"] / fullness)

@@ -2,15 +2,19 @@
 
 import contextlib
 import errno
+import multiprocessing
 import os
 import stat
 import subprocess
 import time
+from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 from fusepy import FUSE, FuseOSError, Operations
 
 from harness.footage import MIB
+from harness.programs import wait_until
 
 
 class FaultyImage(Operations):  # type: ignore[misc]
@@ -95,3 +99,14 @@ def mount_tmpfs(path: Path, options: str) -> Path:
     path.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", options, "tmpfs", path], check=True)
     return path
+
+
+def start_image_server(
+    stack: ExitStack, serve_image: Callable[..., None], mount_point: Path, *arguments: object
+) -> None:
+    """Runs `serve_image` in a process that ends with `stack`, and waits for its mount."""
+    server = multiprocessing.Process(target=serve_image, args=(mount_point, *arguments))
+    server.start()
+    stack.callback(server.join)
+    stack.callback(server.terminate)
+    wait_until(mount_point.is_mount, 30, "the image is served")

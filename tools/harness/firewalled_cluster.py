@@ -9,7 +9,8 @@ from pathlib import Path
 from harness.cluster import NODE_PORT, Cluster
 from harness.cluster_node import ClusterNode
 from harness.devnet import Client
-from harness.programs import wait_until
+from harness.footage import write_random_file
+from harness.programs import Outcome, wait_until
 
 FIREWALL = f"""
 table inet faults {{
@@ -83,3 +84,31 @@ class FirewalledCluster(Cluster):
         pairs = itertools.product(set(first_ips), set(second_ips))
         rules = [f"add element inet faults cut {{ {a} . {b} }}" for a, b in pairs]
         run_nft("\n".join(["flush set inet faults cut", *rules]))
+
+
+def count_misplaced_chunks(cluster: Cluster, client: Client, upload: Outcome) -> tuple[int, int]:
+    """Returns how many chunks of `upload` lack 3 receipts of their close group, and of how many."""
+    chunks = []
+    if "link" in upload.output:
+        chunks = client.run_command("receipts", upload.output["link"])["chunks"]
+    node_ids = [node.get_status()["node_id"] for node in cluster.nodes]
+    outside_count = 0
+    for chunk in chunks:
+        (indexes,) = cluster.map_members([chunk["address"]]).values()
+        member_ids = {node_ids[index] for index in indexes}
+        outside_count += sum(receipt["node_id"] in member_ids for receipt in chunk["receipts"]) < 3
+    return outside_count, len(chunks)
+
+
+def start_cluster_with_file(
+    directory: Path, size: int
+) -> tuple[FirewalledCluster, BoundClient, str]:
+    """Returns five nodes that all store a file of `size` bytes, its client and its link."""
+    cluster = FirewalledCluster(directory)
+    for _ in range(5):
+        cluster.add_node()
+    client = cluster.create_client("client")
+    cluster.wait_until_active()
+    link = client.run_command("put", write_random_file(directory / "source", size))["link"]
+    cluster.wait_for_copies(5, 60)
+    return cluster, client, link

@@ -77,3 +77,11 @@ def _describe_entry(path: Path) -> tuple[object, ...]:
         return ("directory", modification_time)
     with path.open("rb") as file:
         return ("file", modification_time, hashlib.file_digest(file, "sha256").hexdigest())
+
+
+def count_wrong_blocks(actual: bytes, expected: bytes) -> int:
+    """Compares the blocks of 4 KiB up to the size of `expected`."""
+    return sum(
+        actual[offset : offset + 4096] != expected[offset : offset + 4096]
+        for offset in range(0, len(expected), 4096)
+    )

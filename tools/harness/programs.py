@@ -75,3 +75,8 @@ def wait_until(
 def to_client_path(path: Path) -> str:
     """Returns the absolute `path` as the client under test prints it."""
     return "Z:" + str(path).replace("/", "\\") if IS_WINDOWS_CLIENT else str(path)
+
+
+def run_tool(*command: object) -> str:
+    """Returns the standard output of a system tool that must succeed, without outer white space."""
+    return subprocess.check_output(list(map(str, command)), text=True).strip()

@@ -68,3 +68,8 @@ def fetch_chunk(connection: ssl.SSLSocket, stream_id: int, address: str) -> byte
     if status != 0:
         raise RuntimeError(f"fetch of {address} failed with status {status}: {content!r}")
     return content[body_size:]
+
+
+def encode_address(host: str) -> bytes:
+    """Returns the IPv4-mapped IPv6 address, as node records have it."""
+    return bytes(10) + b"\xff\xff" + socket.inet_aton(host)

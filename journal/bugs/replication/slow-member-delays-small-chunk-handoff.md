@@ -11,4 +11,4 @@ outlasts the batch, so later batches do not wait 10 s each, and a slow target oc
 
 **Cost** A slow target's pushes are cancelled earlier; it fetches those chunks from its peers. If it is needed, the last round still waits for it.
 
-**Tests** `tests/faults/storage/test_slow_member_delays_no_small_chunk_handoff.py` (`slow`); `Source.LeavesWithSmallChunksWithoutWaitingForASlowMember`, which takes 18 s instead of 120.
+**Tests** `tests/faults/storage/test_slow_member_delays_no_handoff.py` (`slow`); `Source.LeavesWithSmallChunksWithoutWaitingForASlowMember`, which takes 18 s instead of 120.

@@ -8,7 +8,6 @@ the same, but the drive is mounted again between the two commands.
 import multiprocessing
 import os
 import stat
-import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -17,17 +16,13 @@ import pytest
 from harness.devnet import run_devnet
 from harness.drive_image import FORMAT_COMMANDS, MOUNT_COMMANDS, UnprivilegedClient
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
-from harness.faulty_disk import serve_unwritable_image
-from harness.footage import MIB, write_random_file
-from harness.programs import wait_until
+from harness.faulty_disk import serve_unwritable_image, start_image_server
+from harness.footage import MIB, count_wrong_blocks, write_random_file
+from harness.programs import run_tool, wait_until
 
 CLIP_SIZE = 30 * MIB
 FAULT_OFFSET = 10 * MIB
 IMAGE_SIZE = 100 * MIB
-
-
-def run_tool(*command):
-    return subprocess.check_output(list(map(str, command)), text=True)
 
 
 @pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
@@ -46,13 +41,9 @@ def test_get_retry_bypasses_fuse_device_cache(stack, directory, file_system):
     run_tool(*FORMAT_COMMANDS[file_system], image_path)
     marker = expected[FAULT_OFFSET : FAULT_OFFSET + 32]
     with ExitStack() as cleanup:
-        server = multiprocessing.Process(
-            target=serve_unwritable_image, args=(fuse_directory, image_path, marker, fault_path)
+        start_image_server(
+            cleanup, serve_unwritable_image, fuse_directory, image_path, marker, fault_path
         )
-        server.start()
-        cleanup.callback(server.join)
-        cleanup.callback(server.terminate)
-        wait_until(fuse_directory.is_mount, 30, "the image is served")
         output_path = drive / "A001/clip.mov"
         with mount_drive(fuse_directory / "image", file_system, drive):
             fault_path.touch()
@@ -74,10 +65,7 @@ def test_get_retry_bypasses_fuse_device_cache(stack, directory, file_system):
                 )
                 return
             actual = output_path.read_bytes()
-        wrong_count = sum(
-            actual[offset : offset + 4096] != expected[offset : offset + 4096]
-            for offset in range(0, CLIP_SIZE, 4096)
-        )
+        wrong_count = count_wrong_blocks(actual, expected)
         assert_no_bug(
             wrong_count > 0,
             f"one EIO on {file_system}: {results}; "
@@ -156,7 +144,7 @@ def deny_device_access(stack: ExitStack, directory: Path, device: str) -> None:
 @contextmanager
 def mount_drive(image_path, file_system, mount_point):
     with ExitStack() as cleanup:
-        device = run_tool("losetup", "--find", "--show", image_path).strip()
+        device = run_tool("losetup", "--find", "--show", image_path)
         cleanup.callback(run_tool, "losetup", "--detach", device)
         run_tool(*MOUNT_COMMANDS[file_system], device, mount_point)
         cleanup.callback(run_tool, "umount", mount_point)

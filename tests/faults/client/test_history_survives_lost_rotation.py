@@ -9,22 +9,12 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def restart_nodes(network, min_free_space):
-    for node in network.nodes:
-        node.stop()
-        if "--min-free-space" in node.command:
-            del node.command[-2:]
-        node.command += ["--min-free-space", min_free_space]
-        node.start()
-        network.wait_for_nodes()
-
-
 def test_history_survives_lost_rotation(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     client.run_command("put", write_random_file(directory / "clip"))
     backup = network.create_backup()
-    restart_nodes(network, "1M" if IS_CONTROL else "1000T")
+    network.set_min_free_space("1M" if IS_CONTROL else "1000T")
     client.try_command("key", "rotate", "--retry-for", "3s")
     erase_log(network)
     restore_in_place(network, backup)
@@ -36,6 +26,6 @@ def test_history_survives_lost_rotation(stack, directory):
     )
     if not IS_CONTROL:
         assert outcome.get_error_code() == "not_found"
-        restart_nodes(network, "1M")
+        network.set_min_free_space("1M")
         client.run_command("key", "rotate")
     assert client.run_command("wallet", "history")["entries"]

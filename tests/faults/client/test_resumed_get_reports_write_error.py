@@ -5,25 +5,19 @@ one marked block of the clip with EIO. In the control, the fault is the same, bu
 a resumed one.
 """
 
-import multiprocessing
 import os
 import signal
-import subprocess
 from contextlib import ExitStack
 
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
-from harness.faulty_disk import serve_unwritable_image
-from harness.footage import MIB, write_random_file
-from harness.programs import wait_until
+from harness.faulty_disk import serve_unwritable_image, start_image_server
+from harness.footage import MIB, count_wrong_blocks, write_random_file
+from harness.programs import run_tool, wait_until
 
 CLIP_SIZE = 400 * MIB
 FAULT_OFFSET = 40 * MIB
 IMAGE_SIZE = 600 * MIB
-
-
-def run_tool(*command):
-    subprocess.run(list(map(str, command)), check=True)
 
 
 def test_resumed_get_reports_write_error(stack, directory):
@@ -43,13 +37,9 @@ def test_resumed_get_reports_write_error(stack, directory):
     run_tool("mkfs.ext4", "-q", "-b", 4096, "-m", 0, image_path)
     marker = expected[FAULT_OFFSET : FAULT_OFFSET + 32]
     with ExitStack() as cleanup:
-        server = multiprocessing.Process(
-            target=serve_unwritable_image, args=(fuse_directory, image_path, marker, fault_path)
+        start_image_server(
+            cleanup, serve_unwritable_image, fuse_directory, image_path, marker, fault_path
         )
-        server.start()
-        cleanup.callback(server.join)
-        cleanup.callback(server.terminate)
-        wait_until(fuse_directory.is_mount, 30, "the image is served")
         run_tool("mount", "-o", "loop", fuse_directory / "image", drive)
         cleanup.callback(run_tool, "umount", drive)
 
@@ -75,10 +65,7 @@ def test_resumed_get_reports_write_error(stack, directory):
             )
             return
         actual = output_path.read_bytes()
-        wrong_count = sum(
-            actual[offset : offset + 4096] != expected[offset : offset + 4096]
-            for offset in range(0, CLIP_SIZE, 4096)
-        )
+        wrong_count = count_wrong_blocks(actual, expected)
         assert_no_bug(
             wrong_count > 0,
             f"after one EIO: {result}, warnings {outcome.output.get('warnings')}; "

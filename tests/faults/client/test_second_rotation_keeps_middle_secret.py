@@ -9,22 +9,12 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def restart_nodes(network, min_free_space):
-    for node in network.nodes:
-        node.stop()
-        if "--min-free-space" in node.command:
-            del node.command[-2:]
-        node.command += ["--min-free-space", min_free_space]
-        node.start()
-        network.wait_for_nodes()
-
-
 def test_second_rotation_keeps_middle_secret(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
-    restart_nodes(network, "1M" if IS_CONTROL else "1000T")
+    network.set_min_free_space("1M" if IS_CONTROL else "1000T")
     client.try_command("key", "rotate", "--retry-for", "3s")
-    restart_nodes(network, "1M")
+    network.set_min_free_space("1M")
     client.run_command("put", write_random_file(directory / "clip"), "--verify")
     account = client.get_account()
     other, _ = network.recover_client("other", network.copy_recovery_kit(client))
@@ -33,14 +23,14 @@ def test_second_rotation_keeps_middle_secret(stack, directory):
     backup = network.create_backup()
     message = client.try_command("key", "rotate").output["error"]["message"]
     network.run_command(*message.split("`larkspur-ledger ")[1].split("`")[0].split())
-    restart_nodes(network, "1M" if IS_CONTROL else "1000T")
+    network.set_min_free_space("1M" if IS_CONTROL else "1000T")
     client.try_command("key", "rotate", "--retry-for", "3s")
 
     restore_in_place(network, backup)
     # This request returns once the ledger has caught up.
     client.try_command("wallet", "balance")
     network.run_command("reconcile", "--no-payouts")
-    restart_nodes(network, "1M")
+    network.set_min_free_space("1M")
 
     client.run_command("key", "rotate")
     recovered, _ = network.recover_client("new", network.copy_recovery_kit(client))

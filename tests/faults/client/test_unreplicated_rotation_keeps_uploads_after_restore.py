@@ -10,22 +10,12 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 
 
-def restart_nodes(network, min_free_space):
-    for node in network.nodes:
-        node.stop()
-        if "--min-free-space" in node.command:
-            del node.command[-2:]
-        node.command += ["--min-free-space", min_free_space]
-        node.start()
-        network.wait_for_nodes()
-
-
 def test_unreplicated_rotation_keeps_uploads_after_restore(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
     client.run_command("put", write_random_file(directory / "clip"), "--verify")
     backup = network.create_backup()
-    restart_nodes(network, "1M" if IS_CONTROL else "1000T")
+    network.set_min_free_space("1M" if IS_CONTROL else "1000T")
     client.try_command("key", "rotate", "--retry-for", "5s")
 
     erase_log(network)
@@ -34,7 +24,7 @@ def test_unreplicated_rotation_keeps_uploads_after_restore(stack, directory):
     network.run_command("restore", backup)
     network.ledgers[0].start()
     network.run_command("reconcile", "--no-payouts")
-    restart_nodes(network, "1M")
+    network.set_min_free_space("1M")
 
     if not IS_CONTROL:
         # The new secret alone must neither open a second account nor list an empty catalog.

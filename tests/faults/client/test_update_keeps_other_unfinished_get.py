@@ -4,12 +4,10 @@ The output then has no mark of being incomplete, and the same command no longer 
 In the control, no other link is fetched.
 """
 
-import signal
-
 from harness.devnet import run_devnet
-from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
+from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
-from harness.programs import wait_until
+from harness.interrupted_get import count_partial_bytes, start_and_interrupt_get
 
 
 def test_update_keeps_other_unfinished_get(stack, directory):
@@ -20,20 +18,11 @@ def test_update_keeps_other_unfinished_get(stack, directory):
     client.run_command("put", write_random_file(directory / "A001/a1.mov", 40 * MIB).parent)
     client.run_command("put", write_random_file(directory / "Sound/s1.wav").parent)
     output_directory = directory / "edit"
-
-    def count_partial_bytes():
-        paths = output_directory.glob(".larkspur-partial-*/*/*")
-        return sum(path.stat().st_blocks * 512 for path in paths)
-
-    process = client.start_command("get", "A001", output_directory, "--bwlimit", "5M")
-    wait_until(lambda: count_partial_bytes() >= 10 * MIB, 120, "10 MiB are fetched")
-    process.send_signal(signal.SIGINT)
-    process.communicate()
-    require_condition(process.returncode != 0, "SIGINT has stopped get")
+    start_and_interrupt_get(client, "A001", output_directory)
     if not IS_CONTROL:
         client.run_command("get", "Sound", output_directory, "--update")
 
-    partial_bytes = count_partial_bytes()
+    partial_bytes = count_partial_bytes(output_directory)
     repeated = client.try_command("get", "A001", output_directory)
     assert_no_bug(
         repeated.exit_status != 0 or partial_bytes == 0,

@@ -5,7 +5,6 @@ One byte of the card changes below all caches.
 
 import os
 import stat
-import subprocess
 from pathlib import Path
 
 import pytest
@@ -13,10 +12,7 @@ import pytest
 from harness.devnet import run_devnet
 from harness.drive_image import mount_image
 from harness.footage import MIB, write_random_file
-
-
-def run_tool(*command):
-    return subprocess.check_output(list(map(str, command)), text=True).strip()
+from harness.programs import run_tool
 
 
 def mount_directory(stack, mount_point, *command):

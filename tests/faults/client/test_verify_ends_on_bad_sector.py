@@ -6,25 +6,20 @@ verification meets that block. In the control, the block is in the last MiB of t
 """
 
 import json
-import multiprocessing
 import os
 import subprocess
 from contextlib import ExitStack
 
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, BrokenPromiseError, assert_no_bug, require_condition
-from harness.faulty_disk import serve_unreadable_image
+from harness.faulty_disk import serve_unreadable_image, start_image_server
 from harness.footage import MIB, write_random_file
-from harness.programs import wait_until
+from harness.programs import run_tool
 
 CLIP_SIZE = 10 * MIB
 IMAGE_SIZE = 64 * MIB
 # Exceeds the default of --retry-for.
 TIMEOUT_S = 360
-
-
-def run_tool(*command):
-    subprocess.run(list(map(str, command)), check=True)
 
 
 def test_verify_ends_on_bad_sector(stack, directory):
@@ -43,13 +38,9 @@ def test_verify_ends_on_bad_sector(stack, directory):
     os.truncate(image_path, IMAGE_SIZE)
     run_tool("mkfs.ext4", "-q", "-b", 4096, image_path)
     with ExitStack() as cleanup:
-        server = multiprocessing.Process(
-            target=serve_unreadable_image, args=(fuse_directory, image_path, marker, fault_path)
+        start_image_server(
+            cleanup, serve_unreadable_image, fuse_directory, image_path, marker, fault_path
         )
-        server.start()
-        cleanup.callback(server.join)
-        cleanup.callback(server.terminate)
-        wait_until(fuse_directory.is_mount, 30, "the image is served")
         run_tool("mount", "-o", "loop", fuse_directory / "image", card)
         cleanup.callback(run_tool, "umount", card)
         (card / "a1.mov").write_bytes(content)

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
-from harness.firewalled_cluster import FirewalledCluster
+from harness.firewalled_cluster import FirewalledCluster, count_misplaced_chunks
 from harness.footage import MIB
 from harness.programs import wait_until
 
@@ -41,17 +41,9 @@ def test_restarted_ledger_confirms_no_minority(directory):
     time.sleep(10)
     log_message(f"{count_refusing_nodes()} of 5 nodes of the minority refuse to attest")
     outcome = client.try_command("put", cluster.create_file(8 * MIB), "--retry-for", "10s")
-    chunks = []
-    if "link" in outcome.output:
-        chunks = client.run_command("receipts", outcome.output["link"])["chunks"]
-    node_ids = [node.get_status()["node_id"] for node in nodes]
-    outside_count = 0
-    for chunk in chunks:
-        (indexes,) = cluster.map_members([chunk["address"]]).values()
-        member_ids = {node_ids[index] for index in indexes}
-        outside_count += sum(receipt["node_id"] in member_ids for receipt in chunk["receipts"]) < 3
+    outside_count, chunk_count = count_misplaced_chunks(cluster, client, outcome)
     assert_no_bug(
         outside_count > 0,
         f"put in the minority: status {outcome.exit_status}; "
-        f"{outside_count} of {len(chunks)} saved chunks lack 3 receipts of their close group",
+        f"{outside_count} of {chunk_count} saved chunks lack 3 receipts of their close group",
     )

@@ -9,7 +9,7 @@ import time
 import pytest
 
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
-from harness.firewalled_cluster import FirewalledCluster
+from harness.firewalled_cluster import FirewalledCluster, count_misplaced_chunks
 from harness.footage import MIB
 from harness.programs import wait_until
 
@@ -39,17 +39,9 @@ def test_syncing_joiners_confirm_no_minority(directory):
         client.try_command("put", cluster.create_file(8 * MIB), "--retry-for", "30s")
         for client in clients
     ]
-    chunks = []
-    if "link" in outcomes[0].output:
-        chunks = clients[0].run_command("receipts", outcomes[0].output["link"])["chunks"]
-    node_ids = [node.get_status()["node_id"] for node in cluster.nodes]
-    outside_count = 0
-    for chunk in chunks:
-        (indexes,) = cluster.map_members([chunk["address"]]).values()
-        member_ids = {node_ids[index] for index in indexes}
-        outside_count += sum(receipt["node_id"] in member_ids for receipt in chunk["receipts"]) < 3
+    outside_count, chunk_count = count_misplaced_chunks(cluster, clients[0], outcomes[0])
     assert_no_bug(
         all(outcome.exit_status == 0 for outcome in outcomes),
         f"put in the minority and in the majority: {list(map(describe_outcome, outcomes))}; "
-        f"{outside_count} of the minority's {len(chunks)} chunks lack 3 receipts of their group",
+        f"{outside_count} of the minority's {chunk_count} chunks lack 3 receipts of their group",
     )

@@ -12,8 +12,7 @@ import pytest
 
 from harness import programs
 from harness.administration import CURRENT_PROGRAM_DIRECTORY, restore_in_place
-from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import accrue_earnings, start_earning_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.programs import wait_until
@@ -22,13 +21,8 @@ from harness.programs import wait_until
 @pytest.mark.slow
 def test_backup_after_upgrade_pays_no_deposit(stack, directory):
     programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
-    payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
-    payer.run_command("put", write_random_file(directory / "clip"))
-    wait_until(lambda: volunteer.get_balance() > 0, 120, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    network = start_earning_network(stack, directory)
+    payer, volunteer = accrue_earnings(network)
     for node in network.nodes:
         node.stop()
         node.command[0] = str(CURRENT_PROGRAM_DIRECTORY / "larkspur-node")

@@ -3,9 +3,8 @@
 In the control, that backup is taken right after `reconcile`.
 """
 
-import time
-
 from harness.devnet import Client
+from harness.earnings import stop_epochs
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
@@ -20,8 +19,7 @@ def test_backup_during_restore_pays_earnings_once(stack, directory, restore_ledg
     network.run_command("publish", "--param", "epoch_s=1")
     network.start_ledgers("--audit-interval", "0.05s")
     wait_until(lambda: volunteer.get_balance() > 0, 120, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    stop_epochs(network)
     earnings, daily_backup = volunteer.get_balance(), directory / "daily-backup"
     if not IS_CONTROL:
         network.run_command("backup", daily_backup)

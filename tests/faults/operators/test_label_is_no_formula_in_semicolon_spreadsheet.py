@@ -7,7 +7,7 @@ import re
 import subprocess
 
 from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import start_earning_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
 from harness.programs import build_command, wait_until
@@ -32,8 +32,7 @@ def list_formulas(path):
 
 
 def test_label_is_no_formula_in_semicolon_spreadsheet(stack, directory):
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
+    network = start_earning_network(stack, directory)
     network.create_client("payer", 10**11).run_command("put", write_random_file(directory / "clip"))
     volunteer = Client(directory / "operator0")
     wait_until(lambda: volunteer.get_balance() > 0, 120, "the volunteer has earnings")

@@ -4,28 +4,19 @@ The restored backup was made during an earlier restore, after a manual deposit. 
 deposit's row is not imported.
 """
 
-import time
-
 import pytest
 
 from harness.administration import restore_in_place
 from harness.bank_exports import save_profile
-from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import accrue_earnings, start_earning_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
-from harness.footage import write_random_file
 from harness.programs import wait_until
 
 
 @pytest.mark.slow
 def test_matched_row_pays_no_deposit(stack, directory):
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9, "currency": "EUR"}
-    network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
-    payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
-    payer.run_command("put", write_random_file(directory / "clip"))
-    wait_until(lambda: volunteer.get_balance() > 10**6, 180, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    network = start_earning_network(stack, directory, currency="EUR")
+    payer, volunteer = accrue_earnings(network, threshold=10**6, timeout_s=180)
     account, earnings = volunteer.get_account(), volunteer.get_balance()
     backup = network.create_backup()
     network.run_command("transfer", account, payer.get_account(), earnings, "--reference", "t1")

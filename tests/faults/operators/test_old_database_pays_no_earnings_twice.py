@@ -4,26 +4,16 @@ In the control, the database is not rolled back.
 """
 
 import shutil
-import time
 
 import pytest
 
-from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import accrue_earnings, start_earning_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
-from harness.footage import write_random_file
-from harness.programs import wait_until
 
 
 def start_network_with_earnings(stack, directory, replica_node_count):
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    serve_arguments = ("--audit-interval", "0.05s")
-    network = start_network(stack, directory, 7, serve_arguments, replica_node_count, **parameters)
-    payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
-    payer.run_command("put", write_random_file(directory / "clip"))
-    wait_until(lambda: volunteer.get_balance() > 0, 120, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    network = start_earning_network(stack, directory, 7, replica_node_count)
+    _, volunteer = accrue_earnings(network)
     earnings = volunteer.get_balance()
     network.stop_ledgers()
     shutil.copytree(network.ledger_directory, directory / "snapshot")

@@ -10,7 +10,7 @@ import pytest
 from harness.administration import restore_in_place
 from harness.bank_exports import save_profile
 from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import start_earning_network, stop_epochs
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.programs import wait_until
@@ -18,8 +18,7 @@ from harness.programs import wait_until
 
 @pytest.mark.slow
 def test_old_reversal_pays_no_new_deposit(stack, directory):
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9, "currency": "EUR"}
-    network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
+    network = start_earning_network(stack, directory, currency="EUR")
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
     account, export = volunteer.get_account(), directory / "export.csv"
     network.run_command("deposit", account, "EUR 50", "--reference", "by-phone")
@@ -31,8 +30,7 @@ def test_old_reversal_pays_no_new_deposit(stack, directory):
     balance = volunteer.get_balance()
     payer.run_command("put", write_random_file(directory / "clip"))
     wait_until(lambda: volunteer.get_balance() > balance + 10**6, 180, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    stop_epochs(network)
     backup = network.create_backup()
     amount = volunteer.get_balance()
     network.run_command("transfer", account, payer.get_account(), amount, "--reference", "t1")

@@ -4,9 +4,8 @@ A volunteer spends the backup's earnings on an upload, earns more, and is paid t
 control, the backup follows the upload.
 """
 
-import time
-
 from harness.devnet import Client
+from harness.earnings import stop_epochs
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
@@ -18,8 +17,7 @@ def run_epochs(network, volunteer):
     network.run_command("publish", "--param", "epoch_s=1")
     network.start_ledgers("--audit-interval", "0.05s")
     wait_until(lambda: volunteer.get_balance() > balance, 120, "the volunteer has new earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    stop_epochs(network)
 
 
 def test_reconcile_credits_paid_out_earnings(stack, directory, restore_ledger):

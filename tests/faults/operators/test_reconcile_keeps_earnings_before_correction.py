@@ -7,15 +7,14 @@ import time
 
 from harness.administration import restore_in_place
 from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import start_earning_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_random_file
 from harness.programs import wait_until
 
 
 def test_reconcile_keeps_earnings_before_correction(stack, directory):
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
+    network = start_earning_network(stack, directory)
     volunteer = Client(directory / "operator0")
     account = volunteer.get_account()
     network.run_command("deposit", account, 10**10, "--reference", "bank-1")

@@ -5,15 +5,13 @@ In the control, the checkout's ledger has recorded the deposit.
 """
 
 import os
-import time
 from pathlib import Path
 
 import pytest
 
 from harness import programs
 from harness.administration import CURRENT_PROGRAM_DIRECTORY, restore_in_place
-from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import accrue_earnings, start_earning_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
@@ -23,15 +21,10 @@ from harness.programs import wait_until
 def test_repeated_deposit_of_previous_release_spends_no_earnings(stack, directory):
     if not IS_CONTROL:
         programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    network = start_network(stack, directory, 0, ("--audit-interval", "0.05s"), **parameters)
+    network = start_earning_network(stack, directory, 0)
     programs.PROGRAM_DIRECTORY = CURRENT_PROGRAM_DIRECTORY
     network.add_nodes(5)
-    payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
-    payer.run_command("put", write_random_file(directory / "clip", 20 * MIB))
-    wait_until(lambda: volunteer.get_balance() > 0, 60, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    _, volunteer = accrue_earnings(network, 20 * MIB, timeout_s=60)
     earnings = volunteer.get_balance()
     network.run_command("publish", "--param", f"price_floor={earnings // 8}")
     wait_until(lambda: network.run_command("status")["outdated_node_count"] == 0, 60, "adoption")

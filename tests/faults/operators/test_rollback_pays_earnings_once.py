@@ -7,20 +7,18 @@ import shutil
 import time
 
 from harness.devnet import Client
-from harness.fault_network import start_network
+from harness.earnings import start_earning_network, stop_epochs
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file
 from harness.programs import wait_until
 
 
 def test_rollback_pays_earnings_once(stack, directory):
-    parameters = {"epoch_s": 1, "price_floor": 10**8, "price_ceiling": 10**9}
-    network = start_network(stack, directory, 7, ("--audit-interval", "0.05s"), **parameters)
+    network = start_earning_network(stack, directory)
     payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
     payer.run_command("put", write_random_file(directory / "first"))
     wait_until(lambda: volunteer.get_balance() > 0, 120, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    stop_epochs(network)
     earnings = volunteer.get_balance()
     network.stop_ledgers()
     shutil.copytree(network.ledger_directory, directory / "snapshot")

@@ -6,11 +6,10 @@ In the control, the deposit is repeated before the upload.
 import time
 
 from harness.administration import restore_in_place
-from harness.devnet import Client
+from harness.earnings import accrue_earnings
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
-from harness.programs import wait_until
 
 CENT = 10**4
 PRICE = 10**8
@@ -20,11 +19,7 @@ DEPOSIT = 10**10
 def test_upload_during_restore_spends_deposit(stack, directory):
     parameters = {"epoch_s": 1, "price_floor": PRICE, "price_ceiling": 10 * PRICE}
     network = start_network(stack, directory, 5, ("--audit-interval", "0.05s"), **parameters)
-    payer, volunteer = network.create_client("payer", 10**11), Client(directory / "operator0")
-    payer.run_command("put", write_random_file(directory / "clip", 20 * MIB))
-    wait_until(lambda: volunteer.get_balance() > 0, 60, "the volunteer has earnings")
-    network.run_command("publish", "--param", "epoch_s=86400")
-    time.sleep(3)
+    _, volunteer = accrue_earnings(network, 20 * MIB, timeout_s=60)
     earnings = volunteer.get_balance()
     prices = f"price_floor={earnings // 20}", f"price_ceiling={earnings // 10}"
     network.run_command("publish", "--param", *prices)

@@ -14,16 +14,13 @@ from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import NODE_PORT, LedgerNetwork
 from harness.programs import wait_until
 from harness.rpc import RpcConnection, create_context_from_seed, decode_fields, encode_field
+from harness.wire import encode_address
 
 CHECK_REACHABILITY, DIAL_NODE, LIST_SECTION, CONFIRM_SUBNET, RELAY = 4, 5, 7, 14, 26
 LIST_REVOCATIONS = 63
 ADDRESSES = [f"127.10.{index}.1" for index in range(7)]
 TESTED_HOST, CALLER_HOST, REVOKED_HOST = ADDRESSES[1], ADDRESSES[5], ADDRESSES[6]
 REPEAT_COUNT = 10
-
-
-def encode_address(host: str) -> bytes:
-    return bytes(10) + b"\xff\xff" + socket.inet_aton(host)
 
 
 def test_peer_cannot_make_node_dial_revoked_node(directory, stack):

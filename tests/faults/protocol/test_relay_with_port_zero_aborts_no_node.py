@@ -22,16 +22,13 @@ from harness.ledger import NODE_PORT, LedgerNetwork
 from harness.node_process import NodeProcess
 from harness.programs import wait_until
 from harness.rpc import RpcConnection, create_context_from_seed, decode_fields, encode_field
+from harness.wire import encode_address
 
 PING, GOSSIP, RESERVE_RELAY, RELAY, DELIVER = 2, 8, 10, 26, 27
 UNSUPPORTED_STATUS, ACTIVE_STATE, LISTENER_STREAM_BIT = 6, 3, 1 << 31
 ANNOUNCED_PORT = 1 if IS_CONTROL else 0
 MOCK_HOST = "127.20.0.1"
 ADDRESSES = [f"127.10.{index}.1" for index in range(4)]
-
-
-def encode_address(host: str) -> bytes:
-    return bytes(10) + b"\xff\xff" + socket.inet_aton(host)
 
 
 def encode_response(stream_id: int, status: int, body: bytes) -> bytes:

@@ -10,18 +10,10 @@ import signal
 import pytest
 
 from harness.cluster import Cluster
-from harness.cluster_node import BLOCK_SIZE, scan_segments
+from harness.cluster_node import flip_bits, scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB
 from harness.programs import wait_until
-
-
-def flip_bits(path):
-    data = bytearray(path.read_bytes())
-    for offset in range(100, len(data), BLOCK_SIZE):
-        data[offset] ^= 1
-    with path.open("r+b") as file:
-        file.write(data)
 
 
 @pytest.mark.slow

@@ -10,18 +10,12 @@ import signal
 import pytest
 
 from harness.cluster import Cluster
-from harness.cluster_node import BLOCK_SIZE, scan_segments
+from harness.cluster_node import flip_bits, scan_segments
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB
 from harness.programs import wait_until
 
-
-def flip_bits(path):
-    data = bytearray(path.read_bytes())
-    for offset in range(100 if IS_CONTROL else 0, len(data), BLOCK_SIZE):
-        data[offset] ^= 1
-    with path.open("r+b") as file:
-        file.write(data)
+BLOCK_OFFSET = 100 if IS_CONTROL else 0
 
 
 @pytest.mark.slow
@@ -44,15 +38,15 @@ def test_leave_counts_last_copies_with_corrupt_magic(directory):
         node.start_process()
 
     (segment_path,) = holder.data_directory.glob("chunks/*.segment")
-    flip_bits(segment_path)
-    flip_bits(segment_path.with_name("index.sqlite"))
+    flip_bits(segment_path, BLOCK_OFFSET)
+    flip_bits(segment_path.with_name("index.sqlite"), BLOCK_OFFSET)
     holder.start_process()
     wait_until(holder.get_status, 60, "the holder answers")
     cluster.wait_until_active(other_nodes)
     outcome = holder.try_command("leave", "--timeout", "30s")
     reason = holder.get_status()["state_reason"]
     holder.stop_process()
-    flip_bits(segment_path)
+    flip_bits(segment_path, BLOCK_OFFSET)
     sole_count = len(addresses & scan_segments(holder) - set(cluster.map_holders(other_nodes)))
     assert_no_bug(
         outcome.exit_status == 0 and sole_count > 0,

@@ -1,7 +1,8 @@
-"""A member with a slow downlink takes first copies of a handoff, and the fast members wait for it.
+"""The handoff of `leave` does not wait for a member with a slow downlink, at any chunk size.
 
-A leaving node has the only copies of 44 chunks. One of the six other nodes has a `download_limit`
-of 64K (none in the control), so the five fast ones suffice for the verdict.
+A leaving node has the only copies of one large upload, or of 80 with chunks below 512 KiB. One of
+the six other nodes has a `download_limit` of 64K (none in the control), so the five fast ones
+suffice for the verdict.
 """
 
 import shutil
@@ -15,11 +16,13 @@ from harness.programs import wait_until
 
 
 @pytest.mark.slow
-def test_slow_member_delays_no_handoff(directory):
+@pytest.mark.parametrize(("file_count", "file_size"), [(1, 40 * MIB), (80, 450 * 1024)])
+def test_slow_member_delays_no_handoff(directory, file_count, file_size):
     cluster = Cluster(directory)
     *other_nodes, holder = [cluster.add_node() for _ in range(7)]
     cluster.wait_until_active()
-    cluster.upload_file(40 * MIB)
+    for _ in range(file_count):
+        cluster.upload_file(file_size)
     addresses = cluster.wait_for_copies(7)
     holder.try_command("leave", "--timeout", "60s")
     for node in cluster.nodes:
