@@ -1,4 +1,4 @@
-"""`share '<LINK>/PATH'` drops PATH and prints the link of the whole upload.
+"""Regression: `share '<LINK>/PATH'` drops PATH and prints the link of the whole upload.
 
 In the control, the link is in parentheses instead of angle brackets.
 """

@@ -1,4 +1,4 @@
-"""`put '[Day01]' --verify` saves the directory Day01 instead, and exits with 0.
+"""Regression: `put '[Day01]' --verify` saves the directory Day01 instead, and exits with 0.
 
 In the control, the argument is './[Day01]'.
 """

@@ -1,4 +1,5 @@
-"""`verify` reports and records "damaged" for an upload of which it has just proved every chunk.
+"""Regression: `verify` reports and records "damaged" for an upload of which it has just proved
+every chunk.
 
 The client cannot reach the holders of the manifest until `verify` starts to probe.
 In the control, it reaches them throughout.

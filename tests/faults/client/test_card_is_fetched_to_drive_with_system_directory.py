@@ -1,4 +1,5 @@
-"""`get --mhl` of a card to a drive that has only `System Volume Information` always fails.
+"""Regression: `get --mhl` of a card to a drive that has only `System Volume Information` always
+fails.
 
 In the control, the card has no such directory.
 """

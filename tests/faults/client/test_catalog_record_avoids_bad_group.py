@@ -1,4 +1,5 @@
-"""A catalog record has one address, so one bad group fails every repetition of its command.
+"""Regression: a catalog record has one address, so one bad group fails every repetition of its
+command.
 
 Three of seven nodes are silent, which leaves about 2 of 7 groups without a majority. In the
 control, two are silent, so every group has one.

@@ -1,4 +1,5 @@
-"""After `source_changed` and a successful repeat, `ls` still lists the source as unfinished.
+"""Regression: after `source_changed` and a successful repeat, `ls` still lists the source as
+unfinished.
 
 The file is exported again during the first `put`. In the control, the new export has the same size.
 """

@@ -1,4 +1,5 @@
-"""A second `put` of a running upload does not get `busy`, and two `put -` mix their costs.
+"""Regression: a second `put` of a running upload does not get `busy`, and two `put -` mix their
+costs.
 
 In the control, the commands run one after another.
 """

@@ -1,4 +1,4 @@
-"""`ls` replaces "damaged" with a good verdict although nothing was repaired.
+"""Regression: `ls` replaces "damaged" with a good verdict although nothing was repaired.
 
 The triggers are an addition to the project, and a sample that omits the lost chunk.
 In the control, neither runs.

@@ -1,4 +1,4 @@
-"""`put` saves an exFAT card that lists one name twice, and `get` refuses the upload.
+"""Regression: `put` saves an exFAT card that lists one name twice, and `get` refuses the upload.
 
 In the control, the directory entry is not duplicated.
 """

@@ -1,4 +1,5 @@
-"""A verdict on an earlier link makes `ls` show the whole, grown project as safe to erase.
+"""Regression: a verdict on an earlier link makes `ls` show the whole, grown project as safe to
+erase.
 
 In the control, the first directory is not verified again after the addition.
 """

@@ -1,4 +1,4 @@
-"""Excluding a mounted card gives SAFE TO ERASE for the unmounted card beside it.
+"""Regression: excluding a mounted card gives SAFE TO ERASE for the unmounted card beside it.
 
 In the control, nothing is excluded.
 """

@@ -1,4 +1,5 @@
-"""On exFAT through exfat-fuse, `take 1:2.mov` fails instead of becoming `take 1%3A2.mov`.
+"""Regression: on exFAT through exfat-fuse, `take 1:2.mov` fails instead of becoming `take
+1%3A2.mov`.
 
 In the control, the name has no forbidden byte.
 """

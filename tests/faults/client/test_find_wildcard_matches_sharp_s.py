@@ -1,4 +1,5 @@
-"""`?` and `[...]` of `find` do not match a letter whose case folding has two characters.
+"""Regression: `?` and `[...]` of `find` do not match a letter whose case folding has two
+characters.
 
 In the control, the letter is U+00E9 instead of U+00DF.
 """

@@ -1,4 +1,4 @@
-"""`put A B --verify` prints SAFE TO ERASE for A, which got a clip while B was verified.
+"""Regression: `put A B --verify` prints SAFE TO ERASE for A, which got a clip while B was verified.
 
 In the control, the clip is added to B, the last source, at the same moment.
 """

@@ -1,4 +1,4 @@
-"""`cat GATEWAY_URL/PATH` rewrites dashes and spaces in PATH, and prints another file.
+"""Regression: `cat GATEWAY_URL/PATH` rewrites dashes and spaces in PATH, and prints another file.
 
 In the control, PATH follows the link itself instead of its gateway URL.
 """

@@ -1,4 +1,5 @@
-"""P2: `get` succeeds with a file of mostly zeros if its partial file is removed meanwhile.
+"""Regression (P2): `get` succeeds with a file of mostly zeros if its partial file is removed
+meanwhile.
 
 In the control, the partial file is not removed.
 """

@@ -1,4 +1,5 @@
-"""`get --mhl` follows the upload's symbolic link `ascmhl`, and overwrites a file outside.
+"""Regression: `get --mhl` follows the upload's symbolic link `ascmhl`, and overwrites a file
+outside.
 
 In the control, the symbolic link has another name.
 """

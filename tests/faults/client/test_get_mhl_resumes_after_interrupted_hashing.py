@@ -1,4 +1,4 @@
-"""After SIGINT in the phase `hashing`, the same `get --mhl` fails with already_exists.
+"""Regression: after SIGINT in the phase `hashing`, the same `get --mhl` fails with already_exists.
 
 In the control, SIGINT arrives in the phase `fetching`.
 """

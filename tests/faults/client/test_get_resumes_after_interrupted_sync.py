@@ -1,5 +1,5 @@
-"""A `get` that is stopped during its last sync says "the same command resumes", which then always
-fails.
+"""Regression: a `get` that is stopped during its last sync says "the same command resumes", which
+then always fails.
 
 SIGTERM is sent as soon as the partial file has its full size. The control sends it at the first
 bytes.

@@ -1,4 +1,4 @@
-"""An interrupted `get Film DIR` does not resume once a card is added to Film.
+"""Regression: an interrupted `get Film DIR` does not resume once a card is added to Film.
 
 --update then leaves the old staging directory, and --mhl records its partial files as originals.
 In the control, no card is added.

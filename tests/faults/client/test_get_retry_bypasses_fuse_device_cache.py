@@ -1,4 +1,4 @@
-"""P2: after a write error on exFAT, the repeated `get` succeeds with a corrupt file.
+"""Regression (P2): after a write error on exFAT, the repeated `get` succeeds with a corrupt file.
 
 The output is exfat-fuse or ntfs-3g on a loop device. Its image is on a FUSE file system
 that answers the write of one marked block of the clip with EIO, once. In the control, the fault is

@@ -1,4 +1,4 @@
-"""After a restore has lost a rotation, `wallet history` succeeds with no entries.
+"""Regression: after a restore has lost a rotation, `wallet history` succeeds with no entries.
 
 In the control, the nodes have free space, so they store the rotation's record.
 """

@@ -1,4 +1,5 @@
-"""`get --update --include` removes the staging directory of an interrupted `get` of all files.
+"""Regression: `get --update --include` removes the staging directory of an interrupted `get` of all
+files.
 
 The output then has no mark of being incomplete, and the first command no longer resumes.
 In the control, no selection is fetched in between.

@@ -1,4 +1,4 @@
-"""`init` overwrites a recovery kit in the home that has another secret than secret.key.
+"""Regression: `init` overwrites a recovery kit in the home that has another secret than secret.key.
 
 In the control, the home has no secret.key when the kit is moved there.
 """

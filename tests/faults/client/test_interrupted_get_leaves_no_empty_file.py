@@ -1,4 +1,4 @@
-"""Ctrl-C of a `get` to exFAT leaves an empty file under the final name of a frame.
+"""Regression: Ctrl-C of a `get` to exFAT leaves an empty file under the final name of a frame.
 
 The signal arrives while the files get their names. In the control, the drive has ext4.
 """

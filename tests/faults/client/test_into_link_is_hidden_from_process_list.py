@@ -1,4 +1,4 @@
-"""`put --into=LINK` shows the project's link in the process list for the whole upload.
+"""Regression: `put --into=LINK` shows the project's link in the process list for the whole upload.
 
 In the control, the option and the link are two arguments.
 """

@@ -1,4 +1,4 @@
-"""Adding a tree of 256 levels makes the whole project an invalid manifest.
+"""Regression: adding a tree of 256 levels makes the whole project an invalid manifest.
 
 In the control, the tree has 250 levels.
 """

@@ -1,4 +1,4 @@
-"""Repeating `put --into NAME@ID` creates a new project that is named NAME@ID.
+"""Regression: repeating `put --into NAME@ID` creates a new project that is named NAME@ID.
 
 In the control, the project's name is unique, so it needs no ID.
 """

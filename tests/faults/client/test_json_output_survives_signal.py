@@ -1,4 +1,4 @@
-"""SIGTERM while stdout is a full pipe removes bytes from the middle of the JSON object.
+"""Regression: SIGTERM while stdout is a full pipe removes bytes from the middle of the JSON object.
 
 In the control, no signal is sent.
 """

@@ -1,4 +1,4 @@
-"""After a crash of `key rotate`, SAFE TO ERASE is given although no recovery kit works.
+"""Regression: after a crash of `key rotate`, SAFE TO ERASE is given although no recovery kit works.
 
 SIGKILL follows the replacement of secret.key. In the control, the rotation is not interrupted.
 """

@@ -1,4 +1,4 @@
-"""Under `flock OUTPUT larkspur get`, each file on exFAT waits 0.5 s for its name.
+"""Regression: under `flock OUTPUT larkspur get`, each file on exFAT waits 0.5 s for its name.
 
 In the control, flock(1) locks another directory.
 """

@@ -1,4 +1,5 @@
-"""`get` to ext4 silently changes a link target that has a component of more than 255 bytes.
+"""Regression: `get` to ext4 silently changes a link target that has a component of more than 255
+bytes.
 
 In the control, the component has 200 bytes.
 """

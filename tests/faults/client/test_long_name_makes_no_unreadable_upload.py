@@ -1,4 +1,4 @@
-"""`put` saves an exFAT card with a name of over 255 bytes, and no file can be read.
+"""Regression: `put` saves an exFAT card with a name of over 255 bytes, and no file can be read.
 
 exFAT and NTFS allow 255 characters. In the control, the name has 84 characters and
 so 244 bytes; otherwise it has 94 characters and 274 bytes.

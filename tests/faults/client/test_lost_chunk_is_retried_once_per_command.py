@@ -1,4 +1,5 @@
-"""`repair` and `get` wait for the same lost chunks again for each entry that needs them.
+"""Regression: `repair` and `get` wait for the same lost chunks again for each entry that needs
+them.
 
 With --retry-for 0 one failed read takes about 3 s; by default it takes 20 to 100 s.
 """

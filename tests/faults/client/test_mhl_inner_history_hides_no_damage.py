@@ -1,4 +1,4 @@
-"""A newer history of a card hides that a clip contradicts the older history above it.
+"""Regression: a newer history of a card hides that a clip contradicts the older history above it.
 
 In the control, the card gets no history of its own.
 """

@@ -1,4 +1,4 @@
-"""SAFE TO ERASE although a card that the ASC MHL history references is absent.
+"""Regression: SAFE TO ERASE although a card that the ASC MHL history references is absent.
 
 In the control, the card stays in the source.
 """

@@ -1,4 +1,4 @@
-"""`put --into Film` removes another listed project, which was once named Film.
+"""Regression: `put --into Film` removes another listed project, which was once named Film.
 
 In the control, the new project starts with another card.
 """

@@ -1,4 +1,4 @@
-"""SAFE TO ERASE for an NTFS drive whose clip was saved as a dangling symbolic link.
+"""Regression: SAFE TO ERASE for an NTFS drive whose clip was saved as a dangling symbolic link.
 
 ntfs-3g shows a file with a reparse tag that it does not know, here that of a cloud-synchronized
 file, as a link to 'unsupported reparse tag 0x...'. In the control, the clip has no tag.

@@ -1,4 +1,4 @@
-"""--exclude omits, and --include misses, files that rsync would transfer.
+"""Regression: --exclude omits, and --include misses, files that rsync would transfer.
 
 The expected sets are those of rsync. In the control, the patterns have no `**`.
 """

@@ -1,4 +1,4 @@
-"""`put` succeeds although its file is changed through `mmap` during the upload.
+"""Regression: `put` succeeds although its file is changed through `mmap` during the upload.
 
 In the control, the file is changed with `pwrite`.
 """

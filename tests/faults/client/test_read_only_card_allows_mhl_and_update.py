@@ -1,4 +1,4 @@
-"""`get --mhl` and `get --update` fail for a card whose directories have mode 0555.
+"""Regression: `get --mhl` and `get --update` fail for a card whose directories have mode 0555.
 
 In the control, they have mode 0755.
 """

@@ -1,4 +1,5 @@
-"""`get --update --mhl` fails for good once a card's directory was deleted and is fetched again.
+"""Regression: `get --update --mhl` fails for good once a card's directory was deleted and is
+fetched again.
 
 The output's history refers to a generation that only the deleted directory had.
 In the control, only the card's clip is deleted.

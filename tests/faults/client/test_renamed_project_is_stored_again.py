@@ -1,4 +1,5 @@
-"""A repeated `put --into` cannot store the lost root of a project again once it is renamed.
+"""Regression: a repeated `put --into` cannot store the lost root of a project again once it is
+renamed.
 
 In the control, the project keeps its name.
 """

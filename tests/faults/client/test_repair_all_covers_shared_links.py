@@ -1,4 +1,4 @@
-"""After an addition, `repair --all` no longer repairs a shared link of a card.
+"""Regression: after an addition, `repair --all` no longer repairs a shared link of a card.
 
 The link's manifest chunk is lost, `repair --all` runs, and then the mirror is lost.
 In the control, no card is added after `share`.

@@ -1,4 +1,5 @@
-"""`repair` rebuilds nothing while the client cannot reach one of a lost chunk's 7 holders.
+"""Regression: `repair` rebuilds nothing while the client cannot reach one of a lost chunk's 7
+holders.
 
 A firewall rule rejects the client's connections to one node, which the other nodes still reach.
 In the control, there is no rule.

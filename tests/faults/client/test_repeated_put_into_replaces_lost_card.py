@@ -1,4 +1,5 @@
-"""A repeated `put --into` exits with 0, but the project keeps the card's lost manifest chunk.
+"""Regression: a repeated `put --into` exits with 0, but the project keeps the card's lost manifest
+chunk.
 
 The card's root directory has a new modification time, so the new manifest has another address.
 In the control, the time is unchanged.

@@ -1,4 +1,4 @@
-"""A repeated `put --into` does not store the lost manifest chunks of the project again.
+"""Regression: a repeated `put --into` does not store the lost manifest chunks of the project again.
 
 In the control, the card is saved without --into.
 """

@@ -1,4 +1,5 @@
-"""A restore keeps an `unfreeze --key` but loses its unreplicated record, which hides uploads.
+"""Regression: a restore keeps an `unfreeze --key` but loses its unreplicated record, which hides
+uploads.
 
 In the control, the nodes have free space.
 """

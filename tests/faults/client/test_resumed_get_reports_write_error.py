@@ -1,4 +1,4 @@
-"""P2: a resumed `get` discards a write-back error, and succeeds with a corrupt file.
+"""Regression (P2): a resumed `get` discards a write-back error, and succeeds with a corrupt file.
 
 The output is ext4 on a loop device. Its image is on a FUSE file system that answers the write of
 one marked block of the clip with EIO. In the control, the fault is the same, but the `get` is not

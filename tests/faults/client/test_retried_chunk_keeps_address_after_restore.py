@@ -1,4 +1,4 @@
-"""P1: `put` succeeds with a link that names chunks which no node ever received.
+"""Regression (P1): `put` succeeds with a link that names chunks which no node ever received.
 
 Three of seven nodes quote above --max-price, so some chunks are paid under another variant. The
 client then goes offline. Meanwhile the ledger is restored from a backup, and the three nodes get a

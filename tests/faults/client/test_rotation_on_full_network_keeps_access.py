@@ -1,4 +1,5 @@
-"""While the nodes serve reads but store nothing, `key rotate` leaves no secret that lists links.
+"""Regression: while the nodes serve reads but store nothing, `key rotate` leaves no secret that
+lists links.
 
 In the control, the nodes have free space.
 """

@@ -1,4 +1,4 @@
-"""`key rotate` ends a running `put` of the same home with a permanent error.
+"""Regression: `key rotate` ends a running `put` of the same home with a permanent error.
 
 In the control, the key is not rotated.
 """

@@ -1,4 +1,5 @@
-"""`get` and `repair` of a project give up on chunks that one of its stripes can rebuild.
+"""Regression: `get` and `repair` of a project give up on chunks that one of its stripes can
+rebuild.
 
 A001 has 10 data chunks and 1 parity chunk. The grown card has 60 and 2. All copies of 2 common
 chunks are lost. In the control, the project has only the grown card.

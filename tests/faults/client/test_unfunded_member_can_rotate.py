@@ -1,4 +1,5 @@
-"""A member whose own account has never had a balance cannot lock an attacker out of the team.
+"""Regression: a member whose own account has never had a balance cannot lock an attacker out of the
+team.
 
 In the control, that account has a balance.
 """

@@ -1,4 +1,5 @@
-"""After a rotation that no node stored and a ledger restore, the home's kit lists no uploads.
+"""Regression: after a rotation that no node stored and a ledger restore, the home's kit lists no
+uploads.
 
 In the control, the nodes have free space.
 """

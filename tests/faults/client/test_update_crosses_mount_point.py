@@ -1,4 +1,4 @@
-"""`get --update` cannot add files below a mount point inside its output.
+"""Regression: `get --update` cannot add files below a mount point inside its output.
 
 In the control, Day02 is a plain directory.
 """

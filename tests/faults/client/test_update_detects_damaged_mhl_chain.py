@@ -1,4 +1,4 @@
-"""`get --update` succeeds although ascmhl/ascmhl_chain.xml of the copy is truncated.
+"""Regression: `get --update` succeeds although ascmhl/ascmhl_chain.xml of the copy is truncated.
 
 In the control, the generation file is truncated instead.
 """

@@ -1,4 +1,5 @@
-"""`get --update` on exfat-fuse fetches an existing directory again under an escaped name.
+"""Regression: `get --update` on exfat-fuse fetches an existing directory again under an escaped
+name.
 
 The driver accepts a final dot, so `cp -r` and release 0.2.0 store such a name unchanged.
 In the control, the name has no final dot.

@@ -1,4 +1,4 @@
-"""`get --update` of another link removes the staging directory of an interrupted `get`.
+"""Regression: `get --update` of another link removes the staging directory of an interrupted `get`.
 
 The output then has no mark of being incomplete, and the same command no longer resumes.
 In the control, no other link is fetched.

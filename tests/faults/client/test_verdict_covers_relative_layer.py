@@ -1,4 +1,5 @@
-"""C14: SAFE TO ERASE rests on cached bytes if an overlay was mounted with relative paths.
+"""Regression (C14): SAFE TO ERASE rests on cached bytes if an overlay was mounted with relative
+paths.
 
 One byte of the card changes below all caches. In the control, `lowerdir` has absolute paths.
 """

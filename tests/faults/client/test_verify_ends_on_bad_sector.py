@@ -1,4 +1,4 @@
-"""One unreadable sector of a card makes `put --verify` hang.
+"""Regression: one unreadable sector of a card makes `put --verify` hang.
 
 The card is ext4 on a loop device. Its image is on a FUSE file system that answers reads of one
 marked block of the clip with EIO. The upload reads the clip from the page cache, so only the

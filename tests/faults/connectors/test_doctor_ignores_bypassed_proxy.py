@@ -1,4 +1,4 @@
-"""`doctor` blames a proxy that NO_PROXY excludes for every host.
+"""Regression: `doctor` blames a proxy that NO_PROXY excludes for every host.
 
 The namespace has no route to the network. The control sets no proxy variable.
 """

@@ -1,4 +1,4 @@
-"""`doctor` reports that the network is down although `put` and `get` work.
+"""Regression: `doctor` reports that the network is down although `put` and `get` work.
 
 The names of the ledger and the bootstrap nodes have an IPv6 and an IPv4 address, and the programs
 listen on IPv4. The control gives the names only the IPv4 address.

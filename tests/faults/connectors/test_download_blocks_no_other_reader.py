@@ -1,4 +1,5 @@
-"""On a link of 20 Mbit/s, a read waits behind the whole read-ahead of another client's download.
+"""Regression: on a link of 20 Mbit/s, a read waits behind the whole read-ahead of another client's
+download.
 
 In the control, no download runs.
 """

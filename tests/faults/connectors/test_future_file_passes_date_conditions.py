@@ -1,4 +1,5 @@
-"""A download of an unchanged clip cannot resume by date if the camera's clock was ahead.
+"""Regression: a download of an unchanged clip cannot resume by date if the camera's clock was
+ahead.
 
 The control gives the clip a modification time in the past.
 """

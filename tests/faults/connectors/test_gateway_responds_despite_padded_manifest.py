@@ -1,4 +1,5 @@
-"""One ZIP request for a manifest of one chunk blocks the gateway's event loop for minutes.
+"""Regression: one ZIP request for a manifest of one chunk blocks the gateway's event loop for
+minutes.
 
 The manifest is a valid tree of 2**19 directories that share one padded index block. The test
 pays for the chunk and stores it by the documented protocol, requests the archive, disconnects, and

@@ -1,4 +1,5 @@
-"""A gateway request or mount read of an unavailable chunk never ends while other reads succeed.
+"""Regression: a gateway request or mount read of an unavailable chunk never ends while other reads
+succeed.
 
 All copies of one chunk of `rebuildable.mov` are damaged, which parity covers, and all copies of
 two chunks of `lost.mov`, which it does not. Another viewer plays an intact clip at 1 MiB/s.

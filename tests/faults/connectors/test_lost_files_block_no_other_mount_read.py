@@ -1,4 +1,4 @@
-"""Reads of unavailable files block the reads of intact files in the same mount.
+"""Regression: reads of unavailable files block the reads of intact files in the same mount.
 
 Twelve `cat` commands of lost clips are started and ended after 0.5 s each, as a thumbnailer with a
 timeout does. No reader is left, and then `cmp` reads an intact file. The control omits the twelve.

@@ -1,4 +1,4 @@
-"""A mount in its own PID namespace fails a waiting request with EINTR on any signal.
+"""Regression: a mount in its own PID namespace fails a waiting request with EINTR on any signal.
 
 The reader lists a large directory, and has a periodic timer with an SA_RESTART handler.
 In the control, the mount shares the reader's PID namespace.

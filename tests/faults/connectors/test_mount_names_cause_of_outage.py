@@ -1,4 +1,5 @@
-"""A `mount` that cannot connect never names the cause, which `cat` names for the same fault.
+"""Regression: a `mount` that cannot connect never names the cause, which `cat` names for the same
+fault.
 
 The client is in a namespace without a route to the network. The control runs `cat` instead.
 """

@@ -1,4 +1,4 @@
-"""One read() of a mounted file fails with EIO only after a multiple of --retry-for.
+"""Regression: one read() of a mounted file fails with EIO only after a multiple of --retry-for.
 
 Two chunks of a 3 MiB file are lost, which is more than its parity covers. The mount has no other
 reader. The test uses --retry-for 30s.

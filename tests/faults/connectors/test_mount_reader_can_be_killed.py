@@ -1,4 +1,5 @@
-"""While the nodes are down, a process that waits for the mount survives SIGINT and SIGKILL.
+"""Regression: while the nodes are down, a process that waits for the mount survives SIGINT and
+SIGKILL.
 
 A project directory has two cards, so the listing of the first is in another manifest chunk.
 The readers are `ls` of that card, and `dd iflag=direct` of a clip. The control keeps the nodes up.

@@ -1,4 +1,5 @@
-"""Behind the shipped nginx configuration, a player or ZIP download that pauses for 60 s is cut off.
+"""Regression: behind the shipped nginx configuration, a player or ZIP download that pauses for 60 s
+is cut off.
 
 The control pauses for the same time on a direct connection to the gateway.
 """

@@ -1,4 +1,5 @@
-"""A proxy name that does not resolve ends a command at once, despite --retry-for or NO_PROXY.
+"""Regression: a proxy name that does not resolve ends a command at once, despite --retry-for or
+NO_PROXY.
 
 The name resolves only 3 s after `put` starts. In the control, it resolves from the start.
 Needs microsocks.

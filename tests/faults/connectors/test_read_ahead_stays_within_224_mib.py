@@ -1,4 +1,4 @@
-"""With several slow ZIP downloads, a gateway reads far more than 224 MiB ahead.
+"""Regression: with several slow ZIP downloads, a gateway reads far more than 224 MiB ahead.
 
 Four clients each request the archive of another directory, and read only the header. The test
 counts the bytes that the gateway receives from the nodes. The control has one client.

@@ -1,4 +1,5 @@
-"""When one client resets its connection, the gateway closes another, healthy connection.
+"""Regression: when one client resets its connection, the gateway closes another, healthy
+connection.
 
 Each round opens a new request and then resets an older one, as a player does when it seeks.
 In the control, the older requests are read to their end instead.

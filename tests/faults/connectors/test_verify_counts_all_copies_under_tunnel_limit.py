@@ -1,4 +1,4 @@
-"""Behind a proxy with fewer tunnels than nodes, `verify` undercounts copies.
+"""Regression: behind a proxy with fewer tunnels than nodes, `verify` undercounts copies.
 
 In the control, the proxy allows 1,000 tunnels instead of 10. Needs tinyproxy.
 """

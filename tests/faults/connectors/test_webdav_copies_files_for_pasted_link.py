@@ -1,4 +1,5 @@
-"""`rclone copy` exits with 0 and copies nothing if the link in the URL is not canonical.
+"""Regression: `rclone copy` exits with 0 and copies nothing if the link in the URL is not
+canonical.
 
 The gateway accepts a link with the punctuation or invisible characters that mail adds, but each
 href of its PROPFIND response has the canonical link, which is outside the requested collection.

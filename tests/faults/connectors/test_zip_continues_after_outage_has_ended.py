@@ -1,4 +1,5 @@
-"""A slow ZIP download is aborted by the stored error of an outage that has already ended.
+"""Regression: a slow ZIP download is aborted by the stored error of an outage that has already
+ended.
 
 A ZIP archive and the same file are downloaded at 0.25 MiB/s from two gateways. All nodes are down
 for 50 s, which the read-ahead of both covers. After their restart, both downloads continue at full

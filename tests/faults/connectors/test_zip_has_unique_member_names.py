@@ -1,4 +1,4 @@
-"""A ZIP archive gives one file's bytes under the name of another.
+"""Regression: a ZIP archive gives one file's bytes under the name of another.
 
 The directory has `a\\b.txt` and the same name with U+FF3C, as an earlier extraction of such an
 archive creates. The control uses an underscore in place of U+FF3C.

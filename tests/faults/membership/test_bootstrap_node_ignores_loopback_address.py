@@ -1,4 +1,5 @@
-"""Bootstrap nodes whose hosts file has Debian's line for their own name never form a network.
+"""Regression: bootstrap nodes whose hosts file has Debian's line for their own name never form a
+network.
 
 Three bootstrap nodes start one after another, as in the administrator's guide. Each has the line
 `127.0.1.1 nodeN.example.test nodeN` in /etc/hosts; the control omits it. A node tries the bootstrap

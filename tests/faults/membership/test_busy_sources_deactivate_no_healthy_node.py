@@ -1,4 +1,5 @@
-"""Reads that fill the sources' `upload_limit` make a healthy node deactivate all its positions.
+"""Regression: reads that fill the sources' `upload_limit` make a healthy node deactivate all its
+positions.
 
 Its background fetches get no turn and time out, and it takes that for a fault of its own link.
 The fetches refill the standby copies of one failed node. The control omits the readers.

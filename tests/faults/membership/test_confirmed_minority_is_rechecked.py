@@ -1,4 +1,4 @@
-"""A confirmed minority goes on attesting after the ledger reaches the majority again.
+"""Regression: a confirmed minority goes on attesting after the ledger reaches the majority again.
 
 5 of 14 nodes, a client and the ledger are cut off from the others until the five attest. Then only
 the ledger's connectivity returns. In the control, the ledger always reaches both sides.

@@ -1,4 +1,5 @@
-"""If a section has only relayed nodes left, its neighbor's nodes change their depth without end.
+"""Regression: if a section has only relayed nodes left, its neighbor's nodes change their depth
+without end.
 
 Section 0 has 38 dialable nodes. Section 1 has 38 nodes behind NAT and 3 dialable ones, which die.
 In the control one of the three survives.

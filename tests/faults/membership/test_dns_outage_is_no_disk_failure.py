@@ -1,4 +1,5 @@
-"""Name lookups occupy all of a node's disk threads, so a DNS outage counts as a failed disk.
+"""Regression: name lookups occupy all of a node's disk threads, so a DNS outage counts as a failed
+disk.
 
 The network file names a ledger and five bootstrap nodes. The nodes' two name servers stop
 answering; the control omits that. The client resolves the names from its hosts file, and all nodes,

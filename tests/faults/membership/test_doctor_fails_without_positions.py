@@ -1,4 +1,5 @@
-"""`doctor` succeeds, and says that the node earns, although it has left and cannot earn.
+"""Regression: `doctor` succeeds, and says that the node earns, although it has left and cannot
+earn.
 
 A node behind NAT completes `leave`; the control omits that.
 """

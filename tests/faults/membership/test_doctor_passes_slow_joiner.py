@@ -1,4 +1,5 @@
-"""`doctor` fails with "no chunks arrive" for a joiner whose chunks arrive at its `download_limit`.
+"""Regression: `doctor` fails with "no chunks arrive" for a joiner whose chunks arrive at its
+`download_limit`.
 
 Two joiners have limits of 64K and 200K, or 1M in the control. The bug does not show in every run.
 """

@@ -1,4 +1,4 @@
-"""One member that stays busy keeps `get` from rebuilding a lost chunk.
+"""Regression: one member that stays busy keeps `get` from rebuilding a lost chunk.
 
 One data chunk of a file is corrupt on all five nodes, and its parity is intact. One node answers
 every chunk request with `busy`. In the control that node is switched off instead.

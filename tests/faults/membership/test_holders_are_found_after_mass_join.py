@@ -1,4 +1,4 @@
-"""After a mass join, readers no longer ask the old holders in another section.
+"""Regression: after a mass join, readers no longer ask the old holders in another section.
 
 A network with section_depth 1 starts with five nodes, whose ids are all in section 0, so they also
 store section 1's chunks. Their upload_limit stands for a large store. Then 78 nodes join, and `get`

@@ -1,4 +1,5 @@
-"""Nodes on IPv6-only hosts confirm each other, become `active` and never receive a chunk.
+"""Regression: nodes on IPv6-only hosts confirm each other, become `active` and never receive a
+chunk.
 
 Six dual-stack nodes, whose bootstrap names have IPv4 and IPv6 addresses, store files. Then five
 nodes on IPv6-only hosts start; in the control their hosts have IPv4 too. The first of those five is

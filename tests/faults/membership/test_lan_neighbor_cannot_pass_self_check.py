@@ -1,4 +1,4 @@
-"""One neighbor inside a perimeter firewall convinces a node that strangers can dial it.
+"""Regression: one neighbor inside a perimeter firewall convinces a node that strangers can dial it.
 
 Two machines share a /24 behind a firewall, which closes the port of the second. That node must
 become `relayed`. In the control the first machine cannot dial it either.

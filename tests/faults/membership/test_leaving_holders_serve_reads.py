@@ -1,5 +1,5 @@
-"""Readers never ask a node without positions, so its chunks are unreadable until it has handed them
-off.
+"""Regression: readers never ask a node without positions, so its chunks are unreadable until it has
+handed them off.
 
 Three nodes with slow uplinks sign all chunks. Five more nodes join, and the first three run
 `leave`; no process fails. The control leaves `leave` out.

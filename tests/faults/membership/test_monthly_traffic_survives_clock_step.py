@@ -1,4 +1,4 @@
-"""A wall clock that is briefly wrong erases the count behind monthly_traffic_limit.
+"""Regression: a wall clock that is briefly wrong erases the count behind monthly_traffic_limit.
 
 libfaketime sets one node's wall clock 35 days ahead for 15 s, and then corrects it. In the control
 the clock stays right.

@@ -1,4 +1,4 @@
-"""A node that cannot dial out is dropped from all tables once it restarts.
+"""Regression: a node that cannot dial out is dropped from all tables once it restarts.
 
 A firewall rejects the new outbound connections of one of 12 nodes; its port stays open. It then
 restarts, which the control omits, and the other holders of one of its chunks die.

@@ -1,4 +1,5 @@
-"""With the bootstrap nodes dead, a partition never heals if all nodes restarted during it.
+"""Regression: with the bootstrap nodes dead, a partition never heals if all nodes restarted during
+it.
 
 Eight nodes remain after the bootstrap nodes die. A partition splits them into two groups of four,
 each node restarts in turn (the control omits that), and the partition ends.

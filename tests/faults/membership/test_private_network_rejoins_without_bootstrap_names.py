@@ -1,4 +1,5 @@
-"""On a network with private addresses, a node cannot rejoin while no bootstrap name resolves.
+"""Regression: on a network with private addresses, a node cannot rejoin while no bootstrap name
+resolves.
 
 Eight nodes have addresses in 10.0.0.0/8. The three bootstrap nodes die and their names stop
 resolving, as with names from DHCP, mDNS or a container engine; in the control the names stay. Then

@@ -1,4 +1,4 @@
-"""`get` keeps punched paths that have become slow, although its relays are fast.
+"""Regression: `get` keeps punched paths that have become slow, although its relays are fast.
 
 In the control, those paths drop all packets instead.
 """

@@ -1,4 +1,5 @@
-"""A node that cannot dial out keeps its rank in all tables, but neither fetches nor serves repair.
+"""Regression: a node that cannot dial out keeps its rank in all tables, but neither fetches nor
+serves repair.
 
 A firewall drops the new outbound connections of one of 16 nodes; the control omits that. Its port
 stays open. Then the six other holders of one of its chunks die.

@@ -1,4 +1,4 @@
-"""`repair` rebuilds nothing if the client cannot reach one of a lost chunk's holders.
+"""Regression: `repair` rebuilds nothing if the client cannot reach one of a lost chunk's holders.
 
 One data chunk of a file is corrupt on all five nodes, and its parity is intact. A firewall
 separates the client from one node. In the control there is no firewall.

@@ -1,4 +1,4 @@
-"""A restarted ledger forgets the majority of a partition, and lets the minority attest.
+"""Regression: a restarted ledger forgets the majority of a partition, and lets the minority attest.
 
 5 of 14 nodes and a client are cut off from the others, and the ledger always reaches both sides.
 Its first census may find either side, so it restarts up to 6 times (the control omits that).

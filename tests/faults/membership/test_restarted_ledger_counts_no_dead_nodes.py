@@ -1,4 +1,5 @@
-"""A restarted ledger counts long-dead nodes as live for 5 minutes, so new nodes refuse to attest.
+"""Regression: a restarted ledger counts long-dead nodes as live for 5 minutes, so new nodes refuse
+to attest.
 
 10 of 15 nodes fail for good, and the survivors attest again. The ledger restarts (the control omits
 that), and 9 nodes join.

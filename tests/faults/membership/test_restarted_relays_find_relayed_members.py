@@ -1,4 +1,5 @@
-"""Dialable nodes without positions never learn of the relayed members again after a restart.
+"""Regression: dialable nodes without positions never learn of the relayed members again after a
+restart.
 
 The three dialable nodes are leaving, and remain the relays of five active members. They restart
 together with intact disks. The control omits the restarts.

@@ -1,4 +1,5 @@
-"""Restarted relays answer `busy` for a dead node, which its monitors count as the node's answer.
+"""Regression: restarted relays answer `busy` for a dead node, which its monitors count as the
+node's answer.
 
 A node behind NAT loses power. Its three relays restart 15 s and 40 s later, as for an upgrade and a
 change of settings. The control omits the restarts.

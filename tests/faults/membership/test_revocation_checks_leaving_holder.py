@@ -1,4 +1,5 @@
-"""P1: `revoke-node` skips its check for a leaving node that the ledger's census has lost.
+"""Regression (P1): `revoke-node` skips its check for a leaving node that the ledger's census has
+lost.
 
 A leaving node has the only copies of a file, and clients read from it. The other nodes'
 download_limit stands for a large store. The ledger or that node restarts, except in the control.

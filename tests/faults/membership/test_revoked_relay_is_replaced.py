@@ -1,4 +1,5 @@
-"""Revoked nodes stay relays, so nodes and clients keep dialling them and sending them chunks.
+"""Regression: revoked nodes stay relays, so nodes and clients keep dialling them and sending them
+chunks.
 
 A node behind NAT has three relays among twelve dialable nodes. Those three are revoked. With
 The control, three other nodes are revoked.

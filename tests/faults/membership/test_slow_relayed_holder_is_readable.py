@@ -1,4 +1,4 @@
-"""A file whose only live holder is behind NAT and has a slow uplink cannot be read.
+"""Regression: a file whose only live holder is behind NAT and has a slow uplink cannot be read.
 
 The holder sends at its full rate, but the client cancels each relayed transfer after 60 s and
 starts it again. The control leaves out the holder's firewall rule, and keeps its upload limit.

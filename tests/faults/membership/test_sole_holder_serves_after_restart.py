@@ -1,4 +1,5 @@
-"""The last live holder restarts, stays `probing`, and a link no longer reads its chunks.
+"""Regression: the last live holder restarts, stays `probing`, and a link no longer reads its
+chunks.
 
 Five dialable nodes store a file. Four die, and the file stays readable from the fifth, a bootstrap
 node. Then that node restarts; the control omits that. The reader has only the link and the network

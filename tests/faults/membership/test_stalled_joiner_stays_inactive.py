@@ -1,5 +1,5 @@
-"""A joiner whose transfers all stall becomes active without its chunks, signs quotes, and stays a
-member.
+"""Regression: a joiner whose transfers all stall becomes active without its chunks, signs quotes,
+and stays a member.
 
 A firewall rule drops the joiner's inbound packets beyond 4,000 bytes, as a path MTU black hole
 does, so only small messages reach it. The control leaves that rule out.

@@ -1,5 +1,5 @@
-"""A node that lacked CPU time just before it hung (SIGSTOP) stays in its section's tables beyond 60
-s.
+"""Regression: a node that lacked CPU time just before it hung (SIGSTOP) stays in its section's
+tables beyond 60 s.
 
 The control leaves the CPU starvation out.
 """

@@ -1,4 +1,5 @@
-"""Syncing joiners count toward a minority's majority check, so both sides of a partition attest.
+"""Regression: syncing joiners count toward a minority's majority check, so both sides of a
+partition attest.
 
 3 of 8 nodes are cut off from the other 5, and the ledger reaches both sides. Then 5 new nodes join
 the minority (1 in the control).

@@ -1,4 +1,5 @@
-"""Nodes whose majority check at the start gets no answer never repeat it, and attest as a minority.
+"""Regression: nodes whose majority check at the start gets no answer never repeat it, and attest as
+a minority.
 
 5 of 8 nodes are off while 8 others join. They return cut off from the other 11, and for 75 s from
 the ledger (the control omits that). The ledger then reaches all 16.

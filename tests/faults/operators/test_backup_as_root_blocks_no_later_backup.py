@@ -1,5 +1,6 @@
-"""`backup` writes into the ledger's directory as root. The service's user can then neither
-restore that backup nor write another one. In the control the first backup is the user's too.
+"""Regression: `backup` writes into the ledger's directory as root. The service's user can then
+neither restore that backup nor write another one. In the control the first backup is the user's
+too.
 """
 
 import shutil

@@ -1,5 +1,5 @@
-"""A `backup` that SIGHUP stops, as when its terminal closes, leaves a partial copy of the accounts
-that no later backup removes. In the control the signal is SIGTERM.
+"""Regression: a `backup` that SIGHUP stops, as when its terminal closes, leaves a partial copy of
+the accounts that no later backup removes. In the control the signal is SIGTERM.
 """
 
 import signal

@@ -1,4 +1,4 @@
-"""A credit mark makes the import accept a row whose type says that it has not arrived.
+"""Regression: a credit mark makes the import accept a row whose type says that it has not arrived.
 
 In the control, the type is "Pending".
 """

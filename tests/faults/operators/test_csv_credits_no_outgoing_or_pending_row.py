@@ -1,4 +1,5 @@
-"""`deposit --csv` credits outgoing refunds with unsigned amounts, and pending transfers.
+"""Regression: `deposit --csv` credits outgoing refunds with unsigned amounts, and pending
+transfers.
 
 In the control the same rows use the column names and marks that the import knows.
 """

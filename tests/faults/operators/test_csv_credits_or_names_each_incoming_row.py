@@ -1,4 +1,5 @@
-"""`deposit --csv` exits with 0 although it has neither credited nor named incoming money.
+"""Regression: `deposit --csv` exits with 0 although it has neither credited nor named incoming
+money.
 
 The export has the bank's unique "ID" and the payer's "Reference"; the profile names the latter.
 In the control the id column is named explicitly, and the quotation marks are escaped.

@@ -1,4 +1,4 @@
-"""`deposit --csv` credits a row in another currency as that many euros, with status 0.
+"""Regression: `deposit --csv` credits a row in another currency as that many euros, with status 0.
 
 In the control the same rows are in UTF-8, under a column name that the import knows.
 """

@@ -1,4 +1,4 @@
-"""The import credits rows below a heading that marks them as not completed.
+"""Regression: the import credits rows below a heading that marks them as not completed.
 
 In the control, the heading is "Pending transactions" alone.
 """

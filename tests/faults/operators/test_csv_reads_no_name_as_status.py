@@ -1,4 +1,4 @@
-"""The import refuses completed deposits because a name starts like a status word.
+"""Regression: the import refuses completed deposits because a name starts like a status word.
 
 In the control, the names are others.
 """

@@ -1,4 +1,6 @@
-"""Two reference columns with the cells `1`, `11` and `11`, `1` have the same reference key."""
+"""Regression: two reference columns with the cells `1`, `11` and `11`, `1` have the same reference
+key.
+"""
 
 import pytest
 

@@ -1,5 +1,5 @@
-"""`--amounts-in units` is ignored for a whole number in a spreadsheet's "Number" format, so
-10,000,000 times the amount is credited. In the control the cell has no ".00".
+"""Regression: `--amounts-in units` is ignored for a whole number in a spreadsheet's "Number"
+format, so 10,000,000 times the amount is credited. In the control the cell has no ".00".
 """
 
 from harness.bank_exports import ImportCase, check_imports

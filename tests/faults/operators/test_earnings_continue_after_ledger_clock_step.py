@@ -1,5 +1,5 @@
-"""After the ledger's wall clock was 35 days ahead for a few seconds, no epoch closes and no
-node earns. In the control the clock stays right.
+"""Regression: after the ledger's wall clock was 35 days ahead for a few seconds, no epoch closes
+and no node earns. In the control the clock stays right.
 """
 
 import time

@@ -1,5 +1,5 @@
-"""In an upgrade, `splitting_node_count` and `handing_off_node_count` are 0 long before the
-chunks have moved. The nodes have slow uplinks; in the control they have no limit.
+"""Regression: in an upgrade, `splitting_node_count` and `handing_off_node_count` are 0 long before
+the chunks have moved. The nodes have slow uplinks; in the control they have no limit.
 """
 
 import time

@@ -1,4 +1,4 @@
-"""With a new token, `init` reports a revoked node as registered and discards the token.
+"""Regression: with a new token, `init` reports a revoked node as registered and discards the token.
 In the control the data directory is emptied first.
 """
 

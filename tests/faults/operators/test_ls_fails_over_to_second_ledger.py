@@ -1,4 +1,4 @@
-"""While the first of two ledger hosts is off, `ls` and `find` never ask the second one.
+"""Regression: while the first of two ledger hosts is off, `ls` and `find` never ask the second one.
 
 The packets to the dead host are dropped. In the control it refuses connections instead.
 """

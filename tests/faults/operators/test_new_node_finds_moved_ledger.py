@@ -1,4 +1,4 @@
-"""After the ledger has moved, `larkspur-node init` with the network file of a valid
+"""Regression: after the ledger has moved, `larkspur-node init` with the network file of a valid
 invitation fails, and `larkspur doctor` says that the ledger is down. In the control both get the
 published file.
 """

@@ -1,5 +1,6 @@
-"""`nodes` lists every node as active, with status 0 and no warning, if no node has answered since
-the ledger's start. In the control the ledger keeps running while the nodes are killed.
+"""Regression: `nodes` lists every node as active, with status 0 and no warning, if no node has
+answered since the ledger's start. In the control the ledger keeps running while the nodes are
+killed.
 """
 
 import time

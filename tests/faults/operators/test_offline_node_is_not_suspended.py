@@ -1,5 +1,5 @@
-"""A node that only the ledger cannot reach is listed as offline, and is suspended although it
-holds all its chunks. In the control the node is stopped for the same time.
+"""Regression: a node that only the ledger cannot reach is listed as offline, and is suspended
+although it holds all its chunks. In the control the node is stopped for the same time.
 """
 
 import subprocess

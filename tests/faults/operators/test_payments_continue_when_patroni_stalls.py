@@ -1,5 +1,5 @@
-"""If only Patroni stalls on the primary's host, a standby is promoted, but the ledgers keep
-using the old primary, and no upload succeeds.
+"""Regression: if only Patroni stalls on the primary's host, a standby is promoted, but the ledgers
+keep using the old primary, and no upload succeeds.
 
 The old primary precedes the new one in the database URL. In the control its whole host stalls.
 """

@@ -1,5 +1,5 @@
-"""A payout's file that is kept in payouts/ under its reference, 2027_01.csv, is taken for
-payout number 2027, so each later `payout` claims a rollback. In the control it is 2027-01.csv.
+"""Regression: a payout's file that is kept in payouts/ under its reference, 2027_01.csv, is taken
+for payout number 2027, so each later `payout` claims a rollback. In the control it is 2027-01.csv.
 """
 
 import shutil

@@ -1,4 +1,4 @@
-"""`payout` pays out a deposit or a transfer once earlier earnings have been used.
+"""Regression: `payout` pays out a deposit or a transfer once earlier earnings have been used.
 
 Two accounts earn. One spends its earnings on an upload and then receives a transfer. The other
 transfers its earnings away and then makes a deposit. In the control the earnings are paid out

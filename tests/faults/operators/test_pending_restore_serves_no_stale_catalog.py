@@ -1,4 +1,4 @@
-"""Between `restore` and `reconcile`, clients report the backup's catalog as complete.
+"""Regression: between `restore` and `reconcile`, clients report the backup's catalog as complete.
 
 `get PROJECT` omits the newest card. With a secret that was rotated since the backup, `verify --all`
 checks nothing. Both exit with 0 and no warning. In the control `reconcile` runs first.

@@ -1,4 +1,4 @@
-"""`publish` after a restore reuses a sequence number, and nodes keep another file.
+"""Regression: `publish` after a restore reuses a sequence number, and nodes keep another file.
 
 Since the backup, one `publish` has replaced the bootstrap node and raised the prices. The old
 bootstrap node is retired, so the restored ledger reaches no node until the administrator publishes

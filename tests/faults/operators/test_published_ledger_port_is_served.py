@@ -1,4 +1,4 @@
-"""`publish --endpoint` with a new port succeeds, but the ledger keeps listening only on
+"""Regression: `publish --endpoint` with a new port succeeds, but the ledger keeps listening only on
 the old one, so uploads stop. In the control the ledger is restarted after `publish`.
 """
 

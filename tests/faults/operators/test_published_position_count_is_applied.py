@@ -1,5 +1,5 @@
-"""Running nodes do not apply a published position_count, although `outdated_node_count` is 0.
-A node that restarts does, and then has four times the weight of its peers.
+"""Regression: running nodes do not apply a published position_count, although `outdated_node_count`
+is 0. A node that restarts does, and then has four times the weight of its peers.
 
 In the control all nodes restart.
 """

@@ -1,4 +1,7 @@
-"""`restore` fails if the backup is on a read-only mount. In the control it is writable."""
+"""Regression: `restore` fails if the backup is on a read-only mount.
+
+In the control, the mount is writable.
+"""
 
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.ledger import create_ledger_network

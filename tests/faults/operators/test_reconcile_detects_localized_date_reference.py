@@ -1,4 +1,4 @@
-"""`reconcile` accepts a payout file whose reference 2027-01 a Spanish spreadsheet has
+"""Regression: `reconcile` accepts a payout file whose reference 2027-01 a Spanish spreadsheet has
 rewritten as "ene-27". `payout --reference 2027-01` then records a new payout instead of printing
 the old one. In the control the spreadsheet is English.
 """

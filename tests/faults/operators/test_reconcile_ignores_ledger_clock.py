@@ -1,5 +1,5 @@
-"""`reconcile` succeeds but recovers nothing if the ledger's clock was 3 days ahead at the
-backup's last journal entry. In the control the clock stays right.
+"""Regression: `reconcile` succeeds but recovers nothing if the ledger's clock was 3 days ahead at
+the backup's last journal entry. In the control the clock stays right.
 """
 
 from harness.devnet import Client

@@ -1,5 +1,6 @@
-"""`reconcile` covers a forgotten payout with the earnings since the restore, instead of crediting
-the earnings that the payout covered. In the control `reconcile` runs before those are earned.
+"""Regression: `reconcile` covers a forgotten payout with the earnings since the restore, instead of
+crediting the earnings that the payout covered. In the control `reconcile` runs before those are
+earned.
 """
 
 import time

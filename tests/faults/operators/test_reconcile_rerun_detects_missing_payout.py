@@ -1,5 +1,5 @@
-"""A repeated `reconcile --last-payout X` succeeds although the accounts lack payout X, and
-refuses X's file. The next payout pays the same earnings again.
+"""Regression: a repeated `reconcile --last-payout X` succeeds although the accounts lack payout X,
+and refuses X's file. The next payout pays the same earnings again.
 
 The first `reconcile` names the payout before the last. In the control it names the last one.
 """

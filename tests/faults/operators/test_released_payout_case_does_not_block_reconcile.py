@@ -1,5 +1,5 @@
-"""`reconcile` can never import a payout of 0.1.0 whose reference differs from an earlier
-one only in letter case. In the control the references differ in more.
+"""Regression: `reconcile` can never import a payout of 0.1.0 whose reference differs from an
+earlier one only in letter case. In the control the references differ in more.
 """
 
 import pytest

@@ -1,5 +1,5 @@
-"""A mistyped deposit is reversed, and the bank's export credits the right amount. After a
-restore, the repeated reversal takes the right deposit back. In the control the backup has the
+"""Regression: a mistyped deposit is reversed, and the bank's export credits the right amount. After
+a restore, the repeated reversal takes the right deposit back. In the control the backup has the
 mistyped deposit.
 """
 

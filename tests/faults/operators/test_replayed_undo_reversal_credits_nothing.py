@@ -1,5 +1,6 @@
-"""Repeating, after a restore, the commands of a deposit that was reversed, credited again and
-reversed again leaves it credited. In the control the history ends with the first reversal.
+"""Regression: repeating, after a restore, the commands of a deposit that was reversed, credited
+again and reversed again leaves it credited. In the control the history ends with the first
+reversal.
 """
 
 from harness.administration import restore_in_place

@@ -1,4 +1,4 @@
-"""A ledger that is restored from a backup two or more steps of section_depth behind
+"""Regression: a ledger that is restored from a backup two or more steps of section_depth behind
 rejects all node records, so `reconcile` never succeeds.
 
 This is the backup of step 1 of docs/guide/upgrading.md, which then publishes section_depth=N.

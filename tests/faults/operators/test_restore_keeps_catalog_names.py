@@ -1,5 +1,6 @@
-"""After `restore` and `reconcile`, a recovered home lacks each `rename` and `forget` since
-the backup, so `get NAME` fetches another upload. In the control the backup follows those commands.
+"""Regression: after `restore` and `reconcile`, a recovered home lacks each `rename` and `forget`
+since the backup, so `get NAME` fetches another upload. In the control the backup follows those
+commands.
 """
 
 from harness.devnet import Client

@@ -1,4 +1,4 @@
-"""A single-use token that was used since the backup registers a second node after
+"""Regression: a single-use token that was used since the backup registers a second node after
 `restore` and `reconcile`. In the control the backup is taken after the first registration.
 """
 

@@ -1,5 +1,5 @@
-"""Links that `ls` lists as saved, and that `verify --all` passes, are lost with a ledger restore
-and the home, because no later command stores their catalog records on the nodes.
+"""Regression: links that `ls` lists as saved, and that `verify --all` passes, are lost with a
+ledger restore and the home, because no later command stores their catalog records on the nodes.
 
 "old" is saved by 0.1.0 between the upgrade's backup and the stop. The `put` of "interrupted" gets
 SIGINT just after its catalog entry. In the control both `put` commands are repeated.

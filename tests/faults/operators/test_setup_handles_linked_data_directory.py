@@ -1,5 +1,5 @@
-"""If --data-dir is a symbolic link, larkspur-node-setup leaves the data owned by root, and the
-service cannot start. In the control it names the link's target.
+"""Regression: if --data-dir is a symbolic link, larkspur-node-setup leaves the data owned by root,
+and the service cannot start. In the control it names the link's target.
 """
 
 from harness.fault_test import IS_CONTROL, assert_no_bug

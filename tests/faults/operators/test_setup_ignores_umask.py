@@ -1,5 +1,5 @@
-"""With umask 027, larkspur-node-setup creates an /etc/larkspur that the service cannot read.
-In the control the umask is 022.
+"""Regression: with umask 027, larkspur-node-setup creates an /etc/larkspur that the service cannot
+read. In the control the umask is 022.
 """
 
 from harness.fault_test import IS_CONTROL, assert_no_bug

@@ -1,5 +1,5 @@
-"""After an instance with its own --listen port, the next instance gets the same status port,
-and cannot start. In the control the first instance has the default port.
+"""Regression: after an instance with its own --listen port, the next instance gets the same status
+port, and cannot start. In the control the first instance has the default port.
 """
 
 from harness.fault_test import IS_CONTROL, assert_no_bug

@@ -1,5 +1,5 @@
-"""After the upgrade, `status` and `at-risk` report the prepaid chunks of an upload that was
-cancelled under 0.1.0 as lost. In the control the upload is cancelled after the upgrade.
+"""Regression: after the upgrade, `status` and `at-risk` report the prepaid chunks of an upload that
+was cancelled under 0.1.0 as lost. In the control the upload is cancelled after the upgrade.
 """
 
 import os

@@ -1,4 +1,4 @@
-"""While the upgrade moves the copies, audits count intact chunks as missing and fail
+"""Regression: while the upgrade moves the copies, audits count intact chunks as missing and fail
 honest nodes. In the control the nodes have no download limit, so the move ends before the audits.
 """
 

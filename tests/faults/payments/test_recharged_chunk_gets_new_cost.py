@@ -1,4 +1,5 @@
-"""A chunk that is charged again at another price after a restore keeps its old price in `ls`.
+"""Regression: a chunk that is charged again at another price after a restore keeps its old price in
+`ls`.
 
 An upload is interrupted after its payment, and a restore loses that payment. The price then rises,
 and the upload resumes. The control keeps the price.

@@ -1,4 +1,4 @@
-"""An upload of small chunks makes a node with a download limit reset its peers' probes.
+"""Regression: an upload of small chunks makes a node with a download limit reset its peers' probes.
 
 Inline payloads do not wait for `download_limit`, so forwarded copies start the request throttle and
 use up the allowance of the coordinators' subnets. The node then closes their new connections, which

@@ -1,4 +1,5 @@
-"""P1: chunks cannot be read if every live node is leaving, although no node has failed.
+"""Regression (P1): chunks cannot be read if every live node is leaving, although no node has
+failed.
 
 All 5 nodes run `leave`, which tells each to keep running. A client without a peer cache then reads
 the link for 240 s. In the control one node stays.

@@ -1,4 +1,5 @@
-"""If the nodes restart during a split, chunks with 7 live, active holders cannot be read.
+"""Regression: if the nodes restart during a split, chunks with 7 live, active holders cannot be
+read.
 
 About 85 nodes with an upload_limit of 64K store 100 MiB and a tree of 20 small files. The contents
 are chosen so that all 7 holders of each chunk are in the other half of the id space, as holds for 1

@@ -1,4 +1,5 @@
-"""Some single flipped bits in chunks/index.sqlite stop the node instead of causing a rebuild.
+"""Regression: some single flipped bits in chunks/index.sqlite stop the node instead of causing a
+rebuild.
 
 In the control the flipped bit is in the file's magic string, which causes a rebuild.
 """

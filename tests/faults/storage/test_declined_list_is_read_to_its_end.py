@@ -1,5 +1,5 @@
-"""P3: a node that declines over 6,144 standby chunks of one slot never reads the rest of that
-slot's lists.
+"""Regression (P3): a node that declines over 6,144 standby chunks of one slot never reads the rest
+of that slot's lists.
 
 One of 7 nodes is nearly full, so it declines standby copies. One slot gets 6,500 chunks of which it
 is a standby. It is then off during an upload of 20 chunks of which it is a member, at higher

@@ -1,4 +1,5 @@
-"""P1: a node that is suspended while it sheds copies deletes them later on the old proofs.
+"""Regression (P1): a node that is suspended while it sheds copies deletes them later on the old
+proofs.
 
 The capacity of one of 7 nodes is lowered, and the node is stopped (SIGSTOP) while it deletes. The
 other six then die for good. 120 s later the node continues, and must delete nothing except the one

@@ -1,4 +1,5 @@
-"""P3: a node that fills up with the chunks of failed nodes stays a member and stores no more.
+"""Regression (P3): a node that fills up with the chunks of failed nodes stays a member and stores
+no more.
 
 15 nodes have 2 GiB each. The share of one more node as a member takes 78% of its capacity. Then 8
 of the 16 nodes are killed. In the control that node has 2 GiB too.

@@ -1,4 +1,5 @@
-"""P3: one flipped bit in a row of chunks/index.sqlite is not detected, and hides chunks.
+"""Regression (P3): one flipped bit in a row of chunks/index.sqlite is not detected, and hides
+chunks.
 
 All 6 nodes stop. Five lose their disks. In the sixth, whose segments are intact, the top bit of one
 address in the index flips. All restart, and every chunk must be repaired from the sixth.

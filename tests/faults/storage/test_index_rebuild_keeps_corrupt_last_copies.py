@@ -1,4 +1,5 @@
-"""`leave` approves deleting last copies if the fault that corrupts them also corrupts the index.
+"""Regression: `leave` approves deleting last copies if the fault that corrupts them also corrupts
+the index.
 
 The only holder starts while its segment and index read with one wrong bit in each block, as through
 a bad cable. The segment is intact again at the end. In the control, the index reads correctly.

@@ -1,4 +1,5 @@
-"""P1: after a transient read error in recovery, `leave` approves deleting the only copies.
+"""Regression (P1): after a transient read error in recovery, `leave` approves deleting the only
+copies.
 
 The last holder of a file rebuilds its lost index. strace makes reads of its segment fail with EIO
 for the first seconds of that start. The operator later runs `leave`, and deletes the data directory

@@ -1,4 +1,5 @@
-"""Joiners with a slow downlink keep `leave` from finishing, although it has nothing to send.
+"""Regression: joiners with a slow downlink keep `leave` from finishing, although it has nothing to
+send.
 
 Eight fast nodes have all seven copies of every chunk. Four nodes with a download_limit of 64K join,
 and one fast node runs `leave`. In the control the joiners have no limit.

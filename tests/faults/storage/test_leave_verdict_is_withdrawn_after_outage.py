@@ -1,4 +1,5 @@
-"""`leave` keeps saying "safe to switch off" while the node has the only copies of chunks.
+"""Regression: `leave` keeps saying "safe to switch off" while the node has the only copies of
+chunks.
 
 A node with an upload_limit of 1M has left, and still runs. The other nodes then restart with empty
 disks. 75 s later, after two sample intervals, the operator runs `leave` again, deletes

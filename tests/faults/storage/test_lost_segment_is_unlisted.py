@@ -1,4 +1,5 @@
-"""P3: a running node that finds a segment missing keeps listing that segment's other chunks.
+"""Regression (P3): a running node that finds a segment missing keeps listing that segment's other
+chunks.
 
 The segment file of one of 5 nodes is deleted. In the control the node is then restarted.
 """

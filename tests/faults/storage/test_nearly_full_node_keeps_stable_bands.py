@@ -1,4 +1,4 @@
-"""A nearly full node releases a band and takes it back without end, in an idle network.
+"""Regression: a nearly full node releases a band and takes it back without end, in an idle network.
 
 30 nodes have 2 positions each. The share of one as a member takes about 95% of its capacity. With
 The control that share takes 80%.

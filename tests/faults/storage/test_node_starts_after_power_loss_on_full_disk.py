@@ -1,4 +1,4 @@
-"""After a power loss, a node whose disk is full does not start, so it serves nothing.
+"""Regression: after a power loss, a node whose disk is full does not start, so it serves nothing.
 
 The index's commits are not synced, so a power loss drops the end of index.sqlite-wal; the script
 truncates it. Another program has filled the disk. In the control the disk has free space.

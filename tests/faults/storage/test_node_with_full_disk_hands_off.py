@@ -1,4 +1,4 @@
-"""P3: a node whose disk another program keeps full deletes nothing and stays a member.
+"""Regression (P3): a node whose disk another program keeps full deletes nothing and stays a member.
 
 One of 12 nodes has its own ext4 image. Another program fills that, and retries every 2 ms after
 ENOSPC. A file is then uploaded. In the control the program fills the disk once and ends.

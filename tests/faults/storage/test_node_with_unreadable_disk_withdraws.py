@@ -1,4 +1,4 @@
-"""A node that cannot read any chunk stays a member, signs receipts and passes `doctor`.
+"""Regression: a node that cannot read any chunk stays a member, signs receipts and passes `doctor`.
 
 strace makes every read of one node's segment fail with EIO, also for new records; writes succeed.
 Clients keep uploading and verifying. In the control no read fails.

@@ -1,4 +1,4 @@
-"""A node whose writes fail with ENOSPC while statvfs shows free blocks stays a member.
+"""Regression: a node whose writes fail with ENOSPC while statvfs shows free blocks stays a member.
 
 Another program uses all inodes of one node's file system (a private tmpfs), and a file is
 uploaded. In the control the inodes stay free.

@@ -1,4 +1,5 @@
-"""A node whose released bands are at least its `positions` setting never takes a band again.
+"""Regression: a node whose released bands are at least its `positions` setting never takes a band
+again.
 
 A node with 16 positions and a small disk releases most of them. Its operator then sets `positions`
 to the number that fits, and restarts it. In the control the restart keeps `positions` at 16.

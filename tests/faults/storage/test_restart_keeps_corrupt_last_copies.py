@@ -1,4 +1,5 @@
-"""`leave` refuses for last copies that read as corrupt, advises a restart, and then approves.
+"""Regression: `leave` refuses for last copies that read as corrupt, advises a restart, and then
+approves.
 
 The only holder's segment reads with one wrong bit in each block, as through a bad cable, and is
 intact again at the end. The control omits the restart.

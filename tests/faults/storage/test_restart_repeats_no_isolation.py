@@ -1,4 +1,5 @@
-"""A restart isolates nodes for 5 more minutes because of a loss that is over 5 minutes old.
+"""Regression: a restart isolates nodes for 5 more minutes because of a loss that is over 5 minutes
+old.
 
 Four of nine nodes die. When the isolation has ended and an upload has succeeded, three of the five
 survivors restart. In the control they do not.

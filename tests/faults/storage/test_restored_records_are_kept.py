@@ -1,4 +1,5 @@
-"""A node erases intact records that it had found damaged before their segment was restored.
+"""Regression: a node erases intact records that it had found damaged before their segment was
+restored.
 
 The only holder's segment is overwritten with zeros, and one read notices that. The operator stops
 the node, restores the segment from a backup, and starts the node. In the control the node is

@@ -1,4 +1,4 @@
-"""A running node never indexes a segment that got its final size before its content.
+"""Regression: a running node never indexes a segment that got its final size before its content.
 
 The only holder's segment is restored from a backup by a program that first sets the file's size,
 as a parallel download does. The node then restarts. In the control the file grows by appending.

@@ -1,4 +1,5 @@
-"""After a transient fault of its reads, a node erases the intact records of the whole segment.
+"""Regression: after a transient fault of its reads, a node erases the intact records of the whole
+segment.
 
 During one `get`, reads of the only holder's segment return no bytes. The file itself is unchanged.
 The node restarts later, and a client reads another upload. In the control no read fails.

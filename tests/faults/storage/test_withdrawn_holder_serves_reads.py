@@ -1,4 +1,5 @@
-"""No reader asks a live, dialable holder whose disk has failed, although it "serves reads".
+"""Regression: no reader asks a live, dialable holder whose disk has failed, although it "serves
+reads".
 
 One of 7 nodes has an upload_limit of 128K and 100 MiB. Its disk is unmounted, so it withdraws its
 bands, or it runs `leave`. The other nodes restart with empty disks. After 200 s
