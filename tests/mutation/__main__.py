@@ -1,14 +1,16 @@
-"""Builds each mutation, runs its scenario, and compares the verdict with the intact build's."""
+"""Builds each mutation, and compares its verdicts with those of the intact build."""
 
 import argparse
 import json
+import os
+import re
 import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from mutation.catalog import DIRECTORY, REPOSITORY, Edit, Mutation, load_mutations
+from mutation.catalog import DIRECTORY, REPOSITORY, Edit, Expectation, Mutation, load_mutations
 
 PROGRAMS = [
     "larkspur",
@@ -39,7 +41,10 @@ def build_programs(edits: list[Edit], output_directory: Path) -> None:
     subprocess.run(command, cwd=SOURCE_COPY, check=True)
     for edit in edits:
         shutil.copy(REPOSITORY / edit.file, SOURCE_COPY / edit.file)
-    shutil.copytree(SOURCE_COPY / "build/release/bin", output_directory, dirs_exist_ok=True)
+    output_directory.mkdir(parents=True, exist_ok=True)
+    for name in PROGRAMS:
+        path = SOURCE_COPY / "build/release/bin" / name
+        subprocess.run(["strip", "-o", output_directory / name, path], check=True)
 
 
 def build_mutations(mutations: list[Mutation], directory: Path) -> int:
@@ -67,22 +72,45 @@ def run_scenario(scenario: str, programs: Path, output_directory: Path) -> dict[
     }
 
 
+def run_test(test: str, programs: Path, output_directory: Path) -> dict[str, str]:
+    """Returns no verdict if the test was skipped, or failed by anything but an assertion."""
+    output = subprocess.run(
+        [sys.executable, "-m", "pytest", "-q", "--tb=short", f"tests/{test}"],
+        cwd=REPOSITORY,
+        env=os.environ | {"LARKSPUR_BIN": str(programs.resolve())},
+        stdout=subprocess.PIPE,
+        text=True,
+    ).stdout
+    output_directory.mkdir(exist_ok=True)
+    (output_directory / f"{test.rpartition('/')[2]}-{programs.name}.log").write_text(output)
+    if re.search(r"^\d+ passed in ", output, re.MULTILINE):
+        return {"verdict": "passed"}
+    if re.search(r"^E +(assert |AssertionError|\S*BrokenPromiseError)", output, re.MULTILINE):
+        return {"verdict": "failed"}
+    return {}
+
+
 def run_mutations(mutations: list[Mutation], directory: Path) -> int:
+    def run_case(item: Expectation, build: str) -> dict[str, str]:
+        run = run_test if item.test else run_scenario
+        return run(item.test or item.scenario, directory / build, directory / "runs")
+
     cases = [(mutation.name, item) for mutation in mutations for item in mutation.expectations]
-    keys = {(item.scenario, build) for name, item in cases for build in (INTACT, name)}
-    with ThreadPoolExecutor(len(keys)) as executor:
-        runs = {
-            key: executor.submit(run_scenario, key[0], directory / key[1], directory / "runs")
-            for key in keys
-        }
+    items = {
+        (item.test or item.scenario, build): item
+        for name, item in cases
+        for build in (INTACT, name)
+    }
+    with ThreadPoolExecutor(len(items)) as executor:
+        runs = {key: executor.submit(run_case, item, key[1]) for key, item in items.items()}
     missed_count = 0
     for name, item in cases:
         intact_status, broken_status = (
-            runs[item.scenario, build].result().get(item.check, "no verdict")
+            runs[item.test or item.scenario, build].result().get(item.check, "no verdict")
             for build in (INTACT, name)
         )
-        statuses = f"intact: {intact_status:12} broken: {broken_status}"
-        print(f"{name:24} {item.scenario:20} {item.check:20} {statuses}")
+        statuses = f"intact: {intact_status:12} broken: {broken_status:12}"
+        print(f"{name:28} {statuses} {item.test or f'{item.scenario} {item.check}'}")
         missed_count += (intact_status, broken_status) != ("passed", item.status)
     return 1 if missed_count else 0
 

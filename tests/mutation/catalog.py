@@ -22,9 +22,12 @@ class Edit:
 
 @dataclass(frozen=True)
 class Expectation:
-    scenario: str
-    check: str
+    """Has either `scenario` and `check`, or `test`."""
+
+    scenario: str = ""
+    check: str = "verdict"
     status: str = "failed"
+    test: str = ""
 
 
 @dataclass(frozen=True)

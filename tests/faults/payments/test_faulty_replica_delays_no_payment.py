@@ -58,8 +58,8 @@ class ProxiedReplicaNetwork(FaultNetwork):
             self.nodes[0].start()
 
 
-@pytest.mark.parametrize("fault", ["killed", "paused", "slow"])
-def test_faulty_replica_delays_no_payment(stack, directory, fault):
+def prepare_payments(stack, directory, payment_count):
+    """Returns a network, a funded connection to its ledger, and unsent Pay requests."""
     network = ProxiedReplicaNetwork(directory, stack)
     network.start_ledgers()
     network.add_nodes(5)
@@ -75,8 +75,12 @@ def test_faulty_replica_delays_no_payment(stack, directory, fault):
     network.run_command("deposit", account, BALANCE, "--reference", "bank-1")
     network.run_command("status")  # Its census ranks the signers of the quotes.
     beacon = call_method(ledger, GET_BEACON)[1][0]
-    requests = [build_payment(node, beacon) for _ in range(PAYMENT_COUNT)]
+    return network, ledger, [build_payment(node, beacon) for _ in range(payment_count)]
 
+
+@pytest.mark.parametrize("fault", ["killed", "paused", "slow"])
+def test_faulty_replica_delays_no_payment(stack, directory, fault):
+    network, ledger, requests = prepare_payments(stack, directory, PAYMENT_COUNT)
     durations_s = []
     for index, request in enumerate(requests):
         if index in (FAULT_START_INDEX, FAULT_END_INDEX) and not IS_CONTROL:
@@ -87,6 +91,20 @@ def test_faulty_replica_delays_no_payment(stack, directory, fault):
         time.sleep(PAYMENT_INTERVAL_S)
     assert network.count_payments() == PAYMENT_COUNT
     assert_no_bug(max(durations_s) > MAX_PAUSE_S, f"a payment took {max(durations_s):.3f} s")
+
+
+def test_payment_is_not_confirmed_while_majority_is_paused(stack, directory):
+    """A paused replica keeps its connection, so the ledger learns of the fault only by waiting."""
+    network, ledger, (request,) = prepare_payments(stack, directory, 1)
+    for node in network.nodes[1:3]:
+        node.send_signal(signal.SIGSTOP)
+    status = ledger.call_method(PAY, request)[0]
+    assert_no_bug(status == 0, f"Pay with one of three replicas: status {status}")
+    for node in network.nodes[1:3]:
+        node.send_signal(signal.SIGCONT)
+    network.wait_for_replicas()
+    call_method(ledger, PAY, request)
+    assert network.count_payments() == 1
 
 
 def test_upload_without_majority_names_the_replicas(stack, directory):
