@@ -30,7 +30,7 @@ Another program that creates the very same name during that one round trip is ov
 protocol has both properties, because the share's only exclusive operation creates an empty entry. A kill is far more likely than that
 collision. A file takes about five more calls. A share that caches listings can hide a claimant; that was not tested.
 
-**Tests:** `test_get_claims_names_on_share.py` stops a `get` at each step; `test_killed_get_leaves_no_empty_file_on_share`.
+**Tests:** `test_get_reserves_names_on_share.py` stops a `get` at each step; `test_killed_get_leaves_no_empty_file_on_share`.
 
 ## Reversed: the reservation is back
 

@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. It should also look when it finds fewer than a group.
 
-**Test.** `tests/faults/membership/test_verify_stays_in_minority.py`.
+**Test.** `tests/faults/membership/test_verify_counts_copies_in_majority.py`.

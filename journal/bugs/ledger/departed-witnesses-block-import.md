@@ -12,4 +12,4 @@ need that vote.
 
 **Open.** If half of those witnesses have failed instead, both commands need `reconcile --ignore-absent-nodes`, as the error says.
 
-**Tests.** `tests/faults/operators/test_departed_witnesses_block_import.py`.
+**Tests.** `tests/faults/operators/test_import_after_restore_needs_no_departed_node.py`.

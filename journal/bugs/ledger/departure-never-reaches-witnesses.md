@@ -9,4 +9,4 @@
 
 **Fix.** The report stores a checkpoint, and is sent once the intact chunks are handed off.
 
-**Tests.** `tests/faults/operators/test_departure_never_reaches_witnesses.py`.
+**Tests.** `tests/faults/operators/test_restore_waits_for_no_departed_node.py`.

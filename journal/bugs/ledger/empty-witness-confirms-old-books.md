@@ -10,6 +10,6 @@
 
 **Cost.** One column.
 
-**Tests.** `tests/faults/operators/test_empty_witness_confirms_old_books.py`, `WitnessesTest.ErasedWitnessCountsOnlyAfterMajorityHasAnswered`.
+**Tests.** `tests/faults/operators/test_old_database_pays_no_earnings_twice.py`, `WitnessesTest.ErasedWitnessCountsOnlyAfterMajorityHasAnswered`.
 
 While only one witness is upgraded, a payout therefore needs that one. The error says so.

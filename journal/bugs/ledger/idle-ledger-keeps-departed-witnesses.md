@@ -12,4 +12,4 @@
 
 **Failed attempt.** With lookups every 30 s, and a delay that began only once a successor was listed, the unit test passed but the script still failed.
 
-**Tests.** `WitnessesTest.IdleLedgerReplacesDepartedWitnessesAfterRestart`, `CatchUpTest.UnusedCopyDoesNotReplaceWitnesses`; `tests/faults/operators/test_idle_ledger_keeps_departed_witnesses.py`.
+**Tests.** `WitnessesTest.IdleLedgerReplacesDepartedWitnessesAfterRestart`, `CatchUpTest.UnusedCopyDoesNotReplaceWitnesses`; `tests/faults/operators/test_idle_ledger_pays_out_after_departures.py`.

@@ -13,4 +13,4 @@ up before they answer. `reconcile` scans any books.
 **Cost.** See the design entry. The books have format version 3, and nodes serve one more method.
 
 **Tests.** `CatchUpTest.OldDisk*`, `CatchUpTest.IntactBooksAreNotTakenForOldOnes`, `ModelTest`,
-`tests/faults/operators/test_ledger_on_old_disk_serves_old_books.py`.
+`tests/faults/operators/test_ledger_on_old_disk_replays_the_log.py`.

@@ -9,4 +9,4 @@
 **Fix.** The nodes keep a [checkpoint](../../decisions/ledger-checkpoints.md), which further commits cannot overtake.
 
 **Tests.** `CatchUpTest.OldDiskIsNoticedAfterMoreCommitsThanItLostAndDaysLater`,
-`tests/faults/operators/test_lost_commits_unnoticed_after_restart.py`.
+`tests/faults/operators/test_lost_commits_are_replayed_after_restart.py`.

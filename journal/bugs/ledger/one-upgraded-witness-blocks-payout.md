@@ -15,4 +15,4 @@ Counting them would pay earnings twice. Start that node, or run `reconcile --ign
 (`test_previous_release_nodes_confirm_no_rolled_back_payout`). Hiding a counter in the certificates, which 0.2.0 does store, was not tried:
 their sequence also decides which payout account is the newer one. The upgrade guide's order, nodes first, avoids the state.
 
-**Tests.** `tests/faults/operators/test_one_upgraded_witness_blocks_payout.py`.
+**Tests.** `tests/faults/operators/test_payout_needs_only_upgraded_replicas.py`.

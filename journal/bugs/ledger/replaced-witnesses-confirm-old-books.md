@@ -10,4 +10,4 @@
 
 **Cost.** If half of the witnesses leave at once for good, payouts need `reconcile --ignore-absent-nodes`, which the error names. The same holds once half of all nodes that a network under 8 nodes has had are gone; so departed witnesses do not block payouts for ever, as was suspected.
 
-**Tests.** `tests/faults/operators/test_replaced_witnesses_confirm_old_books.py`, `WitnessesTest.AbsentMajorityIsNotReplacedByOtherNodes`, `WitnessesTest.AdministratorCanIgnoreAbsentWitnesses`.
+**Tests.** `tests/faults/operators/test_old_database_pays_no_earnings_twice.py`, `WitnessesTest.AbsentMajorityIsNotReplacedByOtherNodes`, `WitnessesTest.AdministratorCanIgnoreAbsentWitnesses`.

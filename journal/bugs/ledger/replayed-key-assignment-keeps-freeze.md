@@ -8,4 +8,4 @@
 
 **Fix.** During a restore it accepts any assigned or rotated key of the account, without effect. The [change log](../../decisions/ledger-change-log.md) returns the assignment by itself.
 
-**Tests.** `tests/faults/operators/test_replayed_key_assignment_keeps_freeze.py`.
+**Tests.** `tests/faults/operators/test_restore_keeps_key_assignment.py`.

@@ -13,4 +13,4 @@ frozen, unless `freeze` was repeated first.
 **Cost.** A new `unfreeze` of such an account needs `freeze` or `reconcile` first. One more column in format version 3.
 
 **Tests.** `WitnessesTest.FreezeOfUnknownAccountSurvivesRestoresThatCountPastTheNodes`,
-`tests/faults/operators/test_replayed_unfreeze_ends_later_freeze.py`.
+`tests/faults/operators/test_restore_keeps_later_freeze.py`.

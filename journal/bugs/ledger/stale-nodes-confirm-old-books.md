@@ -16,4 +16,4 @@ first census overwrites them.
 for good. A new process needs three nodes of a network that has had four. One more table in format version 3.
 
 **Tests.** `WitnessesTest.PayoutNeedsMajorityOfRecordedWitnesses`,
-`WitnessesTest.AdministratorCanIgnoreAbsentWitnesses`, `tests/faults/operators/test_stale_nodes_confirm_old_books.py`.
+`WitnessesTest.AdministratorCanIgnoreAbsentWitnesses`, `tests/faults/operators/test_old_database_pays_no_earnings_twice.py`.

@@ -15,7 +15,7 @@ majority of those that store checkpoints, as a payout does, and on restored book
 **Failed attempt:** Asking for the majority first, within the same 2 s, refused every import while most witnesses had a round trip of 1.4 s.
 Waiting for the scan of the proofs was rejected: with absent nodes, step 3 of a restore could then not precede step 4.
 
-**Tests:** `test_stale_witnesses_admit_import_before_replay.py`, `test_previous_release_nodes_admit_no_import_before_replay.py`,
+**Tests:** `test_import_waits_for_replicas_that_have_the_deposit.py`, `test_previous_release_nodes_admit_no_import_before_replay.py`,
 `StaleWitnessTest.*`, `SmallNetworkCatchUpTest.ImportNeedsMajorityOfWitnesses`.
 
 **Why the rest has no fix:** If every node that stores a manual deposit is absent, as after `reconcile --ignore-absent-nodes`, an import still

@@ -16,4 +16,4 @@ CPU.
 **Cost.** Two added wire fields; peers of 0.2.0 do not vote. After a real loss of over 40%, joiners wait as long as the survivors. A
 partition that lasts over 5 minutes still cannot be told from such a loss, so both sides then attest, as before.
 
-**Tests.** `Minority.*` in `src/replication/catch_up_test.cpp`; `tests/faults/membership/test_minority_joiners_sign_receipts.py`.
+**Tests.** `Minority.*` in `src/replication/catch_up_test.cpp`; `tests/faults/membership/test_minority_joiners_refuse_receipts.py`.

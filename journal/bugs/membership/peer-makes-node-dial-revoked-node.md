@@ -8,5 +8,5 @@
 
 **Fix:** Both refuse a revoked target or witness.
 
-**Tests:** `tests/faults/review/test_peer_cannot_make_node_dial_revoked_node.py`,
+**Tests:** `tests/faults/protocol/test_peer_cannot_make_node_dial_revoked_node.py`,
 `RelayedNodeTest.RevokedRelaysAreReplacedAndNoLongerCalled`.

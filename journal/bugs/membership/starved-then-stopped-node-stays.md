@@ -21,5 +21,5 @@ and evicting those [collapsed the section](../../decisions/overload.md). A [late
 
 **Cost:** An overloaded node that is completely silent for about 40 s is evicted, and catches up afterwards.
 
-**Tests:** `tests/faults/history/test_starved_then_stopped_node_is_evicted.py`,
+**Tests:** `tests/faults/membership/test_starved_then_stopped_node_is_evicted.py`,
 `OverloadTest.StoppedPeerThatAnnouncedItsOverloadIsOutWithinOneMinute`.
