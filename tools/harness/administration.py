@@ -10,6 +10,8 @@ from harness.ledger import LedgerNetwork
 from harness.programs import wait_until
 
 CURRENT_PROGRAM_DIRECTORY = programs.PROGRAM_DIRECTORY
+# The parameters that an upgraded network keeps. A new network's defaults exclude earlier releases.
+EARLIER_RANKING = {"max_position_count": 64, "slot_count": 1024, "protocol_3_unix_time_s": 0}
 
 
 def restore_in_place(network: LedgerNetwork, backup: Path, *serve_arguments: object) -> None:

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from harness.administration import EARLIER_RANKING
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.footage import write_random_file
@@ -21,7 +22,7 @@ class PreviousClient(Client):
 
 @pytest.fixture
 def network(stack, directory):
-    return start_network(stack, directory, 5)
+    return start_network(stack, directory, 5, **EARLIER_RANKING)
 
 
 @pytest.fixture

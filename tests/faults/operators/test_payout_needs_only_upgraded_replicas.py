@@ -10,13 +10,13 @@ from pathlib import Path
 import pytest
 
 from harness import programs
-from harness.administration import CURRENT_PROGRAM_DIRECTORY
+from harness.administration import CURRENT_PROGRAM_DIRECTORY, EARLIER_RANKING
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
 
 def start_mixed_network(stack, directory):
-    network = start_network(stack, directory, 3, replica_node_count=3)
+    network = start_network(stack, directory, 3, replica_node_count=3, **EARLIER_RANKING)
     programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
     network.add_nodes(4)
     programs.PROGRAM_DIRECTORY = CURRENT_PROGRAM_DIRECTORY

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import programs
-from harness.administration import CURRENT_PROGRAM_DIRECTORY
+from harness.administration import CURRENT_PROGRAM_DIRECTORY, EARLIER_RANKING
 from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.database_server import DatabaseServer
 from harness.fault_network import start_network
@@ -26,7 +26,9 @@ def test_previous_release_nodes_admit_no_import_before_replay(stack, directory):
     primary.create_cluster()
     primary.start_server()
     arguments = ("--database", primary.get_url())
-    network = start_network(stack, directory, 5, arguments, replica_node_count=5, currency="EUR")
+    network = start_network(
+        stack, directory, 5, arguments, replica_node_count=5, currency="EUR", **EARLIER_RANKING
+    )
     if not IS_CONTROL:
         programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
     network.add_nodes(2)
