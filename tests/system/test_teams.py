@@ -12,7 +12,7 @@ FUNDS = 10**6
 
 def expect_refusal(client, code, *arguments):
     outcome = client.try_command(*arguments)
-    assert (outcome.exit_status, outcome.output["error"]["code"]) == (1, code)
+    assert (outcome.exit_status, outcome.get_error_code()) == (1, code)
 
 
 def test_production_shares_projects_and_balance(devnet, client, tmp_path):
