@@ -76,10 +76,11 @@ Task<Result<>> Job::classify_outage(Result<> result) {
   co_return std::unexpected(co_await get_client().classify_outage(result.error()));
 }
 
-// Only authenticated answers count, because a captive portal sends bytes too.
+// Only authenticated answers count, because a captive portal sends bytes too. A refusal is one: a
+// ledger that cannot reach its log replicas refuses every request.
 Task<bool> Job::probe_offline_state() {
-  if (co_await session_.get_ledger().call(wire::GetBeaconRequest(), kLedgerTimeout))
-    co_return false;
+  const auto beacon = co_await session_.get_ledger().call(wire::GetBeaconRequest(), kLedgerTimeout);
+  if (beacon || beacon.error().is_answer) co_return false;
   co_return !co_await get_client().connect_to_nodes();
 }
 
