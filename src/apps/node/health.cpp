@@ -2,6 +2,7 @@
 
 #include "apps/node/traffic_meter.hpp"
 #include "core/units.hpp"
+#include "protocol/types.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -48,6 +49,12 @@ Finding check_state(const ReportedStatus& status) {
   }
   if (!has_positions(status)) {
     return {"state", FindingStatus::kFailed, summary + "; it earns nothing without positions"};
+  }
+  // A node that has released all positions keeps trying one, also if that cannot fit.
+  if (status.position_count == 0 &&
+      status.usage.stored_bytes + kMaxChunkSize > status.usage.capacity_bytes) {
+    return {"state", FindingStatus::kFailed,
+            summary + "; it has no room for another chunk, so free some space or raise capacity"};
   }
   if (status.syncing_position_count != 0 && status.is_fetching_stalled) {
     return {"state", FindingStatus::kFailed,

@@ -9,6 +9,8 @@ using testing::ElementsAre;
 
 class HealthTest : public testing::Test {
  protected:
+  HealthTest() { status.usage.capacity_bytes = 1 << 30; }
+
   std::vector<std::string> list_problems() const {
     std::vector<std::string> problems;
     for (const Finding& finding : assess_health(status)) {
@@ -50,6 +52,14 @@ TEST_F(HealthTest, OutageIsAFailedDiskButNeitherACatchUpNorAHandoffNorASilentLed
   EXPECT_EQ(find_outage(status).value().check, "state");
   status.has_disk_failed = true;
   EXPECT_EQ(find_outage(status).value().check, "disk");
+}
+
+TEST_F(HealthTest, AFullNodeWithoutActivePositionFails) {
+  status.usage.stored_bytes = status.usage.capacity_bytes - 1;
+  status.syncing_position_count = 1;
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  status.position_count = 0;
+  EXPECT_THAT(list_problems(), ElementsAre("state failed"));
 }
 
 TEST_F(HealthTest, ANodeWhoseCatchUpHasStalledFails) {
