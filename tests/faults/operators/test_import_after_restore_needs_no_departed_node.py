@@ -12,7 +12,7 @@ from harness.bank_exports import save_profile
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.footage import write_random_file
-from harness.programs import run_program
+from harness.programs import build_command, run_json_command
 
 
 @pytest.mark.slow
@@ -26,7 +26,11 @@ def test_import_after_restore_needs_no_departed_node(stack, directory):
     network.add_nodes(4, "--positions", 16)
     network.wait_for_nodes()
     for index in [] if IS_CONTROL else range(4, 8):
-        run_program("larkspur-node", "leave", "--data-dir", network.get_data_directory(index))
+        command = ("larkspur-node", "leave", "--data-dir", network.get_data_directory(index))
+        outcome = run_json_command(build_command(*command))
+        # Node 4 is a log replica, and stops although `leave` asks to keep it running.
+        assert outcome.output["is_safe_to_switch_off"]
+        assert outcome.exit_status == (75 if index == 4 else 0)
         network.nodes[index].stop()
     network.run_command("deposit", "--csv", export)
     client.run_command("put", write_random_file(directory / "first"))
