@@ -5,6 +5,7 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import product
 
+from testbed.errors import RunError
 from testbed.placement import LAST_PORT, LEDGER_PORT, SHAPED_NETWORK
 from testbed.plan import Endpoint
 from testbed.scenario import Direction, Reachability
@@ -77,6 +78,10 @@ class Firewall:
             if address not in self._silent_addresses:
                 self._silent_addresses.add(address)
                 self._replace_rules()
+
+    def check_unbound_dials(self) -> None:
+        if count := self.count_unbound_dials():
+            raise RunError(f"{count} dials were reset because their sockets were not bound")
 
     def count_unbound_dials(self) -> int:
         listing = json.loads(run_program("nft", "-j", f"list counter {self._table} unbound_dials"))

@@ -85,6 +85,7 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
             runner.stop_processes()
         if shaper:
             recorder.call_guarded(shaper.check_saturation)
+            recorder.call_guarded(firewall.check_unbound_dials)
         recorder.record_event("host_finished")
     event_file.with_suffix(".jsonl.xz").write_bytes(lzma.compress(event_file.read_bytes()))
     event_file.unlink()
@@ -121,7 +122,7 @@ class HostRunner:
         self._observe_pending_repairs(sampler)
         # Beside the reads, because the other hosts stop at a fixed time after the timeline.
         self._threads.append(self._recorder.start_thread(partial(_report_accounts, clients)))
-        self._run_final_reads(verifiers)
+        self._run_final_reads(verifiers, sampler)
         self._wait_for_other_hosts(sampler)
         if self._plan.scenario.stop_when_idle and self._plan.is_shaped:
             # The timeline ended with the last upload, whose last copies were still being made.
@@ -268,14 +269,23 @@ class HostRunner:
             sampler.sample_status()
             sampler.sample_inventories()
 
-    def _run_final_reads(self, verifiers: Sequence[Client]) -> None:
+    def _run_final_reads(self, verifiers: Sequence[Client], sampler: Sampler) -> None:
         deadline_s = self._recorder.get_elapsed_s() + self._plan.scenario.final_reads.timeout_s
 
         def is_expired() -> bool:
             return self._recorder.get_elapsed_s() > deadline_s or self._recorder.aborted.is_set()
 
         work = [partial(client.run_workload, self._uploads, is_expired) for client in verifiers]
-        self._threads += [self._recorder.start_thread(function) for function in work]
+        readers = [self._recorder.start_thread(function) for function in work]
+        self._threads += readers
+        scenario = self._plan.scenario
+        if scenario.stop_when_idle and scenario.faults and self._plan.is_shaped:
+            # The timeline may have ended before the deadline of the last repair.
+            for reader in readers:
+                reader.join(scenario.sampling.inventory_interval_s)
+                while reader.is_alive():
+                    sampler.sample_inventories()
+                    reader.join(scenario.sampling.inventory_interval_s)
         _join_threads(self._threads)
 
     def _wait_for_other_hosts(self, sampler: Sampler) -> None:

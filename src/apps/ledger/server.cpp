@@ -93,10 +93,10 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   // One more blocking thread resolves names and writes files.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
                  .blocking_io_thread_count = ledger::ReplicatedDatabase::kThreadCount + 1});
-  const TransportOptions dialing_options{.key_pair = key_pair,
-                                         .network_id = network.id,
-                                         .network_parameters = network.parameters,
-                                         .limits = TransportLimits::make_for_ledger()};
+  TransportOptions dialing_options{.key_pair = key_pair,
+                                   .network_id = network.id,
+                                   .network_parameters = network.parameters,
+                                   .limits = TransportLimits::make_for_ledger()};
   const auto create_transport = [&] {
     TransportOptions listening_options = dialing_options;
     listening_options.listen_endpoint = endpoint;
@@ -115,6 +115,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   RecordVerifier records({signatures, network}, network.parameters, kRecordCacheSize);
   LedgerOptions ledger_options = make_ledger_options(directory, options, network);
   ledger_options.administrator_key = administrator_key;
+  if (!endpoint.address.is_unspecified()) dialing_options.source_address = endpoint.address;
   ASSIGN_OR_RETURN(const std::shared_ptr background_transport,
                    create_threaded_transport(loop, dialing_options));
   ledger_options.background_transport = background_transport;

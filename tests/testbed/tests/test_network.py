@@ -233,6 +233,8 @@ def test_unbound_socket_cannot_bypass_the_shaper(firewall):
     with pytest.raises(ConnectionRefusedError):
         socket.create_connection((NODE.address, NODE.port), TIMEOUT_S)
     assert firewall.count_unbound_dials() == 1
+    with pytest.raises(RunError, match="1 dials were reset"):
+        firewall.check_unbound_dials()
 
 
 @pytest.mark.parametrize("reachability", ["nat", "reject"])
