@@ -81,3 +81,12 @@ Its 30,000 handshakes ran on the event loop that also serves payments, on a host
 Its calls to nodes, other than those of the log, now run on two threads of their own. For a start and a census of 120 local nodes, in three alternating runs, the event loop's CPU time fell from 185-219 to 74-79 ms.
 
 The ledger also took 1.1 ms of CPU and, with its log, 460 bytes for each of the 697,482 payments, because real clients sent small batches.
+
+## The questions for a second run
+
+**Does a gigabit client now stay under 512 MiB without losing goodput, does the census leave 1,260 payments a second alone, and is every chunk repaired in 120 s?**
+One machine cannot say: a client gets 30,000 records and 4,000 connections only from that many nodes, and only that many make a census long. `quarter-scale` would have a quarter of each.
+Membership, the upload path and the ledger's journal have also changed since `023374c4`.
+
+A smaller question comes first, since a wrong answer would waste the large run: **do hosts of this kind still carry 39 nodes a core through the start, and does the copy of a destroyed host's log date its loss?**
+On one busy machine, joins in `section-cost` and `churn-storm` were late, which proves nothing either way. `one-section` on 14 machines is the smallest run with a whole section.
