@@ -65,7 +65,8 @@ class Pages:
 
     def choose_path(self, label, path, row=""):
         self.press_button(label, row)
-        self.type_text("path", f"{path}{Keys.ENTER}", "dialog")
+        # The typed path replaces the selected one.
+        self.find_visible("//*[@id = 'picker']//input").send_keys(f"{path}{Keys.ENTER}")
         self.wait_until(expected_conditions.invisibility_of_element_located((By.ID, "picker")))
 
     def check_width(self):
@@ -252,3 +253,6 @@ def test_member_is_warned_of_an_upload_that_would_fail(
     pages.choose_path("Choose a folder", write_clips(tmp_path / "A001", "clip.mov"))
     pages.wait_for_text("Save A001 for team Film")
     pages.wait_for_text(expected_warning)
+    client.run_command("team", "remove", "Film", member.get_account())
+    pages.browser.refresh()
+    pages.wait_for_text("no longer a member of team Film")

@@ -41,6 +41,9 @@ export function pickPath(title, isFile = false) {
     getElement("picker-drives").replaceChildren(
       ...[{ name: "Home", encoded_path: "" }, ...drives].map((drive) => createEntryButton(drive, drive.name)));
     showEntry(await fetchEntry(""), false);
-  }).then(() => dialog.showModal());
+  }).then(() => {
+    dialog.showModal();
+    form.elements.path.select();
+  });
   return new Promise((resolve) => { dialog.onclose = () => resolve(choice); });
 }

@@ -25,6 +25,9 @@ function renderSelector(teams) {
 export async function refreshTeams() {
   const { teams, warning } = await callApi("list-teams").catch((error) => ({ teams: [], warning: error.message }));
   getElement("team-warning").textContent = warning;
+  const isRemoved = team && !warning && !teams.some(({ account }) => account === team.account);
+  getElement("removal-notice").textContent = isRemoved
+    ? `You are no longer a member of team ${team.name}. Choose another account above.` : "";
   renderSelector(teams);
 }
 
