@@ -34,5 +34,7 @@ A catalog that outlives a command broke three assumptions of the old one:
 - `sim::upload_file` drives the `Client` with size-only chunks. Tests of links and payments move thousands of chunks each with it; through `Account` they would
   encrypt, hash and hold as many MiB. Tests of trees and catalogs use `Account`, at 0.1 to 3 s each.
   The scenario `card` runs `Account` under faults, and a seed reproduces it. Its 48 chunks take 3 s and 530 MB, so the scenarios with up to 76,000 chunks cannot have real bytes.
+  Size-only chunks through `Account` would need a second implementation of reading, encryption, parity and the manifest, which is more substitute code than the
+  loop of 25 lines that it would replace. Everything from a chunk's quotes to its receipts is the real code in both. That loop lacks the job's retries, so it is the stricter caller.
 - The command line still ends with `_Exit`, because a worker can be blocked for ever on a failing card. A daemon has that problem too: six such reads take all its I/O threads.
 - Error messages name the flags of the command line.

@@ -35,7 +35,15 @@ Only the last was built; the others fail on a case, not on a number.
 | `cp -a`, `sync`, and both uncached reads at once | 14.4 s | 12.8 s | 18.9 s |
 | `put --copy-to`, until the card can be removed | 8.2 s | 8.7 s | 12.8 s |
 
-Small files, and more than one copy, were not timed.
+Later, on shared cores at a load average of 80 to 400, as the ratio of `put` to the standard tools in three alternating runs:
+
+| Files | Ratios | `put` |
+|---|---|---|
+| 4 of 256 MiB | 0.53, 0.46, 1.00 | 8.9 to 12.6 s |
+| 200 of 4 MB | 0.63, 0.77, 0.75 | 8.5 to 10.3 s |
+| 4,000 of 100 kB | 0.41, 0.45, 0.50 | 4.2 to 5.3 s |
+
+More than one copy was not timed.
 
 ## What the first version got wrong
 

@@ -31,4 +31,8 @@ Moving each call to a worker would not cover a page fault or the next such call.
 the last state, with the reason, whenever the main thread is 3 s late. Nothing helps if the whole process
 gets no CPU time.
 
-`test_progress_continues_while_a_file_of_the_home_blocks` fails if that thread prints nothing. The runs without free memory were not repeated.
+`test_progress_continues_while_a_file_of_the_home_blocks` fails if that thread prints nothing.
+
+The gaps were recorded at `8ab8165b`, and the thread came with `052f213a`, so they say nothing about it. As a stand-in for a machine without free memory,
+`process_madvise(MADV_PAGEOUT)` evicted the code of a running `put` every 50 ms, at a load average above 300. It had 9,034 major faults in 40 s, and its
+longest gap was 1.02 s, at an interval of 1 s. That covers neither a slow swap device nor a stall of the whole machine.

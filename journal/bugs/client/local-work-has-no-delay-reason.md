@@ -19,5 +19,5 @@ passes through `offload_work`, so the account now counts it there. An unchanged 
 coroutine offloads nothing, so `P5.silence` still detects it. Also, `add_completed(0)` restarted the 7 s without changing the line, and no longer does.
 Tests: `OnlyLocalWorkExplainsUnchangedProgress`, `test_put_gives_a_reason_while_its_source_is_silent`.
 
-**Not fixed:** No line at all for 12 to 15 s on a machine without free memory. A separate thread already prints after 3 s without a report, so the whole process
-had probably stopped on page faults. It was not reproduced.
+**A wrong guess:** The gaps of 12 to 15 s on a machine without free memory were taken for a defect of the thread that reports stalls. They are
+[older than that thread](../../decisions/stalled-client.md#silence-of-the-client).
