@@ -1,16 +1,17 @@
 #pragma once
 
 #include "archive/chunk_io.hpp"
+#include "cache/call_queue.hpp"
 #include "cache/disk_cache.hpp"
 
 namespace larkspur::cache {
 
-// A read-through cache in front of `inner`. No failure of the cache fails a fetch.
+// A read-through cache in front of `inner`. No failure of the cache fails a fetch, and one
+// that hangs delays it by at most twice CallQueue::kStallTimeout.
 class CachingSource final : public ChunkSource {
  public:
-  // With a null `disk`, it only forwards.
-  CachingSource(EventLoop& loop, ChunkSource& inner, std::shared_ptr<DiskCache> disk)
-      : loop_(loop), inner_(inner), disk_(std::move(disk)) {}
+  // With a null `disk`, it only forwards. It starts to evict what exceeds the capacity.
+  CachingSource(EventLoop& loop, ChunkSource& inner, std::shared_ptr<DiskCache> disk);
 
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
   Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
@@ -27,21 +28,25 @@ class CachingSource final : public ChunkSource {
   uint64_t get_hit_bytes() const { return hit_bytes_; }
 
  private:
-  // The others wait here instead of in the thread pool, where a seek could not cancel them.
   static constexpr size_t kMaxReadCount = 4;
 
   Task<Result<Payload>> read_or_fetch_chunk(ChunkAddress address, std::function<void()> on_overdue);
   Task<std::optional<Payload>> read_chunk(ChunkAddress address);
+  Task<Result<Payload>> fetch_and_write_chunk(ChunkAddress address,
+                                              std::function<void()> on_overdue);
   Task<> write_chunk(ChunkAddress address, Payload chunk);
+  Task<Result<>> wait_for_stall(CallQueue& queue);
+  Task<> evict_excess();
 
   EventLoop& loop_;
   ChunkSource& inner_;
   std::shared_ptr<DiskCache> disk_;
-  Semaphore read_slots_{loop_, kMaxReadCount};
-  Semaphore write_slot_{loop_, 1};
+  CallQueue reads_{loop_, kMaxReadCount};
+  CallQueue writes_{loop_, 1};
   uint64_t fetched_bytes_ = 0;
   uint64_t hit_bytes_ = 0;
   bool has_warned_ = false;
+  Task<> eviction_;
 };
 
 }  // namespace larkspur::cache

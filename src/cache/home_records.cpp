@@ -24,17 +24,15 @@ Result<Record> read_record(const fs::path& path) {
   return make_error(ErrorCode::kCorruptData, "'{}' is damaged", path.string());
 }
 
-// The result is absolute, and has no symbolic link and no final separator.
-fs::path normalize_directory(const fs::path& path) {
-  std::error_code error;
-  const fs::path resolved = fs::weakly_canonical(fs::absolute(path, error), error);
-  return error ? path : (resolved / "").parent_path();
-}
-
 // A directory inside the home is stored as a relative path, so that the home can be moved.
 std::string encode_directory(const fs::path& home, const fs::path& directory) {
   const fs::path relative = directory.lexically_relative(normalize_directory(home));
   return (relative.empty() || *relative.begin() == ".." ? directory : relative).string();
+}
+
+// It does not access `directory`, which may hang.
+fs::path decode_directory(const fs::path& home, const std::string& directory) {
+  return (normalize_directory(home) / directory / "").lexically_normal().parent_path();
 }
 
 Result<PinRecord> read_pin(const fs::path& home, const fs::path& path) {
@@ -46,12 +44,18 @@ Result<PinRecord> read_pin(const fs::path& home, const fs::path& path) {
                    .name = record.name(),
                    .location = {link, record.path()},
                    .offline_link = offline_link,
-                   .cache_directory = normalize_directory(home / record.cache_directory()),
+                   .cache_directory = decode_directory(home, record.cache_directory()),
                    .size = record.size(),
                    .is_complete = record.is_complete()};
 }
 
 }  // namespace
+
+fs::path normalize_directory(const fs::path& path) {
+  std::error_code error;
+  const fs::path resolved = fs::weakly_canonical(fs::absolute(path, error), error);
+  return error ? path : (resolved / "").parent_path();
+}
 
 CacheSettings HomeRecords::read_settings(const CacheOptions& options) const {
   CacheSettings settings{home_ / "cache", kDefaultCapacityBytes};

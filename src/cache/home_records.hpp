@@ -27,6 +27,9 @@ struct PinRecord {
   bool is_complete = false;
 };
 
+// The result is absolute, and has no symbolic link and no final separator.
+std::filesystem::path normalize_directory(const std::filesystem::path& path);
+
 class HomeRecords {
  public:
   explicit HomeRecords(std::filesystem::path home) : home_(std::move(home)) {}

@@ -15,6 +15,11 @@ auto run_blocking(EventLoop& loop, Arguments... arguments) {
   return run_offloaded(loop, WorkKind::kBlockingIo, std::bind_front(std::move(arguments)...));
 }
 
+template <typename... Arguments>
+auto run_blocking(CallQueue& queue, Arguments... arguments) {
+  return queue.run_call(std::bind_front(std::move(arguments)...));
+}
+
 std::string get_directory_list_prefix(const PinRecord& pin) { return pin.id + "-directories-"; }
 
 // Each version has a list of its own, so the earlier one stays whole until the next one is.
@@ -74,7 +79,7 @@ Task<Result<>> Pinner::advance_pin(PinRecord pin, Link link) {
                       co_await list_slices({.link = link}, Extent::kDirectories));
   CO_RETURN_IF_ERROR(
       co_await pin_chunks(get_directory_list_name(pin), directories, [](uint64_t) {}));
-  co_return co_await run_blocking(loop_, [disk = disk_, records = records_, pin]() -> Result<> {
+  co_return co_await disk_calls_.run_call([disk = disk_, records = records_, pin]() -> Result<> {
     // Another process may have released it meanwhile.
     if (!records.has_pin(pin)) return release_pin(records, pin);
     RETURN_IF_ERROR(records.write_pin(pin));
@@ -115,7 +120,7 @@ Task<Result<>> Pinner::check_room(const ChunkSlices& files, const ChunkSlices& d
   for (const auto& [address, slice] : directories) {
     if (!files.contains(address)) sizes.emplace_back(address, get_min_chunk_size(slice));
   }
-  return run_blocking(loop_, [disk = disk_, sizes = std::move(sizes)]() -> Result<> {
+  return disk_calls_.run_call([disk = disk_, sizes = std::move(sizes)]() -> Result<> {
     uint64_t added_bytes = 0;
     for (const auto& [address, size] : sizes) {
       if (!disk->is_pinned(address)) added_bytes += round_to_blocks(size);
@@ -144,7 +149,7 @@ Task<Result<>> Pinner::pin_chunks(std::string list_name, const ChunkSlices& slic
   std::vector<ChunkAddress> addresses;
   addresses.reserve(slices.size());
   for (const auto& [address, slice] : slices) addresses.push_back(address);
-  CO_RETURN_IF_ERROR(co_await run_blocking(loop_, &DiskCache::write_pin_list, disk_,
+  CO_RETURN_IF_ERROR(co_await run_blocking(disk_calls_, &DiskCache::write_pin_list, disk_,
                                            std::move(list_name), std::move(addresses)));
   ChunkLoader loader(loop_, source_);
   Result<> result;
@@ -157,12 +162,12 @@ Task<Result<>> Pinner::pin_chunks(std::string list_name, const ChunkSlices& slic
   }
   co_await tasks.wait_for_all();
   CO_RETURN_IF_ERROR(result);
-  co_return co_await run_blocking(loop_, &DiskCache::sync_directories, disk_);
+  co_return co_await run_blocking(disk_calls_, &DiskCache::sync_directories, disk_);
 }
 
 Task<Result<>> Pinner::pin_chunk(ChunkLoader& loader, const Slice& slice) {
   CO_ASSIGN_OR_RETURN(const Payload chunk, co_await loader.read_data_chunk(slice));
-  co_return co_await run_blocking(loop_, &DiskCache::pin_chunk, disk_, slice.chunk.address,
+  co_return co_await run_blocking(disk_calls_, &DiskCache::pin_chunk, disk_, slice.chunk.address,
                                   apply_variant(chunk, slice.chunk.variant));
 }
 

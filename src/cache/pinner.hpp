@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/reader.hpp"
+#include "cache/call_queue.hpp"
 #include "cache/home_records.hpp"
 #include "session/progress.hpp"
 
@@ -39,6 +40,7 @@ class Pinner {
   ChunkSource& source_;
   std::shared_ptr<DiskCache> disk_;
   HomeRecords records_;
+  CallQueue disk_calls_{loop_, 6};  // As many as a command has threads for I/O.
 };
 
 // Lets the pin's cache evict its chunks, unless another pin has them. Blocks.

@@ -10,6 +10,8 @@ namespace {
 
 // Longer than one attempt to read the ledger's catalog.
 constexpr Duration kPinnedNameTimeout = 7s;
+// Longer than a drive takes to spin up.
+constexpr Duration kOpenTimeout = 15s;
 
 std::optional<HomeRecords> open_records(const std::optional<std::filesystem::path>& home) {
   return home.transform([](const std::filesystem::path& path) { return HomeRecords(path); });
@@ -26,18 +28,22 @@ CacheSettings update_settings(const std::optional<HomeRecords>& records,
     if (const Result<> written = records->write_settings(settings); !written)
       spdlog::warn("{}", written.error().message);
   }
-  for (const PinRecord& pin : records->list_pins()) {
+  for (PinRecord& pin : records->list_pins()) {
     if (pin.cache_directory == settings.directory) continue;
+    // The cache may have moved, and left a symbolic link.
+    pin.cache_directory = normalize_directory(pin.cache_directory);
+    if (pin.cache_directory == settings.directory && records->write_pin(pin)) continue;
     spdlog::warn("'{}' is pinned in another cache, '{}'; pin it again to have it in this one",
                  escape_text(pin.name), pin.cache_directory.string());
   }
   return settings;
 }
 
-Result<std::shared_ptr<DiskCache>> open_disk(const CacheSettings& settings,
+// Returns null if the cache is off.
+Result<std::shared_ptr<DiskCache>> open_disk(const std::optional<HomeRecords>& records,
                                              const CacheOptions& options) {
-  if (settings.capacity_bytes == 0)
-    return make_error(ErrorCode::kInvalidArgument, "the cache is off; pass --cache-size");
+  const CacheSettings settings = update_settings(records, options);
+  if (settings.capacity_bytes == 0) return nullptr;
   if (options.directory) RETURN_IF_ERROR(ensure_directory(settings.directory));
   return DiskCache::open(settings);
 }
@@ -72,25 +78,34 @@ bool has_moved_files(const CatalogIndex& index, const LinkPath& pinned, const Li
 
 }  // namespace
 
-Workspace::Workspace(Job& job, const std::optional<std::filesystem::path>& home, Catalog* catalog,
-                     const CacheOptions& options)
+Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
+                                                 std::optional<std::filesystem::path> home,
+                                                 Catalog* catalog, CacheOptions options) {
+  std::optional<HomeRecords> records = open_records(home);
+  auto disk = co_await run_with_timeout(
+      job.get_loop(), kOpenTimeout,
+      run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
+                    std::bind_front(open_disk, records, std::move(options))));
+  if (!disk && disk.error().code == ErrorCode::kTimeout)
+    disk.error().message.insert(0, "the cache's directory does not answer: ");
+  if (!disk) {
+    spdlog::warn("the cache is unusable: {}", disk.error().message);
+  } else if (*disk == nullptr) {
+    disk = make_error(ErrorCode::kInvalidArgument, "the cache is off; pass --cache-size");
+  }
+  co_return std::make_unique<Workspace>(job, std::move(records), catalog, std::move(disk));
+}
+
+Workspace::Workspace(Job& job, std::optional<HomeRecords> records, Catalog* catalog,
+                     Result<std::shared_ptr<DiskCache>> disk)
     : job_(job),
       catalog_(catalog),
-      records_(open_records(home)),
-      settings_(update_settings(records_, options)),
-      disk_(open_disk(settings_, options)),
+      records_(std::move(records)),
+      disk_(std::move(disk)),
       source_(job.get_loop(), job, disk_.value_or(nullptr)),
       reader_(job.get_loop(), source_) {
   if (catalog != nullptr) follower_.emplace(job.get_session(), *catalog);
-  if (!disk_) {
-    if (settings_.capacity_bytes > 0)
-      spdlog::warn("the cache is unusable: {}", disk_.error().message);
-    return;
-  }
-  // The next write reports a failure.
-  job.get_loop().offload_work(
-      WorkKind::kBlockingIo, [disk = *disk_] { std::ignore = disk->evict_excess(); }, [] {});
-  if (!records_) return;
+  if (!disk_ || !records_) return;
   pinner_.emplace(job.get_loop(), source_, *disk_, *records_);
   if (follower_) versions_.emplace(job.get_reader(), *follower_, *pinner_);
 }
@@ -161,7 +176,7 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
                 .name = normalize_path(is_name(text) ? text : describe_link(root, location)),
                 .location = location,
                 .offline_link = location.link,
-                .cache_directory = settings_.directory,
+                .cache_directory = (*disk_)->get_settings().directory,
                 .size = entry.get_totals().size};
   std::vector<PinRecord> replaced_pins;
   for (const PinRecord& other : co_await list_pins()) {

@@ -10,14 +10,15 @@ namespace larkspur::cache {
 class Workspace {
  public:
   // Uses the home's last cache with the changes of `options`, which the home then keeps. Without a
-  // home, only options.directory enables a cache. If the cache is unusable, it warns and reads
-  // without one. Without a `catalog`, it accepts only links. Blocks.
-  Workspace(Job& job, const std::optional<std::filesystem::path>& home, Catalog* catalog,
-            const CacheOptions& options);
+  // home, only options.directory enables a cache. If the cache is unusable or does not answer, it
+  // warns and reads without one. Without a `catalog`, it accepts only links.
+  static Task<std::unique_ptr<Workspace>> open(Job& job, std::optional<std::filesystem::path> home,
+                                               Catalog* catalog, CacheOptions options);
+  Workspace(Job& job, std::optional<HomeRecords> records, Catalog* catalog,
+            Result<std::shared_ptr<DiskCache>> disk);
 
   ArchiveReader& get_reader() { return reader_; }
   const CachingSource& get_source() const { return source_; }
-  const CacheSettings& get_settings() const { return settings_; }
 
   // Returns whether `text` is to be looked up in the catalog, and so can have later versions.
   bool is_name(const std::string& text) const;
@@ -47,7 +48,6 @@ class Workspace {
   Job& job_;
   Catalog* catalog_;
   std::optional<HomeRecords> records_;
-  CacheSettings settings_;
   Result<std::shared_ptr<DiskCache>> disk_;
   CachingSource source_;
   ArchiveReader reader_;

@@ -3,13 +3,15 @@
 import json
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from harness.devnet import run_devnet
 from harness.footage import MIB, write_random_file
-from harness.gateway import serve_link
+from harness.fuse_drive import mount_drive
+from harness.gateway import Site, serve_link
 from harness.mount import mount_link
 from harness.programs import IS_WINDOWS_CLIENT, wait_until
 
@@ -192,6 +194,58 @@ def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path)
         assert site.send_request("/day1/A/clip.mov", X_Forwarded_For="192.0.2.1")[0] == 403
     with serve_link(client, tmp_path, "Film", "--allow-host=gateway.example.org") as site:
         assert site.send_request("/day1/A/clip.mov")[0] == 400
+
+
+@needs_fuse
+def test_cache_that_hangs_delays_reads_once(client, tmp_path):
+    first_clip = add_card(client, tmp_path / "A", 2 * MIB)
+    second_clip = add_card(client, tmp_path / "B", 12 * MIB)
+    with mount_drive(tmp_path / "share") as drive:
+        client.run_command("pin", "Film/day1/A", "--cache-dir", drive.mount_point)
+        with serve_link(client, tmp_path, "Film") as site, drive.suspend_requests():
+            start_time = time.monotonic()
+            assert site.send_request("/day1/A/clip.mov")[2] == first_clip
+            assert site.send_request("/day1/B/clip.mov")[2] == second_clip
+            assert time.monotonic() - start_time < 20
+
+
+@needs_fuse
+def test_cache_that_hangs_at_start_blocks_no_stop_signal(client, tmp_path):
+    with mount_drive(tmp_path / "share") as drive, drive.suspend_requests():
+        options = ("--listen", "127.0.0.1:0", "--cache-dir", drive.mount_point)
+        with client.start_command("gateway", *options) as process:
+            try:
+                tasks = Path(f"/proc/{process.pid}/task")
+                wait_until(
+                    lambda: any(
+                        path.read_text() in ("request_wait_answer", "fuse_simple_request")
+                        for path in tasks.glob("*/wchan")
+                    ),
+                    10,
+                    "a thread waits for the drive",
+                )
+                process.terminate()
+                process.wait(5)
+            finally:
+                process.kill()
+
+
+@needs_fuse
+@pytest.mark.slow
+def test_gateway_starts_without_cache_that_hangs(client, tmp_path):
+    expected = add_card(client, tmp_path / "A", MIB)
+    with mount_drive(tmp_path / "share") as drive, drive.suspend_requests():
+        command = client.build_command(
+            "gateway", "--listen", "127.0.0.1:0", "--cache-dir", drive.mount_point
+        )
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert "does not answer" in process.stderr.readline()
+                address = process.stderr.readline().split("/")[2]
+                site = Site(tmp_path, address, "Film")
+                assert site.send_request("/day1/A/clip.mov")[2] == expected
+            finally:
+                process.kill()
 
 
 @needs_fuse

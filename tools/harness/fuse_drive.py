@@ -7,6 +7,7 @@ While `SHARE_NAME` exists there, it refuses permission bits as an SMB share does
 
 import errno
 import os
+import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -111,6 +112,16 @@ class DriveOperations(Operations):  # type: ignore[misc]
 class Drive:
     mount_point: Path
     backing_directory: Path
+    process_id: int
+
+    @contextmanager
+    def suspend_requests(self) -> Iterator[None]:
+        """Each access hangs meanwhile, as on a share whose server is gone."""
+        os.kill(self.process_id, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            os.kill(self.process_id, signal.SIGCONT)
 
     def list_events(self) -> list[list[str]]:
         lines = (self.backing_directory / EVENTS_NAME).read_text().splitlines()
@@ -136,14 +147,14 @@ def can_mount_drive() -> bool:
 
 @contextmanager
 def mount_drive(directory: Path) -> Iterator[Drive]:
-    drive = Drive(directory / "mount", directory / "backing")
-    drive.mount_point.mkdir(parents=True)
-    (drive.backing_directory / FILES_NAME).mkdir(parents=True)
-    command = [sys.executable, "-m", __name__, str(drive.backing_directory), str(drive.mount_point)]
+    mount_point, backing_directory = directory / "mount", directory / "backing"
+    mount_point.mkdir(parents=True)
+    (backing_directory / FILES_NAME).mkdir(parents=True)
+    command = [sys.executable, "-m", __name__, str(backing_directory), str(mount_point)]
     with subprocess.Popen(command, cwd=REPOSITORY / "tools") as process:
         try:
-            wait_until(drive.mount_point.is_mount, 60, "the drive is mounted")
-            yield drive
+            wait_until(mount_point.is_mount, 60, "the drive is mounted")
+            yield Drive(mount_point, backing_directory, process.pid)
         finally:
             process.terminate()
 

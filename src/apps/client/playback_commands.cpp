@@ -34,15 +34,15 @@ Task<Result<>> run_in_workspace(const cache::CacheOptions& options, const Worksp
     co_return make_error(ErrorCode::kInvalidArgument,
                          "with --network, --cache-size needs --cache-dir");
   }
-  Workspace workspace(context.job, home_directory,
-                      has_account ? &context.account.get_catalog() : nullptr, options);
+  const auto workspace = co_await Workspace::open(
+      context.job, home_directory, has_account ? &context.account.get_catalog() : nullptr, options);
   // A server ends by its cancellation.
   const ScopeExit report_traffic([&] {
     Json& json = context.report.get_output().json;
-    json["fetched_bytes"] = workspace.get_source().get_fetched_bytes();
-    json["cache_hit_bytes"] = workspace.get_source().get_hit_bytes();
+    json["fetched_bytes"] = workspace->get_source().get_fetched_bytes();
+    json["cache_hit_bytes"] = workspace->get_source().get_hit_bytes();
   });
-  co_return co_await command(context, workspace);
+  co_return co_await command(context, *workspace);
 }
 
 Command bind_workspace(const Arguments& arguments, WorkspaceCommand command) {

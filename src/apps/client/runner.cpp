@@ -14,6 +14,8 @@ namespace {
 // One thread encrypts and hashes about 600 MiB/s.
 constexpr int kMaxComputeThreadCount = 8;
 constexpr size_t kBlockingIoThreadCount = 6;
+// A cache that hangs can occupy 11 of them.
+constexpr size_t kServerBlockingIoThreadCount = 12;
 constexpr Duration kDeferredStopTimeout = 60s;
 
 Result<std::optional<Amount>> parse_limit(std::string_view option,
@@ -62,7 +64,8 @@ void exit_process(int exit_status, bool is_interrupted) {
 Result<CommandOutput> run_command(const CommandOptions& options, Access access,
                                   const Command& command) {
   AsioLoop loop({.compute_thread_count = choose_compute_thread_count(),
-                 .blocking_io_thread_count = kBlockingIoThreadCount});
+                 .blocking_io_thread_count =
+                     options.is_server ? kServerBlockingIoThreadCount : kBlockingIoThreadCount});
   SystemRandom random;
   // It reports from here on, also while the files of the home are being opened.
   ProgressReporter progress(loop, options.progress_mode);
