@@ -29,6 +29,21 @@ class EditTest : public AccountTest {
   Result<EditOutcome> move_entry(std::string source, std::string destination) {
     return run_job(laptop, &Account::move_entry, std::move(source), std::move(destination));
   }
+  // Ends the Account, as a crash would, once the move has paid for its manifest.
+  void interrupt_move(const std::string& source, const std::string& destination) {
+    {
+      const auto job = laptop.account->create_job();
+      const auto count_saved_chunks = [&] {
+        return job->get_client().get_statistics().saved_chunk_count;
+      };
+      const uint64_t earlier_count = count_saved_chunks();
+      auto task = laptop.account->move_entry(*job, source, destination);
+      task.start();
+      EXPECT_TRUE(world.run_until([&] { return count_saved_chunks() > earlier_count; }, 1min, 1ms));
+    }
+    laptop.open_account();
+    EXPECT_THAT(list_uploads(laptop).unfinished, testing::SizeIs(1));
+  }
   Result<EditOutcome> remove_entry(std::string location) {
     return run_job(laptop, &Account::remove_entry, std::move(location));
   }
@@ -46,6 +61,23 @@ TEST_F(EditTest, MovePaysOnlyForManifestAndKeepsEarlierLink) {
   EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov"));
   EXPECT_THAT(list_paths(earlier.link.to_text()), ElementsAre("Dya1/A/CLIPS/clip.mov"));
   EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
+}
+
+TEST_F(EditTest, NextCommitTakesOverInterruptedOne) {
+  add_card("A", 1, "Film/Day1");
+  interrupt_move("Film/Day1", "Film/Day2");
+  const EditOutcome outcome = move_entry("Film/Day1", "Film/Day3").value();
+  EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
+  EXPECT_EQ(outcome.project.cost(), fetch_spent_amount().value);
+}
+
+TEST_F(EditTest, ForgetAcceptsNameOfInterruptedCommit) {
+  add_card("A", 1, "Film/Day1");
+  interrupt_move("Film/Day1", "Film/Day2");
+  const std::string name = list_uploads(laptop).unfinished.at(0).name;
+  EXPECT_FALSE(run_job(laptop, &Account::forget_upload, name).value());
+  EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
+  EXPECT_THAT(list_names(laptop), ElementsAre("Film"));
 }
 
 TEST_F(EditTest, RefusedEditsCostNothing) {

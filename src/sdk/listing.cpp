@@ -85,11 +85,24 @@ Task<Result<wire::CatalogEntry>> Account::rename_upload(Job& job, std::string up
 Task<Result<std::optional<wire::CatalogEntry>>> Account::forget_upload(Job& job,
                                                                        std::string upload) {
   Catalog& catalog = get_catalog();
-  CO_ASSIGN_OR_RETURN(const bool is_unfinished,
-                      co_await forget_unfinished_uploads(job.get_state(), upload));
+  // A stream has no path. Any other unfinished upload has its name only if no listed one does.
+  const auto is_source = [upload](std::string_view source, std::string_view name) {
+    return source == upload || (source == "-" && name == upload);
+  };
+  CO_ASSIGN_OR_RETURN(bool is_unfinished,
+                      co_await forget_unfinished_uploads(job.get_state(), is_source));
   if (is_unfinished) co_return std::nullopt;
-  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry,
-                      co_await resolve_upload(job, catalog, upload));
+  const Result<wire::CatalogEntry> resolved = co_await resolve_upload(job, catalog, upload);
+  if (!resolved && (resolved.error().code == ErrorCode::kInvalidLink ||
+                    resolved.error().code == ErrorCode::kPermissionDenied)) {
+    const auto has_name = [upload](std::string_view /*source*/, std::string_view name) {
+      return name == upload;
+    };
+    CO_ASSIGN_OR_RETURN(is_unfinished,
+                        co_await forget_unfinished_uploads(job.get_state(), has_name));
+    if (is_unfinished) co_return std::nullopt;
+  }
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry, resolved);
   const auto set_forgotten = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != old_entry.link()) {
       return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());

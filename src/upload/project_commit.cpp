@@ -96,7 +96,7 @@ class Committer {
       CO_ASSIGN_OR_RETURN(
           sink_, co_await StreamSink::open(job_, project.name(),
                                            change->path.empty() ? project.name() : change->path,
-                                           commit_.on_saved));
+                                           commit_.on_saved, StreamSink::Purpose::kCommit));
     }
     CO_ASSIGN_OR_RETURN(const Link link, co_await editor.write_tree(sink_->make_write_context()));
     project.set_replaced_link(project.link());

@@ -5,9 +5,11 @@
 namespace larkspur {
 
 Task<Result<std::shared_ptr<StreamSink>>> StreamSink::open(Job& job, std::string project_name,
-                                                           std::string name, Observer on_saved) {
+                                                           std::string name, Observer on_saved,
+                                                           Purpose purpose) {
   CO_ASSIGN_OR_RETURN(VariantPolicy variants, co_await load_variant_policy(job));
   Source source{.path = "-", .name = std::move(name)};
+  if (purpose == Purpose::kCommit) source.card_id = project_name;
   source.options.set_project_path(project_name);
   CO_ASSIGN_OR_RETURN(UploadLog log, co_await begin_upload(job, source));
   co_return std::make_shared<StreamSink>(job, std::move(variants), std::move(log),

@@ -12,9 +12,13 @@ class StreamSink final : public ChunkSink {
   // the end of the data.
   using Observer = std::function<void(const ChunkReference&, const Payload&, bool is_manifest)>;
 
+  // A project's commits take turns, so each takes over the cost of the interrupted ones.
+  enum class Purpose { kFile, kCommit };
+
   // Statements show both names.
   static Task<Result<std::shared_ptr<StreamSink>>> open(Job& job, std::string project_name,
-                                                        std::string name, Observer on_saved);
+                                                        std::string name, Observer on_saved,
+                                                        Purpose purpose = Purpose::kFile);
   StreamSink(Job& job, VariantPolicy variants, UploadLog log, Observer on_saved);
 
   Task<Semaphore::Permit> reserve_chunk() override { return sink_.reserve_chunk(); }

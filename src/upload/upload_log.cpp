@@ -18,6 +18,7 @@ using sqlite::Row;
 // An uninterrupted upload also relies on all its earlier receipts. After a longer pause they are
 // collected again, so that a chunk that the network has lost since is not reported as saved.
 constexpr Duration kMaxPauseDuration = 24h;
+constexpr size_t kStreamSuffixSize = 8;
 
 Result<std::string> encode_statements(Database& database, const ChunkAddress& address,
                                       const std::vector<NodeStatement>& statements) {
@@ -126,6 +127,11 @@ struct UploadLog::Run {
              is_absent(source)));
   }
 
+  bool is_same_series(std::string_view source) const {
+    return is_serial && source.size() == upload.source.size() &&
+           source.starts_with(upload.source.substr(0, source.size() - kStreamSuffixSize));
+  }
+
   // Returns the id of the upload's row.
   Result<int64_t> merge_attempts(Database& database,
                                  std::map<int64_t, Amount> counted_charges) const {
@@ -145,7 +151,7 @@ struct UploadLog::Run {
             const Amount counted_amount = counted_charges[row.get_integer(1)];
             // An update has none of the chunks of one that was killed after it was listed.
             const bool is_listed = paid_amount > Amount() && counted_amount == paid_amount;
-            if ((row.get_integer(4) != 0 || is_listed) &&
+            if ((row.get_integer(4) != 0 || is_listed || is_same_series(row.get_bytes(3))) &&
                 (row.get_integer(2) != 0 || can_contain_source(decode_source(row.get_bytes(3))))) {
               amount = paid_amount - counted_amount;
             }
@@ -161,6 +167,7 @@ struct UploadLog::Run {
   // unique.
   UnfinishedUpload upload;
   bool is_file = false;
+  bool is_serial = false;       // A stream with a `card_id`.
   mutable SeededRandom tokens;  // Each new row gets another.
   // By id, for the other uploads of the same path or of at most this size: their chunk count when
   // this run began.
@@ -173,13 +180,14 @@ const std::string& UploadLog::get_payment_label() const { return run_->upload.pa
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
                                                 UnfinishedUpload upload, bool is_file) {
-  if (upload.source == "-") upload.card_id = random.generate_bytes(8);
+  const bool is_serial = upload.source == "-" && !upload.card_id.empty();
+  if (upload.source == "-") upload.card_id += random.generate_bytes(kStreamSuffixSize);
   if (!upload.card_id.empty()) upload.source += '\0' + upload.card_id;
   co_await state.wait_for_commits();
-  co_return co_await state.run_query([log = UploadLog(state), upload, is_file,
+  co_return co_await state.run_query([log = UploadLog(state), upload, is_file, is_serial,
                                       seed = random()](Database& database) mutable {
     return database.run_transaction([&]() -> Result<UploadLog> {
-      const auto run = std::make_shared<Run>(upload, is_file, SeededRandom(seed));
+      const auto run = std::make_shared<Run>(upload, is_file, is_serial, SeededRandom(seed));
       log.run_ = run;
       RETURN_IF_ERROR(run->clear_outdated_options(database));
       ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
@@ -396,15 +404,16 @@ Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabas
   });
 }
 
-Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source) {
-  return state.run_query([source](Database& database) {
+Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, UploadFilter is_selected) {
+  return state.run_query([is_selected](Database& database) {
     return database.run_transaction([&]() -> Result<bool> {
       std::vector<int64_t> ids;
-      RETURN_IF_ERROR(database.for_each_row("SELECT source, id FROM unfinished_uploads", {},
-                                            [&](const Row& row) {
-                                              if (decode_source(row.get_bytes(0)) == source)
-                                                ids.push_back(row.get_integer(1));
-                                            }));
+      RETURN_IF_ERROR(database.for_each_row(
+          "SELECT source, name, id FROM unfinished_uploads WHERE size > 0 OR paid_amount > 0", {},
+          [&](const Row& row) {
+            if (is_selected(decode_source(row.get_bytes(0)), row.get_bytes(1)))
+              ids.push_back(row.get_integer(2));
+          }));
       for (const int64_t id : ids) RETURN_IF_ERROR(remove_upload(database, id));
       return !ids.empty();
     });

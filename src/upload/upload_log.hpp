@@ -33,7 +33,8 @@ struct UnfinishedUpload {
 };
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the
-// size tells apart the cards that are mounted on one path. Each stream is a new upload.
+// size tells apart the cards that are mounted on one path. Each stream is a new upload. Streams
+// with one `card_id` form a series, in which each run replaces the interrupted ones before it.
 class UploadLog {
  public:
   // With `is_file`, it replaces the idle uploads of its path, whatever their content.
@@ -85,8 +86,10 @@ SharedResult<void> record_payment_batch(StateDatabase& state, std::string batch_
                                         std::vector<ChunkAddress> addresses, bool is_answered);
 
 Task<Result<std::vector<UnfinishedUpload>>> list_unfinished_uploads(StateDatabase& state);
-// Returns whether the home had an unfinished upload of `source`.
-Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, const std::string& source);
+// Runs on another thread.
+using UploadFilter = std::function<bool(std::string_view source, std::string_view name)>;
+// Returns whether `is_selected` has accepted one of those that list_unfinished_uploads has.
+Task<Result<bool>> forget_unfinished_uploads(StateDatabase& state, UploadFilter is_selected);
 
 struct ChunkEvidence {
   ChunkAddress address;

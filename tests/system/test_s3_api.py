@@ -234,6 +234,18 @@ def test_aborted_upload_is_not_listed_as_unfinished(client, s3):
     assert_no_bug(names != ["film"], f"ls lists {names}")
 
 
+def test_forget_accepts_name_of_unfinished_object(client, s3):
+    Multipart(s3, "day1/clip.mov").send_part(1, os.urandom(2 * MIB))
+    wait_until(lambda: not list_part_files(client), 120, "the release of the saved part")
+
+    def list_names():
+        return [entry["name"] for entry in client.run_command("ls")["entries"]]
+
+    assert list_names() == ["film", "day1/clip.mov"]
+    client.run_command("forget", "day1/clip.mov")
+    assert list_names() == ["film"]
+
+
 def test_deletion_of_other_objects_keeps_card_safe_to_erase(client, s3, tmp_path):
     keys = ("proxies/a", "sound/b")
     for key in keys:
