@@ -28,3 +28,7 @@ bench-links: release packages-test $(BASELINE_BIN)
 .PHONY: bench-s3
 bench-s3: programs packages-test build/s3-clients/bin/aws
 	$(PYTHON) tools/bench_s3.py
+
+.PHONY: bench-teams
+bench-teams: programs packages-test
+	$(PYTHON) tools/bench_teams.py
