@@ -16,12 +16,39 @@ The entry's own revision is ignored, since a writer could choose 2^64 - 1 and so
 
 ## A manifest that cannot be read
 
-A reader must compare a writer's root with its predecessor, and the writer decides whether that root is on the nodes. Accepting it unread lets the writer hide every card. Skipping it gives stale answers in
-an outage, and is an attack too: withhold the root, let others add to the old version, then store it, and their additions become a fork. So the one project's name fails with an error, and an owner's discard is final.
-The cost is that a writer can cause that error.
+A reader must compare a writer's root with its predecessor, and the writer decides whether that root is on the nodes.
+
+| Option | Result |
+|---|---|
+| Accept it unread | The writer hides every card |
+| Fail until an owner discards the record | Built first. Never stale, but one record stops a production, and a discard in a real outage dropped an honest card |
+| Skip it with a warning, and let the earlier record win later | The writer withholds the root, lets others add to the old version, and then stores it. Their cards become a fork |
+| The same, but the later record wins | A writer skips an honest version on purpose. Once both are readable, the two attacks have the same records, so no rule of the replay separates them |
+| Merge the two heads in each reader | The merged tree has no link on the network, so `share`, pins and the gateway would need a second kind of project. Not built |
+| Receipts in the record, checked by the ledger | A comparison also reads blocks of earlier versions, which a writer can have withheld in a directory of its own. The record would need receipts for hundreds of chunks, on every honest commit. Not built |
+| **The ledger attests an absence, on demand** | Chosen. It costs nothing until a manifest is missing. The ledger cannot tell whether the chunk matters, but every reader can |
+
+The first idea for the ledger's check was its audit, which asks the present group. Twenty minutes into an outage that group is new and honestly has no copy, so it would detach an honest version.
+It now needs a majority of the group as it was when the record was appended, which the census remembers. Ignoring a minority's claims would defeat a writer's own node too, but nodes that return in the
+morning can be a majority without the chunk. A failing name is the smaller harm.
+
+Two further attacks appeared while writing it. A withheld root with a forged mirror was *invalid* in homes that looked early and valid in those that looked late, which forked the project; any failed fetch now leaves a
+negative result undecided. And a series of withheld records cost 40 s each, one after the other, until the deferred ones were compared as well.
 
 Reading the first comparison as an attacker found three more ways to hide a card: a wrong `first_name` in an index, which only lookups use; the same pieces without their parity; and a second upload with
 the project's name, which makes it ambiguous. Limits on an entry's numbers were first refusals, which let one writer park a project just below a limit. They are clamps now.
+
+## A writer's claims about files
+
+`put --update` compared keys, which are hashes, so a writer could name other bytes under the right key. Comparing the address too is not enough: the right address needs no stored chunk. Saving every file again is
+safe, but packs and parity differ between updates, so each would pay again. The audit sends and pays nothing for an honest file, and its result is kept by a keyed hash of the stored spans, because a 64-bit hash
+that a writer can compute has collisions. The shortcut for equal slices also ignored an entry's height, with which the right chunks make an unreadable file.
+
+## The catalog's quota
+
+One writer could fill the team's quota. A removal already worked beyond it, but nobody could add until the next deposit. An equal share for each member would waste most of it, so a member's share follows its spending.
+Variants were a second way, open to readers too: any member may add seven for each record. Charging the caller would stop the home that restores them after a lost log, and charging the author lets one member use
+another's share, so they are free.
 
 ## To which key the secrets are sealed
 

@@ -126,7 +126,7 @@ Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) con
   for (const Entry* candidate : candidates) {
     // An earlier copy that can no longer be read is no reason to omit this one.
     const Result<bool> is_same = co_await has_same_content(*reader_, *candidate, entry);
-    if (!is_same && !is_missing_chunk(is_same.error().code))
+    if (!is_same && !is_unreadable_entry(is_same.error().code))
       co_return std::unexpected(is_same.error());
     if (is_same && *is_same) co_return *candidate;
   }

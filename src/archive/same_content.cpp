@@ -8,7 +8,11 @@ namespace {
 
 // Equal keys would prove equal content, but not that the chunks of both entries exist.
 bool has_same_slices(const Entry& left, const Entry& right) {
-  return std::ranges::equal(left.spans, right.spans, {}, &Span::slice, &Span::slice);
+  const auto get_fields = [](const Span& span) {
+    return std::tie(span.slice, span.totals, span.first_name);
+  };
+  return left.height == right.height &&
+         std::ranges::equal(left.spans, right.spans, {}, get_fields, get_fields);
 }
 
 Task<Result<std::vector<Slice>>> list_pieces(ArchiveReader& reader, const Entry& file) {

@@ -10,6 +10,12 @@ namespace larkspur {
 // does not share, so a lost one is an error.
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right);
 
+// Returns whether an error of reading a stored entry concerns only that entry, which is then no
+// reason to omit another copy.
+inline bool is_unreadable_entry(ErrorCode code) {
+  return is_missing_chunk(code) || code == ErrorCode::kInvalidManifest;
+}
+
 // For a `file` that fits in memory.
 Task<Result<std::string>> read_stored_file(ArchiveReader& reader, Entry file);
 

@@ -2,12 +2,57 @@
 
 #include "archive/same_content.hpp"
 #include "core/async.hpp"
+#include "core/hash.hpp"
 
 namespace larkspur {
 namespace {
 
 // Few concurrent reads keep a hard disk nearly sequential.
 constexpr size_t kConcurrentReadCount = 4;
+// Each holds a chunk in memory for a few round trips.
+constexpr size_t kConcurrentConfirmationCount = 64;
+
+// Covers all that determines the bytes of `file`.
+uint64_t compute_audit_id(const CipherKey& audit_key, const Entry& file) {
+  std::string text = std::to_string(file.height);
+  for (const auto& [slice, totals, first_name] : file.spans) {
+    text += fmt::format(" {} {} {} {} {} {}", slice.chunk.address.to_hex(), slice.chunk.variant,
+                        slice.offset, slice.length, slice.key.to_hex(), totals.size);
+  }
+  return compute_hmac(audit_key.get_view(), text).get_prefix();
+}
+
+// Collects the receipts of chunks that local files reproduce. It sends only one that is paid but
+// missing.
+class ChunkConfirmations {
+ public:
+  explicit ChunkConfirmations(ArchiveReader& reader)
+      : source_(reader.get_source()), tasks_(reader.get_loop()) {}
+
+  Task<> start_confirmation(ChunkAddress address, Payload chunk) {
+    co_await tasks_.wait_until_fewer_than(kConcurrentConfirmationCount);
+    tasks_.spawn(confirm_chunk(address, std::move(chunk)));
+  }
+
+  // Returns false if a chunk is unpaid.
+  Task<Result<bool>> wait_for_result() {
+    co_await tasks_.wait_for_all();
+    if (result_ || result_.error().code == ErrorCode::kNotFound) co_return result_.has_value();
+    co_return std::unexpected(result_.error());
+  }
+
+  bool has_failed() const { return !result_; }
+
+ private:
+  Task<> confirm_chunk(ChunkAddress address, Payload chunk) {
+    const Result<> result = co_await source_.restore_chunk(address, std::move(chunk));
+    if (result_) result_ = result;
+  }
+
+  ChunkSource& source_;
+  Result<> result_;
+  TaskScope tasks_;
+};
 
 // Compares all but the bytes of a file and the entries of a directory.
 bool may_be_equal(const Entry& stored, const Metadata& metadata, uint64_t size) {
@@ -69,49 +114,67 @@ class AbsenceSearch {
       if (!stored) co_return std::nullopt;
       if (!may_be_equal(*stored, local.metadata, local.size)) continue;
       if (local.metadata.type != EntryType::kFile) co_return stored;
-      uint64_t comparison_id = findings.get_version_id(local);
-      for (const Span& span : stored->spans)
-        comparison_id = combine_hashes({comparison_id, span.slice.key.get_prefix()});
-      const bool is_remembered = findings.has_change_times && local.size >= kPieceSize;
-      if (is_remembered && known_.ids.contains(comparison_id)) co_return stored;
-      // A copy whose manifest can no longer be read is no reason to omit the file.
-      const Result<bool> is_equal = co_await compare_file(local, *stored);
-      if (!is_equal && !is_missing_chunk(is_equal.error().code))
+      const Result<bool> is_equal = co_await is_saved_copy(local, *stored, findings);
+      if (!is_equal && !is_unreadable_entry(is_equal.error().code))
         co_return std::unexpected(is_equal.error());
-      if (!is_equal.value_or(false)) continue;
-      if (is_remembered) known_.new_ids.push_back(comparison_id);
-      co_return stored;
+      if (is_equal.value_or(false)) co_return stored;
     }
   }
 
-  // The key of a piece is a keyed hash of its content.
-  Task<Result<bool>> compare_piece(const SourceEntry& local, const Leaf& piece) {
-    auto compare = [local, piece, key = piece_key_]() -> Result<bool> {
-      PayloadBuffer buffer(piece.span.slice.length);
-      RETURN_IF_ERROR(read_source_range(local, piece.offset, buffer.get_span()));
-      return derive_content_key(key, std::move(buffer).to_payload().get_bytes()) ==
-             piece.span.slice.key;
-    };
-    return run_offloaded(reader_.get_loop(), WorkKind::kBlockingIo, std::move(compare));
+  Task<Result<bool>> is_saved_copy(const SourceEntry& local, const Entry& stored,
+                                   const SourceFindings& findings) {
+    uint64_t comparison_id = findings.get_version_id(local);
+    for (const Span& span : stored.spans)
+      comparison_id = combine_hashes({comparison_id, span.slice.key.get_prefix()});
+    const bool is_remembered = findings.has_change_times && local.size >= kPieceSize;
+    const uint64_t audit_id = known_.audit_key ? compute_audit_id(*known_.audit_key, stored) : 0;
+    const bool needs_audit = known_.audit_key && !known_.ids.contains(audit_id);
+    if (!needs_audit && is_remembered && known_.ids.contains(comparison_id)) co_return true;
+    CO_ASSIGN_OR_RETURN(const bool is_equal, co_await compare_file(local, stored, needs_audit));
+    if (is_equal && is_remembered) known_.new_ids.push_back(comparison_id);
+    if (is_equal && needs_audit) known_.new_ids.push_back(audit_id);
+    co_return is_equal;
   }
 
-  Task<Result<bool>> compare_file(const SourceEntry& local, const Entry& stored) {
-    for (LeafCursor pieces(reader_, stored);;) {
+  // The key of a piece is a keyed hash of its content. With `confirmations`, the piece's chunk must
+  // also have that content.
+  Task<Result<bool>> compare_piece(const SourceEntry& local, Leaf piece,
+                                   ChunkConfirmations* confirmations) {
+    auto read_if_equal = [local, piece, key = piece_key_]() -> Result<std::optional<Payload>> {
+      PayloadBuffer buffer(piece.span.slice.length);
+      RETURN_IF_ERROR(read_source_range(local, piece.offset, buffer.get_span()));
+      Payload bytes = std::move(buffer).to_payload();
+      if (derive_content_key(key, bytes.get_bytes()) != piece.span.slice.key) return std::nullopt;
+      return bytes;
+    };
+    CO_ASSIGN_OR_RETURN(auto bytes,
+                        co_await run_offloaded(reader_.get_loop(), WorkKind::kBlockingIo,
+                                               std::move(read_if_equal)));
+    if (!bytes || confirmations == nullptr) co_return bytes.has_value();
+    co_return co_await reader_.compare_piece(
+        piece.span.slice, *std::move(bytes),
+        std::bind_front(&ChunkConfirmations::start_confirmation, confirmations));
+  }
+
+  Task<Result<bool>> compare_file(const SourceEntry& local, const Entry& stored, bool needs_audit) {
+    ChunkConfirmations confirmations(reader_);
+    for (LeafCursor pieces(reader_, stored); !confirmations.has_failed();) {
       std::vector<Task<Result<bool>>> comparisons;
       uint64_t size = 0;
       while (comparisons.size() < kConcurrentReadCount) {
         CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
         if (!piece) break;
         size += piece->span.slice.length;
-        comparisons.push_back(compare_piece(local, *piece));
+        comparisons.push_back(compare_piece(local, *piece, needs_audit ? &confirmations : nullptr));
       }
-      if (comparisons.empty()) co_return true;
+      if (comparisons.empty()) break;
       for (const Result<bool>& is_equal :
            co_await gather(reader_.get_loop(), std::move(comparisons))) {
         if (!is_equal || !*is_equal) co_return is_equal;
       }
       report_progress(size);
     }
+    co_return co_await confirmations.wait_for_result();
   }
 
   ArchiveReader& reader_;
@@ -144,12 +207,12 @@ Task<Result<bool>> merge_entry(ArchiveReader& reader, ChangedEntry& directory, c
     directory.added_size += child.added_size - earlier_size;
   } else if (is_merged) {
     const Result<bool> is_same = co_await has_same_content(reader, child.entry, entry);
-    if (!is_same && !is_missing_chunk(is_same.error().code)) co_return is_same;
+    if (!is_same && !is_unreadable_entry(is_same.error().code)) co_return is_same;
     is_merged = is_same.value_or(false);
   } else if (entry.metadata.type == EntryType::kFile &&
              child.entry.metadata.type == EntryType::kFile && name == entry.metadata.name) {
     const Result<bool> is_extension = co_await context.is_extension(path, child.entry, entry);
-    if (!is_extension && !is_missing_chunk(is_extension.error().code)) co_return is_extension;
+    if (!is_extension && !is_unreadable_entry(is_extension.error().code)) co_return is_extension;
     if (is_extension.value_or(false)) {
       directory.added_size += entry.get_totals().size - child.entry.get_totals().size;
       child.entry = entry;

@@ -27,10 +27,15 @@ std::string get_stored_path(const StoredNames& names, std::string_view source_pa
 struct KnownComparisons {
   std::unordered_set<uint64_t> ids;
   std::vector<uint64_t> new_ids{};
+  // Present if others can write the directory, whose manifest then proves nothing. A stored file
+  // counts only after an audit, which shows that its chunks are saved and have the local bytes.
+  // `ids` then also has those of the audited files, under this key, which the others lack.
+  std::optional<CipherKey> audit_key{};
 };
 
 // Compares the content of `source` with that of `directory`, and returns the entries that it lacks.
-// Fetches only the manifest. Adds to `names` the entries that it has found under another name.
+// Fetches only the manifest, and for an audit the packs. Adds to `names` the entries that it has
+// found under another name.
 Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry directory,
                                                    const SourceSnapshot& source,
                                                    CipherKey secret_key,

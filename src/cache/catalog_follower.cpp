@@ -50,6 +50,8 @@ Task<> CatalogFollower::poll_ledger() {
       job_.log_warning("projects no longer follow their changes: {}", status_->error().message);
     } else if (!(*status_)->is_synchronized) {
       job_.log_warning("the ledger does not answer, so projects show their last known version");
+    } else if (const Result<>& completeness = (*status_)->completeness; !completeness) {
+      job_.log_warning("a project may show an earlier version: {}", completeness.error().message);
     }
     is_poll_requested_ = false;
     poll_ended_.notify_all();

@@ -2,6 +2,7 @@
 
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
+#include "rpc/team_rpc.hpp"
 #include "session/secret_status.hpp"
 #include "session/team_roster.hpp"
 
@@ -18,6 +19,8 @@ constexpr int kMaxConflictCount = 100;
 constexpr Duration kLeasePollInterval = 250ms;
 // A writer continues without the lease if its holder changes nothing for this long.
 constexpr Duration kLeaseWaitTimeout = 2min;
+// Covers one window of the ledger's rate limit.
+constexpr Duration kAttestationTimeout = 90s;
 
 Task<Result<Semaphore::Permit>> acquire_permit(Semaphore& semaphore) {
   co_return co_await semaphore.acquire();
@@ -106,6 +109,7 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_RETURN_IF_ERROR(add_missing_keys(job));
   if (exchange) {
+    CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
     replication_ = co_await replicate_backlog(job);
     if (!replication_) job.log_warning("{}", replication_.error().message);
     CO_RETURN_IF_ERROR(co_await update_index(job));
@@ -140,6 +144,30 @@ Task<Result<>> Catalog::update_index(Job& job) {
   team_validator_.add_records(job, log_->take_new_records(), log_->get_replicated_addresses());
   indexing_ = co_await team_validator_.update_index(job, index_);
   co_return indexing_;
+}
+
+Task<Result<>> Catalog::report_missing_manifests(Job& job) {
+  while (true) {
+    bool has_attestation = false;
+    for (wire::ChunkAbsence& claim : team_validator_.take_missing_chunks()) {
+      wire::AttestAbsenceRequest request;
+      *request.mutable_absence() = std::move(claim);
+      const auto response =
+          co_await run_with_timeout(job.get_loop(), kAttestationTimeout, job.call_ledger(request));
+      if (!response) {
+        job.log_warning("the ledger has not checked a missing manifest: {}",
+                        response.error().message);
+        break;
+      }
+      has_attestation |= response->is_appended();
+    }
+    if (!has_attestation) co_return {};
+    job.log_warning(
+        "the network lacks chunks of a writer's version of a project; unless that version can be "
+        "read without them, `ls` lists it as detached, and `team list` counts it as rejected");
+    CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+  }
 }
 
 Result<> Catalog::add_missing_keys(Job& job) {
@@ -231,7 +259,7 @@ Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) 
 Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "discarding a record"));
-  const std::set<ChunkAddress> undecided = team_validator_.get_undecided_addresses();
+  const std::set<ChunkAddress> undecided = team_validator_.list_undecided_addresses();
   std::set<ChunkAddress> addresses = list_blocking_records();
   addresses.insert(undecided.begin(), undecided.end());
   for (const ChunkAddress& address : list_missing_records()) {
@@ -350,6 +378,7 @@ Task<Result<>> Catalog::apply_change(Job& job, std::function<Task<Change>()> com
 Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> compute_change) {
   CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
+    CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
     CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
     if (!entry) co_return {};
     const std::set<ChunkAddress> unknown_entries = list_unknown_entries();

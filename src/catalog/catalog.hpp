@@ -90,6 +90,9 @@ class Catalog {
   // too.
   Task<Result<std::optional<Error>>> load_records(Job& job, bool needs_ledger);
   Task<Result<>> update_index(Job& job);
+  // Asks the ledger whether the manifests of a team's undecided records are withheld. Its
+  // attestation decides them for all members.
+  Task<Result<>> report_missing_manifests(Job& job);
   Task<Result<>> exchange_records(Job& job, std::optional<Duration> request_timeout);
   Task<Result<>> append_change(Job& job, std::function<Task<Change>()> compute_change);
   Task<Result<>> store_link(Job& job, Link link);

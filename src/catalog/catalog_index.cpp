@@ -152,9 +152,8 @@ Result<> CatalogIndex::check_decided(const std::string& link) const {
   if (!undecided_links_.contains(link)) return {};
   return make_error(
       ErrorCode::kUnavailable,
-      "'{}' has a writer's later version whose manifest no node supplies; if this persists, an "
-      "owner "
-      "discards that with `larkspur repair --all --accept-lost-records`; links still work",
+      "'{}' has a writer's later version whose nodes do not answer; if this persists, an owner "
+      "detaches that with `larkspur repair --all --accept-lost-records`; links still work",
       find_entry(link).value_or(wire::CatalogEntry()).name());
 }
 

@@ -14,7 +14,7 @@ std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEnt
 // Returns the record through which `secret` leads to the catalog key of `earlier_secret`.
 std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret);
 // Returns the record which states that the owner has accepted the loss of record `lost_address`.
-// With `is_final`, a team's record does not count even if it becomes readable.
+// With `is_final`, a team's record stays detached from its project even if it becomes readable.
 std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address,
                                 bool is_final = false);
 Result<wire::CatalogEntry> decrypt_catalog_entry(const CipherKey& catalog_key,

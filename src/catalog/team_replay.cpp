@@ -45,6 +45,17 @@ wire::CatalogEntry sanitize_entry(const wire::CatalogEntry& original) {
   return entry;
 }
 
+// Only the home that has made a verdict knows that it is true, and that home keeps its own copy.
+void attribute_verdict(wire::CatalogEntry& entry, const std::optional<wire::CatalogEntry>& base) {
+  constexpr std::string_view kPrefix = "writer_reports_";
+  const std::string& result = entry.verdict().result();
+  if (!entry.has_verdict() || result == "damaged" || result == "not_safe_to_erase" ||
+      result.starts_with(kPrefix))
+    return;
+  if (!base || base->verdict().SerializeAsString() != entry.verdict().SerializeAsString())
+    entry.mutable_verdict()->mutable_result()->insert(0, kPrefix);
+}
+
 Result<> refuse_action(std::string_view action) {
   return check_role(wire::TEAM_ROLE_WRITER, wire::TEAM_ROLE_OWNER, action);
 }
@@ -68,28 +79,71 @@ Result<wire::CatalogEntry> decrypt_team_entry(const Team& team, const wire::Team
 TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
                        const ExtensionResults& results)
     : index(secret), results_(results) {
-  // An accepted loss also holds if the manifest returns, so a writer gains nothing by withholding
-  // it.
-  std::set<std::string> discarded_addresses;
+  collect_objections(entries);
   for (const auto& [sequence, item] : entries) {
-    if (item.entry && item.role == wire::TEAM_ROLE_OWNER && item.entry->is_forgotten())
-      discarded_addresses.insert(item.entry->lost_record_address());
-  }
-  for (const auto& [sequence, item] : entries) {
-    bool is_discarded = item.role == wire::TEAM_ROLE_NONE;
-    for (const ChunkAddress& address : item.addresses) {
-      index.add_address(address);
-      is_discarded |= discarded_addresses.contains(address.to_bytes());
-    }
-    if (is_discarded) continue;
+    for (const ChunkAddress& address : item.addresses) index.add_address(address);
+    if (auto detached = detached_entries_.extract(sequence))
+      list_detached_entry(detached.mapped().first, std::move(detached.mapped().second), sequence);
+    if (item.role == wire::TEAM_ROLE_NONE) continue;
     const ChunkAddress& address = *item.addresses.begin();
     if (item.entry && item.role == wire::TEAM_ROLE_OWNER) {
       if (!defer_entry(*item.entry)) accept_entry(address, *item.entry);
     } else if (!item.entry || !add_writer_entry(address, *item.entry) ||
-               undecided_addresses.contains(address)) {
+               undecided_records.contains(address)) {
       rejected_authors.insert(item.member_number);
     }
   }
+}
+
+// An objection also holds if the manifest returns, so a writer gains nothing by withholding it.
+void TeamReplay::collect_objections(const TeamEntries& entries) {
+  std::map<std::string, int64_t> sequences;  // By address.
+  for (const auto& [sequence, item] : entries) {
+    const auto get_objection = [&](int64_t record_sequence) -> Objection& {
+      return objections_.try_emplace(record_sequence, sequence).first->second;
+    };
+    for (const std::string& bytes : item.absence.addresses()) {
+      if (const auto address = ChunkAddress::from_bytes(bytes))
+        get_objection(item.absence.sequence()).absent_addresses.insert(*address);
+    }
+    if (item.role == wire::TEAM_ROLE_WRITER) {
+      for (const ChunkAddress& address : item.addresses) sequences[address.to_bytes()] = sequence;
+    } else if (item.role == wire::TEAM_ROLE_OWNER && item.entry && item.entry->is_forgotten()) {
+      const auto discarded = sequences.find(item.entry->lost_record_address());
+      if (discarded != sequences.end()) get_objection(discarded->second).is_discarded = true;
+    }
+  }
+}
+
+std::optional<bool> TeamReplay::evaluate_replacement(const ChunkAddress& address,
+                                                     const wire::CatalogEntry& entry) {
+  const auto sequence = static_cast<int64_t>(entry.revision());
+  Replacement replacement{entry.replaced_link(), entry.link()};
+  if (const auto objection = objections_.find(sequence); objection != objections_.end()) {
+    if (objection->second.is_discarded) return false;
+    replacement.absent_addresses = objection->second.absent_addresses;
+  }
+  const auto result = results_.find(replacement);
+  if (result == results_.end()) {
+    assumptions.push_back(std::move(replacement));
+    return true;
+  }
+  if (result->second.missing_addresses.empty()) return result->second.is_extension;
+  undecided_records[address] = {sequence, result->second.missing_addresses};
+  return std::nullopt;
+}
+
+void TeamReplay::list_detached_entry(const ChunkAddress& address, wire::CatalogEntry entry,
+                                     int64_t sequence) {
+  if (index.find_entry(entry.link())) return;
+  entry.set_name(choose_free_name(entry.name() + " (detached)"));
+  entry.set_revision(sequence);
+  entry.set_marked_revision(sequence);
+  entry.clear_replaced_link();
+  entry.clear_verdict();
+  // It includes the cost of all earlier versions.
+  entry.clear_cost();
+  accept_entry(address, std::move(entry));
 }
 
 bool TeamReplay::defer_entry(const wire::CatalogEntry& entry) {
@@ -113,7 +167,11 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
   if (!is_link(entry.link()) || !is_valid_name(entry.name(), kMaxNameSize))
     return make_error(ErrorCode::kInvalidArgument, "the catalog entry has an invalid link or name");
   entry = sanitize_entry(entry);
-  if (defer_entry(entry)) return {};
+  if (defer_entry(entry)) {
+    // Otherwise a series of withheld manifests would cost one timeout after the other.
+    if (!entry.replaced_link().empty()) evaluate_replacement(address, entry);
+    return {};
+  }
 
   const auto successor = index.find_link(entry.link());
   const auto base =
@@ -127,6 +185,7 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
   // A repeated `put --name` asks again for the name to which its first run added a number.
   if (base && base->name().starts_with(entry.name() + " (")) entry.set_name(base->name());
   if (base && base->name() != entry.name()) return refuse_action("renaming an upload");
+  attribute_verdict(entry, base);
   const bool is_amendment = base && base->link() == entry.link();
   entry.set_amendment_revision(is_amendment ? entry.revision() : 0);
   if (!base || is_amendment) entry.clear_replaced_link();
@@ -134,22 +193,27 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
   // would make that of the earlier upload ambiguous.
   if (!base) entry.set_name(choose_free_name(entry.name()));
 
-  if (!entry.replaced_link().empty()) {
-    const Replacement replacement{entry.replaced_link(), entry.link()};
-    const auto result = results_.find(replacement);
-    if (result == results_.end()) {
-      assumptions.push_back(replacement);
-    } else if (!result->second.has_value()) {
-      undecided_addresses.insert(address);
-      index.mark_undecided(entry.replaced_link());
-      index.mark_undecided(entry.link());
-      return {};
-    } else if (!*result->second) {
-      return refuse_action("moving, changing or removing an entry of a project");
-    }
-  }
+  if (!entry.replaced_link().empty()) return add_writer_version(address, std::move(entry));
   accept_entry(address, std::move(entry));
   return {};
+}
+
+Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry) {
+  const std::optional<bool> is_extension = evaluate_replacement(address, entry);
+  if (!is_extension) {
+    index.mark_undecided(entry.replaced_link());
+    index.mark_undecided(entry.link());
+    return {};
+  }
+  if (*is_extension) {
+    accept_entry(address, std::move(entry));
+    return {};
+  }
+  // An honest writer's chunks may return.
+  const auto objection = objections_.find(static_cast<int64_t>(entry.revision()));
+  if (objection != objections_.end())
+    detached_entries_[objection->second.first_sequence] = {address, std::move(entry)};
+  return refuse_action("moving, changing or removing an entry of a project");
 }
 
 std::optional<wire::CatalogEntry> TeamReplay::find_listed(const std::string& link) const {

@@ -1,31 +1,51 @@
 #include "catalog/team_validator.hpp"
 
+#include <ranges>
+
 #include "catalog/tree_extension.hpp"
 #include "core/hash.hpp"
+#include "rpc/team_rpc.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr size_t kMaxConcurrentComparisonCount = 16;
+constexpr size_t kCachedChunkCount = 2 * kMaxConcurrentComparisonCount;
 
-// Unlike a Job, it does not wait for minutes for a chunk that a writer may never have stored.
-class SingleAttemptSource final : public ChunkSource {
+// The chunks of one comparison. Unlike a Job, it does not wait for minutes for one that a writer
+// may never have stored.
+class ComparisonSource final : public ChunkSource {
  public:
-  explicit SingleAttemptSource(Job& job) : job_(job) {}
+  ComparisonSource(Job& job, ResultCache<ChunkAddress, Payload>& cache,
+                   const std::set<ChunkAddress>& absent_addresses)
+      : job_(job), cache_(cache), absent_addresses_(absent_addresses) {}
 
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override {
-    return job_.get_client().fetch_chunk(address);
+    if (absent_addresses_.contains(address))
+      co_return make_error(ErrorCode::kUnavailable, "chunk {} was withheld", address.to_hex());
+    Result<Payload> chunk =
+        co_await cache_.read_value(address, job_.get_client().fetch_chunk(address));
+    if (!chunk) missing_addresses_.insert(address);
+    co_return chunk;
   }
   Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
     return job_.restore_chunk(address, std::move(chunk));
   }
 
+  const std::set<ChunkAddress>& get_missing_addresses() const { return missing_addresses_; }
+
  private:
   Job& job_;
+  ResultCache<ChunkAddress, Payload>& cache_;
+  const std::set<ChunkAddress>& absent_addresses_;
+  std::set<ChunkAddress> missing_addresses_;
 };
 
 Digest compute_replacement_id(const Replacement& replacement) {
-  return compute_sha256({replacement.first, " ", replacement.second});
+  std::string absent_bytes;
+  for (const ChunkAddress& address : replacement.absent_addresses)
+    absent_bytes += address.get_view();
+  return compute_sha256({replacement.earlier_link, " ", replacement.link, absent_bytes});
 }
 
 Result<ExtensionResults> read_results(const std::vector<Replacement>& replacements,
@@ -35,7 +55,7 @@ Result<ExtensionResults> read_results(const std::vector<Replacement>& replacemen
     ASSIGN_OR_RETURN(const auto value,
                      database.query_integer("SELECT is_extension FROM compared_links WHERE id = ?",
                                             {compute_replacement_id(replacement)}));
-    if (value) results[replacement] = *value != 0;
+    if (value) results[replacement] = {*value != 0};
   }
   return results;
 }
@@ -69,6 +89,7 @@ Result<> TeamValidator::decrypt_records(const Team& team) {
     item.role = record.role();
     item.member_number = record.member_number();
     item.entry = std::move(entry);
+    item.absence = record.absence();
     is_index_current_ = false;
   }
   return {};
@@ -81,18 +102,38 @@ Task<Result<>> TeamValidator::update_index(Job& job, CatalogIndex& index) {
     CO_RETURN_IF_ERROR(co_await add_results(job, replay.assumptions));
     is_index_current_ = std::ranges::all_of(
         replay.assumptions,
-        [&](const Replacement& replacement) { return results_.at(replacement).value_or(false); });
+        [&](const Replacement& replacement) { return results_.at(replacement).is_extension; });
     if (!is_index_current_) continue;
     index = std::move(replay.index);
-    undecided_addresses_ = std::move(replay.undecided_addresses);
+    undecided_records_ = std::move(replay.undecided_records);
     rejected_authors_ = std::move(replay.rejected_authors);
   }
   co_return {};
 }
 
 void TeamValidator::retry_undecided_records() {
-  if (std::erase_if(results_, [](const auto& item) { return !item.second.has_value(); }) > 0)
-    is_index_current_ = false;
+  const auto is_undecided = [](const auto& item) { return !item.second.missing_addresses.empty(); };
+  if (std::erase_if(results_, is_undecided) > 0) is_index_current_ = false;
+  taken_chunks_.clear();
+}
+
+std::vector<wire::ChunkAbsence> TeamValidator::take_missing_chunks() {
+  std::vector<wire::ChunkAbsence> claims;
+  for (const auto& [record_address, record] : undecided_records_) {
+    for (const ChunkAddress& address : record.missing_addresses) {
+      if (!taken_chunks_.emplace(record.sequence, address).second) continue;
+      if (claims.empty() || claims.back().sequence() != record.sequence ||
+          claims.back().addresses_size() == kMaxAbsentChunkCount)
+        claims.emplace_back().set_sequence(record.sequence);
+      claims.back().add_addresses(address.to_bytes());
+    }
+  }
+  return claims;
+}
+
+std::set<ChunkAddress> TeamValidator::list_undecided_addresses() const {
+  const auto addresses = std::views::keys(undecided_records_);
+  return {addresses.begin(), addresses.end()};
 }
 
 Task<Result<>> TeamValidator::check_writer_entry(Job& job, wire::CatalogEntry entry) {
@@ -100,7 +141,7 @@ Task<Result<>> TeamValidator::check_writer_entry(Job& job, wire::CatalogEntry en
   if (!entry.replaced_link().empty()) {
     const Replacement replacement{entry.replaced_link(), entry.link()};
     CO_RETURN_IF_ERROR(co_await add_results(job, {replacement}));
-    if (!results_.at(replacement).has_value()) {
+    if (!results_.at(replacement).missing_addresses.empty()) {
       co_return make_error(ErrorCode::kUnavailable,
                            "no node supplies the project's new manifest; the same command resumes");
     }
@@ -119,8 +160,7 @@ Task<Result<>> TeamValidator::add_results(Job& job, std::vector<Replacement> rep
   CO_ASSIGN_OR_RETURN(
       const ExtensionResults stored,
       co_await job.get_state().run_query(std::bind_front(read_results, replacements)));
-  SingleAttemptSource source(job);
-  ArchiveReader reader(job.get_loop(), source);
+  ChunkCache cache(job.get_loop(), kCachedChunkCount);
   TaskScope comparisons(job.get_loop());
   for (const Replacement& replacement : replacements) {
     if (const auto result = stored.find(replacement); result != stored.end()) {
@@ -128,24 +168,33 @@ Task<Result<>> TeamValidator::add_results(Job& job, std::vector<Replacement> rep
       continue;
     }
     co_await comparisons.wait_until_fewer_than(kMaxConcurrentComparisonCount);
-    comparisons.spawn(compare_manifests(job, reader, replacement));
+    comparisons.spawn(compare_manifests(job, cache, replacement));
   }
   co_await comparisons.wait_for_all();
   co_return {};
 }
 
-Task<> TeamValidator::compare_manifests(Job& job, ArchiveReader& reader, Replacement replacement) {
-  const auto earlier_link = Link::from_text(replacement.first);
-  const auto link = Link::from_text(replacement.second);
+Task<> TeamValidator::compare_manifests(Job& job, ChunkCache& cache, Replacement replacement) {
+  const auto earlier_link = Link::from_text(replacement.earlier_link);
+  const auto link = Link::from_text(replacement.link);
+  ComparisonSource source(job, cache, replacement.absent_addresses);
+  ArchiveReader reader(job.get_loop(), source);
   Result<bool> result = false;
   if (earlier_link && link) result = co_await is_tree_extension(reader, *earlier_link, *link);
-  results_[replacement] = result ? std::optional(*result) : std::nullopt;
-  if (!result) co_return;
-  job.get_state().submit_mutation([id = compute_replacement_id(replacement),
-                                   is_extension = *result](sqlite::Database& database) {
-    return database.execute("INSERT OR IGNORE INTO compared_links VALUES (?, ?)",
-                            {id, is_extension});
-  });
+  const bool is_extension = result.value_or(false);
+  // Also an invalid manifest may be valid with the missing chunks, if its mirror is a forgery.
+  if (!is_extension && !source.get_missing_addresses().empty()) {
+    results_[replacement] = {false, source.get_missing_addresses()};
+    co_return;
+  }
+  results_[replacement] = {is_extension};
+  // A later release may read it.
+  if (!result && result.error().code == ErrorCode::kUnsupportedVersion) co_return;
+  job.get_state().submit_mutation(
+      [id = compute_replacement_id(replacement), is_extension](sqlite::Database& database) {
+        return database.execute("INSERT OR IGNORE INTO compared_links VALUES (?, ?)",
+                                {id, is_extension});
+      });
 }
 
 }  // namespace larkspur

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/result_cache.hpp"
 #include "catalog/team_replay.hpp"
 #include "session/job.hpp"
 
@@ -21,21 +22,28 @@ class TeamValidator {
   // Fails if the other members would reject `entry` from a writer.
   Task<Result<>> check_writer_entry(Job& job, wire::CatalogEntry entry);
 
-  const std::set<ChunkAddress>& get_undecided_addresses() const { return undecided_addresses_; }
+  // Returns the missing chunks of the undecided records, except those that it has returned since
+  // the last retry_undecided_records.
+  std::vector<wire::ChunkAbsence> take_missing_chunks();
+
+  std::set<ChunkAddress> list_undecided_addresses() const;
   size_t count_rejected_records(uint32_t member_number) const {
     return rejected_authors_.count(member_number);
   }
 
  private:
+  using ChunkCache = ResultCache<ChunkAddress, Payload>;
+
   Result<> decrypt_records(const Team& team);
   Task<Result<>> add_results(Job& job, std::vector<Replacement> replacements);
-  Task<> compare_manifests(Job& job, ArchiveReader& reader, Replacement replacement);
+  Task<> compare_manifests(Job& job, ChunkCache& cache, Replacement replacement);
 
   std::map<ChunkAddress, wire::TeamRecord> encrypted_records_;
   TeamEntries entries_;
   ExtensionResults results_;
   bool is_index_current_ = false;
-  std::set<ChunkAddress> undecided_addresses_;
+  std::map<ChunkAddress, UndecidedRecord> undecided_records_;
+  std::set<std::pair<int64_t, ChunkAddress>> taken_chunks_;  // With the sequence of their record.
   std::multiset<uint32_t> rejected_authors_;
 };
 

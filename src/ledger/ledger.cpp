@@ -166,7 +166,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};
-  ledger::TeamService teams{context, server};
+  ledger::TeamService teams{context, server, census};
   ledger::PaymentService payments{context, server, registry, beacons, census};
   ledger::AdminService administration{context, server, registry, census, recovery};
   ledger::PayoutService payouts{context, server, census, network_files};

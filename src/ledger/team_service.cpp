@@ -1,11 +1,14 @@
 #include "ledger/team_service.hpp"
 
-#include "ledger/accounting/teams.hpp"
+#include "core/async.hpp"
+#include "ledger/absence_check.hpp"
+#include "ledger/accounting/catalog.hpp"
 
 namespace larkspur::ledger {
 
-TeamService::TeamService(const Context& context, RpcServer& server)
-    : context_(context), updates_(context) {
+TeamService::TeamService(const Context& context, RpcServer& server, const Census& census)
+    : context_(context), census_(census), updates_(context), absence_checks_(context) {
+  server.add_method(this, &TeamService::attest_absence);
   server.add_method(this, &TeamService::get_team);
   server.add_method(this, &TeamService::update_team);
   server.add_method(this, &TeamService::list_teams);
@@ -39,6 +42,41 @@ Task<Result<wire::UpdateTeamResponse>> TeamService::update_team(
 Task<Result<wire::ListTeamsResponse>> TeamService::list_teams(
     const wire::ListTeamsRequest& /*request*/, IncomingRequest& incoming) {
   co_return co_await context_.read_database(accounting::list_teams, incoming.peer_key);
+}
+
+Task<Result<wire::AttestAbsenceResponse>> TeamService::attest_absence(
+    const wire::AttestAbsenceRequest& request, IncomingRequest& incoming) {
+  const wire::ChunkAbsence& claim = request.absence();
+  if (claim.addresses_size() > kMaxAbsentChunkCount) {
+    co_return make_error(ErrorCode::kInvalidArgument, "the request has {} addresses, more than {}",
+                         claim.addresses_size(), kMaxAbsentChunkCount);
+  }
+  CO_RETURN_IF_ERROR(absence_checks_.admit_request(incoming.peer_endpoint.address));
+  const auto credential = accounting::Credential::from_request(incoming.peer_key, request);
+  CO_ASSIGN_OR_RETURN(
+      const std::chrono::seconds age,
+      co_await context_.read_database(accounting::get_record_age, credential, claim.sequence(),
+                                      context_.get_unix_seconds()));
+  std::vector<Task<bool>> checks;
+  for (const std::string& bytes : claim.addresses()) {
+    CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
+    checks.push_back(is_chunk_absent(context_, census_, address, context_.loop.get_time() - age));
+  }
+  const std::vector<bool> is_absent = co_await gather(context_.loop, std::move(checks));
+  wire::ChunkAbsence absence;
+  absence.set_sequence(claim.sequence());
+  for (int index = 0; index < claim.addresses_size(); ++index) {
+    if (is_absent[index]) absence.add_addresses(claim.addresses(index));
+  }
+  wire::AttestAbsenceResponse response;
+  if (absence.addresses().empty()) co_return response;
+  const accounting::TeamSigner signer{context_.get_codec(), context_.key_pair,
+                                      context_.get_unix_seconds()};
+  CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::append_absence_record, credential,
+                                                      absence, signer,
+                                                      context_.get_parameters().price_floor));
+  response.set_is_appended(true);
+  co_return response;
 }
 
 }  // namespace larkspur::ledger

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "ledger/context.hpp"
+#include "ledger/census.hpp"
 #include "ledger/rate_limiter.hpp"
 #include "rpc/team_rpc.hpp"
 
 namespace larkspur::ledger {
 
-// Serves the rosters of teams.
+// Serves the rosters of teams, and attests that a writer has withheld a manifest.
 class TeamService {
  public:
-  TeamService(const Context& context, RpcServer& server);
+  TeamService(const Context& context, RpcServer& server, const Census& census);
 
  private:
   Task<Result<wire::GetTeamResponse>> get_team(const wire::GetTeamRequest& request,
@@ -18,9 +18,13 @@ class TeamService {
                                                      IncomingRequest& incoming);
   Task<Result<wire::ListTeamsResponse>> list_teams(const wire::ListTeamsRequest& request,
                                                    IncomingRequest& incoming);
+  Task<Result<wire::AttestAbsenceResponse>> attest_absence(
+      const wire::AttestAbsenceRequest& request, IncomingRequest& incoming);
 
   const Context& context_;
+  const Census& census_;
   RateLimiter updates_;
+  RateLimiter absence_checks_;
 };
 
 }  // namespace larkspur::ledger

@@ -5,6 +5,9 @@
 
 namespace larkspur {
 
+inline constexpr int kMaxAbsentChunkCount = 16;
+
+LARKSPUR_DEFINE_RPC(AttestAbsence, 50);
 LARKSPUR_DEFINE_RPC(GetTeam, 51);
 LARKSPUR_DEFINE_RPC(UpdateTeam, 52);
 LARKSPUR_DEFINE_RPC(ListTeams, 53);

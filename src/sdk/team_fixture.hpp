@@ -84,6 +84,12 @@ class TeamTest : public AccountTest {
     return paths;
   }
 
+  // Returns that of the oldest upload.
+  std::string fetch_verdict(Member& member) {
+    const auto listing = run_as(member.get_team(), &Account::list_uploads, UploadState::kListed);
+    return listing.value().uploads.at(0).verdict().result();
+  }
+
   Amount fetch_team_spending() {
     return kFunds - Amount{run_as(owner.get_team(), Account::fetch_balance).value().balance()};
   }

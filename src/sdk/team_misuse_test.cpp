@@ -2,45 +2,15 @@
 
 #include "core/hash.hpp"
 #include "rpc/team_rpc.hpp"
-#include "sdk/team_fixture.hpp"
+#include "sdk/changed_client_fixture.hpp"
 
 namespace larkspur {
 namespace {
 
 using testing::ElementsAre;
 
-class TeamMisuseTest : public TeamTest {
+class TeamMisuseTest : public ChangedClientTest {
  protected:
-  TeamMisuseTest() { EXPECT_TRUE(is_success(put_card(owner, write_card("A001", 1)))); }
-
-  wire::CatalogEntry fetch_entry(Account& account, const std::string& name = "Film") {
-    EXPECT_TRUE(is_success(run_as(account, &Account::resolve_location, name)));
-    return account.get_catalog().get_index().find_name(name).value().value();
-  }
-
-  Result<> append_ciphertext(Member& member, const std::string& ciphertext) {
-    const auto page = call_ledger(owner.get_team(), wire::SyncCatalogRequest()).value();
-    wire::SyncCatalogRequest request;
-    *request.mutable_after() = page.last();
-    request.set_roster_version(page.roster_version());
-    request.set_team_ciphertext(ciphertext);
-    ASSIGN_OR_RETURN(const auto response, call_ledger(member.get_team(), request));
-    EXPECT_TRUE(response.has_proof());
-    return {};
-  }
-
-  Result<> append_entry(Member& member, const wire::CatalogEntry& entry) {
-    const CipherKey key = get_known_team(member).get_secrets().secret.derive_catalog_key();
-    return append_ciphertext(member, encrypt_catalog_entry(key, entry));
-  }
-
-  Result<> replace_project(Member& member, const std::string& link) {
-    wire::CatalogEntry entry = fetch_entry(owner.get_team());
-    entry.set_replaced_link(entry.link());
-    entry.set_link(link);
-    return append_entry(member, entry);
-  }
-
   Result<SavedChunk> pay_random_chunk(Account& account) {
     const Payload chunk = Payload::copy_from(world.get_random().generate_bytes(100));
     const auto job = account.create_job();
@@ -143,27 +113,45 @@ TEST_F(TeamMisuseTest, WriterHidesNoCard) {
   }
 }
 
-TEST_F(TeamMisuseTest, WithheldManifestBlocksOneNameUntilOwnerDiscardsIt) {
-  ASSERT_TRUE(is_success(put_card(owner, write_card("B001", 2), "Trailer")));
-  const wire::CatalogEntry expected = fetch_entry(owner.get_team());
-  Link link = Link::from_text(expected.link()).value();
-  link.record.chunk.address = link.record.mirror->address = compute_chunk_address("absent");
-  ASSERT_TRUE(is_success(replace_project(writer, link.to_text())));
-  EXPECT_EQ(get_outcome_name(run_as(reader.get_team(), &Account::resolve_location, "Film")),
-            "unavailable");
-  EXPECT_TRUE(is_success(run_as(reader.get_team(), &Account::open_location, "Trailer/B001")));
-  EXPECT_EQ(
-      run_as(reader.get_team(), &Account::list_uploads, UploadState::kListed)->uploads.at(0).link(),
-      expected.link());
+TEST_F(TeamMisuseTest, WriterExhaustsOnlyOwnCatalogQuota) {
+  Member colleague(world);
+  admit_member(colleague, wire::TEAM_ROLE_WRITER);
+  Result<> result;
+  for (size_t size = 1900; size > 0; size /= 4) {
+    do {
+      result = append_ciphertext(writer, world.get_random().generate_bytes(size));
+    } while (result);
+  }
+  EXPECT_EQ(get_outcome_name(result), "spending_limit");
 
-  const auto discard = [&](Member& member) {
-    return run_as(member.get_team(), &Account::repair_all_uploads, true,
-                  UploadObserver<UploadRepair>())
-        .result;
+  EXPECT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  EXPECT_TRUE(is_success(put_card(owner, write_card("A003", 3))));
+  EXPECT_EQ(run_as(owner.get_team(), remove_member, writer.get_id()), true);
+  EXPECT_THAT(list_files(reader), testing::SizeIs(3));
+}
+
+TEST_F(TeamMisuseTest, VariantsOfRecordsUseNoQuota) {
+  const auto get_used_bytes = [&] {
+    int64_t bytes = 0;
+    const auto read_bytes = [&](sql::Connection& connection) -> Result<> {
+      ASSIGN_OR_RETURN(
+          bytes, connection.query_integer("SELECT entry_bytes FROM accounts WHERE account = $1",
+                                          {team_id.to_text()}));
+      return {};
+    };
+    EXPECT_TRUE(is_success(cluster.get_database().run_transaction(sql::Access::kRead, read_bytes)));
+    return bytes;
   };
-  EXPECT_EQ(get_outcome_name(discard(writer)), "permission_denied");
-  ASSERT_TRUE(is_success(discard(owner)));
-  EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
+  const int64_t used_bytes = get_used_bytes();
+  EXPECT_GT(used_bytes, 0);
+  wire::SyncCatalogRequest request;
+  const auto page = call_ledger(reader.get_team(), request).value();
+  for (const wire::CatalogRecord& record : page.records()) {
+    for (const std::string& variant : list_team_record_variants(record.value()))
+      request.add_values(variant);
+  }
+  EXPECT_EQ(call_ledger(reader.get_team(), request).value().records_size(), request.values_size());
+  EXPECT_EQ(get_used_bytes(), used_bytes);
 }
 
 TEST_F(TeamMisuseTest, BoundTagRedirectsNoContent) {

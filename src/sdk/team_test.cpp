@@ -80,9 +80,27 @@ TEST_F(TeamTest, WriterUpdatesDirectoryButRenamesNothing) {
   EXPECT_THAT(list_files(reader),
               ElementsAre("Film/A001/CLIPS/clip.mov", "Film/A001/CLIPS/second.mov",
                           "film (2)/CLIPS/clip.mov"));
-  const UploadListing listing =
-      run_as(reader.get_team(), &Account::list_uploads, UploadState::kListed).value();
-  EXPECT_EQ(listing.uploads.at(0).verdict().result(), "safe_to_erase");
+  EXPECT_EQ(fetch_verdict(writer), "safe_to_erase");
+  EXPECT_EQ(fetch_verdict(reader), "writer_reports_safe_to_erase");
+}
+
+TEST_F(TeamTest, OnlyOwnerRelabelsVerifiedCopy) {
+  const std::string card = write_card("A001", 1);
+  ASSERT_TRUE(is_success(put_card(owner, card)));
+  ASSERT_TRUE(is_success(
+      run_as(owner.get_team(), &Account::move_entry, "Film/A001", "Film/A001 (unverified)")));
+  const auto verify_card = [&](Member& member) {
+    const PutOptions options{
+        .paths = {card}, .project_path = "Film", .should_verify = true, .trusts_cache = true};
+    const PutOutcome outcome = run_as(member.get_team(), &Account::put_sources, options);
+    EXPECT_TRUE(is_success(outcome.result));
+    return outcome.sources.at(0).location.value().path;
+  };
+  const Amount spending = fetch_team_spending();
+  EXPECT_EQ(verify_card(writer), "A001 (unverified)");
+  EXPECT_EQ(fetch_team_spending(), spending);
+  EXPECT_EQ(verify_card(owner), "A001");
+  EXPECT_THAT(list_files(reader), ElementsAre("Film/A001/CLIPS/clip.mov"));
 }
 
 TEST_F(TeamTest, TransferHasOneEffectForEachReference) {

@@ -56,7 +56,7 @@ Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
     // An upload of release 0.1.0 has no parity.
     if (!link.record.mirror) continue;
     const Result<bool> is_same = co_await is_same_directory(reader, link, *source.link);
-    if (!is_same && !is_missing_chunk(is_same.error().code))
+    if (!is_same && !is_unreadable_entry(is_same.error().code))
       co_return std::unexpected(is_same.error());
     if (is_same && *is_same) co_return link;
   }

@@ -30,6 +30,8 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
   const uint64_t source_id = compute_sha256({source.path}).get_prefix();
   CO_ASSIGN_OR_RETURN(KnownComparisons known,
                       co_await read_comparisons(job.get_state(), source_id));
+  if (const Session& session = job.get_session(); session.get_team() != nullptr)
+    known.audit_key = session.get_own_secrets().secret.derive_archive_key();
   job.get_progress().start_phase("comparing", source.get_size());
   auto additions = co_await select_absent_entries(job.get_reader(), directory, *source.snapshot,
                                                   job.get_secret().derive_archive_key(),

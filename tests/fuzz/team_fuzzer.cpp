@@ -29,9 +29,17 @@ void check_writer_entries(std::string_view input) {
     if (!entry) continue;
     const int64_t sequence = std::ssize(entries) + 1;
     entry->set_revision(sequence);
-    results[{entry->replaced_link(), entry->link()}] = entry->replaced_link() != project.link();
+    results[{entry->replaced_link(), entry->link()}] = {entry->replaced_link() != project.link()};
     entries[sequence] = {
         {compute_chunk_address(std::to_string(sequence))}, wire::TEAM_ROLE_WRITER, 2, entry};
+  }
+  for (int64_t sequence = 2, end = std::ssize(entries) + 1; sequence < end; sequence += 2) {
+    // An owner's discard of the record, which then is listed as detached.
+    wire::CatalogEntry discard;
+    discard.set_is_forgotten(true);
+    discard.set_previous_catalog_key(CipherKey().to_bytes());
+    discard.set_lost_record_address(entries[sequence].addresses.begin()->to_bytes());
+    entries[end + sequence] = {{ChunkAddress()}, wire::TEAM_ROLE_OWNER, 1, discard};
   }
   const auto found = TeamReplay({}, entries, results).index.find_name("film");
   check_invariant(found && found->has_value() && (*found)->link() == project.link(),

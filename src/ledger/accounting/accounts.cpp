@@ -10,11 +10,6 @@ namespace {
 
 constexpr size_t kEntryKeySize = 32;
 constexpr size_t kMaxEntryValueSize = 8 * kKiB;
-constexpr size_t kEntryOverhead = 128;
-// The quota grows with each chunk that the account's credits buy at the floor price. An upload
-// needs at most one catalog entry and 15 variant entries of one byte per chunk.
-constexpr int64_t kBaseEntryQuota = kMiB;
-constexpr int64_t kEntryQuotaPerChunk = 4 * kKiB;
 constexpr size_t kEntryPageSize = 48;
 static_assert(kEntryPageSize * (kMaxEntryValueSize + kKiB) <= kMaxBodySize);
 

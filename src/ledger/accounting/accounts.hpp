@@ -16,6 +16,12 @@ inline constexpr std::string_view kPayoutsAccount = "system:payouts";
 // Selects the rows of the table accounts that belong to users.
 inline constexpr std::string_view kUserAccountCondition = "account NOT LIKE 'system:%'";
 
+inline constexpr size_t kEntryOverhead = 128;
+// The quota grows with each chunk that the account's credits buy at the floor price. An upload
+// needs at most one catalog entry and 15 variant entries of one byte per chunk.
+inline constexpr int64_t kBaseEntryQuota = kMiB;
+inline constexpr int64_t kEntryQuotaPerChunk = 4 * kKiB;
+
 struct Account {
   Amount balance;
   // The earnings that are neither spent nor paid out. Only this part of the balance is paid out.

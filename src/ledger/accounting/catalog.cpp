@@ -59,46 +59,84 @@ Result<> check_value_size(const std::string& value, size_t max_size) {
                     value.size(), max_size);
 }
 
+// Returns whether the log has the address of `value`, which then replaces the stored one.
+Result<bool> restore_value(Connection& connection, const AccountId& account,
+                           const std::string& value) {
+  RETURN_IF_ERROR(check_value_size(value, kMaxCatalogValueSize));
+  ASSIGN_OR_RETURN(
+      const auto existing,
+      connection.find_row("UPDATE catalog_records SET value = $1 WHERE account = $2 "
+                          "AND address = $3 RETURNING sequence",
+                          {sql::Blob{value}, account.to_text(), compute_chunk_address(value)}));
+  return existing.has_value();
+}
+
 // Restores a stored value that is absent or damaged, and with `may_append` appends a new one.
 // Returns whether the log has the record.
 Result<bool> store_catalog_value(Connection& connection, const AccountId& account,
                                  const std::string& value, Amount price_floor, bool may_append) {
-  RETURN_IF_ERROR(check_value_size(value, kMaxCatalogValueSize));
-  const ChunkAddress address = compute_chunk_address(value);
-  const std::string name = account.to_text();
-  ASSIGN_OR_RETURN(const auto existing,
-                   connection.find_row("UPDATE catalog_records SET value = $1 WHERE account = $2 "
-                                       "AND address = $3 RETURNING sequence",
-                                       {sql::Blob{value}, name, address}));
-  if (existing || !may_append) return existing.has_value();
-  RETURN_IF_ERROR(charge_entry(connection, name, value.size(), price_floor));
-  RETURN_IF_ERROR(append_record(connection, name, address, value));
+  ASSIGN_OR_RETURN(const bool is_known, restore_value(connection, account, value));
+  if (is_known || !may_append) return is_known;
+  RETURN_IF_ERROR(charge_entry(connection, account.to_text(), value.size(), price_floor));
+  RETURN_IF_ERROR(
+      append_record(connection, account.to_text(), compute_chunk_address(value), value));
   return true;
 }
 
-// Returns the values that `request` adds to a team's log. Any member may restore a signed record.
-Result<std::vector<std::string>> list_team_values(Connection& connection, const Actor& actor,
-                                                  const wire::SyncCatalogRequest& request,
-                                                  const TeamSigner& signer, bool is_current) {
-  if (request.team_ciphertext().empty()) {
-    for (const std::string& value : request.values()) {
-      if (verify_team_record(signer.codec, actor.account, value)) continue;
+// Signs and appends `record` at the expense of `actor`, and returns its stored form.
+Result<std::string> append_team_record(Connection& connection, const Actor& actor,
+                                       wire::TeamRecord record, const TeamSigner& signer,
+                                       Amount price_floor) {
+  ASSIGN_OR_RETURN(const int64_t sequence,
+                   take_sequence(connection, actor.account, signer.unix_time_s));
+  record.set_sequence(sequence);
+  record.set_member_number(actor.member_number);
+  std::string value = sign_team_record(signer.codec, signer.key_pair, actor.account, record);
+  RETURN_IF_ERROR(charge_member_quota(connection, actor, value.size(), price_floor));
+  RETURN_IF_ERROR(store_catalog_value(connection, actor.account, value, price_floor, true));
+  return value;
+}
+
+// Both return the first value of `request`, if the log has it.
+Result<std::optional<std::string>> store_account_values(Connection& connection, const Actor& actor,
+                                                        const wire::SyncCatalogRequest& request,
+                                                        bool is_current, Amount price_floor) {
+  std::optional<std::string> first_value;
+  for (const std::string& value : request.values()) {
+    ASSIGN_OR_RETURN(const bool is_stored,
+                     store_catalog_value(connection, actor.account, value, price_floor,
+                                         !request.is_conditional() || is_current));
+    if (is_stored && value == request.values(0)) first_value = value;
+  }
+  return first_value;
+}
+
+Result<std::optional<std::string>> store_team_values(Connection& connection, const Actor& actor,
+                                                     const wire::SyncCatalogRequest& request,
+                                                     const TeamSigner& signer, bool is_current,
+                                                     Amount price_floor) {
+  if (!request.team_ciphertext().empty()) {
+    RETURN_IF_ERROR(actor.check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
+    if (!is_current || request.roster_version() != actor.roster_version) return std::nullopt;
+    wire::TeamRecord record;
+    record.set_ciphertext(request.team_ciphertext());
+    record.set_generation(actor.generation);
+    record.set_role(actor.role);
+    return append_team_record(connection, actor, record, signer, price_floor);
+  }
+  // Any member may restore a signed record, or add one of its few variants. Its author has used the
+  // quota for all of them, so that no member can use that of another.
+  for (const std::string& value : request.values()) {
+    if (!verify_team_record(signer.codec, actor.account, value)) {
       return make_error(ErrorCode::kPermissionDenied,
                         "a team's catalog takes only records that the ledger has signed for it");
     }
-    return std::vector(request.values().begin(), request.values().end());
+    ASSIGN_OR_RETURN(const bool is_known, restore_value(connection, actor.account, value));
+    if (is_known) continue;
+    RETURN_IF_ERROR(
+        append_record(connection, actor.account.to_text(), compute_chunk_address(value), value));
   }
-  RETURN_IF_ERROR(actor.check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
-  if (!is_current || request.roster_version() != actor.roster_version) return {};
-  ASSIGN_OR_RETURN(const int64_t sequence,
-                   take_sequence(connection, actor.account, signer.unix_time_s));
-  wire::TeamRecord record;
-  record.set_ciphertext(request.team_ciphertext());
-  record.set_generation(actor.generation);
-  record.set_sequence(sequence);
-  record.set_member_number(actor.member_number);
-  record.set_role(actor.role);
-  return std::vector{sign_team_record(signer.codec, signer.key_pair, actor.account, record)};
+  return request.values().empty() ? std::nullopt : std::optional(request.values(0));
 }
 
 }  // namespace
@@ -142,21 +180,27 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
   const std::string account = owner.account.to_text();
   ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, account));
   const bool is_current = request.after().digest() == end.digest();
-  const bool may_append = !request.is_conditional() || is_current;
-  std::vector values(request.values().begin(), request.values().end());
-  if (actor.is_team()) {
-    ASSIGN_OR_RETURN(values, list_team_values(connection, actor, request, signer, is_current));
-  }
+  ASSIGN_OR_RETURN(
+      const auto first_value,
+      actor.is_team()
+          ? store_team_values(connection, actor, request, signer, is_current, price_floor)
+          : store_account_values(connection, actor, request, is_current, price_floor));
   CatalogSync sync;
-  for (const std::string& value : values) {
-    ASSIGN_OR_RETURN(const bool is_stored, store_catalog_value(connection, owner.account, value,
-                                                               price_floor, may_append));
-    if (is_stored && value == values.front())
-      sync.first_record = {owner, compute_chunk_address(value), actor.roster_version};
-  }
+  if (first_value)
+    sync.first_record = {owner, compute_chunk_address(*first_value), actor.roster_version};
   ASSIGN_OR_RETURN(sync.response, list_records(connection, account, request.after()));
   sync.response.set_roster_version(actor.roster_version);
   return sync;
+}
+
+Result<> append_absence_record(Connection& connection, const Credential& credential,
+                               const wire::ChunkAbsence& absence, const TeamSigner& signer,
+                               Amount price_floor) {
+  ASSIGN_OR_RETURN(const Actor actor, resolve_actor(connection, credential));
+  wire::TeamRecord record;
+  *record.mutable_absence() = absence;
+  RETURN_IF_ERROR(append_team_record(connection, actor, record, signer, price_floor));
+  return {};
 }
 
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records) {

@@ -28,6 +28,11 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
                                  const wire::SyncCatalogRequest& request, const TeamSigner& signer,
                                  Amount price_floor);
 
+// Requires the credential of a team's member, whose quota it uses.
+Result<> append_absence_record(Connection& connection, const Credential& credential,
+                               const wire::ChunkAbsence& absence, const TeamSigner& signer,
+                               Amount price_floor);
+
 // Calls rotate_key and appends `value`. The call that changes the key works beyond the quota, so
 // that the holder of a stolen key cannot prevent it. Any other new `value` counts against the
 // quota.

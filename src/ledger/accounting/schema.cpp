@@ -366,6 +366,7 @@ constexpr std::array kVersion4Tables = {
       has_joined BIGINT NOT NULL DEFAULT 0,
       spent_amount BIGINT NOT NULL DEFAULT 0,
       exempt_amount BIGINT NOT NULL DEFAULT 0,
+      entry_bytes BIGINT NOT NULL DEFAULT 0,
       PRIMARY KEY (member, team))"},
     Table{"payment_labels", R"(
       account TEXT NOT NULL,

@@ -1,8 +1,19 @@
 #include "ledger/accounting/team_access.hpp"
 
 #include "ledger/accounting/accounts.hpp"
+#include "rpc/catalog_rpc.hpp"
 
 namespace larkspur::accounting {
+namespace {
+
+// A member's quota grows with what that member has spent. So half of the quota that the team's
+// credits earn is left to the owners, and no member uses what another one earns.
+constexpr int64_t kBaseMemberQuota = kBaseEntryQuota / 8;
+constexpr int64_t kMemberQuotaPerChunk = kEntryQuotaPerChunk / 2;
+// An addition pays for at least a manifest chunk and its mirror.
+static_assert(2 * kMemberQuotaPerChunk >= kMaxCatalogValueSize + kEntryOverhead);
+
+}  // namespace
 
 Result<StoredRoster> read_roster(Connection& connection, const AccountId& team) {
   ASSIGN_OR_RETURN(const auto row,
@@ -77,6 +88,25 @@ Result<> charge_budget(Connection& connection, const Actor& actor, Amount amount
   return connection.execute(
       "UPDATE team_members SET spent_amount = spent_amount + $1 WHERE member = $2 AND team = $3",
       {amount.value, actor.key.account.to_text(), actor.account.to_text()});
+}
+
+Result<> charge_member_quota(Connection& connection, const Actor& actor, size_t value_size,
+                             Amount price_floor) {
+  if (actor.role == wire::TEAM_ROLE_OWNER) return {};
+  constexpr std::string_view kStatement = R"(
+    UPDATE team_members SET entry_bytes = entry_bytes + $1 WHERE member = $2 AND team = $3
+    RETURNING entry_bytes, spent_amount)";
+  ASSIGN_OR_RETURN(const auto row, connection.find_row(kStatement, {kEntryOverhead + value_size,
+                                                                    actor.key.account.to_text(),
+                                                                    actor.account.to_text()}));
+  const int64_t entry_bytes = row.value()[0].get_integer();
+  if ((entry_bytes - kBaseMemberQuota) / kMemberQuotaPerChunk <=
+      row.value()[1].get_integer() / price_floor.value)
+    return {};
+  return make_error(ErrorCode::kSpendingLimit,
+                    "{} bytes of catalog records exceed the quota of this member, which grows with "
+                    "each chunk that the member pays for; other members are not affected",
+                    entry_bytes);
 }
 
 Result<> add_recovered_spending(Connection& connection, const AccountId& payer, Amount amount) {

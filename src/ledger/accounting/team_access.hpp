@@ -56,6 +56,10 @@ Result<Amount> get_spending(Connection& connection, const AccountId& team, const
 Result<std::optional<Amount>> get_remaining_budget(Connection& connection, const Actor& actor);
 // Adds `amount` to the spending of a team's member, or fails with kSpendingLimit.
 Result<> charge_budget(Connection& connection, const Actor& actor, Amount amount);
+// Counts a new record against the part of its team's quota that a writer or reader may use, or
+// fails with kSpendingLimit.
+Result<> charge_member_quota(Connection& connection, const Actor& actor, size_t value_size,
+                             Amount price_floor);
 // Has no effect unless `payer` is a team.
 Result<> add_recovered_spending(Connection& connection, const AccountId& payer, Amount amount);
 

@@ -171,6 +171,20 @@ Result<int64_t> take_sequence(Connection& connection, const AccountId& team, int
   return connection.query_integer(kStatement, {unix_time_s * kSequencesPerSecond, team.to_text()});
 }
 
+Result<std::chrono::seconds> get_record_age(Connection& connection, const Credential& credential,
+                                            int64_t sequence, int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(const Actor actor, resolve_actor(connection, credential));
+  ASSIGN_OR_RETURN(
+      const int64_t last_sequence,
+      connection.query_integer("SELECT MAX(last_sequence) FROM team_counters WHERE account = $1",
+                               {actor.account.to_text()}));
+  // A restore can have lost `last_sequence`.
+  const int64_t age_s = unix_time_s - sequence / kSequencesPerSecond;
+  if (actor.is_team() && sequence > 0 && (sequence <= last_sequence || age_s > 0))
+    return std::chrono::seconds(age_s);
+  return make_error(ErrorCode::kInvalidArgument, "no record of a team has sequence {}", sequence);
+}
+
 Result<wire::TeamState> get_team_state(Connection& connection, const Credential& credential) {
   ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(credential.team, "team"));
   ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, {team_key}));

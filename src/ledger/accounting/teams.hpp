@@ -14,6 +14,9 @@ struct TeamSigner {
 
 // Returns a number above all earlier ones of `team`, also above those that a restore has lost.
 Result<int64_t> take_sequence(Connection& connection, const AccountId& team, int64_t unix_time_s);
+// Returns how long ago the caller's team has used `sequence`. Fails if a later record may get it.
+Result<std::chrono::seconds> get_record_age(Connection& connection, const Credential& credential,
+                                            int64_t sequence, int64_t unix_time_s);
 
 // Returns kNotFound while the roster is outdated, so that the caller sends its own.
 Result<wire::TeamState> get_team_state(Connection& connection, const Credential& credential);

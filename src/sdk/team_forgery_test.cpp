@@ -1,0 +1,255 @@
+// Writers whose changed clients publish manifests that are withheld, or that lie about their files.
+
+#include "archive/same_content.hpp"
+#include "archive/tree_editor.hpp"
+#include "core/hash.hpp"
+#include "rpc/team_rpc.hpp"
+#include "sdk/changed_client_fixture.hpp"
+
+namespace larkspur {
+namespace {
+
+using testing::ElementsAre;
+
+class WithholdingSink final : public ChunkSink {
+ public:
+  Task<Semaphore::Permit> reserve_chunk() override { co_return Semaphore::Permit(); }
+  Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
+                                           ReferenceCallback /*on_paid*/) override {
+    chunks[address] = std::move(chunk);
+    co_return ChunkReference{address, 0};
+  }
+
+  std::map<ChunkAddress, Payload> chunks;
+};
+
+class TeamForgeryTest : public ChangedClientTest {
+ protected:
+  TeamForgeryTest() { admit_member(colleague, wire::TEAM_ROLE_WRITER); }
+
+  CipherKey get_archive_key() {
+    return get_known_team(writer).get_secrets().secret.derive_archive_key();
+  }
+
+  // Returns a version of "Film" that adds `file` as CARD/CLIPS/clip.mov. Only `sink` has its
+  // chunks.
+  Link write_version(const std::string& card, const Entry& file) {
+    const std::string link = fetch_entry(writer.get_team()).link();
+    const auto job = writer.get_team().create_job();
+    const Entry root =
+        world.run_task(job->get_reader().open_entry(LinkPath::from_text(link).value())).value();
+    TreeEditor editor(job->get_reader(), EditedEntry::from_stored(root));
+    const std::vector<std::string> path{card, "CLIPS", "clip.mov"};
+    EXPECT_TRUE(is_success(world.run_task(editor.set_entry(path, EditedEntry::from_stored(file)))));
+    return world.run_task(editor.write_tree({job->get_loop(), sink, get_archive_key()})).value();
+  }
+
+  ChunkReference save_chunk(const Payload& chunk) {
+    const auto job = writer.get_team().create_job();
+    return world
+        .run_task(job->get_client().save_chunk(compute_chunk_address(chunk.get_bytes()), chunk))
+        .value()
+        .reference;
+  }
+
+  void release_chunks() {
+    for (const auto& [address, chunk] : std::exchange(sink.chunks, {}))
+      EXPECT_EQ(save_chunk(chunk).address, address);
+  }
+
+  void publish_file(const std::string& card, const Entry& file) {
+    const Link link = write_version(card, file);
+    release_chunks();
+    ASSERT_TRUE(is_success(replace_project(writer, link.to_text())));
+    ASSERT_EQ(fetch_entry(reader.get_team()).link(), link.to_text());
+  }
+
+  // Returns a file of one piece, as the honest client describes it. Its chunk is not saved.
+  Entry describe_file(const std::string& content) {
+    Slice piece{.length = static_cast<uint32_t>(content.size()),
+                .key = derive_content_key(derive_piece_key(get_archive_key()), content)};
+    piece.chunk.address = compute_chunk_address(apply_keystream(piece.key, content).get_bytes());
+    return {.metadata = {.mode = 0700, .modification_time = FileTime{1'000'000'000}},
+            .spans = {{piece, {content.size()}, ""}}};
+  }
+
+  Result<std::string> read_file(const std::string& location) {
+    const auto job = reader.get_team().create_job();
+    ASSIGN_OR_RETURN(const Entry file,
+                     world.run_task(reader.get_team().open_location(*job, location)));
+    return world.run_task(read_stored_file(job->get_reader(), file));
+  }
+
+  // Returns the count of the files that it has added.
+  uint64_t update_card(const std::string& card) {
+    const PutOutcome outcome =
+        run_as(colleague.get_team(), &Account::put_sources,
+               PutOptions{.paths = {card}, .project_path = "Film", .is_update = true});
+    EXPECT_TRUE(is_success(outcome.result));
+    return outcome.sources.at(0).update.value().added_file_count;
+  }
+
+  Result<bool> request_attestation(int64_t sequence, const std::vector<ChunkAddress>& addresses) {
+    wire::AttestAbsenceRequest request;
+    request.mutable_absence()->set_sequence(sequence);
+    for (const ChunkAddress& address : addresses)
+      request.mutable_absence()->add_addresses(address.to_bytes());
+    ASSIGN_OR_RETURN(const auto response, call_ledger(writer.get_team(), request));
+    return response.is_appended();
+  }
+
+  // Adds an honest writer's card, and kills the nodes that have the new root or its mirror.
+  wire::CatalogEntry start_outage() {
+    cluster.add_nodes(32);
+    world.run_for(20min);
+    EXPECT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+    const wire::CatalogEntry entry = fetch_entry(colleague.get_team());
+    const Slice root = Link::from_text(entry.link()).value().record;
+    world.run_for(10s);
+    for (sim::NodeHost& node : cluster.nodes) {
+      if (node.has_chunk(root.chunk.address) || node.has_chunk(root.mirror->address))
+        node.kill_node();
+    }
+    // The other nodes have formed new groups, which lack the chunks.
+    world.run_for(20min);
+    return entry;
+  }
+
+  Member colleague{world};
+  WithholdingSink sink;
+};
+
+TEST_F(TeamForgeryTest, WithheldManifestStopsNeitherReadersNorWriters) {
+  const wire::CatalogEntry expected = fetch_entry(owner.get_team());
+  ASSERT_TRUE(is_success(replace_project(writer, write_version("B001", {}).to_text())));
+  EXPECT_EQ(read_file("Film/A001/CLIPS/clip.mov"), SeededRandom(1).generate_bytes(1000));
+  EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+
+  // The late manifest must not turn the later card into a fork.
+  release_chunks();
+  owner.recover_home(world);
+  for (Member* member : {&owner, &reader}) {
+    EXPECT_THAT(
+        list_files(*member),
+        ElementsAre("Film (detached)/A001/CLIPS/clip.mov", "Film (detached)/B001/CLIPS/clip.mov",
+                    "Film/A001/CLIPS/clip.mov", "Film/A002/CLIPS/clip.mov"));
+    EXPECT_EQ(
+        run_as(member->get_team(), describe_members).value()["members"][1]["rejected_record_count"],
+        1);
+  }
+}
+
+TEST_F(TeamForgeryTest, ForgedMirrorOfWithheldManifestMakesNoFork) {
+  Link link = write_version("B001", {});
+  link.record.mirror = save_chunk(Payload::copy_from("no mirror"));
+  ASSERT_TRUE(is_success(replace_project(writer, link.to_text())));
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  release_chunks();
+  reader.recover_home(world);
+  EXPECT_EQ(read_file("Film/A002/CLIPS/clip.mov"), SeededRandom(2).generate_bytes(1000));
+}
+
+TEST_F(TeamForgeryTest, SeriesOfWithheldManifestsIsDecidedConcurrently) {
+  wire::CatalogEntry entry = fetch_entry(owner.get_team());
+  entry.set_replaced_link(entry.link());
+  Link link = Link::from_text(entry.link()).value();
+  for (int index = 0; index < 12; ++index) {
+    link.record.chunk.address = world.get_random().generate_id<ChunkAddress>();
+    link.record.mirror->address = world.get_random().generate_id<ChunkAddress>();
+    entry.set_link(link.to_text());
+    ASSERT_TRUE(is_success(append_entry(writer, entry)));
+  }
+  const TimePoint start_time = laptop.host.loop.get_time();
+  EXPECT_EQ(fetch_entry(reader.get_team()).link(), entry.replaced_link());
+  EXPECT_LT(laptop.host.loop.get_time() - start_time, 3min);
+}
+
+TEST_F(TeamForgeryTest, FalseReportDetachesNoVersion) {
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const wire::CatalogEntry expected = fetch_entry(colleague.get_team());
+  const auto sequence = static_cast<int64_t>(expected.revision());
+  const Slice root = Link::from_text(expected.link()).value().record;
+  const ChunkAddress unrelated_address = compute_chunk_address("absent");
+  EXPECT_EQ(request_attestation(sequence, {root.chunk.address, root.mirror->address}), false);
+  EXPECT_EQ(request_attestation(sequence, {root.chunk.address, unrelated_address}), true);
+  // A writer can compute the chunks of a version that is still to come.
+  EXPECT_EQ(get_outcome_name(request_attestation(sequence + (1 << 30), {unrelated_address})),
+            "invalid_argument");
+  EXPECT_THAT(list_files(reader),
+              ElementsAre("Film/A001/CLIPS/clip.mov", "Film/A002/CLIPS/clip.mov"));
+}
+
+TEST_F(TeamForgeryTest, OutageGivesNoStaleVersionAndDetachesNone) {
+  const wire::CatalogEntry expected = start_outage();
+  const Slice root = Link::from_text(expected.link()).value().record;
+  EXPECT_EQ(request_attestation(static_cast<int64_t>(expected.revision()),
+                                {root.chunk.address, root.mirror->address}),
+            false);
+  EXPECT_EQ(get_outcome_name(run_as(reader.get_team(), &Account::resolve_location, "Film")),
+            "unavailable");
+  cluster.start_nodes();
+  EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
+}
+
+TEST_F(TeamForgeryTest, VersionThatOwnerDetachesInOutageStaysListed) {
+  const wire::CatalogEntry earlier = fetch_entry(owner.get_team());
+  start_outage();
+  const auto detach_version = [&](Member& member) {
+    return run_as(member.get_team(), &Account::repair_all_uploads, true,
+                  UploadObserver<UploadRepair>());
+  };
+  EXPECT_EQ(get_outcome_name(detach_version(writer).result), "permission_denied");
+  EXPECT_EQ(detach_version(owner).lost_record_count, 1);
+  EXPECT_EQ(fetch_entry(reader.get_team()).link(), earlier.link());
+  cluster.start_nodes();
+  EXPECT_EQ(read_file("Film (detached)/A002/CLIPS/clip.mov"), SeededRandom(2).generate_bytes(1000));
+}
+
+TEST_F(TeamForgeryTest, UpdateSavesFileWhoseKeyNamesOtherBytes) {
+  for (const size_t size : {size_t{kMiB}, size_t{1000}}) {
+    const std::string card = fmt::format("B{}", size);
+    const std::string expected = SeededRandom(size).generate_bytes(size);
+    Entry file = describe_file(expected);
+    file.spans[0].slice.chunk = save_chunk(Payload::copy_from(std::string(size, 'x')));
+    publish_file(card, file);
+    EXPECT_EQ(update_card(write_card(card, size, size)), 1);
+    EXPECT_TRUE(read_file("Film/" + card + "/CLIPS/clip (2).mov") == expected);
+    EXPECT_EQ(update_card(drive.get_path() / card), 0);
+  }
+}
+
+TEST_F(TeamForgeryTest, UpdateSavesFileWhoseChunksAreWithheld) {
+  const std::string expected = SeededRandom(2).generate_bytes(kMiB);
+  publish_file("B001", describe_file(expected));
+  EXPECT_EQ(update_card(write_card("B001", 2, kMiB)), 1);
+  EXPECT_TRUE(read_file("Film/B001/CLIPS/clip.mov") == expected);
+}
+
+TEST_F(TeamForgeryTest, CardIsAddedBesideCopyWithItsChunksButWrongHeight) {
+  const std::string expected = SeededRandom(2).generate_bytes(kMiB);
+  Entry file = describe_file(expected);
+  file.height = 1;
+  file.spans[0].slice.chunk = save_chunk(apply_keystream(file.spans[0].slice.key, expected));
+  publish_file("B001", file);
+  EXPECT_EQ(update_card(write_card("B001", 2, kMiB)), 1);
+  EXPECT_TRUE(read_file("Film/B001/CLIPS/clip (2).mov") == expected);
+}
+
+TEST_F(TeamForgeryTest, UpdateOfCardThatAnotherMemberHasSavedPaysNothing) {
+  const std::string card = write_card("B001", 2, 3 * kMiB + 1000);
+  ASSERT_TRUE(is_success(put_card(writer, card)));
+  const Amount spending = fetch_team_spending();
+  EXPECT_EQ(update_card(card), 0);
+  EXPECT_EQ(fetch_team_spending(), spending);
+}
+
+TEST_F(TeamForgeryTest, WritersVerdictIsListedAsItsReport) {
+  wire::CatalogEntry entry = fetch_entry(owner.get_team());
+  entry.mutable_verdict()->set_result("safe_to_erase");
+  ASSERT_TRUE(is_success(append_entry(writer, entry)));
+  EXPECT_EQ(fetch_verdict(owner), "writer_reports_safe_to_erase");
+}
+
+}  // namespace
+}  // namespace larkspur
