@@ -141,7 +141,7 @@ Task<Result<Request>> Connection::parse_request(bool buffers_body) {
     }
   }
   is_keep_alive_ = message.keep_alive();
-  std::tie(request.peer_port, request.server_port) = socket_->get_ports();
+  std::tie(request.peer_endpoint, request.server_endpoint) = socket_->get_endpoints();
   request_path_ = request.path;
   accepts_html_ = request.get_header("accept").contains("html");
   co_return request;

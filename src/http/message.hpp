@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "core/endpoint.hpp"
+
 namespace larkspur::http {
 
 struct Request {
@@ -18,8 +20,8 @@ struct Request {
   std::map<std::string, std::string> headers;
   // Absent if it is too large to be read.
   std::optional<std::string> body;
-  uint16_t peer_port = 0;
-  uint16_t server_port = 0;
+  Endpoint peer_endpoint{};
+  Endpoint server_endpoint{};
 
   // Returns an empty string if the header is absent.
   std::string get_header(const std::string& lower_case_name) const {

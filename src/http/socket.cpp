@@ -17,6 +17,13 @@ using boost::system::error_code;
 // Urgent data raises the event of an error for as long as it is unread.
 constexpr Duration kFalseEventDelay = 100ms;
 
+Endpoint to_endpoint(const tcp::endpoint& endpoint) {
+  const asio::ip::address address = endpoint.address();
+  return {address.is_v4() ? IpAddress::from_v4(address.to_v4().to_uint())
+                          : IpAddress{address.to_v6().to_bytes()},
+          endpoint.port()};
+}
+
 template <typename AsioSocket>
 Task<> wait_for_event(EventLoop& loop, AsioSocket& socket, tcp::socket::wait_type event) {
   // The handler outlives a cancelled Task.
@@ -76,9 +83,10 @@ class TcpSocket final : public Socket {
     }
   }
 
-  std::pair<uint16_t, uint16_t> get_ports() const override {
+  std::pair<Endpoint, Endpoint> get_endpoints() const override {
     error_code ignored;
-    return {socket_.remote_endpoint(ignored).port(), socket_.local_endpoint(ignored).port()};
+    return {to_endpoint(socket_.remote_endpoint(ignored)),
+            to_endpoint(socket_.local_endpoint(ignored))};
   }
 
   bool has_peer_closed() override { return platform::has_peer_closed(get_descriptor()); }

@@ -25,8 +25,8 @@ class Socket {
   virtual Task<> wait_for_reset() = 0;
   // Returns whether the peer has ended its output. It may or may not still be reading.
   virtual bool has_peer_closed() = 0;
-  // Returns the ports of the peer and of this side, or zeros.
-  virtual std::pair<uint16_t, uint16_t> get_ports() const { return {}; }
+  // Returns the endpoints of the peer and of this side, or zeros.
+  virtual std::pair<Endpoint, Endpoint> get_endpoints() const { return {}; }
 };
 
 class Listener {

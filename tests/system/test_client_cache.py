@@ -192,6 +192,10 @@ def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path)
             assert link not in f"{response[1]}{response[2]}"
         assert site.send_request("/day1/A/clip.mov", Sec_Fetch_Site="cross-site")[0] == 403
         assert site.send_request("/day1/A/clip.mov", X_Forwarded_For="192.0.2.1")[0] == 403
+        # A browser sends no Sec-Fetch-Site to the last two, which also reach the loopback address.
+        hosts = {"localhost": 200, "[::1]:80": 200, "0.0.0.0:80": 403, "[::ffff:7f00:1]:80": 403}
+        for host, status in hosts.items():
+            assert site.send_request("/day1/A/clip.mov", Host=host)[0] == status
     with serve_link(client, tmp_path, "Film", "--allow-host=gateway.example.org") as site:
         assert site.send_request("/day1/A/clip.mov")[0] == 400
 
@@ -235,9 +239,8 @@ def test_cache_that_hangs_at_start_blocks_no_stop_signal(client, tmp_path):
 def test_gateway_starts_without_cache_that_hangs(client, tmp_path):
     expected = add_card(client, tmp_path / "A", MIB)
     with mount_drive(tmp_path / "share") as drive, drive.suspend_requests():
-        command = client.build_command(
-            "gateway", "--listen", "127.0.0.1:0", "--cache-dir", drive.mount_point
-        )
+        options = ("--listen", "127.0.0.1:0", "--cache-dir", drive.mount_point, "--progress=none")
+        command = client.build_command("gateway", *options)
         with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
             try:
                 assert "does not answer" in process.stderr.readline()

@@ -21,11 +21,8 @@ Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, bool allows_any
 
 Access choose_gateway_access(const AccountOptions& account, const GatewayOptions& options) {
   if (options.serves_names) return *options.serves_names ? Access::kAccount : Access::kReader;
-  const std::string& host = options.listen_address.host;
-  const bool is_loopback = host == "localhost" || host == "::1" ||
-                           (host.starts_with("127.") && IpAddress::from_text(host));
-  const bool is_personal =
-      is_loopback && options.allowed_hosts.empty() && account.network_file.empty();
+  const bool is_personal = gateway::is_loopback_host(options.listen_address.host) &&
+                           options.allowed_hosts.empty() && account.network_file.empty();
   return is_personal ? choose_access(account, "") : Access::kReader;
 }
 

@@ -2,6 +2,6 @@
 
 namespace larkspur::platform {
 
-bool is_own_connection(uint16_t /*peer_port*/, uint16_t /*server_port*/) { return false; }
+bool is_own_connection(const TcpEndpoint& /*peer*/, const TcpEndpoint& /*server*/) { return false; }
 
 }  // namespace larkspur::platform
