@@ -102,6 +102,8 @@ Task<> Admission::dispatch_dials() {
                   has_budget ? Duration() : kAdmissionInterval});
     if (!view_.needs_dial(*record)) {
       queue_.erase(queue_.begin());
+      // No dial would end its rank if the table had room for it again.
+      view_.evicted_peers.cancel_return(record->id);
       remove_candidate(record);
     } else if (delay > 0s) {
       co_await queued_.wait_for(delay);

@@ -33,7 +33,9 @@ inline void send_false_report(sim::World& world, const Member& reporter, const M
 
 class RouterFixture : public testing::Test {
  protected:
-  RouterFixture() { spdlog::set_level(spdlog::level::err); }
+  explicit RouterFixture(const sim::WorldOptions& options = {}) : network(options) {
+    spdlog::set_level(spdlog::level::err);
+  }
 
   // Starts `node_count` dialable members and runs until they have converged.
   void start_network(size_t node_count) {

@@ -6,6 +6,8 @@ namespace {
 
 class SectionTest : public RouterFixture {
  protected:
+  using RouterFixture::RouterFixture;
+
   bool has_depth(int depth) const {
     return std::ranges::all_of(network.members, [&](const Member& member) {
       return !member.running || member.get_router().get_known_range().prefix_length == depth;
@@ -46,7 +48,13 @@ TEST_F(SectionTest, FewNodesInManySectionsShareOneTable) {
   EXPECT_EQ(network.measure_lookup_accuracy(network.add_client(), 100), 1);
 }
 
-TEST_F(SectionTest, SiblingTakesOverAShrunkSectionAndReturnsIt) {
+// With the second seed, a table narrows while a returning peer awaits its dial.
+class ShrunkSectionTest : public testing::WithParamInterface<uint64_t>, public SectionTest {
+ protected:
+  ShrunkSectionTest() : SectionTest({.seed = GetParam()}) {}
+};
+
+TEST_P(ShrunkSectionTest, SiblingTakesOverAShrunkSectionAndReturnsIt) {
   section_depth = 1;
   start_network(100);
   ASSERT_TRUE(has_depth(1));
@@ -65,6 +73,8 @@ TEST_F(SectionTest, SiblingTakesOverAShrunkSectionAndReturnsIt) {
     EXPECT_TRUE(network.wait_until_converged(30s));
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ShrunkSectionTest, testing::Values(1, 601));
 
 TEST_F(SectionTest, NodeThatAloneHasWidenedItsTableNarrowsItAgain) {
   section_depth = 1;
