@@ -4,6 +4,7 @@
 #include <ranges>
 #include <regex>
 
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -44,6 +45,34 @@ class BusyNodeTest : public RouterFixture {
     return evictions;
   }
 
+  // A quarter of 120 nodes on three cores fail. Returns the number of evictions of the others.
+  size_t count_live_evictions_under_churn(Duration handshake_time) {
+    start_mixed_network(120);
+    for (size_t first = 0; first < 120; first += 40) {
+      sim::Processor& core = world.add_processor(
+          {.handshake = (first == 0 ? 2 : 1) * handshake_time, .message = 300us});
+      for (size_t index = first; index < first + 40; ++index)
+        network.members[index].host.loop.set_processor(core);
+    }
+    std::vector<std::string> failed_ids;
+    for (size_t second = 0; second < 300; ++second) {
+      if (second % 3 == 0 && second < 90) {
+        Member& member = network.members[1 + second / 3 * 4];
+        failed_ids.push_back(member.identity.id.to_hex());
+        second % 4 == 0 ? RouterNetwork::power_off(member) : network.start_member(member);
+      }
+      for (const Member& member : network.members) {
+        if (member.running && world.get_random().generate_below(20) == 0)
+          report_random_failure(member);
+      }
+      world.run_for(1s);
+    }
+    auto evictions = parse_evictions();
+    EXPECT_GT(evictions.size(), 500);
+    for (const std::string& id : failed_ids) evictions.erase(id);
+    return evictions.size();
+  }
+
  private:
   std::shared_ptr<spdlog::logger> old_logger_ = spdlog::default_logger();
   std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> sink_ =
@@ -79,30 +108,11 @@ TEST_F(BusyNodeTest, NodesOnCongestedLinksEvictNoHealthyPeer) {
 }
 
 TEST_F(BusyNodeTest, ChurnOnSaturatedCoresEvictsNoLivePeer) {
-  start_mixed_network(120);
-  for (size_t first = 0; first < 120; first += 40) {
-    sim::Processor& core =
-        world.add_processor({.handshake = first == 0 ? 20ms : 10ms, .message = 300us});
-    for (size_t index = first; index < first + 40; ++index)
-      network.members[index].host.loop.set_processor(core);
-  }
-  std::vector<std::string> failed_ids;
-  for (size_t second = 0; second < 300; ++second) {
-    if (second % 3 == 0 && second < 90) {
-      Member& member = network.members[1 + second / 3 * 4];
-      failed_ids.push_back(member.identity.id.to_hex());
-      second % 4 == 0 ? RouterNetwork::power_off(member) : network.start_member(member);
-    }
-    for (const Member& member : network.members) {
-      if (member.running && world.get_random().generate_below(20) == 0)
-        report_random_failure(member);
-    }
-    world.run_for(1s);
-  }
-  auto evictions = parse_evictions();
-  ASSERT_GT(evictions.size(), 500);
-  for (const std::string& id : failed_ids) evictions.erase(id);
-  EXPECT_EQ(evictions.size(), 0);
+  EXPECT_EQ(count_live_evictions_under_churn(10ms), 0);
+}
+
+TEST_F(BusyNodeTest, ChurnOnCoresThatAreOverloadedSeveralTimesEvictsNoLivePeer) {
+  EXPECT_KNOWN_BUG(count_live_evictions_under_churn(30ms) == 0);
 }
 
 }  // namespace

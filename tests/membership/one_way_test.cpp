@@ -1,5 +1,6 @@
 // Firewalls that drop only some of a node's new connections.
 #include "rpc/relay_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -108,6 +109,15 @@ TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialIsInAllTables) {
   world.run_for(10min);
   EXPECT_FALSE(
       world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 10min, 1s));
+}
+
+TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialLeavesNoTable) {
+  const Member& member = network.members.back();
+  filter_dials(member, kNodeCount - 3, false);
+  for (const Member& sibling : network.members)
+    sibling.get_router().report_failure(member.identity.id);
+  EXPECT_KNOWN_BUG(
+      !world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 5min, 1s));
 }
 
 TEST_P(OneWayTest, DetourCarriesCallsButKeepsNoClosedPortInATable) {

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "rpc/routing_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -306,6 +307,13 @@ TEST_F(LateAnswerTest, SiblingsDoNotRepeatTheGracePeriodOfStarvedMonitors) {
   run_with_pauses(3min);
   // A few nodes are paused whenever the reports reach them.
   EXPECT_LE(stop_member(4, 270s), kNodeCount / 5);
+}
+
+TEST_F(LateAnswerTest, StoppedPeerIsOutWithinOneMinuteWhileAllNodesAreStarved) {
+  start_overloaded_network(10s);
+  run_with_pauses(3min);
+  ASSERT_GT(network.count_holders(network.members[4]), kNodeCount / 2);
+  EXPECT_KNOWN_BUG(stop_member(4, 60s) == 0);
 }
 
 }  // namespace

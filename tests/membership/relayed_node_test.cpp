@@ -264,9 +264,19 @@ TEST_F(RelayedNodeTest, NewcomersRevealAStatefulNatAfterANewAddressAndANewIdenti
   world.run_for(100s);
   ASSERT_EQ(network.count_holders(member), 7);
   // A newcomer that takes the member as its own witness opens the NAT, and so reveals nothing.
-  for (int index = 0; index < 6; ++index) {
-    network.start_new_member();
+  for (int blocked_count = 0; blocked_count < 3;) {
+    ASSERT_LT(network.members.size(), 24);
+    bool has_opened_nat = false;
+    const Member& newcomer = network.start_new_member();
+    newcomer.running->interceptor = [&](const IncomingRequest& request) {
+      has_opened_nat |= request.method == Rpc<wire::DeliverNonceRequest>::kMethod &&
+                        request.peer_key == member.identity.key_pair.public_key &&
+                        newcomer.get_router().get_reachability() == Reachability::kProbing;
+      return std::nullopt;
+    };
     world.run_for(100s);
+    newcomer.running->interceptor = nullptr;
+    blocked_count += has_opened_nat ? 0 : 1;
     ASSERT_EQ(network.count_holders(member), network.members.size() - 1);
   }
   for (const Member& node : network.members)
