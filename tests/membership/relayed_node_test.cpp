@@ -499,6 +499,24 @@ TEST_F(RelayedNodeTest, ChangedAddressBecomesTheFailureDomain) {
   EXPECT_TRUE(network.wait_until_converged(0s));
 }
 
+// The target of a detour sees the address of the sibling that carries the ping.
+TEST_F(RelayedNodeTest, DetourDoesNotChangeFailureDomain) {
+  start_mixed_network(18);
+  const Member& member = network.members.back();
+  const Member& target = *std::ranges::find_if(network.members, [&](const Member& other) {
+    return !get_record(other)->is_relayed() && std::ranges::count(list_relays(member), &other) == 0;
+  });
+  world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& destination) {
+    return &source == &member.host && &destination == &target.host;
+  });
+  member.get_router().report_failure(target.identity.id);
+  const auto has_other_domain = [&] {
+    return get_failure_domain(*get_record(member)) != member.host.address.get_subnet();
+  };
+  EXPECT_FALSE(world.run_until(has_other_domain, 10min, 1s));
+  EXPECT_TRUE(member.get_router().find_peer(target.identity.id));
+}
+
 TEST_F(RelayedNodeTest, DialBackFromOutsideTheAdvertisedSubnetVerifiesNothing) {
   start_mixed_network(12);
   Destination destination = get_destination(*get_record(network.members.back()));
