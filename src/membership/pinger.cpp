@@ -38,10 +38,12 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
   const CallOptions call_options{.timeout = options.timeout,
                                  .use_fresh_connection = options.use_fresh_connection,
                                  .keeps_connection = true};
-  CO_ASSIGN_OR_RETURN(
-      const auto reply,
-      co_await call_rpc(view_.context.transport, get_destination(*record), request, call_options));
-  const wire::PingResponse& response = reply.body;
+  Message message{request.SerializeAsString(), {}};
+  CO_ASSIGN_OR_RETURN(const CallResult result,
+                      co_await view_.context.transport.call(get_destination(*record),
+                                                            Rpc<wire::PingRequest>::kMethod,
+                                                            std::move(message), call_options));
+  CO_ASSIGN_OR_RETURN(const auto response, parse_message<wire::PingResponse>(result.message.body));
   RecordPtr current = record;
   if (!response.record().empty()) {
     current =
@@ -62,9 +64,11 @@ Task<Result<RecordPtr>> Pinger::send_ping(RecordPtr record, PingOptions options,
   on_message(current, response.condition());
   if (response.has_is_sender_admitted())
     on_admission_status(current, response.is_sender_admitted());
-  // A relayed node sees the address of a relay, or the one that it was told to dial.
+  // A relayed node sees the address of a relay, or the one that it was told to dial. The target of
+  // a detour sees that of the sibling that has carried the ping.
+  const bool is_direct = !record->is_relayed() && !result.peer_endpoint.address.is_unspecified();
   const auto observed_address = IpAddress::from_bytes(response.observed_address());
-  if (observed_address && !record->is_relayed() &&
+  if (observed_address && is_direct &&
       !is_rewritten_source(*observed_address, record->endpoint.address)) {
     on_observed_address(*observed_address);
   }
