@@ -129,7 +129,11 @@ Duration Dialability::apply_unproven_round(const RoundResult& result, const Evid
   record_coverage<"self_check.unproven_pass">();
   // The next round has other witnesses, and the initial nodes of a network may yet arrive.
   if (!unproven_time_) unproven_time_ = evidence.now;
-  if ((is_probing() || !has_no_witness) && evidence.now - *unproven_time_ < kProbeTimeout)
+  // One silent server can make a round outlast the shorter wait, while many witnesses are untried.
+  const bool has_untried_witnesses =
+      result.silent_count > 0 && result.uncontacted_count == kMaxWitnessCount;
+  const Duration max_wait = has_untried_witnesses ? kDropDeferral : kProbeTimeout;
+  if ((is_probing() || !has_no_witness) && evidence.now - *unproven_time_ < max_wait)
     return std::min(backoff_.take_delay(), kRedialDelay);
   return std::holds_alternative<NatSuspected>(state_) ? confirm_nat() : become_dialable();
 }

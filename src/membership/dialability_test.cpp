@@ -60,6 +60,18 @@ TEST_F(DialabilityTest, MissingResultsOfContactedNodesDoNotRuleOutANat) {
   EXPECT_TRUE(state.may_use_relays(evidence.now));
 }
 
+TEST_F(DialabilityTest, SlowRoundWithUntriedWitnessesDoesNotEndTheWaitForAProof) {
+  RoundResult slow_round = make_result(RoundOutcome::kUnproven, kMaxWitnessCount, true);
+  slow_round.silent_count = 4;
+  apply_rounds({contacted_pass});
+  evidence.now += 17s;
+  apply_rounds({slow_round});
+  EXPECT_TRUE(state.is_probing());
+  evidence.now += kDropDeferral;
+  apply_rounds({slow_round});
+  EXPECT_TRUE(state.is_dialable());
+}
+
 TEST_F(DialabilityTest, StoredNatRequiresTwoPassesByUncontactedWitnesses) {
   state = Dialability(evidence.now, wire::NAT_VERDICT_STATEFUL);
   RoundPlan plan;
