@@ -40,7 +40,7 @@ class RunResult:
     seed: int
     slowest_share: float
     """Of the client's uplink. It is 0 if a planned upload was not saved."""
-    slowest_read_share: float | None
+    slowest_read_mbit: float | None
     result: str
     failed_checks: list[str]
 
@@ -65,13 +65,12 @@ def run_scenario(
         record = Record(Path(run_directory))
         report = create_report(Run(record))
     shares = [item["share_of_uplink"]["min"] for item in report["metrics"]["uploads"].values()]
-    reads = [item for item in report["metrics"]["transfers"] if item["operation"] == "get"]
     return RunResult(
         scenario,
         programs,
         record.plan["scenario"]["seed"],
         find_slowest_share(record, shares),
-        min((item.get("share_of_link", 0) for item in reads), default=None),
+        report["metrics"]["reads"]["file_mbit"].get("min"),
         report["result"],
         report["failed_checks"],
     )
