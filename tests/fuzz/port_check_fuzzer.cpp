@@ -12,6 +12,8 @@ namespace {
 using namespace transport;
 
 constexpr Duration kTimeout = 30s;
+// Shorter than the time after which a listener closes an idle connection.
+constexpr Duration kLifetime = 30s;
 constexpr size_t kMaxInputSize = 4 * PortCheckKey::kChallengeSize;
 
 class Harness {
@@ -23,6 +25,8 @@ class Harness {
     peer_.send_frame(RequestFrame());
     while (peer_.poll_socket() && peer_.received_frames.empty()) loop_.run_task(poll_loop());
   }
+
+  bool is_expired() const { return loop_.get_time() > start_time_ + kLifetime; }
 
   bool send_challenge(std::string bytes) {
     const auto key = peer_.get_port_check_key();
@@ -51,6 +55,7 @@ class Harness {
   const KeyPair key_pair_ = get_ed25519_scheme().derive_key_pair({});
   uint64_t nonce_ = 0;
   AsioLoop loop_;
+  const TimePoint start_time_ = loop_.get_time();
   std::unique_ptr<TlsTransport> transport_ =
       TlsTransport::create(loop_, {.key_pair = key_pair_,
                                    .listen_endpoint = Endpoint{IpAddress::from_v4(0x7f000001), 0}})
@@ -64,8 +69,9 @@ class Harness {
 std::vector<std::string> generate_seeds() { return {std::string(PortCheckKey::kChallengeSize, 0)}; }
 
 bool run_input(std::string_view input) {
-  static Harness harness;
-  return !input.empty() && harness.send_challenge(std::string(input.substr(0, kMaxInputSize)));
+  static std::optional<Harness> harness;
+  if (!harness || harness->is_expired()) harness.emplace();
+  return !input.empty() && harness->send_challenge(std::string(input.substr(0, kMaxInputSize)));
 }
 
 }  // namespace larkspur::fuzz

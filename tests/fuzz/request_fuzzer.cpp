@@ -13,7 +13,7 @@ namespace larkspur::fuzz {
 namespace {
 
 constexpr size_t kInputsPerCluster = 1000;
-constexpr MethodId kFirstLedgerMethod = Rpc<wire::GetTeamRequest>::kMethod;
+constexpr MethodId kFirstLedgerMethod = Rpc<wire::AttestAbsenceRequest>::kMethod;
 constexpr MethodId kLastPublicMethod = 79;
 
 // Some methods are only for an account, for a node or for the ledger.

@@ -164,6 +164,12 @@ void add_team_requests(Samples& samples, TappedCluster& tapped) {
   catalog.set_roster_version(roster.version());
   add_request(samples, catalog);
 
+  wire::AttestAbsenceRequest absence;
+  absence.set_team(roster.team());
+  absence.mutable_absence()->set_sequence(roster.version());
+  absence.mutable_absence()->add_addresses(Digest().to_bytes());
+  add_request(samples, absence);
+
   constexpr MethodId kPayMethod = Rpc<wire::PayRequest>::kMethod;
   const auto recorded = MessageInput::from_bytes(*tapped.tap.requests.at(kPayMethod).begin());
   auto payment = parse_message<wire::PayRequest>(recorded->message.body).value();
