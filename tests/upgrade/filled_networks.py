@@ -105,6 +105,19 @@ def upgrade_nodes(network: FaultNetwork, indexes: range) -> None:
         network.wait_for_nodes()
 
 
+def downgrade_node(network: FaultNetwork, index: int) -> None:
+    """Selects the programs that have filled the network. The node must keep its chunks."""
+    addresses, node = network.list_chunks(index), network.nodes[index]
+    node.stop()
+    for path in network.get_data_directory(index).glob("chunks/index.sqlite*"):
+        path.unlink()
+    node.command[0] = build_command("larkspur-node")[0]
+    node.start()
+    network.wait_for_nodes()
+    assert network.list_chunks(index) >= addresses
+    assert network.fetch_node_status(index)["repair_fetched_chunk_count"] < len(addresses) / 2
+
+
 def upgrade_ledger(network: FaultNetwork) -> None:
     """Names no replicas, so that the ledger takes its bootstrap nodes."""
     network.stop_ledgers()
@@ -139,6 +152,7 @@ def upgrade_in_steps(network: FaultNetwork, filmmakers: list[Filmmaker]) -> None
     check_old_client("new-ledger")
     upgrade_nodes(network, range(REPLICA_COUNT, NODE_COUNT))
     check_old_client("new-nodes")
+    downgrade_node(network, NODE_COUNT - 1)
 
 
 @pytest.mark.parametrize("database", ["sqlite", "postgresql"])
