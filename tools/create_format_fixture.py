@@ -17,6 +17,7 @@ from pathlib import Path
 
 from harness.devnet import Client, fetch_node_page, list_stored_addresses, run_devnet
 from harness.footage import MIB, describe_tree, write_card, write_clips
+from harness.format_samples import fill_newer_formats, write_segment_tables
 from harness.formats import (
     LEDGER_DUMP_NAME,
     PREPAID_CONTENT,
@@ -129,6 +130,11 @@ def save_history(network: LedgerNetwork, node_index: int) -> Json:
     return samples[0]
 
 
+def has_all_copies(network: LedgerNetwork) -> bool:
+    stores = [list_stored_addresses(network.get_status_url(index)) for index in range(NODE_COUNT)]
+    return stores.count(stores[0]) == NODE_COUNT
+
+
 def fill_network(network: LedgerNetwork, source: Path) -> Json:
     """Saves `source`, stops all processes, and returns what a later version must report."""
     network.add_nodes(NODE_COUNT, "--monthly-traffic-limit", "100T")
@@ -137,7 +143,11 @@ def fill_network(network: LedgerNetwork, source: Path) -> Json:
     expected = save_card(client, source)
     fill_catalog(client, source.parent)
     payout = fill_ledger(network, client)
+    # The rest is only in the log, from which a restore must take it.
+    network.run_command("backup", network.directory / "backup")
+    expected |= fill_newer_formats(network, source.parent)
     prepay_upload(client, source.with_name("prepaid.bin"))
+    wait_until(lambda: has_all_copies(network), TIMEOUT_S, "each node has each chunk")
     client.run_command("get", "Project", source.with_name("Project"))
     expected |= {
         "payout": payout,
@@ -158,9 +168,9 @@ def fill_network(network: LedgerNetwork, source: Path) -> Json:
         for name in STATE_FILE_NAMES
     ]
     wait_until(lambda: all(map(Path.exists, state_files)), TIMEOUT_S, "the nodes save their state")
-    network.run_command("backup", network.directory / "backup")
-    for process in (*network.nodes, *network.ledgers):
+    for process in (*network.ledgers, *network.nodes):
         process.stop()
+    write_segment_tables(network.get_data_directory(1) / "chunks")
     return expected
 
 
@@ -183,6 +193,7 @@ def main() -> None:
                     currency_units=100,
                 )
             )
+            network.replica_node_count = NODE_COUNT
             network.start_ledgers("--database", url)
             source = write_source(Path(temporary_name, "card"), has_clip=not url)
             expected = fill_network(network, source)

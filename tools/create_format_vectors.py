@@ -22,6 +22,7 @@ from harness.wire_schema import list_wire_definitions
 STRIPE_DATA_COUNT = 200
 STRIPE_PARITY_COUNT = 4
 HOLDER_COUNT = 7
+LAYOUTS = ((0, 4096), (1, 16), (6, 8192))  # The section depth and the slot count.
 NETWORK_ID = bytes(range(32))
 
 
@@ -48,12 +49,16 @@ def create_parity_vector() -> Json:
 
 def compute_distance(node: Json, layout: Layout, target: int) -> int:
     parent_layout = Layout(layout.section_depth - 1, layout.slot_count)
+    high_mask = int.from_bytes(bytes.fromhex(node["high_active_mask"]), "little")
+    active_mask = node["active_mask"] | high_mask << 64
     return min(
         position ^ target
-        for level, mask in ((layout, node["active_mask"]), (parent_layout, node["parent_mask"]))
+        for level, mask in ((layout, active_mask), (parent_layout, node["parent_mask"]))
         if mask != 0
         for block_index in range(1 << layout.block_bit_count)
-        for band, position in enumerate(level.compute_positions(node["id"], 64, block_index))
+        for band, position in enumerate(
+            level.compute_positions(node["id"], mask.bit_length(), block_index)
+        )
         if mask >> band & 1
     )
 
@@ -66,6 +71,8 @@ def create_ranking_vector(section_depth: int, slot_count: int) -> Json:
             "id": generator.randbytes(32).hex(),
             "address": f"10.0.{index % 9}.{index + 1}",
             "active_mask": (0xFFFF, 1, 2**64 - 1, generator.getrandbits(64))[index % 4],
+            # Bands 64 to 255, as in a record.
+            "high_active_mask": (generator.randbytes(23) + b"\x80").hex() * (index % 2),
             "parent_mask": 0xFF00 if section_depth > 0 and index % 3 == 0 else 0,
         }
         for index in range(12)
@@ -134,7 +141,7 @@ def main() -> None:
     prefix = parser.parse_args().prefix
     vectors = {
         "parity": create_parity_vector(),
-        "ranking": [create_ranking_vector(*layout) for layout in ((0, 1024), (1, 16), (6, 1024))],
+        "ranking": [create_ranking_vector(*layout) for layout in LAYOUTS],
         "statements": create_statement_vector(),
     }
     Path(f"{prefix}-vectors.json").write_text(json.dumps(vectors) + "\n")

@@ -12,9 +12,9 @@
 namespace larkspur {
 namespace {
 
-nlohmann::json read_vectors(const std::string& name) {
-  return nlohmann::json::parse(read_file("tests/fixtures/0.2.0-vectors.json", kMiB).value())
-      .at(name);
+nlohmann::json read_vectors(const std::string& name, const std::string& release = "0.2.0") {
+  const std::string path = "tests/fixtures/" + release + "-vectors.json";
+  return nlohmann::json::parse(read_file(path, kMiB).value()).at(name);
 }
 
 template <typename Id>
@@ -39,8 +39,7 @@ TEST(FormatVectors, Parity) {
   EXPECT_EQ(rows, read_vectors("parity").at("rows").get<std::vector<std::string>>());
 }
 
-TEST(FormatVectors, Ranking) {
-  const nlohmann::json networks = read_vectors("ranking");
+void check_rankings(const nlohmann::json& networks) {
   ASSERT_FALSE(networks.empty());
   for (const nlohmann::json& network : networks) {
     std::vector<RecordPtr> records;
@@ -48,7 +47,8 @@ TEST(FormatVectors, Ranking) {
       NodeRecord record{.id = decode_id<NodeId>(node.at("id")),
                         .slot_count = network.at("slot_count")};
       record.endpoint = make_endpoint(node.at("address"), 7400);
-      record.set_bands({.active_mask = node.at("active_mask").get<uint64_t>(),
+      const std::string high_mask = decode_hex(node.value("high_active_mask", "")).value();
+      record.set_bands({.active_mask = BandMask::decode(node.at("active_mask"), high_mask).value(),
                         .parent_mask = node.at("parent_mask").get<uint64_t>(),
                         .section_depth = network.at("section_depth")});
       records.push_back(std::make_shared<NodeRecord>(record));
@@ -62,6 +62,10 @@ TEST(FormatVectors, Ranking) {
     }
   }
 }
+
+TEST(FormatVectors, Ranking) { check_rankings(read_vectors("ranking")); }
+
+TEST(FormatVectors, RankingWith256Bands) { check_rankings(read_vectors("ranking", "0.4.0")); }
 
 TEST(FormatVectors, RelayedRecordAndSuspension) {
   const nlohmann::json vectors = read_vectors("statements");

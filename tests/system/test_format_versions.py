@@ -1,25 +1,20 @@
 """The files of every release stay readable, and those of a newer one are refused unchanged."""
 
 import base64
-import fcntl
 import hashlib
 import json
 import re
-import shutil
 import socket
 import ssl
 import subprocess
-import tarfile
-import tempfile
-from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 
+from harness.archived_network import FIXTURE_DIRECTORY, extract_network, update_json_file
 from harness.devnet import Client, fetch_node_page, list_stored_addresses
 from harness.footage import MIB, describe_tree, write_clips
 from harness.formats import (
-    LEDGER_DUMP_NAME,
     PREPAID_CONTENT,
     abandon_address,
     corrupt_all_copies,
@@ -27,19 +22,10 @@ from harness.formats import (
     execute_sql,
     write_state_file,
 )
-from harness.ledger import LedgerNetwork
-from harness.postgresql import load_dump, query_database, run_postgresql
-from harness.programs import REPOSITORY, build_command, run_json_command
+from harness.programs import build_command, run_json_command
 
-FIXTURE_DIRECTORY = REPOSITORY / "tests/fixtures"
 ARCHIVE_NAMES = sorted(path.name for path in FIXTURE_DIRECTORY.glob("*.tar.xz"))
 NEWER_VERSION = 9
-
-
-def update_json_file(path, update):
-    document = json.loads(path.read_text())
-    update(document)
-    path.write_text(json.dumps(document))
 
 
 @pytest.fixture
@@ -48,46 +34,15 @@ def archive_name():
     return "0.1.0-prepaid.tar.xz"
 
 
-@contextmanager
-def reserve_subnet(endpoint):
-    """Yields the addresses of the /24 of `endpoint`, once no concurrent test run uses them."""
-    prefix = endpoint.rpartition(".")[0]
-    with Path(tempfile.gettempdir(), f"larkspur-{prefix}.lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        yield [f"{prefix}.{host}" for host in range(1, 255)]
-
-
 @pytest.fixture
 def network(archive_name, tmp_path):
-    """An archived network, not yet started, on new loopback addresses unless those are signed."""
-    with ExitStack() as stack:
-        archive = stack.enter_context(tarfile.open(FIXTURE_DIRECTORY / archive_name))
-        archived = json.load(archive.extractfile("ledger/network.json"))
-        is_signed = "signature" in archived
-        subnet = (
-            stack.enter_context(reserve_subnet(archived["bootstrap"][0])) if is_signed else None
-        )
-        network = LedgerNetwork(tmp_path, stack, 1, {}, addresses=subnet)
-        addresses = json.loads(network.network_file.read_text())
-
-        def replace_addresses(document):
-            document["bootstrap"] = addresses["bootstrap"]
-            document["ledger"]["endpoints"] = addresses["ledger"]["endpoints"]
-
-        shutil.rmtree(network.ledger_directory)
-        archive.extractall(tmp_path)
-        for path in [] if is_signed else tmp_path.glob("*/network.json"):
-            update_json_file(path, replace_addresses)
-        if (tmp_path / LEDGER_DUMP_NAME).exists():
-            url = stack.enter_context(run_postgresql())
-            load_dump(url, tmp_path / LEDGER_DUMP_NAME)
-            (network.ledger_directory / "database.url").write_text(url)
-        yield network
+    with extract_network(archive_name, tmp_path) as archived_network:
+        yield archived_network
 
 
 @pytest.fixture
 def expected(network):
-    return json.loads((network.directory / "expected.json").read_text())
+    return network.read_expected()
 
 
 @pytest.fixture
@@ -104,10 +59,9 @@ def test_archives_exist():
 def test_archived_network_opens_whole(network, client, expected, tmp_path):
     # A node that has lost its index reads the segments alone.
     (network.get_data_directory(0) / "chunks/index.sqlite").unlink()
-    network.start_ledgers()
+    network.start_processes()
     invitations = [{"position_limit": 64} | row for row in expected["invitations"]["invitations"]]
     assert network.run_command("invitations")["invitations"] == invitations
-    network.add_nodes(len(expected["node_ids"]))
     check_nodes(network, expected)
     check_accounts(network, expected)
     check_client(client, expected, tmp_path)
@@ -191,8 +145,7 @@ def check_client(client, expected, directory):
 
 @pytest.mark.parametrize("archive_name", ["0.1.0-prepaid.tar.xz", "0.1.0-postgresql.tar.xz"])
 def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_path):
-    network.start_ledgers()
-    network.add_nodes(3)
+    network.start_processes()
     source = tmp_path / "prepaid.bin"
     source.write_bytes(PREPAID_CONTENT)
 
@@ -211,12 +164,11 @@ def test_archived_prepaid_chunk_is_saved_without_payment(network, client, tmp_pa
     assert [upload["state"] for upload in list_uploads()] == ["saved"]
 
 
-@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz"])
+@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz"])
 def test_archived_catalog_accounts_and_network_file_keep_their_meaning(
     network, client, expected, tmp_path
 ):
-    network.start_ledgers()
-    network.add_nodes(3, "--monthly-traffic-limit", "100T")
+    network.start_processes("--monthly-traffic-limit", "100T")
     for query, output in expected["catalog"].items():
         assert client.run_command(*query.split()) == output
     client.run_command("get", "Project/Day/B", tmp_path / "B")
@@ -233,15 +185,14 @@ def test_archived_catalog_accounts_and_network_file_keep_their_meaning(
     assert result["paid_chunk_count"] < result["chunk_count"]
 
 
-@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz"])
+@pytest.mark.parametrize("archive_name", ["0.2.0.tar.xz", "0.3.0.tar.xz", "0.4.0.tar.xz"])
 def test_archived_parity_and_mirror_rebuild_lost_chunks(network, client, expected, tmp_path):
     link = expected["shared_link"]
     manifest_address = base64.urlsafe_b64decode(link.removeprefix("lark2"))[:32]
     query = "SELECT address FROM saved_chunks WHERE size < ? ORDER BY size DESC"
     pack_address = execute_sql(client.home / "state.sqlite", query, MIB)[0][0]
     corrupt_all_copies(network.directory, [manifest_address, pack_address])
-    network.start_ledgers()
-    network.add_nodes(3)
+    network.start_processes()
     outcome = client.try_command("get", link, tmp_path / "MISC", "--retry-for", 0)
     outcome.require_success()
     assert all(address.hex() in outcome.stderr for address in (manifest_address, pack_address))
@@ -253,8 +204,7 @@ def test_archived_parity_and_mirror_rebuild_lost_chunks(network, client, expecte
 
 
 def test_repair_adds_parity_to_archived_upload(network, client, expected, tmp_path):
-    network.start_ledgers()
-    network.add_nodes(3)
+    network.start_processes()
     other_user = network.create_client("other_user", 10**6)
     assert (
         other_user.try_command("repair", expected["link"]).get_error_code() == "permission_denied"
@@ -271,8 +221,7 @@ def test_repair_adds_parity_to_archived_upload(network, client, expected, tmp_pa
 
 
 def test_repair_of_project_pays_for_no_added_card_again(network, client, expected, tmp_path):
-    network.start_ledgers()
-    network.add_nodes(3)
+    network.start_processes()
     cards = [write_clips(tmp_path / name, "1.mov", "2.mov", size=700_000) for name in "AB"]
     project = client.run_command("put", *cards, "--into", expected["link"])["link"]
     result = client.run_command("repair", project)
@@ -283,20 +232,11 @@ def test_repair_of_project_pays_for_no_added_card_again(network, client, expecte
     assert client.run_command("repair", result["link"])["link"] == result["link"]
 
 
-def delete_ledger_database(network):
-    if (network.directory / LEDGER_DUMP_NAME).exists():
-        url = (network.ledger_directory / "database.url").read_text()
-        query_database(url, "DROP SCHEMA public CASCADE; CREATE SCHEMA public")
-    else:
-        (network.ledger_directory / "ledger.sqlite").unlink()
-
-
 @pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
 def test_archived_backup_is_restored(network, client, expected):
-    delete_ledger_database(network)
+    network.delete_database()
     network.run_command("restore", network.directory / "backup")
-    network.start_ledgers()
-    network.add_nodes(len(expected["node_ids"]))
+    network.start_processes()
     network.run_command("reconcile", "--last-payout", expected["payout"]["reference"])
     assert client.run_command("wallet", "balance").items() >= expected["wallet"].items()
     check_accounts(network, expected)
@@ -424,8 +364,7 @@ def test_init_refuses_newer_network_file_in_home_or_kit(network, client):
 
 
 def test_newer_variant_is_refused(network, client):
-    network.start_ledgers()
-    network.add_nodes(3)
+    network.start_processes()
     abandon_address(client.home, bytes(32), NEWER_VERSION)
     assert_version_error(client.try_command("put", "-", stdin=b"x"))
 
