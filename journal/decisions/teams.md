@@ -29,7 +29,9 @@ A reader must compare a writer's root with its predecessor, and the writer decid
 | **The ledger attests an absence, on demand** | Chosen. It costs nothing until a manifest is missing. The ledger cannot tell whether the chunk matters, but every reader can |
 
 The first idea for the ledger's check was its audit, which asks the present group. Twenty minutes into an outage that group is new and honestly has no copy, so it would detach an honest version.
-It now needs a majority of the group as it was when the record was appended, which the census remembers. Ignoring a minority's claims would defeat a writer's own node too, but nodes that return in the
+It now needs a majority of the group as it was when the record was appended, which the census remembers. A review showed that it does not always: after a restart without the peer cache, or 72 hours,
+the offline holders were forgotten, and an honest version was detached. So a denial counts only from a node that this process has seen online since before the record. Attesting only unpaid chunks would need no
+nodes, but costs the writer just two payments to evade. Ignoring a minority's claims would defeat a writer's own node too, but nodes that return in the
 morning can be a majority without the chunk. A failing name is the smaller harm.
 
 Two further attacks appeared while writing it. A withheld root with a forged mirror was *invalid* in homes that looked early and valid in those that looked late, which forked the project; any failed fetch now leaves a

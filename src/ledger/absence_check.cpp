@@ -34,8 +34,7 @@ Task<bool> is_chunk_absent(const Context& context, const Census& census, ChunkAd
   const NetworkParameters& parameters = context.get_parameters();
   const auto present_nodes =
       co_await context.finder.find_nearest(address, parameters.get_copy_count());
-  // Without a census, the ledger does not know which nodes are offline.
-  if (!present_nodes || !census.get_snapshot()) co_return false;
+  if (!present_nodes) co_return false;
   std::vector<RecordPtr> nodes =
       rank_nodes(list_candidates(census, *present_nodes, save_time), address.get_prefix(),
                  parameters.group_size, parameters.failure_domain);
@@ -51,11 +50,15 @@ Task<bool> is_chunk_absent(const Context& context, const Census& census, ChunkAd
         call_rpc(context.transport, get_destination(*record), request, kChallengeOptions));
   }
   const std::vector<Answer> answers = co_await gather(context.loop, std::move(calls));
-  co_return std::ranges::none_of(answers,
-                                 [](const Answer& answer) { return answer.has_value(); }) &&
-      std::cmp_greater_equal(
-          std::ranges::count_if(std::span(answers).first(member_count), is_denial),
-          parameters.get_majority());
+  size_t denial_count = 0;
+  for (size_t rank = 0; rank < answers.size(); ++rank) {
+    if (answers[rank]) co_return false;
+    // A node that has joined or returned since `save_time` knows nothing of that time.
+    if (rank < member_count && is_denial(answers[rank]) &&
+        census.is_online_since(nodes[rank]->id, save_time))
+      ++denial_count;
+  }
+  co_return std::cmp_greater_equal(denial_count, parameters.get_majority());
 }
 
 }  // namespace larkspur::ledger

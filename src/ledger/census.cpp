@@ -185,11 +185,18 @@ std::optional<TimePoint> Census::find_failure_time(const NodeId& id) const {
   return found == known_nodes_.end() ? std::nullopt : found->second.failure_time;
 }
 
+bool Census::is_online_since(const NodeId& id, TimePoint time) const {
+  const auto found = known_nodes_.find(id);
+  return found != known_nodes_.end() && !found->second.failure_time &&
+         found->second.online_time <= time && context_.loop.get_time() - time < kKnownNodeLifetime;
+}
+
 void Census::record_probe(const NodeId& id, bool has_answered) {
   const auto found = known_nodes_.find(id);
   if (found == known_nodes_.end() || found->second.failure_time.has_value() != has_answered) return;
   found->second.failure_time =
       has_answered ? std::nullopt : std::optional(context_.loop.get_time());
+  found->second.online_time = TimePoint::max();
   probe_writes_.spawn(save_probe(id, has_answered));
 }
 
@@ -372,8 +379,14 @@ Task<Result<>> Census::count_older_nodes(const std::set<NodeId>& upgraded_ids,
 void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {
   GroupFinder sample(context_, kPeerCacheSize);
   const TimePoint now = context_.loop.get_time();
-  for (auto& [id, node] : known_nodes_) node.failure_time = node.failure_time.value_or(now);
-  for (const RecordPtr& record : records) known_nodes_[record->id] = {record};
+  for (auto& [id, node] : known_nodes_) {
+    if (node.failure_time) node.online_time = TimePoint::max();
+    node.failure_time = node.failure_time.value_or(now);
+  }
+  for (const RecordPtr& record : records) {
+    KnownNode& node = known_nodes_[record->id];
+    node = {.record = record, .online_time = std::min(node.online_time, now)};
+  }
   std::erase_if(known_nodes_, [&](const auto& entry) {
     return now - entry.second.failure_time.value_or(now) > kKnownNodeLifetime ||
            registry_.is_revoked(entry.first);

@@ -33,6 +33,9 @@ class Census {
   std::vector<RecordPtr> list_known_nodes() const;
   // Returns when a known node first failed a run or a probe since its last answer, if it has.
   std::optional<TimePoint> find_failure_time(const NodeId& id) const;
+  // Returns whether the node has answered this process at `time` or before, and ever since. It is
+  // false for a `time` of which list_known_nodes may have forgotten a node.
+  bool is_online_since(const NodeId& id, TimePoint time) const;
   // Records the result of a request to a known node outside a run.
   void record_probe(const NodeId& id, bool has_answered);
 
@@ -40,6 +43,8 @@ class Census {
   struct KnownNode {
     RecordPtr record;
     std::optional<TimePoint> failure_time = {};
+    TimePoint online_time =
+        TimePoint::max();  // Of its first answer to a run since its last failure.
   };
 
   // Applies the failure times of the ledger tables to the known nodes, once per process.

@@ -1,5 +1,7 @@
 // Writers whose changed clients publish manifests that are withheld, or that lie about their files.
 
+#include <ranges>
+
 #include "archive/same_content.hpp"
 #include "archive/tree_editor.hpp"
 #include "core/hash.hpp"
@@ -25,7 +27,11 @@ class WithholdingSink final : public ChunkSink {
 
 class TeamForgeryTest : public ChangedClientTest {
  protected:
-  TeamForgeryTest() { admit_member(colleague, wire::TEAM_ROLE_WRITER); }
+  TeamForgeryTest() {
+    admit_member(colleague, wire::TEAM_ROLE_WRITER);
+    // The ledger's census finds the nodes.
+    world.run_for(1min);
+  }
 
   CipherKey get_archive_key() {
     return get_known_team(writer).get_secrets().secret.derive_archive_key();
@@ -190,6 +196,35 @@ TEST_F(TeamForgeryTest, OutageGivesNoStaleVersionAndDetachesNone) {
             "unavailable");
   cluster.start_nodes();
   EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
+}
+
+TEST_F(TeamForgeryTest, LedgerWithoutPeerCacheDetachesNoVersionInOutage) {
+  const wire::CatalogEntry expected = start_outage();
+  cluster.kill_ledger();
+  cluster.start_ledger();
+  world.run_for(20min);
+  EXPECT_EQ(get_outcome_name(run_as(reader.get_team(), &Account::resolve_location, "Film")),
+            "unavailable");
+  cluster.start_nodes();
+  EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
+}
+
+TEST_F(TeamForgeryTest, NodesThatJoinAfterRecordAttestNothingAboutIt) {
+  const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
+  cluster.add_nodes(32);
+  world.run_for(20min);
+  const auto is_early_node = [&](const sim::NodeHost* node) {
+    return std::ranges::any_of(cluster.nodes | std::views::take(8),
+                               [&](const sim::NodeHost& early) { return &early == node; });
+  };
+  ChunkAddress address;
+  do {
+    address = world.get_random().generate_id<ChunkAddress>();
+  } while (std::ranges::any_of(cluster.rank_holders(address), is_early_node));
+  EXPECT_EQ(request_attestation(sequence, {address}), false);
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const auto later_sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
+  EXPECT_EQ(request_attestation(later_sequence, {address}), true);
 }
 
 TEST_F(TeamForgeryTest, VersionThatOwnerDetachesInOutageStaysListed) {
