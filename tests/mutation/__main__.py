@@ -90,7 +90,7 @@ def run_test(test: str, programs: Path, output_directory: Path) -> dict[str, str
     return {}
 
 
-def run_mutations(mutations: list[Mutation], directory: Path) -> int:
+def run_mutations(mutations: list[Mutation], directory: Path, job_count: int | None) -> int:
     def run_case(item: Expectation, build: str) -> dict[str, str]:
         run = run_test if item.test else run_scenario
         return run(item.test or item.scenario, directory / build, directory / "runs")
@@ -101,7 +101,7 @@ def run_mutations(mutations: list[Mutation], directory: Path) -> int:
         for name, item in cases
         for build in (INTACT, name)
     }
-    with ThreadPoolExecutor(len(items)) as executor:
+    with ThreadPoolExecutor(job_count or len(items)) as executor:
         runs = {key: executor.submit(run_case, item, key[1]) for key, item in items.items()}
     missed_count = 0
     for name, item in cases:
@@ -116,16 +116,18 @@ def run_mutations(mutations: list[Mutation], directory: Path) -> int:
 
 
 def main() -> int:
-    steps = {"build": build_mutations, "run": run_mutations}
     parser = argparse.ArgumentParser(prog="mutation", description=__doc__)
-    parser.add_argument("step", choices=steps)
+    parser.add_argument("step", choices=["build", "run"])
     parser.add_argument("directory", type=Path, help="for each build's programs, and for runs/")
     parser.add_argument("names", nargs="*", help="the mutations; by default all")
+    parser.add_argument("--jobs", type=int, help="the number of concurrent runs; by default all")
     options = parser.parse_args()
     mutations = [item for item in load_mutations() if item.name in (options.names or [item.name])]
     if unknown_names := set(options.names) - {mutation.name for mutation in mutations}:
         parser.error(f"mutations.toml has no {sorted(unknown_names)}")
-    return steps[options.step](mutations, options.directory)
+    if options.step == "build":
+        return build_mutations(mutations, options.directory)
+    return run_mutations(mutations, options.directory, options.jobs)
 
 
 if __name__ == "__main__":
