@@ -1,7 +1,7 @@
 """Regression: a restart isolates nodes for 5 more minutes because of a loss that is over 5 minutes
 old.
 
-Four of nine nodes die. When the isolation has ended and an upload has succeeded, three of the five
+Five of ten nodes die. When the isolation has ended and an upload has succeeded, three of the five
 survivors restart. In the control they do not.
 """
 
@@ -23,7 +23,7 @@ def count_isolated_nodes(nodes):
 @pytest.mark.slow
 def test_restart_repeats_no_isolation(directory):
     cluster = Cluster(directory)
-    nodes = [cluster.add_node() for _ in range(9)]
+    nodes = [cluster.add_node() for _ in range(10)]
     cluster.wait_until_active()
     time.sleep(5)
     survivors = nodes[:5]
