@@ -51,6 +51,10 @@ def test_full_substitute_member_withdraws(directory):
     for index in FAILED_INDICES:
         cluster.nodes[index].stop_process()
     failure_time = time.monotonic()
+    # The failed nodes can be all holders of a chunk, which no repair brings back.
+    lost_addresses = addresses - set(cluster.map_holders())
+    log_message(f"{len(lost_addresses)} chunks have no surviving holder")
+    addresses -= lost_addresses
     while True:
         time.sleep(30)
         incomplete = cluster.find_incomplete_groups(addresses)
