@@ -27,10 +27,12 @@ class Firewall:
         nat_timeout_s: int,
         is_shaped: bool,
         host_addresses: Sequence[str] = (),
+        bootstrap_endpoints: Sequence[Endpoint] = (),
     ) -> None:
         self._table = f"ip {table_name}"
         self._is_shaped = is_shaped
         self._host_addresses = host_addresses
+        self._bootstrap_endpoints = bootstrap_endpoints
         self._reachabilities: dict[Endpoint, Reachability] = {}
         self._partitions: dict[int, tuple[list[str], Direction]] = {}
         self._addresses_without_ledger: set[str] = set()
@@ -128,6 +130,10 @@ class Firewall:
     def _list_reachability_rules(self) -> Iterator[str]:
         reject = "reject with tcp reset"
         if self._is_shaped:
+            # An administrator's command has no address, and asks these nodes if the ledger is slow.
+            if self._bootstrap_endpoints:
+                destination = _match_destination(self._bootstrap_endpoints)
+                yield f'input iif "lo" {SYN} {destination} {reject}'
             # A socket that is not bound to its process's address would bypass that address's link.
             node_endpoint = f"ip daddr {SHAPED_NETWORK} tcp dport != {LEDGER_PORT}"
             yield f'input iif "lo" {SYN} {node_endpoint} counter name unbound_dials {reject}'
