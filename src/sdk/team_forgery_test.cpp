@@ -187,6 +187,7 @@ TEST_F(TeamForgeryTest, FalseReportDetachesNoVersion) {
 }
 
 TEST_F(TeamForgeryTest, OutageGivesNoStaleVersionAndDetachesNone) {
+  ASSERT_TRUE(is_success(put_card(owner, write_card("B001", 3), "Trailer")));
   const wire::CatalogEntry expected = start_outage();
   const Slice root = Link::from_text(expected.link()).value().record;
   EXPECT_EQ(request_attestation(static_cast<int64_t>(expected.revision()),
@@ -194,6 +195,9 @@ TEST_F(TeamForgeryTest, OutageGivesNoStaleVersionAndDetachesNone) {
             false);
   EXPECT_EQ(get_outcome_name(run_as(reader.get_team(), &Account::resolve_location, "Film")),
             "unavailable");
+  EXPECT_TRUE(is_success(run_as(reader.get_team(), &Account::resolve_location, "Trailer")));
+  EXPECT_EQ(run_as(reader.get_team(), &Account::list_uploads, UploadState::kListed)->uploads.size(),
+            2);
   cluster.start_nodes();
   EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
 }
