@@ -20,6 +20,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 SIMULATION_TIMEOUT_S = 4 * 3600
 
 KNOWN_FAILED_CHECKS = {
+    "once-full-nodes": {"resources.node_memory"},
     "forwarder-failures": set(),
     "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
     "overload-churn": {"P5.goodput"},

@@ -5,6 +5,7 @@ from typing import Any
 
 from testbed.command import ObservedCommand
 from testbed.errors import RunError
+from testbed.firewall import ADMINISTRATOR_GROUP_ID
 from testbed.product import Command
 from testbed.recorder import Recorder
 
@@ -22,7 +23,7 @@ def run_until_success(
     def is_expired() -> bool:
         return time.monotonic() > deadline or recorder.aborted.is_set()
 
-    while (observation := ObservedCommand(command).run(is_expired))["exit_status"] != 0:
+    while (observation := _create_command(command).run(is_expired))["exit_status"] != 0:
         if observation["exit_status"] == USAGE_ERROR_STATUS or is_expired():
             raise RunError(
                 f"{' '.join(command)}: status {observation['exit_status']}: "
@@ -36,6 +37,10 @@ def run_until_success(
 def observe_report(recorder: Recorder, command: Command) -> dict[str, Any]:
     """Runs a command whose failure is a finding about the product, and returns the observation."""
     deadline = time.monotonic() + RETRY_TIMEOUT_S
-    return ObservedCommand(command).run(
+    return _create_command(command).run(
         lambda: time.monotonic() > deadline or recorder.aborted.is_set()
     )
+
+
+def _create_command(command: Command) -> ObservedCommand:
+    return ObservedCommand(command, group_id=ADMINISTRATOR_GROUP_ID)

@@ -13,6 +13,8 @@ from testbed.system import run_program
 
 SYN = "tcp flags & (syn | ack) == syn"
 PORTS = f"{LEDGER_PORT}-{LAST_PORT}"
+ADMINISTRATOR_GROUP_ID = 19999
+"""Its commands have no address, and ask the bootstrap nodes when the ledger answers late."""
 PUNCHED_PORTS = "tcp sport 32768-65535 tcp dport 32768-65535"
 """Both ends of a punched connection have ephemeral ports."""
 SHAPED_PUNCH = f"ip saddr {SHAPED_NETWORK} ip daddr {SHAPED_NETWORK} {PUNCHED_PORTS}"
@@ -27,12 +29,10 @@ class Firewall:
         nat_timeout_s: int,
         is_shaped: bool,
         host_addresses: Sequence[str] = (),
-        bootstrap_endpoints: Sequence[Endpoint] = (),
     ) -> None:
         self._table = f"ip {table_name}"
         self._is_shaped = is_shaped
         self._host_addresses = host_addresses
-        self._bootstrap_endpoints = bootstrap_endpoints
         self._reachabilities: dict[Endpoint, Reachability] = {}
         self._partitions: dict[int, tuple[list[str], Direction]] = {}
         self._addresses_without_ledger: set[str] = set()
@@ -130,12 +130,10 @@ class Firewall:
     def _list_reachability_rules(self) -> Iterator[str]:
         reject = "reject with tcp reset"
         if self._is_shaped:
-            # An administrator's command has no address, and asks these nodes if the ledger is slow.
-            if self._bootstrap_endpoints:
-                destination = _match_destination(self._bootstrap_endpoints)
-                yield f'input iif "lo" {SYN} {destination} {reject}'
             # A socket that is not bound to its process's address would bypass that address's link.
             node_endpoint = f"ip daddr {SHAPED_NETWORK} tcp dport != {LEDGER_PORT}"
+            administrator = f'oif "lo" meta skgid {ADMINISTRATOR_GROUP_ID}'
+            yield f"output {administrator} {SYN} {node_endpoint} {reject}"
             yield f'input iif "lo" {SYN} {node_endpoint} counter name unbound_dials {reject}'
         # Where nodes share an address, no node's contacts are known, and "nat" admits no one.
         if self._is_shaped and (nat_endpoints := self._find_endpoints("nat")):

@@ -74,11 +74,7 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
         else:
             processes = stack.enter_context(configure_host_network(plan, options.index))
         firewall = Firewall(
-            f"testbed_{options.index}",
-            settings.nat_timeout_s,
-            plan.is_shaped,
-            plan.hosts,
-            [node.advertise for node in plan.nodes if node.is_bootstrap],
+            f"testbed_{options.index}", settings.nat_timeout_s, plan.is_shaped, plan.hosts
         )
         stack.callback(firewall.close)
         context = HostContext(plan, paths, recorder, firewall, shaper, processes)

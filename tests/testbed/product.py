@@ -59,9 +59,10 @@ class LedgerCommands:
             words += ["--param", f"{name}={value}"]
         return self._build("init", "--endpoint", endpoint, *words, "--test-network")
 
-    def serve(self, listen: Endpoint) -> Command:
+    def serve(self, listen: Endpoint, replicas: Sequence[Endpoint]) -> Command:
         database = f"sqlite:{self.directory / LEDGER_DATABASE_NAME}"
-        return self._build("serve", "--listen", listen, "--database", database)
+        words = [word for item in replicas for word in ("--replica", item)]
+        return self._build("serve", "--listen", listen, "--database", database, *words)
 
     def invite(self, count: int, use_count: int) -> Command:
         return self._build("invite", "--count", count, "--uses", use_count, "--json")

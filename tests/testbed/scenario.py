@@ -109,6 +109,7 @@ class NodeClass:
     behavior: Behavior | None = None
     position_count: int | None = None
     reachability: Reachability | None = None
+    is_log_replica: bool = False
 
 
 @dataclass(frozen=True)

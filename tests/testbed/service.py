@@ -183,7 +183,10 @@ class Ledger(Service):
         context.set_link(context.plan.ledger.listen.address, context.plan.ledger.link)
 
     def build_command(self) -> Command:
-        return self._context.paths.ledger_commands.serve(self._context.plan.ledger.listen)
+        plan = self._context.plan
+        names = {node_class.name for node_class in plan.scenario.nodes if node_class.is_log_replica}
+        replicas = [node.advertise for node in plan.nodes if node.class_name in names]
+        return self._context.paths.ledger_commands.serve(plan.ledger.listen, replicas)
 
 
 class Node(Service):

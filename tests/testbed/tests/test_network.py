@@ -3,6 +3,8 @@
 import contextlib
 import signal
 import socket
+import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -12,7 +14,7 @@ from random import Random
 import pytest
 
 from testbed.errors import RunError
-from testbed.firewall import Firewall
+from testbed.firewall import ADMINISTRATOR_GROUP_ID, Firewall
 from testbed.plan import Endpoint, Link
 from testbed.scenario import NetworkSettings
 from testbed.shaper import DEVICE, Shaper
@@ -235,6 +237,15 @@ def test_unbound_socket_cannot_bypass_the_shaper(firewall):
     assert firewall.count_unbound_dials() == 1
     with pytest.raises(RunError, match="1 dials were reset"):
         firewall.check_unbound_dials()
+
+
+def test_unbound_dial_of_administrator_is_reset_but_not_counted(firewall):
+    firewall.set_reachabilities({})
+    script = f"import socket; socket.create_connection(('{NODE.address}', {NODE.port}), 5)"
+    command = [sys.executable, "-c", script]
+    process = subprocess.run(command, group=ADMINISTRATOR_GROUP_ID, capture_output=True)
+    assert b"ConnectionRefusedError" in process.stderr
+    firewall.check_unbound_dials()
 
 
 @pytest.mark.parametrize("reachability", ["nat", "reject"])
