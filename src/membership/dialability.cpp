@@ -145,8 +145,10 @@ Duration Dialability::apply_failure(const RoundResult& result, const Evidence& e
   if (!was_undialable && !accumulate_failure(result, evidence)) return backoff_.take_delay();
   add_failed_witnesses(result.failed_witnesses);
   if (!was_undialable) {
-    failures_.reset();
+    const int nat_round_count = std::exchange(failures_, std::nullopt)->nat_round_count;
     backoff_ = kUndialableBackoff;
+    // A member now rejoins through relays, which can leave no witness for another round.
+    if (nat_round_count >= 2) return confirm_nat();
     state_ = NatSuspected{evidence.now};
     // A second round rules out a firewall that has opened during the first.
     if (suggests_nat) return 0s;
@@ -163,6 +165,8 @@ bool Dialability::accumulate_failure(const RoundResult& result, const Evidence& 
   if (!failures_)
     failures_ = Failures{evidence.now - result.duration, evidence.blocked_handshake_count};
   Failures& failures = *failures_;
+  if (result.outcome == RoundOutcome::kUncontactedFailed && result.dialled_address)
+    ++failures.nat_round_count;
   if (failures.reporters.size() < kFailureQuorum)
     failures.reporters.insert(result.reporters.begin(), result.reporters.end());
   const size_t report_count = result.reporters.size();

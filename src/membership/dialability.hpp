@@ -59,6 +59,7 @@ class Dialability {
     uint64_t blocked_handshake_count;
     std::set<NodeId> reporters{};
     int round_count = 0;
+    int nat_round_count = 0;  // In which only contacted nodes passed.
   };
   struct Probing {};
   struct Dialable {};

@@ -52,6 +52,16 @@ TEST_F(DialabilityTest, TwoRoundsInWhichOnlyContactedNodesPassShowAStatefulNat) 
   EXPECT_EQ(state.get_nat_state(), wire::NAT_VERDICT_STATEFUL);
 }
 
+TEST_F(DialabilityTest, MemberThatHasFoundANewNatIgnoresContactedWitnesses) {
+  apply_rounds({pass, uncontacted_drop, uncontacted_drop, contacted_pass});
+  EXPECT_FALSE(state.is_dialable());
+}
+
+TEST_F(DialabilityTest, FirewallThatOpensDuringARoundIsNoNat) {
+  apply_rounds({pass, drop, uncontacted_drop, contacted_pass});
+  EXPECT_TRUE(state.is_dialable());
+}
+
 TEST_F(DialabilityTest, MissingResultsOfContactedNodesDoNotRuleOutANat) {
   apply_rounds({make_result(RoundOutcome::kUncontactedFailed, 3, false, 3)});
   EXPECT_TRUE(state.may_use_relays(evidence.now + kDropDeferral));
