@@ -59,3 +59,22 @@ One traced joiner made only 2 dials a second for 100 s, probably by its own paci
 
 Of 43 named durations, 27 remain. Thirteen now share a constant with a similar meaning and an equal or near value, and three are written as sums of others.
  Giving a slow relay the 3 minutes of a slow peer failed its test. Reaching 21 would mean merging the six back-offs, which was not tried.
+
+## Joins over long paths
+
+In `slow-nodes-fail`, a relayed node with round trips of 1.5 s took 119 to 126 s. A dial is three round trips, so each sequential one counts. In the simulated `distant-start`, lookups took more than the admissions:
+
+- While many nodes join, two responders nearly always differ, and each dispute cost another dial. A joiner needs only responders, so it now disputes only a node that neither lists, which may belong to another part of the network.
+- Only pings counted as contacts. After a self-check of over 30 s, the first ping looked like the end of an outage, and the joiner listed its section again.
+
+| Slowest join, s, by seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before | 91 | 86 | 90 | 108 | 112 | 92 |
+| Both changes, not timed apart | 83 | 79 | 86 | 100 | 95 | 78 |
+| With the later fixes of the self-check | 84 | 86 | 85 | 96 | 100 | 87 |
+
+On shared cores, the slowest real joins then took 122 and 102 s. The second spent 28 s on two rounds that show a NAT, 19 s on relays, 10 s on the listing, 27 s on admissions and 18 s on its catch-up, during uploads.
+Not tried: searching for relays during the second round, which would contact its witnesses.
+
+A profile of the simulated `fast-restart`, which has a section of 470 but no TLS or kernel, was flat too: `malloc` had 8%, and no function of the product over 2.5%.
+One run of `section-cost` took 4.1 s per join and 0.92 ms/s, but other runs left its cores under 5% idle during the start, and 0.3.0 did not run beside it. **The goals remain unverified at full size.**

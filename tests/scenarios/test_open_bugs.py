@@ -24,7 +24,6 @@ KNOWN_FAILED_CHECKS = {
     "forwarder-failures": set(),
     "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
     "overload-churn": {"P5.goodput"},
-    "partitions": set(),
     "saturated-cores": {"liveness.active"},
     "slow-downlinks": {"P3.repair_120_s"},
     "slow-nodes-fail": {"liveness.active"},

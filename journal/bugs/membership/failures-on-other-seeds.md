@@ -31,3 +31,30 @@ Twelve offsets of a later version found 22 tests that failed at least once, some
 At the offsets 1,300 to 1,600, without the lookup, large-network and random fault tests, `*WhileDialsOfLivePeersTimeOut` then failed twice and `SeventyPercent*` once.
 Seen on earlier offsets and not fixed: `NodesThatStartTogetherAreExact*`, `DeadNodeIsEvictedWhileItsRelaysRestart`, `NewStatefulNatIsNoticed*`, `OutboundFiltersOfFewSiblings*`,
 `EvictionsAreRare*`, `NodesOnCongestedLinks*`, `NewcomersReveal*` and others once each.
+
+## On the final code
+
+26 offsets of all but the largest tests, and 41 to 400 of single ones, found these bugs:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `UndialableInitialNodesAreNeverInATable`, 1 of 400 | A round waited for undialable servers, and so used up the 12 s after which an unproven node counts as dialable | 40 s while witnesses are untried |
+| `NewStatefulNatIsNoticed*`, 3 of 26 | A dropped dial had opened the NAT to the witness, but was forgotten after 12 s | It counts as a contact for 2 minutes |
+| The same, 1 of 26 | The member rejoined through relays during its third round, so contacted every witness, and took that round for a pass | Two rounds that show a NAT suffice |
+| `SiblingTakesOverAShrunkSection*`, 1 of 26 | A table narrowed before the dial of a dead returning peer, and widened again. The peer ranked for 3 minutes | Dropping the dial ends the return |
+| `NewcomersReveal*`, 3 of 60 | The test: four of its six newcomers can take the node as their witness | It starts newcomers until three have not |
+
+These still fail, and `test_membership_holds_on_other_seeds` searches their seeds:
+
+| Test | Offsets that fail | Cause |
+|---|---|---|
+| `*WhileDialsOfLivePeersTimeOut` | a sixth | Pauses of 6 s can establish saturation, which exempts the stopped node for 3 minutes |
+| `DeadNodeIsEvictedWhileItsRelaysRestart` | 1 in 20 | Its restarted relays were also its monitors, so it got one report. Comparisons ignore a peer for a minute after its admission |
+| `NodesThatStartTogetherAreExact*` | 1 in 9 | One node has been the witness of all others, and waits 12 s by design. The test allows that only among three nodes |
+| `DirectNodeDetectsNatAfter*` | 1 in 13 | The node has just contacted all witnesses, and needs 2 minutes and two rounds. The test allows 2 minutes |
+| `KilledRelayedNodeIsEvicted*` | 1 in 13 | 50 to 100 requests reach the relays, and the limit is 100. The guess that they were for other nodes was wrong |
+| `MemberThatOnlyHalf*` | 1 in 13 | The node is still direct after 5 minutes; probably detours end the negative answers too soon |
+| `OutboundFiltersOfFewSiblings*` | 1 in 60 | The three filtered siblings become the only uncontacted witnesses, which is exactly what a stateful NAT shows |
+| `AllNodesKeepTheirRanks*`, `StarvationOfThreePeers*`, `MemberThatCannotDialKnows*`, `NodesOnCongestedLinks*` | one each | Not traced |
+
+`NewStatefulNatIsNoticed*` stays in that search, since only 18 offsets ran after its fixes.
