@@ -6,14 +6,13 @@
 
 #include "core/async.hpp"
 #include "core/coverage_probe.hpp"
-#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::replication {
 namespace {
 
 // A chunk that has another source leaves one that takes this many times the mean duration.
 constexpr int kOverdueFactor = 8;
-constexpr Duration kMinOverdueDuration = 2min;
+constexpr Duration kMinOverdueDuration = 1min;
 // Anyone can start an upload of a paid chunk and never finish it, so repair waits only a minute.
 constexpr int kMaxDeferralCount = 1min / kPollInterval;
 // A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
@@ -294,21 +293,34 @@ Task<Result<StoredChunk>> Fetcher::download_chunk(const Transfer& transfer) {
                 .max_response_payload_size = kMaxChunkSize,
                 .is_idle_timeout = true});
   const Duration limit =
-      need.sources.size() == 1
-          ? kMaxCallDuration
-          : std::max(kMinOverdueDuration, kOverdueFactor * durations_.get_smoothed_rtt());
-  auto result = co_await run_with_timeout(context_.loop, limit, std::move(call));
+      std::max(kMinOverdueDuration, kOverdueFactor * durations_.get_smoothed_rtt());
+  auto result =
+      co_await race(context_.loop, std::move(call), fail_when_overdue(need.entry.address, limit));
   const Duration duration = context_.get_time() - start;
   // An overdue transfer counts too, so that the limit grows if the own link is the cause.
   if (result ? result->payload.get_size() == kMaxChunkSize : duration >= limit)
     durations_.add_sample(duration, context_.get_time());
-  if (!result && duration >= limit) result.error().timeout_phase = CallPhase::kRequest;
   CO_ASSIGN_OR_RETURN(auto reply, std::move(result));
   context_.counters.fetched_bytes += reply.payload.get_size();
   CO_RETURN_IF_ERROR(
       co_await access_.verify_chunk(need.entry.address, reply.body.proof(), reply.payload));
   sources_.record_transfer(transfer.source->id, duration);
   co_return StoredChunk{std::move(reply.payload), reply.body.proof().SerializeAsString()};
+}
+
+// The first list that names a chunk starts its transfer, so other sources may become known later.
+Task<Result<Reply<wire::FetchChunkResponse>>> Fetcher::fail_when_overdue(ChunkAddress address,
+                                                                         Duration limit) const {
+  const TimePoint deadline = context_.get_time() + kMaxCallDuration;
+  const auto has_other_source = [&](const Need& need) {
+    return need.entry.address == address && need.sources.size() > 1;
+  };
+  co_await sleep_for(context_.loop, limit);
+  while (context_.get_time() < deadline && !queue_.has_need(has_other_source))
+    co_await sleep_for(context_.loop, kTransferIdleTimeout);
+  co_return std::unexpected(Error{.code = ErrorCode::kTimeout,
+                                  .message = "the transfer is overdue",
+                                  .timeout_phase = CallPhase::kRequest});
 }
 
 // Orders by the need's priority, and then puts the node that would finish last first. With equal

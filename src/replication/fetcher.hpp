@@ -6,6 +6,7 @@
 #include "replication/need_queue.hpp"
 #include "replication/section_tracker.hpp"
 #include "replication/source_tracker.hpp"
+#include "rpc/chunk_rpc.hpp"
 
 namespace larkspur::replication {
 
@@ -66,6 +67,9 @@ class Fetcher {
   Task<> run_transfer(Transfer transfer, PayloadPool::PermitPtr permit);
   Task<Result<>> transfer_chunk(const Transfer& transfer, PayloadPool::PermitPtr permit);
   Task<Result<StoredChunk>> download_chunk(const Transfer& transfer);
+  // Fails once `limit` has passed and the chunk has another source, or after kMaxCallDuration.
+  Task<Result<Reply<wire::FetchChunkResponse>>> fail_when_overdue(ChunkAddress address,
+                                                                  Duration limit) const;
   uint32_t compute_request_rank(const Need& need) const;
   void record_error(const Transfer& transfer, const Error& error);
 

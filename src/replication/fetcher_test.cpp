@@ -17,6 +17,21 @@ TEST(Fetcher, LeavesASourceThatSendsAtATinyRate) {
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
 }
 
+TEST(Fetcher, LeavesAStalledSourceThatWasTheOnlyOneAtFirst) {
+  TestNetwork network(6);
+  const TestNetwork::Chunk chunk = network.make_chunk();
+  const auto store_chunk = [&](TestNetwork::Machine& machine) {
+    return network.world.run_task(machine.get_process().store.put_chunk(
+        chunk.address, {chunk.payload, chunk.proof.SerializeAsString()}));
+  };
+  ASSERT_TRUE(store_chunk(network.nodes[0]));
+  TestNetwork::Machine& joiner = network.register_machine();
+  joiner.wrapper = sim::make_delaying_wrapper(Rpc<wire::FetchChunkRequest>::kMethod,
+                                              kMaxCallDuration, network.nodes[0].get_record()->key);
+  joiner.start_node();
+  EXPECT_TRUE(network.wait_until([&] { return joiner.has_chunk(chunk.address); }, 3min));
+}
+
 TEST(Fetcher, BusyColludersCannotFillTheQueueWithFalseChunks) {
   for (const size_t colluder_count : {2, 3}) {
     TestNetwork network(16);
