@@ -126,11 +126,13 @@ def create_aged_store(chunks: Path, chunk_count: int, page_size: int) -> None:
         database.commit()
 
 
-def measure_start(stack: ExitStack, directory: Path, chunk_count: int, page_size: int) -> Json:
+def measure_start(
+    stack: ExitStack, directory: Path, chunk_count: int, page_size: int, band_count: int
+) -> Json:
     mount_new_disk(stack, disk := directory / "node0")
     network = FaultNetwork(directory, stack)
     network.start_ledgers()
-    network.add_custom_nodes([("--capacity", "20T", "--positions", 64)] * NODE_COUNT)
+    network.add_custom_nodes([("--capacity", "20T", "--positions", band_count)] * NODE_COUNT)
     network.stop_nodes()
     for index in range(NODE_COUNT):
         data_directory = network.get_data_directory(index)
@@ -198,12 +200,15 @@ def main() -> None:
     parser.add_argument("event", choices=["start", "rebuild"])
     parser.add_argument("--chunks", type=int, default=2_400_000)
     parser.add_argument("--page-size", type=int, default=16384, help="4096 up to release 0.3.0")
+    parser.add_argument("--positions", type=int, default=64, help="up to 256")
     arguments = parser.parse_args()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         if arguments.event == "start":
-            figures = measure_start(stack, directory, arguments.chunks, arguments.page_size)
+            figures = measure_start(
+                stack, directory, arguments.chunks, arguments.page_size, arguments.positions
+            )
         else:
             figures = measure_rebuild(stack, directory, arguments.chunks)
         print(json.dumps(figures))
