@@ -31,6 +31,8 @@ Where the other joiner would displace it, it took its copy for a standby's, or f
 **Fix:** A node with an active band awaits other joiners only for a minute after each activation, unless over 40% of the section are joining. Never awaiting them was rejected
 by reasoning: each chunk of a mass join would pass through its intermediate groups.
 
+Day 10 then took 4,380 s for a bound of 4,206, and all 14 days passed. That run also had the next fix.
+
 I had suspected the meter. The cause came from reading which nodes `Scope::kExpected` counts, and a test of 14 nodes then showed it in 5 s.
 
 ## A restart waited for standby copies
