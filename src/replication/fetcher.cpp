@@ -16,17 +16,20 @@ constexpr Duration kMinOverdueDuration = 1min;
 // Anyone can start an upload of a paid chunk and never finish it, so repair waits only a minute.
 constexpr int kMaxDeferralCount = 1min / kPollInterval;
 // A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
-constexpr Duration kSourceWindow = 6s;
+// Further ones would only wait, in memory that this node needs to serve its peers.
+constexpr Duration kSourceWindow = 2s;
 constexpr int64_t kMaxRequestsPerSource = 4;
 // A source that is busy this many times in a row no longer keeps a chunk from a last resort.
 constexpr int kMaxBusyCount = 10;
-// A transfer between two relayed nodes also loads a relay, which only this long a wait justifies.
-constexpr Duration kMaxDirectWait = 2min;
+// A transfer between two relayed nodes loads a relay until a hole punch succeeds, which only this
+// long a wait justifies.
+constexpr Duration kMaxDirectWait = 30s;
 constexpr Duration kRateWindow = 20s;
 constexpr double kMinBytesPerSecond = 1024;
 // Beyond this many, no more transfers run than finish in kRateWindow. More flows would overflow the
 // queue of a slow link, and starve each other until they time out.
 constexpr size_t kMinConcurrency = 4;
+constexpr double kMinWindowCoverage = 0.1;
 // The node cannot fetch once this many transfers in a row have failed, over this time.
 constexpr size_t kMaxFailureCount = 16;
 constexpr Duration kMaxFailureDuration = 3min;
@@ -75,9 +78,8 @@ std::optional<Duration> Fetcher::estimate_backlog_duration() const {
     return std::nullopt;
   }
   const double window_s = to_seconds(kRateWindow);
-  const double weight = 1 - std::exp(to_seconds(activity_start_ - now) / window_s);
-  const double bytes_per_second =
-      std::max(recent_bytes_.get_value(now) / (window_s * weight), kMinBytesPerSecond);
+  const double bytes_per_second = std::max(
+      recent_bytes_.get_value(now) / (window_s * compute_window_coverage()), kMinBytesPerSecond);
   return from_seconds(static_cast<double>(backlog_bytes) / bytes_per_second);
 }
 
@@ -127,8 +129,17 @@ bool Fetcher::start_link_test() {
 }
 
 size_t Fetcher::get_concurrency_limit() const {
+  // A repair's first bytes predict those of a whole window. Half of that is safe, because
+  // concurrent transfers finish together.
+  const TimePoint now = context_.get_time();
+  const double coverage = std::clamp(2 * compute_window_coverage(), kMinWindowCoverage, 1.0);
+  const double predicted_count = recent_bytes_.get_value(now) / kMaxChunkSize / coverage;
   return std::max(kMinConcurrency,
-                  static_cast<size_t>(recent_count_.get_value(context_.get_time())));
+                  static_cast<size_t>(std::max(recent_count_.get_value(now), predicted_count)));
+}
+
+double Fetcher::compute_window_coverage() const {
+  return 1 - std::exp(to_seconds(activity_start_ - context_.get_time()) / to_seconds(kRateWindow));
 }
 
 Task<> Fetcher::dispatch_transfers() {

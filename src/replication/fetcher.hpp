@@ -55,6 +55,8 @@ class Fetcher {
   };
 
   size_t get_concurrency_limit() const;
+  // Returns the share of its steady value that a recent sum has reached since activity_start_.
+  double compute_window_coverage() const;
   // A background transfer also fails if other payloads fill a rate limit. So after failures, this
   // returns true for some, which then run as urgent ones.
   bool start_link_test();

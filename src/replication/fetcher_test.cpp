@@ -55,6 +55,17 @@ TEST(Fetcher, RunsFewTransfersOnASlowDownlink) {
   EXPECT_GE(joiner.get_replicas().size(), 16);
 }
 
+TEST(Fetcher, RaisesItsConcurrencyAfterItsFirstTransfers) {
+  TestNetwork network(20, {}, {.up_bytes_per_second = 1e6});
+  network.seed_chunks(300);
+  TestNetwork::Machine& joiner = network.register_machine();
+  joiner.host.link.down_bytes_per_second = 125e6;
+  joiner.start_node();
+  ASSERT_TRUE(network.wait_until([&] { return joiner.get_replicas().size() >= 4; }, 10s));
+  network.world.run_for(500ms);
+  EXPECT_GE(joiner.get_replicator().get_status().pool_used_bytes, 7 * kMiB);
+}
+
 TEST(Fetcher, ANodeWithSlowTransfersServesOnlyChunksWithoutAnotherSource) {
   for (const size_t node_count : {5, 6}) {
     SCOPED_TRACE(node_count);
