@@ -103,6 +103,38 @@ TEST_F(TeamServiceTest, OutdatedRosterChangesNothing) {
   EXPECT_THAT(send_roster(writer, earlier_envelope), fails_with(kPermissionDenied));
 }
 
+TEST_F(TeamServiceTest, MemberQuotaGrowsWithOwnSpending) {
+  wire::SyncCatalogRequest append;
+  *append.mutable_after() = call_team(payer, wire::SyncCatalogRequest()).value().last();
+  append.set_roster_version(roster.version());
+  append.set_team_ciphertext(std::string(1900, 'x'));
+  const auto fill_quota = [&] {
+    for (int record_count = 0;; ++record_count) {
+      const auto response = call_team(writer, append);
+      if (!response) {
+        EXPECT_THAT(response, fails_with(kSpendingLimit));
+        return record_count;
+      }
+      *append.mutable_after() = response->last();
+    }
+  };
+  EXPECT_THAT(fill_quota(), testing::AllOf(testing::Ge(60), testing::Le(64)));
+  ASSERT_THAT(call_team(payer, make_batch(2)), succeeds());
+  EXPECT_EQ(fill_quota(), 0);
+  ASSERT_THAT(call_team(writer, make_batch(2)), succeeds());
+  EXPECT_GE(fill_quota(), 1);
+}
+
+TEST_F(TeamServiceTest, AttestationNeedsMemberAndEarlierSequence) {
+  wire::AttestAbsenceRequest request;
+  request.mutable_absence()->set_sequence(roster.version());
+  EXPECT_FALSE(call_team(writer, request).value().is_appended());
+  EXPECT_THAT(call_team(create_payer(0), request), fails_with(kPermissionDenied));
+  EXPECT_THAT(call(writer, request), fails_with(kInvalidArgument));
+  request.mutable_absence()->set_sequence(std::numeric_limits<int64_t>::max());
+  EXPECT_THAT(call_team(writer, request), fails_with(kInvalidArgument));
+}
+
 TEST_F(TeamServiceTest, FreezeOfMemberOrTeamStopsPayments) {
   for (const PublicKey& account : {writer, team_key.public_key}) {
     set_frozen(account, true);
