@@ -90,3 +90,6 @@ Ten nodes on one loaded machine, a project to which a writer has added 1,000 car
 | `ls` afterwards | 0.08 s | 0.22 s |
 
 That `ls` still verified every record's signature; a home now does so once. Each change replays all records, which a team with tens of thousands would need to make incremental.
+
+With 100 members, the slowest command is still a new home's first one, at about 4 ms for each record. Its profile is flat. By the table above, three quarters of it is what any new home does: it stores each record on the nodes again.
+A home could trust that earlier ones have, or store a part in each command, but `verify --all` reports that the nodes have every record. It is paid once, so it stays.
