@@ -65,7 +65,8 @@ The prefetch began after a tenth of the pages, but one sequential request reads 
 | After a crash | 958 | 1.1 | 61 |
 | With all slots stale | **5,810**, from 14,061 with 64 bands | 30 | 60 |
 
-A tenth of the chunks takes 210 and 667 reads.
+A tenth of the chunks takes 210 and 667 reads. Later runs with 10 million chunks on a busy machine took 630 and 1,850 reads with 64 bands, and 1,196 and 2,520 with 256.
+The 665 MiB of a stale start need only about 550 sequential requests. A prefetch from the first listing on would spare about 350 reads at that size, by calculation; it needs a hint through `ChunkStore`, and was not built.
 
 `slots_benchmark 3.5 256 38 4096` has such a node among 470, with 7 copies. Its summaries take 34 MiB, and 10 when saved; a calculation had said over 40 and 15.
 An eighth copy and absent siblings add lists, so the file's limit is now 63 MiB.

@@ -55,4 +55,13 @@ Seed 1, one run each, sampled every 5 s. Unrelated changes alone gave 130 or 150
 
 The last row was not kept: it would evict live nodes on slow paths. **These values were chosen on this seed, and leave no margin**, so an unrelated change can fail it again.
 
+| Not tuned on, s | Before | After |
+|---|---|---|
+| Seed 2, whose limit is 94 | **105** | **105** |
+| `bandwidth-short` | 420, at `c42e4b5` | 420 |
+| `slow-downlinks`, simulated | 248, earlier code | 250 |
+| `year-five`, seed 9, with 2% of the bytes through relays | 95, earlier code | 75 |
+
+**Open:** Seed 2 has a bound of 63 s, so its limit leaves 31 s, less than the detection takes. It is now the test of the known issue.
+
 **Tests:** `larkspur-sim run bandwidth-short-mixed`; `Fetcher.LeavesAStalledSource*`, `Fetcher.RaisesItsConcurrency*`.
