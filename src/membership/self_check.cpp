@@ -10,8 +10,6 @@ namespace {
 
 // A caller shortens the delay after an inconclusive check by at most this factor.
 constexpr int kMaxCallerSpeedup = 10;
-// At a node that has been dialable.
-constexpr Duration kMinWitnessContactAge = kMaxNatTimeout / 5;
 
 std::string describe_failure(const RoundResult& result, bool is_stateful, const Endpoint& checked,
                              uint16_t listen_port) {
@@ -195,8 +193,9 @@ Task<> SelfCheck::wait_for_next_check(Duration delay) {
 }
 
 Task<RoundResult> SelfCheck::run_check() {
-  // A dropped dial opens a NAT too, and the transport's log of contacts lacks it.
-  seeds_.expire_dials(state_.is_dialable() ? kMinWitnessContactAge : kMaxNatTimeout);
+  // A dialable node calls many addresses, and only a call that is still dialling affects its
+  // rounds.
+  seeds_.expire_dials(state_.is_dialable() ? kProbeTimeout : kMaxNatTimeout);
   RoundPlan plan = co_await prepare_plan();
   const auto options = state_.choose_options(plan, get_evidence());
   if (!options) co_return RoundResult();
@@ -236,7 +235,7 @@ RoundPlan SelfCheck::make_plan() const {
   // A node that has been dialable needs no proof, so it uses any witness that a new NAT may stop.
   std::optional<TimePoint> max_contact_time;
   if (state_.get_nat_state() == wire::NAT_VERDICT_ABSENT)
-    max_contact_time = view_.get_time() - kMinWitnessContactAge;
+    max_contact_time = view_.get_time() - kMaxNatTimeout / 5;
   std::vector<RoundCandidate> candidates = seeds_.list_round_candidates();
   // One failure ends a round of an undialable node, so one faulty witness must not be in each.
   for (RoundCandidate& candidate : candidates) {

@@ -1,6 +1,3 @@
-#include <ranges>
-
-#include "core/async.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -44,34 +41,6 @@ TEST_P(KeptConnectionTest, NewStatefulNatIsNoticedWithinAMinute) {
   world.run_for(1min);
   EXPECT_EQ(count_relayed_members(), 5);
   EXPECT_FALSE(world.run_until([&] { return count_relayed_members() != 5; }, 5min, 1s));
-}
-
-TEST_P(KeptConnectionTest, NodeWhoseDialWasDroppedIsNoWitnessForTwoMinutes) {
-  const Member& member = network.members.back();
-  Transport& transport = member.get_router().get_context().transport;
-  world.get_network().set_dial_filter(
-      [&](const sim::Host& source, const sim::Host&) { return &source == &member.host; });
-  std::vector<Task<Result<Reply<wire::ListSectionResponse>>>> calls;
-  for (const Member& other : network.members | std::views::take(network.members.size() - 1)) {
-    calls.push_back(call_rpc(transport, get_destination(*other.get_router().get_own_record()),
-                             wire::ListSectionRequest(), {.timeout = 1s}));
-  }
-  world.run_task(gather(member.host.loop, std::move(calls)));
-  world.get_network().set_dial_filter({});
-  int witness_count = 0;
-  for (const Member& server : network.members) {
-    server.running->interceptor = [&](const IncomingRequest& request) {
-      witness_count +=
-          request.method == Rpc<wire::CheckReachabilityRequest>::kMethod &&
-          request.peer_key == member.identity.key_pair.public_key &&
-          !parse_message<wire::CheckReachabilityRequest>(request.body)->witness_record().empty();
-      return std::nullopt;
-    };
-  }
-  world.run_for(115s);
-  EXPECT_EQ(witness_count, 0);
-  world.run_for(1min);
-  EXPECT_GT(witness_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Depths, KeptConnectionTest, testing::Values(0, 1));

@@ -39,7 +39,7 @@ Seen on earlier offsets and not fixed: `NodesThatStartTogetherAreExact*`, `DeadN
 | Test | Cause | Fix |
 |---|---|---|
 | `UndialableInitialNodesAreNeverInATable`, 1 of 400 | A round waited for undialable servers, and so used up the 12 s after which an unproven node counts as dialable | 40 s while witnesses are untried |
-| `NewStatefulNatIsNoticed*`, 3 of 26 | A dropped dial had opened the NAT to the witness, but was forgotten after 12 s | It counts as a contact for 2 minutes |
+| `NewStatefulNatIsNoticed*`, 3 of 26 | A dropped dial had opened the NAT to the witness, but was forgotten after 12 s | **Undone.** Counting it as a contact for 2 minutes fixed those three, but `fast-start` then took 326 s with 27 evictions, against 289 s and none. One seed does not tell load from chance. Not tried: remembering only the failed dials |
 | The same, 1 of 26 | The member rejoined through relays during its third round, so contacted every witness, and took that round for a pass | Two rounds that show a NAT suffice |
 | `SiblingTakesOverAShrunkSection*`, 1 of 26 | A table narrowed before the dial of a dead returning peer, and widened again. The peer ranked for 3 minutes | Dropping the dial ends the return |
 | `NewcomersReveal*`, 3 of 60 | The test: four of its six newcomers can take the node as their witness | It starts newcomers until three have not |
@@ -57,4 +57,5 @@ These still fail, and `test_membership_holds_on_other_seeds` searches their seed
 | `OutboundFiltersOfFewSiblings*` | 1 in 60 | The three filtered siblings become the only uncontacted witnesses, which is exactly what a stateful NAT shows |
 | `AllNodesKeepTheirRanks*`, `StarvationOfThreePeers*`, `MemberThatCannotDialKnows*`, `NodesOnCongestedLinks*` | one each | Not traced |
 
-`NewStatefulNatIsNoticed*` stays in that search, since only 18 offsets ran after its fixes.
+`NewStatefulNatIsNoticed*` is in that search too, for the fix that was undone.
+In `larkspur-sim run random-parameters --seed 1598`, one of 21 first nodes passes behind a stateful NAT, having been the witness of nearly all others. That is the [limit for a network's first nodes](../../../docs/design/reachability.md#limits).
