@@ -119,6 +119,7 @@ One file for each bug, named for its symptom.
 - [Coordinators when a third of the nodes are relayed](decisions/upload-coordinators.md)
 - [Scheduling uploads by credit](decisions/upload-credit.md)
 - [The tail of an upload, failing groups and slow connections](decisions/upload-tail-and-churn.md)
+- [The client's limits on short and mixed paths](decisions/client-limits-on-short-and-mixed-paths.md)
 - [The upload queue, the daemon and its pages](decisions/upload-queue.md)
 - [The start and the end of a gigabit upload](decisions/upload-start-and-end.md)
 - [Filling the link under loss-based TCP, and the upload's tail](decisions/upload-tail.md)

@@ -58,6 +58,6 @@ so it can raise its chance of a majority at most 1.7 times. Withheld quotes had 
 | 85% on a satellite link | Headers and parity leave 94%, so 10 s remain for the start and the end. A cold client's first payload leaves after 11 round trips, 6.9 s: three dials with a request each, the payment and the admission. Slow start loses 3 s, and the last receipts and the catalog record take 3. That is at most 82%, with no tail at all. Kept routes and resumed TLS sessions would be the next step |
 | 32 MiB in 5 s | 1.0 s to the first payload, 2.9 of link, 0.4 of cut-through and 0.4 for the catalog are 4.7 s, if all 33 flows end together. The slowest ends 1.5 to 2 s later. The slowest uploads have a coordinator whose slow uplink no earlier transfer had shown |
 | 82% while a third of the nodes fail | That leaves about 10 s after an undisturbed upload's end, and nodes fail until 15 s before it. A group that loses its majority after a payment waits for an eviction, which takes 35 s for a silent node. The client also keeps a sleeping node's rank for 60 s after its eviction, so that lying neighbors cannot hide it. The change makes that rare, not impossible |
-| 85% with a weak section | No physical bound. The last chunks of that section waited 6 to 7 s for credit while the link was half idle, and earlier ones 13 s for slow coordinators. Direct copies for a chunk without credit are untried |
+| 85% with a weak section | No physical bound. The last chunks of that section waited 6 to 7 s for credit while the link was half idle, and earlier ones 13 s for slow coordinators. [Direct copies](client-limits-on-short-and-mixed-paths.md#direct-copies-for-a-chunk-without-credit) for a chunk without credit gained nothing certain |
 | `overload` without relayed nodes | Its 2,656 MiB need 278 s of 100 uplinks, and the scenario allows 305, so the uplinks must be 91% busy with useful copies. Nothing here addressed it |
 | `overload-churn` | Simulated, the worst window has 70 to 73% of the peak, against 80. No bound is known |

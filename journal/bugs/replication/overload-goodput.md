@@ -49,4 +49,6 @@ joiners' own shares. Only delaying their activation, or saving uploads with fewe
 
 Without relayed nodes, a forwarding window of 6 chunks instead of 3 ends the 32 uploads after 334 s instead of 338; the test allows 305.
 
+With scheduling by credit, on cores that were 96% busy: `overload-churn` had 62%, and 67% simulated. `overload` without relayed nodes left 19 uploads running, so that its repair checks stayed undecided, and its worst 30 s had 79%.
+
 **Tests:** `tests/scenarios/test_open_bugs.py`; `larkspur-sim run overload-churn` fails too.
