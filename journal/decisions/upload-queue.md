@@ -46,3 +46,45 @@ Cards that are saved one after another also leave the link idle during each star
 | A copied job waited for its drive with the card in the reader | It reads the card against the record's checksums | |
 
 Two clips that differ only outside those samples, on volumes with equal ids and without change times, are still one version to a watch. `put --update` compares all bytes.
+
+## Twenty cards on one link
+
+`link-queue` saves and verifies 20 cards of 128 MiB at 100 Mbit/s. It had 65% before uploads were [scheduled by credit](upload-credit.md). Each run below shared 18 cores with other
+scenarios. A late packet left the test bed's shaper over 20 ms after its time, which no program under test can cause.
+
+| Finishing jobs | Share | Late packets in 10 s | Remark |
+|---|---|---|---|
+| 4 | 89.6%, twice | mostly under 100 | The ledger could dial no node, by a defect of the test bed, so there was no census or audit |
+| 16 | 77.6% | up to 4,000 | The same defect. For its first 185 s the link carried 89 to 100 Mbit/s |
+| 16 | 62.9% | up to 9,000 | The client measured queues of up to 1.3 s behind a buffer of 100 ms, and yielded to them |
+
+The 239.7 s of the first row:
+
+| Part | Time | Of the content |
+|---|---|---|
+| Content | 214.7 s | |
+| Parity: 3 chunks per card. The manifest and its mirror are 2 small ones | 5.0 s | 2.3% |
+| TCP and IP headers, calculated | 7.9 s | 3.7% |
+| The rest of the 2,878 MB that were sent: TLS, retransmissions, quotes, payments, probes and catalog records | 2.6 s | 1.2% |
+| An idle link: before the first payload, and during the last receipts and verdicts | 9.4 s | |
+
+So the bound is 93.3%, and 88% leaves 13.8 s of idle link. A verdict takes about 8 s of sequential steps: the manifest, the packs for the comparison, the packs again and the
+parity for their challenges, the probes, and two catalog records. Challenges that the upload prepares would save about 2 s, or 0.7 points; that was not built.
+
+**The bound on finishing jobs.** A job is finishing from the end of its read, when its chunks wait in memory, to its verdict: 30 to 50 s, of which slow chunks take 10 to 20. Four cards last
+46 s, so from the fifth card on each waited for a verdict, and only the 300 MiB in memory kept the link busy. Smaller cards would idle it, by calculation below about 100 MiB.
+The bound is now 16. `SlowVerdictsDoNotDelayLaterUploads` shows the difference; its gain on real processes is not measured.
+
+**A wrong reading.** The debug log has one line for each direction of the link. Averaging both showed 50 Mbit/s whenever a verdict downloaded, and the commit that raised the bound
+says that the link idled half the time. It did not.
+
+## The pages as a team's member, and on a phone
+
+| Seen | Change |
+|---|---|
+| A team's card cost "your balance", and a writer learned of too small a budget from the failed job | The dialog names the team, and warns of the budget and the role |
+| At 360 pixels, the report's verdict and the statement's amount were beyond the edge of their tables. The test measured only the page | Rows are stacked, and the test measures the tables |
+| A typed path was appended to the picker's home directory. The test cleared the field first | The path is selected |
+| A removed member read that the home has no team with some hexadecimal account | A notice names the team |
+
+Writers and readers still see the buttons for moving, removing and sending money, and get an error that names the role.
