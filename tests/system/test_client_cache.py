@@ -137,7 +137,8 @@ def test_pins_of_several_versions_play_offline_after_a_move(tmp_path):
     for path in client.home.glob("cache/*/[0-9][0-9]/*"):
         if path.suffix != ".pinned":
             path.unlink()
-    with serve_link(client, tmp_path, "Film") as site:
+    options = ["--names"] if IS_WINDOWS_CLIENT else []
+    with serve_link(client, tmp_path, "Film", *options) as site:
         for name, content in expected.items():
             assert site.send_request(f"/day1/{name}/clip.mov")[2] == content
 

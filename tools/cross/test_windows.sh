@@ -30,6 +30,7 @@ wineserver --persistent
 trap 'wineserver --kill' EXIT
 wine winecfg -v win10 > "$WINEPREFIX/setup.log" 2>&1
 
-[ $# -gt 0 ] || set -- tests/system/test_{catalog_*,client_*,gateway_*,main_job,paid_once}.py tests/windows
+[ $# -gt 0 ] ||
+  set -- tests/system/test_{catalog_*,client_*,gateway_*,main_job,paid_once,s3_api,teams}.py tests/windows
 PYTHONPATH=tests:tools /usr/bin/python3 -m pytest -q -rsfE -p windows.skips \
   --numprocesses $(((${JOBS:-$(nproc)} + 3) / 4)) --dist loadfile "$@"

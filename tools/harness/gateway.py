@@ -3,7 +3,6 @@
 import http.client
 import os
 import re
-import signal
 import subprocess
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, closing, contextmanager
@@ -11,7 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness.devnet import Client, LinuxClient
-from harness.programs import IS_WINDOWS_CLIENT
+from harness.programs import CLIENT_STOP_SIGNAL
 
 
 @dataclass(frozen=True)
@@ -48,7 +47,7 @@ def serve_link(client: Client, source: Path, link: str, *options: object) -> Ite
             assert process.stderr
             yield Site(source, re.findall("http://([^/]+)/", process.stderr.readline())[0], link)
         finally:
-            process.send_signal(signal.SIGINT if IS_WINDOWS_CLIENT else signal.SIGTERM)
+            process.send_signal(CLIENT_STOP_SIGNAL)
     assert process.returncode == 0
 
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -14,6 +15,8 @@ PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_BIN", REPOSITORY / "build/rele
 # The two differ if the client in PROGRAM_DIRECTORY is larkspur.exe under Wine.
 LINUX_PROGRAM_DIRECTORY = Path(os.environ.get("LARKSPUR_LINUX_BIN", PROGRAM_DIRECTORY))
 IS_WINDOWS_CLIENT = LINUX_PROGRAM_DIRECTORY != PROGRAM_DIRECTORY
+# Windows has no SIGTERM.
+CLIENT_STOP_SIGNAL = signal.SIGINT if IS_WINDOWS_CLIENT else signal.SIGTERM
 WINDOWS_CLIENT = Path(__file__).parents[2] / "build/windows/bin/larkspur.exe"
 COMMAND_TIMEOUT_S = 600
 

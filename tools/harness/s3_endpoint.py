@@ -11,7 +11,7 @@ from botocore.config import Config
 
 from harness.devnet import Client
 from harness.network import choose_loopback_addresses
-from harness.programs import REPOSITORY, wait_until
+from harness.programs import CLIENT_STOP_SIGNAL, REPOSITORY, wait_until
 
 ACCESS_KEY = "test-access"
 SECRET_KEY = "test/secret+key"
@@ -85,7 +85,7 @@ def run_s3_endpoint(client: Client, *options: object) -> Iterator[S3Endpoint]:
     try:
         yield endpoint
     finally:
-        endpoint.process.terminate()
+        endpoint.process.send_signal(CLIENT_STOP_SIGNAL)
         endpoint.process.wait()
     assert endpoint.process.returncode == 0, endpoint.log_path.read_text()
 
