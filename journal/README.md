@@ -150,6 +150,7 @@ One file for each bug, named for its symptom.
 - [The figures of releases 0.2.0 and 0.3.0](measurements/results-0.3.0.md)
 - [Review of the bank import, the node's store and the test gates](measurements/review-bank-import-and-store.md)
 - [An independent review of the client's verdict, resumption and `get`](measurements/review-client.md)
+- [Review of the last changes before release 0.4.0](measurements/review-last-changes.md)
 - [Review of the ledger's fence and scans, and of the upgrade](measurements/review-ledger-and-upgrade.md)
 - [Independent test of the ledger's log](measurements/review-ledger-log.md)
 - [Review of membership, attestation and the store on real programs](measurements/review-membership-and-many-hosts.md)
