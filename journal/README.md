@@ -162,6 +162,7 @@ One file for each bug, named for its symptom.
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
 - [Release 0.2.0 on real machines](measurements/scale-0.2.0.md)
 - [Rehearsals for 30,000 nodes, release 0.4.0](measurements/scale-0.4.0.md)
+- [The link scenarios on 0.4.0](measurements/links-0.4.0.md)
 - [Climbing to 30,000 real nodes](measurements/scale.md)
 - [Speed on one machine](measurements/speed-local.md)
 - [Speed on real links](measurements/speed-wan.md)
