@@ -16,5 +16,16 @@ TEST(DamagedQueueTest, JobWithUnknownStateIsCorruptData) {
   EXPECT_EQ(stored.error().code, ErrorCode::kCorruptData);
 }
 
+TEST(DamagedQueueTest, WatchWithOverflowingDurationIsCorruptData) {
+  const TemporaryDirectory home;
+  const auto store = QueueStore::open(Home::locate(home.get_path()).value()).value();
+  wire::Watch watch;
+  watch.set_settle_duration_ms(INT64_MAX);
+  store->add_watch(watch, 0).value();
+  const auto watches = store->list_watches();
+  ASSERT_FALSE(watches);
+  EXPECT_EQ(watches.error().code, ErrorCode::kCorruptData);
+}
+
 }  // namespace
 }  // namespace larkspur

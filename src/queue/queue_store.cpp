@@ -30,6 +30,12 @@ constexpr std::string_view kSelectJobFiles =
 constexpr int kFirstUnrunnableState = QueuedJob::PAUSED;
 constexpr int kFirstEndedState = QueuedJob::SAVED;
 
+// The parser accepts any number, also for an enum.
+bool is_in_range(const QueuedJob& job) { return QueuedJob::State_IsValid(job.state()); }
+bool is_in_range(const wire::Watch& watch) {
+  return watch.settle_duration_ms() >= 0 && watch.settle_duration_ms() <= Duration::max() / 1ms;
+}
+
 bool is_same_request(const QueuedJob& left, const QueuedJob& right) {
   return left.source() == right.source() && left.volume_id() == right.volume_id() &&
          left.fingerprint() == right.fingerprint() && left.watch_id() == right.watch_id() &&
@@ -61,10 +67,8 @@ Result<std::vector<Record>> QueueStore::read_records(std::string_view sql,
   std::vector<Record> records;
   bool is_valid = true;
   RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
-    is_valid &= records.emplace_back().ParseFromString(std::string(row.get_bytes(0)));
-    // The parser accepts any number for an enum.
-    if constexpr (std::is_same_v<Record, QueuedJob>)
-      is_valid &= QueuedJob::State_IsValid(records.back().state());
+    Record& record = records.emplace_back();
+    is_valid &= record.ParseFromString(std::string(row.get_bytes(0))) && is_in_range(record);
   }));
   if (is_valid) return records;
   return make_error(ErrorCode::kCorruptData, "queue.sqlite has a malformed record");
