@@ -30,3 +30,17 @@ this from the README with seven nodes. All numbers are from one shared, loaded m
 - The first regression test for it was simulated, and failed without the fix, but only because it
   also counted the 150 KB of the join. Limited to the wait, it passed without the fix: the simulated
   founders do not enter the loop. The test now uses real processes.
+
+## Release 0.4.0
+
+Seven Debian 12 containers of `systemd-nspawn`, each in its own /24 behind one router, were a ledger, five volunteers and a filmmaker. A user with `sudo` ran each command of the
+quick starts as written, with the packages of a fresh clone at `055090bb`. A card of 40 MiB was safe to erase, and `get` and the gateway returned it. `check_services.sh` passed too.
+
+| Seen | Choice |
+|---|---|
+| The first node's `larkspur-node-setup` ends with status 75, since no other node can dial it | the quick start says so |
+| After the first upload of a two-minute-old network, `status` advised 65.7 TiB more within a day | left: it extrapolates the only rate that it has seen |
+
+The system tests of 0.3.0, as programs that follow its documents, ran against `721e5631`: 17 files, with 203 tests. Nine failed. Five need the ledger without its log replicas,
+two assume 1,024 slots or protocol 2 on a new network, and the changelog has both changes. One writes to the ledger's tables. In the last, at a load average of over 200,
+a resumed `put` sent 1.3 times its bytes; at `055090bb` it passed. Of the 58 commands' options, only `deposit --accept` is gone.

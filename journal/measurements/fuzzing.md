@@ -114,3 +114,61 @@ load averages of 40 to 120. They found nothing, and `response` again ran too few
 | `request` | 49,093 | 49,159 |
 | `response` | 1,481 | 48,811 |
 | `statement` | 12,181,088 | 1,525 |
+
+## Release 0.4.0
+
+`request` sent every method below 60 to a node, so those of teams and wallets never reached the ledger, and the rule that each served method has a seed could not notice.
+The daemon's API, the queue's records, the S3 handlers and spool, `segment-list` and the administrator's requests had no target.
+
+Ten minutes each, six at a time at low priority, at load averages of 100 to 900. A second run of a target began with the corpus of its first.
+
+| Finding | After | Cause |
+|---|---|---|
+| `queue_record`: an exception | 2 s | Protocol Buffers accepts any number for an enum, and a job's state indexed an array |
+| `queue_record`: an overflow | 65 s | a watch's stored milliseconds were converted to nanoseconds unchecked. Its row below is the run with the fix |
+| `port_check`: the shared connection closed | 121 s | the target's own: its connection reached the listener's idle timeout. It had only ever replayed its seed |
+
+Reading the daemon's arguments for their target also showed that each item of a list parsed the whole body again.
+
+| Target | Product code | Inputs | Edges |
+|---|---|---|---|
+| `admin_request` | `598aa2cf` | 18,301 | 31,280 |
+| `cache` | `598aa2cf` | 114,805 | 1,206 |
+| `camt` | `598aa2cf` | 2,574,930 | 3,446 |
+| `catalog` | `69ae2d18` | 378,485 | 2,749 |
+| `connection` | `598aa2cf` | 32,713 | 3,853 |
+| `csv` | `598aa2cf` | 46,598 | 6,627 |
+| `daemon_api` | `598aa2cf` | 1,358,772 | 5,576 |
+| `frame` | `598aa2cf` | 1,024,988 | 227 |
+| `gateway` | `598aa2cf` | 802,006 | 6,095 |
+| `http_syntax` | `598aa2cf` | 1,616,655 | 634 |
+| `ledger_log` | `598aa2cf` | 7,478,182 | 1,760 |
+| `manifest` | `598aa2cf` | 3,885,551 | 1,412 |
+| `mhl` | `598aa2cf` | 755,171 | 1,508 |
+| `mhl_list` | `598aa2cf` | 78,109 | 3,541 |
+| `mt940` | `598aa2cf` | 1,763,361 | 3,089 |
+| `network_file` | `598aa2cf` | 2,409,308 | 2,389 |
+| `node_config` | `598aa2cf` | 3,449,792 | 2,023 |
+| `node_report` | `598aa2cf` | 14,585,637 | 195 |
+| `ofx` | `598aa2cf` | 1,617,003 | 3,195 |
+| `pasted_text` | `598aa2cf` | 1,296,720 | 1,027 |
+| `port_check` | `69ae2d18` | 776,993 | 2,588 |
+| `pull` | `598aa2cf` | 1,829 | 42,967 |
+| `queue_record` | `69ae2d18` | 706,344 | 2,807 |
+| `request` | `69ae2d18` | 26,480 | 73,725 |
+| `response` | `69ae2d18` | 963 | 69,220 |
+| `s3` | `598aa2cf` | 2,284,758 | 1,547 |
+| `s3_endpoint` | `598aa2cf` | 16,215 | 71,237 |
+| `s3_spool` | `598aa2cf` | 1,363,239 | 990 |
+| `segment_list` | `598aa2cf` | 2,734,673 | 261 |
+| `segment_table` | `598aa2cf` | 18,194,215 | 241 |
+| `slot_snapshot` | `598aa2cf` | 1,089,051 | 3,361 |
+| `source_record` | `598aa2cf` | 7,935,793 | 1,801 |
+| `statement` | `598aa2cf` | 12,408,910 | 1,663 |
+| `team` | `69ae2d18` | 786,714 | 4,074 |
+| `timetable` | `598aa2cf` | 2,565,066 | 550 |
+| `tls_record` | `598aa2cf` | 5,490,350 | 107 |
+| `transaction` | `598aa2cf` | 6,141,605 | 620 |
+| `upload_log` | `598aa2cf` | 289,286 | 1,439 |
+
+`response` and `pull` ran too few inputs to show much. `link`, `text`, `proxy`, `store_record` and `piece_journal`, which are older, did not run.
