@@ -157,6 +157,7 @@ One file for each bug, named for its symptom.
 - [Review of the changed membership and attestation tests](measurements/review-membership-tests.md)
 - [Review of local copies, updates, the queue and its pages](measurements/review-offload-and-queue.md)
 - [Review of teams, edits, the S3 endpoint, administrative roles and pins](measurements/review-teams-edits-and-s3.md)
+- [Recorded histories of 0.4.0, and a review of uploads, detours and the census](measurements/review-recorded-histories.md)
 - [Review of TLS records, shared journal entries and `restore --move`](measurements/review-records-entries-and-restore.md)
 - [Review of copied cards, write-offs, archived receipts, night members and hole punching](measurements/review-write-offs-and-punching.md)
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
