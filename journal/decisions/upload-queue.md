@@ -49,7 +49,7 @@ Two clips that differ only outside those samples, on volumes with equal ids and 
 
 ## Twenty cards on one link
 
-`link-queue` saves and verifies 20 cards of 128 MiB at 100 Mbit/s. It had 65% before uploads were [scheduled by credit](upload-credit.md). Each run below shared 18 cores with other
+`link-queue` saves and verifies 20 cards of 128 MiB at 100 Mbit/s. It had 65% before uploads were [scheduled by credit](upload-credit.md). Each run below shared 16 or 18 cores with other
 scenarios. A late packet left the test bed's shaper over 20 ms after its time, which no program under test can cause.
 
 | Finishing jobs | Share | Late packets in 10 s | Remark |
@@ -57,6 +57,9 @@ scenarios. A late packet left the test bed's shaper over 20 ms after its time, w
 | 4 | 89.6%, twice | mostly under 100 | The ledger could dial no node, by a defect of the test bed, so there was no census or audit |
 | 16 | 77.6% | up to 4,000 | The same defect. For its first 185 s the link carried 89 to 100 Mbit/s |
 | 16 | 62.9% | up to 9,000 | The client measured queues of up to 1.3 s behind a buffer of 100 ms, and yielded to them |
+| 16 | 79.8% | up to 2,000 | At `055090bb`. Each interval under 90 Mbit/s had over 500 late packets |
+
+No run with 16 had spare cores throughout, so these runs do not exclude that the larger bound costs something.
 
 The 239.7 s of the first row:
 
@@ -88,3 +91,9 @@ says that the link idled half the time. It did not.
 | A removed member read that the home has no team with some hexadecimal account | A notice names the team |
 
 Writers and readers still see the buttons for moving, removing and sending money, and get an error that names the role.
+
+## A job that fails during a key rotation
+
+**Not fixed.** Under Wine, on busy cores, a waiting job failed with `permission_denied`. The daemon opens its account again as soon as the home has a pending secret. If the ledger then
+adopts that secret before the home records it, the refusal finds the home unchanged, so `is_secret_outdated` is false. `JobRun::classify_failure` should also wait while a rotation is
+unfinished. `test_queued_job_survives_rotation` holds that state, and is expected to fail.
