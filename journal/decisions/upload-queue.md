@@ -76,7 +76,7 @@ parity for their challenges, the probes, and two catalog records. Challenges tha
 
 **The bound on finishing jobs.** A job is finishing from the end of its read, when its chunks wait in memory, to its verdict: 30 to 50 s, of which slow chunks take 10 to 20. Four cards last
 46 s, so from the fifth card on each waited for a verdict, and only the 300 MiB in memory kept the link busy. Smaller cards would idle it, by calculation below about 100 MiB.
-The bound is now 16. `SlowVerdictsDoNotDelayLaterUploads` shows the difference; its gain on real processes is not measured.
+A bound of 16 was tried in `bc587032`, and removed: its three runs, all on busy cores, gave 63 to 80%, and no run showed a gain.
 
 **A wrong reading.** The debug log has one line for each direction of the link. Averaging both showed 50 Mbit/s whenever a verdict downloaded, and the commit that raised the bound
 says that the link idled half the time. It did not.

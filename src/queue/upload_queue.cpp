@@ -10,9 +10,7 @@ using Stage = JobRun::Stage;
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kSettlementRetryDelay = 30s;
 constexpr size_t kMaxCopyingCount = 2;
-// A job is finishing while its chunks wait in memory, and then until its verdict: 45 s or more at
-// 100 Mbit/s. So this many cards must take at least that long on the link.
-constexpr size_t kMaxFinishingCount = 16;
+constexpr size_t kMaxFinishingCount = 4;
 
 }  // namespace
 

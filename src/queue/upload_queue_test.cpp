@@ -59,24 +59,6 @@ TEST_F(UploadQueueTest, SavesJobsInTheirOrderAfterAnOutage) {
   EXPECT_THAT(names, ElementsAre("CARD1", "CARD2", "CARD3"));
 }
 
-Task<Result<>> delay_result(Job& job, Task<Result<>> task) {
-  const Result<> result = co_await task;
-  co_await sleep_for(job.get_loop(), 1min);
-  co_return result;
-}
-
-// At 100 Mbit/s, twelve cards of 64 MiB are sent in the time that one may need for its verdict.
-TEST_F(UploadQueueTest, SlowVerdictsDoNotDelayLaterUploads) {
-  constexpr int kCardCount = 12;
-  crash_daemon();
-  tasks.spawn(queue.emplace(loop, *laptop.account, *store, delay_result).run_jobs());
-  for (int index = 0; index < kCardCount; ++index)
-    add_job(write_card(fmt::format("CARD{}", index), index));
-  world.run_for(50s);
-  EXPECT_THAT(list_states(), Each(QueuedJob::RUNNING));
-  EXPECT_THAT(list_names(laptop), testing::SizeIs(kCardCount));
-}
-
 TEST_F(UploadQueueTest, WatchTakesAFileAgainThatHasChangedSinceItsJobWasAdded) {
   const std::string directory = write_card("Day03", 1);
   wire::UploadOptions options;

@@ -105,7 +105,7 @@ Task<Result<std::optional<wire::CatalogEntry>>> Account::forget_upload(Job& job,
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry, resolved);
   const auto set_forgotten = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != old_entry.link()) {
-      return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());
+      return make_error(ErrorCode::kBusy, "another upload has just added to '{}'", entry.name());
     }
     entry.set_is_forgotten(true);
     return {};

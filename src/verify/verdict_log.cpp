@@ -92,7 +92,7 @@ Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire
   CO_RETURN_IF_ERROR(catalog.check_current());
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
     if (entry.link() != upload->link() && is_good(verdict)) {
-      return make_error(ErrorCode::kBusy, "another computer has just added to '{}'", entry.name());
+      return make_error(ErrorCode::kBusy, "another upload has just added to '{}'", entry.name());
     }
     *entry.mutable_verdict() = verdict;
     return {};
