@@ -31,3 +31,11 @@ Every edit still applied, which `test_catalog.py` checks, and that was not enoug
   request confirms its reads afterwards. `test_payment_is_not_confirmed_while_majority_is_paused` now catches `answer-before-majority`.
 - `old-disk-votes` is caught only by the wording of a refusal: the payout's poll of the nodes is a second defense, and refuses too.
 - A slow first deposit made runs invalid. The command asks the bootstrap nodes for a newer network file, and the test bed counted those dials as unbound.
+
+The scenarios ran five at a time. The first batch was invalid throughout, with 2 to 3% of late packets. Of the later runs:
+
+- The intact build passed every check of `faults` in one valid run, and in one with 1.2% of late packets. In a third, on starved cores, its uploads did not finish.
+  It failed `P3.repair_120_s` there and in `long-faults`, so only `P3.repair` of `long-faults` tells `no-repair` from the intact build under equal load.
+- `receipt-before-sync` failed `P1.power_loss` in a run with 1.2% of late packets. A valid, starved run did not exercise that check.
+- The intact `corruption` ended before its repeated upload once, and passed `P1.repeated_receipts` in a second run.
+- One `signers` run of `admission-without-dial` was aborted by a status request that timed out. The second was valid and caught it.
