@@ -36,6 +36,6 @@ The scenarios ran five at a time. The first batch was invalid throughout, with 2
 
 - The intact build passed every check of `faults` in one valid run, and in one with 1.2% of late packets. In a third, on starved cores, its uploads did not finish.
   It failed `P3.repair_120_s` there and in `long-faults`, so only `P3.repair` of `long-faults` tells `no-repair` from the intact build under equal load.
-- `receipt-before-sync` failed `P1.power_loss` in a run with 1.2% of late packets. A valid, starved run did not exercise that check.
+- `receipt-before-sync` failed `P1.power_loss` in a run with 1.2% of late packets. A valid, starved run did not exercise that check, and a third was valid and failed it.
 - The intact `corruption` ended before its repeated upload once, and passed `P1.repeated_receipts` in a second run.
 - One `signers` run of `admission-without-dial` was aborted by a status request that timed out. The second was valid and caught it.
