@@ -94,6 +94,6 @@ Writers and readers still see the buttons for moving, removing and sending money
 
 ## A job that fails during a key rotation
 
-**Not fixed.** Under Wine, on busy cores, a waiting job failed with `permission_denied`. The daemon opens its account again as soon as the home has a pending secret. If the ledger then
-adopts that secret before the home records it, the refusal finds the home unchanged, so `is_secret_outdated` is false. `JobRun::classify_failure` should also wait while a rotation is
-unfinished. `test_queued_job_survives_rotation` holds that state, and is expected to fail.
+Under Wine, on busy cores, a waiting job failed with `permission_denied`. The daemon opens its account again as soon as the home has a pending secret. If the ledger then
+adopts that secret before the home records it, the refusal finds the home unchanged, so `is_secret_outdated` is false. A refused job now also waits while its home has a pending secret.
+`test_queued_job_survives_rotation` holds that state.

@@ -106,10 +106,11 @@ QueuedJob::State JobRun::classify_failure(ErrorCode code) {
   using enum ErrorCode;
   if (job_->is_cancelled()) return QueuedJob::QUEUED;
   if (record_.watch_id() != 0 && record_.file_count() == 0) return QueuedJob::CANCELLED;
-  const bool may_end = is_device_absent_ || is_temporary(code) || code == kInsufficientFunds ||
-                       code == kDiskFull || code == kResourceExhausted ||
-                       (code == kSourceChanged && record_.watch_id() != 0) ||
-                       (code == kPermissionDenied && context_.account.is_secret_outdated());
+  const bool may_end =
+      is_device_absent_ || is_temporary(code) || code == kInsufficientFunds || code == kDiskFull ||
+      code == kResourceExhausted || (code == kSourceChanged && record_.watch_id() != 0) ||
+      (code == kPermissionDenied &&
+       (context_.account.is_secret_outdated() || context_.account.has_pending_secret()));
   // A device that was absent only for a moment gets one more run.
   const bool is_device_error = code == kSourceChanged || code == kSourceUnreadable ||
                                code == kIoError || code == kHashMismatch || code == kNotFound;

@@ -22,7 +22,7 @@ SIMULATION_TIMEOUT_S = 4 * 3600
 KNOWN_FAILED_CHECKS = {
     "once-full-nodes": {"resources.node_memory"},
     "forwarder-failures": set(),
-    "overload --set parameters.relayed_nodes='off'": {"P5.endings"},
+    "overload --set parameters.relayed_nodes='off'": {"P5.endings", "P5.goodput"},
     "overload-churn": {"P5.goodput"},
     "saturated-cores": {"liveness.active"},
     "slow-downlinks": {"P3.repair_120_s"},

@@ -1,4 +1,4 @@
-"""A queued job fails if the ledger has adopted the secret that is still pending in its home.
+"""Regression: a queued job fails if the ledger has adopted the secret that is still pending in its home.
 
 A copy of the home completes the rotation, which prolongs that state. In the control, it does not.
 """
@@ -16,7 +16,6 @@ from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_queued_job_survives_rotation(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)
