@@ -44,7 +44,7 @@ number of nodes per core, but **75 per machine instead of 30 to 50**.
 ## The full size
 
 `full-scale` ran once, unchanged, at `023374c4`, on the paths of `two-sections`. The ledger had 4 cores, the two gigabit clients 8, the other client hosts 6, and the hosts with bootstrap nodes 3.
-Each host sent an empty datagram to every other one each 20 s, which keeps the tunnel's paths open. It took 703 core-hours. [Results](../../docs/results.md#30000-nodes) has the figures.
+Each host sent an empty datagram to every other one each 20 s, which keeps the tunnel's paths open. It took 703 core-hours. Its figures are at the end of this page.
 
 **The run is valid, and failed two checks.** It also showed a limit that no check covers.
 
@@ -90,3 +90,34 @@ Membership, the upload path and the ledger's journal have also changed since `02
 
 A smaller question comes first, since a wrong answer would waste the large run: **do hosts of this kind still carry 39 nodes a core through the start, and does the copy of a destroyed host's log date its loss?**
 On one busy machine, joins in `section-cost` and `churn-storm` were late, which proves nothing either way. `one-section` on 14 machines is the smallest run with a whole section.
+
+`one-section` passed every check at `4ce0b7b4`, on 14 machines, for 6 core-hours. A join took a median of 47 s and at most 82 s. A host that was destroyed at 946 s was dated to 931 s, its last sample.
+
+## The second run
+
+777 machines were refused again, so `full-scale` ran unchanged at `4fb75535` on the same 417 as before, for 701 core-hours. No machine was lost. [Results](../../docs/results.md#30000-nodes) has the figures.
+
+| Question | Answer |
+|---|---|
+| Is every chunk repaired in 120 s? | Yes, by the first sample, 25 s after the last failure |
+| Does the census leave the payments alone? | The slowest of the 120 cards rose from 73 to 93% of its link. I did not check that a census ran during them |
+| Does a gigabit client stay under 512 MiB? | **No.** With `--nat-entries 200000` it fell from 588 to 433 MiB, but with default options it rose from 514 to 650 |
+
+**The guess that records and connections explain the excess was wrong, or incomplete.** The calculation gave 472 MiB for the default options. The record has only the peak.
+That upload stalled for three seconds, 173 s after its start, and the other one was not examined. A lead: `TransferWindow` adds 6 s of any rate above 150 MB/s, measured over 300 ms, so a burst after a stall raises the limit.
+The burst that `--bwlimit` permits explains at most half of the 178 MiB. The default options also allow only 512 connections, so they open and close far more of them. Neither was tested, and the code is unchanged.
+
+The first run's figures, at `023374c4`:
+
+| Measure | Goal | Result |
+|---|---|---|
+| Two files of 80 GB at 1 Gbit/s, saved in the storm; read back whole | 85% | 96.8 and 95.9%; in 546 and 623 s |
+| The slowest of 40 cards at 100 Mbit/s beside them; chunks saved per second | 85%; 630 | 96.2%; 710 |
+| Then 120 cards at once: the slowest; chunks per second for two minutes | 85%; 1,260 | **73%**, as a census slowed their first minute; 1,421 |
+| Sampled chunks that were on their groups 120 s after the last failure | all 7,023 | **all but five**, whose third holder was on a machine that was lost later than its log shows |
+| Peak memory, MiB: a node; the ledger; the two gigabit uploads | 64; none; 512 | 55; 381; **514 and 588** |
+| A join: median; slowest | 120 s | 45; 90 s |
+| An idle node, median: share of a core; dials per second | | 0.12%; 0.2 |
+| CPU of all nodes per saved chunk; of that, their idle cost | | 101; 29 ms |
+| First byte of a range: p50; p99 | | 0.66; 2.3 s |
+| Bytes of the large reads that relays carried, where no punch can succeed | | about 20% |
