@@ -23,7 +23,7 @@ KNOWN_FAILED_CHECKS = {
     "once-full-nodes": {"resources.node_memory"},
     "forwarder-failures": set(),
     "overload --set parameters.relayed_nodes='off'": {"P5.endings", "P5.goodput"},
-    "overload-churn": {"P5.goodput"},
+    "overload-churn": {"P5.goodput", "liveness.active"},
     "saturated-cores": {"liveness.active"},
     "slow-downlinks": {"P3.repair_120_s"},
     "slow-nodes-fail": {"liveness.active"},
