@@ -20,6 +20,11 @@ I took the two chunks for a miss of repair, and read the reconciler for a list t
 copy count of the incomplete chunks, which was 0. In two of five further networks, the killed nodes were all holders of a chunk: all seven, or six
 and the full node, which had deleted its standby copy before the kill.
 
+## The second pass
+
+At `055090bb`, on 18 workers with the longest tests first, 529 of 532 passed and two failed as expected. `test_prepaid_chunks_leave_no_negative_balance_after_restore[intact_log]`
+failed in its set-up: it transfers the balance that it has just read, and the ledger rightly refused, as the running `put` had paid 1,100 more. That race is still in the test.
+
 ## The broken builds
 
 Every edit still applied, which `test_catalog.py` checks, and that was not enough:
