@@ -1,4 +1,4 @@
-"""Regression: a queued job fails if the ledger has adopted the secret that is still pending in its home.
+"""Regression: a queued job fails if the ledger has adopted a secret that its home has as pending.
 
 A copy of the home completes the rotation, which prolongs that state. In the control, it does not.
 """
