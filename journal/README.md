@@ -162,6 +162,7 @@ One file for each bug, named for its symptom.
 - [Review of copied cards, write-offs, archived receipts, night members and hole punching](measurements/review-write-offs-and-punching.md)
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
 - [Release 0.2.0 on real machines](measurements/scale-0.2.0.md)
+- [The fault scenarios of release 0.4.0](measurements/scenarios-0.4.0.md)
 - [Rehearsals for 30,000 nodes, release 0.4.0](measurements/scale-0.4.0.md)
 - [The link scenarios on 0.4.0](measurements/links-0.4.0.md)
 - [Climbing to 30,000 real nodes](measurements/scale.md)

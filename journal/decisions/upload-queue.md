@@ -54,10 +54,11 @@ scenarios. A late packet left the test bed's shaper over 20 ms after its time, w
 
 | Finishing jobs | Share | Late packets in 10 s | Remark |
 |---|---|---|---|
-| 4 | 89.6%, twice | mostly under 100 | The ledger could dial no node, by a defect of the test bed, so there was no census or audit |
+| 4 | 89.6%, twice | mostly under 100 | The ledger could dial no node, by a [defect](../bugs/ledger/census-dials-unbound.md), so there was no census or audit |
 | 16 | 77.6% | up to 4,000 | The same defect. For its first 185 s the link carried 89 to 100 Mbit/s |
 | 16 | 62.9% | up to 9,000 | The client measured queues of up to 1.3 s behind a buffer of 100 ms, and yielded to them |
 | 16 | 79.8% | up to 2,000 | At `055090bb`. Each interval under 90 Mbit/s had over 500 late packets |
+| 4 | 89.5% | | At `e39e3e56`, with census and audits, on 8 cores of its own |
 
 No run with 16 had spare cores throughout, so these runs do not exclude that the larger bound costs something.
 

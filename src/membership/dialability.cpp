@@ -7,6 +7,15 @@ namespace {
 
 constexpr size_t kMaxFailedWitnessCount = 4;
 
+// Returns whether fewer than two of the round's reports were prompt, and some were late.
+bool is_late_round(const RoundResult& result) {
+  return result.late_count > 0 && result.reporters.size() - result.late_count < 2;
+}
+
+bool are_most_witnesses_silent(const RoundResult& result) {
+  return result.server_count == kMaxWitnessCount && result.silent_count > result.reporters.size();
+}
+
 }  // namespace
 
 Dialability::Dialability(TimePoint now, wire::NatVerdict stored_nat)
@@ -169,8 +178,7 @@ bool Dialability::accumulate_failure(const RoundResult& result, const Evidence& 
     ++failures.nat_round_count;
   if (failures.reporters.size() < kFailureQuorum)
     failures.reporters.insert(result.reporters.begin(), result.reporters.end());
-  const size_t report_count = result.reporters.size();
-  const bool is_late = result.late_count > 0 && report_count - result.late_count < 2;
+  const bool is_late = is_late_round(result);
   Duration min_duration{};
   // A member whose handshakes are prompt and whose answers are missing does not serve.
   if (result.failure == wire::DIAL_OUTCOME_STALLED ||
@@ -182,9 +190,7 @@ bool Dialability::accumulate_failure(const RoundResult& result, const Evidence& 
         evidence.blocked_handshake_count >= failures.blocked_handshake_count + kFailureQuorum;
     if (!is_blocked) min_duration = kMaxGracePeriod;
   } else if (result.failure == wire::DIAL_OUTCOME_DROPPED && !result.dialled_address) {
-    const bool are_most_silent =
-        result.server_count == kMaxWitnessCount && result.silent_count > report_count;
-    if (is_late || are_most_silent) min_duration = kDropDeferral;
+    if (is_late || are_most_witnesses_silent(result)) min_duration = kDropDeferral;
   }
   if (is_dialable()) {
     const size_t quorum = std::clamp<size_t>(evidence.dialable_peer_count, 1, kFailureQuorum);
