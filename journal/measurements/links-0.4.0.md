@@ -41,3 +41,24 @@ Their reports were not kept. In another run the latter was undecided, because th
 | 32 MiB in 5 s, the slowest in 7 | 2.9 s | [4.7 s](../decisions/upload-tail-and-churn.md#bounds-of-the-missed-goals) if all flows end together. The slowest has a coordinator with a slow uplink | slowest: 0.3.0 9.4 to 23 s; now 7.6 to 9.9; with direct copies 12.8 to 15.1 |
 | `link-small-files`, within 3 points | up to 3.4 points | Not isolated, nor which of its two uploads was slower. It is within 3 points of the 85% of a lossy link, but not of 88 or 90 | one earlier run: 85 and 86 |
 | `get` at 1 Gbit/s, 90% | 11 s | Not isolated. 1 GiB takes 15 to 18 s and 3 GiB 38 to 40, so about 5 s are fixed and the rest runs at about 770 Mbit/s. Three other networks shared the cores | 0.3.0 59; now 65 to 69 |
+
+## A second series
+
+`1a238ff5` against 0.3.0, likewise, with `testbed run` and the checker, the files' own durations, and seeds 811 to 853. All 15 runs of 0.4.0 passed. One `link-short` of 0.3.0 left its repair checks undecided.
+
+| Measure | Goal | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| `link-short`: the median, s | 5 | 9.2, 8.2, 7.8 | **7.0, 7.2, 7.2** |
+| Its slowest upload | 7 | 11.8, 10.8, 9.4 | **8.6, 9.1, 9.0** |
+| `speed-storm`: the slowest upload, % | 85 | 79.9, 79.2, 82.1 | **81.7, 83.1**, 85.1 |
+| `link-deep-queue`: % of the link | | 88.9, 88.6, 88.7 | 89.0, 88.7, 89.4 |
+| The round trip that it adds, p95, ms | 100 | 112, 112, 108 | 98, **115**, 99 |
+| `link-reads`: a cold first byte, p99, s | 1.5 | 1.64, 1.92, 1.75 | **1.70, 1.76, 1.88** |
+| The slowest of its eight concurrent uploads of 32 MiB, s | | 17.6, 13.9, 15.9 | 19.8, 20.1, 15.8 |
+| `node-cpu`: nodes' ms per chunk | 0.55 times | 256, 256, 244 | **164, 164, 152** |
+| The same above idle | | 119, 109, 122 | 104, 102, 94 |
+| The client's s per GiB | 0.65 times | 20.4, 17.1, 16.2 | **14.9, 15.2, 14.2** |
+| `get` of 512 MiB from seven loopback nodes: peak MiB | | 376, 443, 440 | 311, 323, 339 |
+| Its seconds | | 0.77, 0.54, 0.55 | 0.48, 0.45, 0.47 |
+
+The eight concurrent uploads were slower than on 0.3.0 in two rounds. The cause is not isolated, nor are those of the storm, the added round trip and the first byte.
