@@ -5,7 +5,7 @@ Every run of an unmodified build on 2027-01-09, on one machine of 32 cores. [Res
 **My wrong guess was that the nodes mostly idle, so that nine scenarios fit on 18 cores.** A start costs far more CPU than the steady state, and builds took the rest. From 21:18 to 21:28 the cores were 0 to 10% idle.
 The shaper has priority, so those runs still count as valid, but uploads and joins missed their deadlines. Validity says that the links were right, not that the nodes had CPU. Memory was a second limit: five runs held 79 GB of stores.
 
-`absent-holders`, `resumed-uploads`, `mass-restart` and `mass-join` failed in that period, and passed on later code with free cores; `absent-holders` on another seed. That fits starvation, but does not prove it.
+`absent-holders`, `resumed-uploads`, `hung-disks`, `mass-restart` and `mass-join` failed in that period, and passed on later code with free cores; `absent-holders` on another seed. That fits starvation, but does not prove it.
 The checks of P1 that `mass-join` failed [were traced](../bugs/membership/starved-mass-join-fails-p1-checks.md) to the checker's assumptions about time. In `mass-restart`, 11% and 3% of the stored bytes moved, which was not traced.
 
 `distant-signer` failed because its fault killed three of the five log replicas. Five further nodes now keep the log.
@@ -66,3 +66,16 @@ In the runs at `649e24fc`, [the ledger reached no node](../bugs/ledger/census-di
 | 22:26-22:39 | `e39e3e56` | 5 | `slow-downlinks` | invalid: 1.9% of the packets were late. No check failed |
 | 22:26-22:40 | `e39e3e56` | 5 | `mass-restart` | passed |
 | 22:40-22:46 | `e39e3e56` | 12 | `mass-join` | passed |
+| 22:46-22:52 | `e39e3e56` | 6 | `hung-disks` | passed |
+| 22:46-22:53 | `e39e3e56` | 6 | `slow-nodes-fail` | passed |
+
+## The simulator's campaign
+
+All 10,000 seeds ran at `055090bb`. Five failed, and each replays. Only the first was traced.
+
+| Seed | Scenario | First violation |
+|---|---|---|
+| 1598 | `random-parameters` | Tables admit a node behind a stateful NAT |
+| 2390, 8511 | `random-parameters`, `restarted-relays` | An upload sends a copy to a node that is neither member nor standby |
+| 8894 | `random-parameters` | An undialable, nearly full node with 15 active positions is not in its expected state |
+| 9106 | `tiny-network` | A dialable node with 16 active positions is not in its expected state |
