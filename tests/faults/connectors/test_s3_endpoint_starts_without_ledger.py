@@ -1,0 +1,35 @@
+"""An S3 endpoint that restarts while the ledger is down must serve reads from the home's catalog."""
+
+import os
+
+import pytest
+
+from harness.fault_network import BALANCE, start_network
+from harness.fault_test import IS_CONTROL, assert_no_bug
+from harness.s3_endpoint import S3Endpoint
+
+
+@pytest.mark.known_bug
+def test_s3_endpoint_starts_without_ledger(stack, directory, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    network = start_network(stack, directory)
+    endpoint = S3Endpoint(network.create_client("client", BALANCE), "--retry-for", "10s")
+    stack.callback(lambda: endpoint.process.kill())
+    sdk, body = endpoint.create_sdk_client(), os.urandom(1000)
+    sdk.create_bucket(Bucket="film")
+    sdk.put_object(Bucket="film", Key="clip", Body=body)
+
+    network.ledgers[0].kill()
+    failure = None
+    try:
+        if not IS_CONTROL:
+            endpoint.kill_and_restart()
+    except (RuntimeError, TimeoutError) as error:
+        failure = f"the restarted endpoint does not serve: {error}"
+    if (
+        not failure
+        and endpoint.create_sdk_client().get_object(Bucket="film", Key="clip")["Body"].read()
+        != body
+    ):
+        failure = "the object has other bytes"
+    assert_no_bug(failure, failure or "the object is readable while the ledger is down")

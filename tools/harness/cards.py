@@ -1,0 +1,101 @@
+"""Exchangeable cards and drives, and the jobs that save them."""
+
+import signal
+import subprocess
+import time
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from harness.devnet import Client, Devnet, run_devnet
+from harness.fault_test import require_condition
+from harness.footage import MIB, write_random_file
+from harness.programs import Json, wait_until
+from harness.upload_queue import add_job, list_jobs
+
+CLIP_SIZE = 4 * MIB
+ENDED_STATES = ("saved", "failed", "cancelled")
+# With this limit, the job of add_slow_job sends for several minutes.
+BANDWIDTH_LIMIT = "1M"
+
+
+def start_devnet(stack: ExitStack, directory: Path) -> Devnet:
+    return stack.enter_context(run_devnet(directory / "network", 3, group_size=3, standby_count=0))
+
+
+def mount_volume(volume: Path, mount_point: Path) -> None:
+    volume.mkdir(parents=True, exist_ok=True)
+    mount_point.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["mount", "--bind", volume, mount_point], check=True)
+
+
+def unmount_volume(mount_point: Path) -> None:
+    """Is an orderly ejection, which succeeds only while no program has a file open."""
+    command = ["umount", str(mount_point)]
+    wait_until(lambda: subprocess.run(command).returncode == 0, 20, f"{mount_point} is unmounted")
+
+
+def add_slow_job(client: Client, directory: Path) -> str:
+    """Adds a job that keeps the upload turn under BANDWIDTH_LIMIT, until it is cancelled."""
+    return add_job(client, write_random_file(directory / "LONG/long.mov", 400 * MIB).parent)
+
+
+def wait_for_job(client: Client, job_id: str, states: tuple[str, ...], timeout_s: float) -> Json:
+    """Returns the job once it has one of `states`, or else after `timeout_s`."""
+    with suppress(TimeoutError):
+        wait_until(
+            lambda: list_jobs(client).get(job_id, {}).get("state") in states, timeout_s, "", 0.3
+        )
+    return list_jobs(client)[job_id]
+
+
+def wait_for_scan(client: Client, job_id: str) -> None:
+    """Lets the next job scan its source. It stays `queued`, so no output shows that step."""
+    wait_until(lambda: job_id in list_jobs(client), 60, f"job {job_id} exists")
+    time.sleep(4)
+
+
+def describe_job(job: Json) -> str:
+    keys = ("state", "is_copied", "safe_to_erase", "file_count", "paid_amount", "warnings", "error")
+    return f"job {job['job_id']}: " + ", ".join(f"{key}={job[key]}" for key in keys)
+
+
+def fetch_contents(client: Client, name: str, output_directory: Path) -> set[bytes]:
+    """Returns the contents of all files of the upload `name`, or none if it does not exist."""
+    client.try_command("get", name, output_directory)
+    return {path.read_bytes() for path in output_directory.rglob("*") if path.is_file()}
+
+
+def interrupt_after_copy(client: Client, *arguments: object) -> None:
+    """Runs `put` with `arguments`, and sends SIGINT once the card can be removed."""
+    command = client.build_command("put", *arguments, "--bwlimit", "100K")
+    process = subprocess.Popen(
+        command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
+    )
+    is_copied = any("can be removed" in line for line in process.stderr)
+    process.send_signal(signal.SIGINT)
+    process.communicate(timeout=60)
+    require_condition(is_copied and process.returncode != 0, "put was interrupted after its copy")
+
+
+def invert_byte(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        value = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([value ^ 0xFF]))
+
+
+def write_camera_card(root: Path, clip_name: str, size: int = CLIP_SIZE) -> Path:
+    write_random_file(root / "DCIM/100MEDIA" / clip_name, size)
+    return root
+
+
+def list_unfinished_uploads(client: Client) -> list[dict]:
+    entries = client.run_command("ls")["entries"]
+    return [entry for entry in entries if entry["state"] == "unfinished"]
+
+
+def list_matching_paths(client: Client, pattern: str) -> list[str]:
+    """Returns NAME/PATH of each file of a listed upload whose name matches `pattern`."""
+    entries = client.run_command("find", pattern)["entries"]
+    return [f"{entry['name']}/{entry['path']}" for entry in entries]
