@@ -71,7 +71,7 @@ def interrupt_after_copy(client: Client, *arguments: object) -> None:
     process = subprocess.Popen(
         command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
     )
-    is_copied = any("can be removed" in line for line in process.stderr)
+    is_copied = any("can be removed" in line for line in process.stderr or ())
     process.send_signal(signal.SIGINT)
     process.communicate(timeout=60)
     require_condition(is_copied and process.returncode != 0, "put was interrupted after its copy")
@@ -90,7 +90,7 @@ def write_camera_card(root: Path, clip_name: str, size: int = CLIP_SIZE) -> Path
     return root
 
 
-def list_unfinished_uploads(client: Client) -> list[dict]:
+def list_unfinished_uploads(client: Client) -> list[Json]:
     entries = client.run_command("ls")["entries"]
     return [entry for entry in entries if entry["state"] == "unfinished"]
 

@@ -24,7 +24,7 @@ def upload_small_chunks(cluster: Cluster, chunk_count: int, size: int = 64) -> s
         parent = root / str(index // FILES_PER_DIRECTORY) / str(index % FILES_PER_DIRECTORY)
         parent.mkdir(parents=True)
         (parent / find_anchor_name(size)).write_bytes(os.urandom(size))
-    link = cluster.run_client_command("put", root, "--max-price", 1000)["link"]
+    link: str = cluster.run_client_command("put", root, "--max-price", 1000)["link"]
     shutil.rmtree(root)
     log_message(f"uploaded {chunk_count} chunks")
     return link
@@ -82,7 +82,7 @@ def upload_chunks(cluster: Cluster, chunk_count: int, size: int) -> str:
     for index in range(chunk_count):
         (root / str(index)).mkdir(parents=True)
         (root / str(index) / find_anchor_name(size)).write_bytes(os.urandom(size))
-    link = cluster.run_client_command("put", root, "--max-price", 1000)["link"]
+    link: str = cluster.run_client_command("put", root, "--max-price", 1000)["link"]
     shutil.rmtree(root)
     return link
 

@@ -5,6 +5,7 @@ with the blocked program, which does not ignore SIGTERM.
 """
 
 import time
+from functools import partial
 
 import psutil
 import pytest
@@ -38,7 +39,7 @@ def test_completion_hook_ends_after_timeout(stack, directory):
         for name in ("first", "second"):
             card = write_clips(directory / f"{name}{argument}", "clip.mov")
             wait_for_state(client, add_job(client, card), "saved")
-        wait_until(lambda: is_sleep_running(argument), 30, "the first hook runs")
+        wait_until(partial(is_sleep_running, argument), 30, "the first hook runs")
     time.sleep(HOOK_TIMEOUT_S + MARGIN_S)
 
     problems = []

@@ -27,5 +27,6 @@ def test_copy_with_excluded_history_file_is_uploaded(stack, directory, pattern):
     assert_no_bug(
         plain_outcome.exit_status == 0 and outcome.exit_status != 0 and has_copy,
         f"a plain put gives {describe_outcome(plain_outcome)}; with --copy-to, {has_copy=}, "
-        f"link={outcome.output.get('link')}, {describe_outcome(outcome)}: {outcome.output.get('error')}",
+        f"link={outcome.output.get('link')}, {describe_outcome(outcome)}: "
+        f"{outcome.output.get('error')}",
     )

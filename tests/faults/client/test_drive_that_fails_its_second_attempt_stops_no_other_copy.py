@@ -1,4 +1,4 @@
-"""A drive that fails while a damaged file is written again stops neither the other copy nor the upload.
+"""A drive that fails while a damaged file is rewritten stops neither other copies nor the upload.
 
 The drive stores the first version of a clip wrongly, and refuses the second with EIO. In the
 control, it refuses the first one already.
@@ -56,5 +56,6 @@ def test_drive_that_fails_its_second_attempt_stops_no_other_copy(stack, director
     assert_no_bug(
         not is_verified or "link" not in outcome.output,
         f"{describe_outcome(outcome)}; the intact drive has {is_verified=} and the entries "
-        f"{sorted(os.listdir(directory / 'raid/CARD_A'))}; has_link={'link' in outcome.output}",
+        f"{sorted(path.name for path in (directory / 'raid/CARD_A').iterdir())}; "
+        f"has_link={'link' in outcome.output}",
     )

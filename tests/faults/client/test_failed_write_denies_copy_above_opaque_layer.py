@@ -65,5 +65,6 @@ def test_failed_write_denies_copy_above_opaque_layer(stack, directory, file_syst
     is_verified = any(copy["is_verified"] for copy in copies)
     assert_no_bug(
         is_verified and wrong_count > 0,
-        f"{observation}; {is_verified=}; after the next mount the copy has {wrong_count} wrong blocks",
+        f"{observation}; {is_verified=}; after the next mount the copy has "
+        f"{wrong_count} wrong blocks",
     )

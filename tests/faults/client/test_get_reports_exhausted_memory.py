@@ -44,7 +44,7 @@ def test_get_reports_exhausted_memory(stack, directory):
     require_condition(any(process.returncode == 0 for process in processes), "a limit suffices")
     crashes = [
         (limit // KIB, -process.returncode, process.stderr.decode(errors="replace")[-70:].strip())
-        for limit, process in zip(LIMITS, processes)
+        for limit, process in zip(LIMITS, processes, strict=False)
         if process.returncode < 0
     ]
     assert_no_bug(

@@ -3,7 +3,6 @@
 The drive has room for the card once, but not twice. In the control, the card is unchanged.
 """
 
-import os
 import subprocess
 
 import pytest
@@ -30,7 +29,7 @@ def test_killed_copy_of_grown_card_frees_its_staging(stack, directory):
     if not IS_CONTROL:
         write_random_file(card / "second.mov", MIB)
     outcome = client.try_command(*arguments)
-    hidden_names = [name for name in os.listdir(drive) if name.startswith(".larkspur-partial-")]
+    hidden_names = [path.name for path in drive.glob(".larkspur-partial-*")]
     message = outcome.output.get("error", {}).get("message", "")
     assert_no_bug(
         any(name not in message + outcome.stderr for name in hidden_names),

@@ -31,7 +31,7 @@ def test_login_service_survives_upgrade_of_running_daemon(stack, directory, monk
     stack.enter_context(run_client_daemon(client))
     api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
     if not IS_CONTROL:
-        os.replace(shutil.copy(program, program.with_suffix(".dpkg-new")), program)
+        Path(shutil.copy(program, program.with_suffix(".dpkg-new"))).replace(program)
 
     status, response = api.call_method("enable-service")
     if status != 200:

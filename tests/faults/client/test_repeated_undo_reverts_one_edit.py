@@ -45,6 +45,8 @@ def test_repeated_undo_reverts_one_edit(stack, directory):
     cards = list_cards(client)
     assert_no_bug(
         cards != ["A001", "A002"],
-        f"after one undo and its repeat the project has {cards}, expected A001 and A002; the debit is "
-        f"{balance - client.get_balance()}; the first attempt had {describe_outcome(first)}: {message}",
+        f"after one undo and its repeat the project has "
+        f"{cards}, expected A001 and A002; the debit is "
+        f"{balance - client.get_balance()}; the first attempt had "
+        f"{describe_outcome(first)}: {message}",
     )

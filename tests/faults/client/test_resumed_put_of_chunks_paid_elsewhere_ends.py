@@ -64,6 +64,7 @@ def test_resumed_put_of_chunks_paid_elsewhere_ends(stack, directory):
     assert_no_bug(
         outcome is None,
         f"with --retry-for {RETRY_DURATION_S}, `put` "
-        f"{'had ' + describe_outcome(outcome) if outcome else 'still ran'} after {elapsed_s:.0f} s: "
+        f"{'had ' + describe_outcome(outcome) if outcome else 'still ran'} after "
+        f"{elapsed_s:.0f} s: "
         f"{last_line}",
     )

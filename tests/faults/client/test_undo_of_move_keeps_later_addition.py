@@ -34,6 +34,7 @@ def test_undo_of_move_keeps_later_addition(stack, directory):
     files = list_files(client)
     assert_no_bug(
         {path.rsplit("/", 1)[1] for path in files} != {"A001.mov", "B001.mov", "B002.mov"},
-        f"undo gave {[describe_outcome(outcome) for outcome in outcomes]}; the project has {files}; "
+        f"undo gave "
+        f"{[describe_outcome(outcome) for outcome in outcomes]}; the project has {files}; "
         f"{outcomes[-1].output.get('error', {}).get('message', '')}",
     )

@@ -27,7 +27,8 @@ def format_hash(path, previous_name):
     previous = f"<previousPath>{previous_name}</previousPath>" if previous_name else ""
     return (
         f'<hash><path size="{path.stat().st_size}">{path.name}</path>'
-        f'<md5 action="{action}">{hashlib.md5(path.read_bytes()).hexdigest()}</md5>{previous}</hash>'
+        f'<md5 action="{action}">{hashlib.md5(path.read_bytes()).hexdigest()}</md5>'
+        f"{previous}</hash>"
     )
 
 
@@ -41,7 +42,8 @@ def add_generation(card, number, previous_names):
         f'<hashlist version="2.0" xmlns="urn:ASC:MHL:v2.0"><hashes>{hashes}</hashes></hashlist>'
     )
     links = "".join(
-        f'<hashlist sequencenr="{index}"><path>{path.name}</path><c4>{compute_c4(path)}</c4></hashlist>'
+        f'<hashlist sequencenr="{index}"><path>{path.name}</path><c4>'
+        f"{compute_c4(path)}</c4></hashlist>"
         for index, path in enumerate(sorted(history.glob("*.mhl")), 1)
     )
     (history / "ascmhl_chain.xml").write_text(

@@ -34,5 +34,6 @@ def test_verdict_does_not_cover_other_footage_at_its_path(stack, directory):
     verdicts = [line for line in output.splitlines() if "SAFE TO ERASE" in line]
     assert_no_bug(
         has_unsaved_footage and process.returncode == 0,
-        f"unsaved footage at the path: {has_unsaved_footage}; status {process.returncode}; {verdicts}",
+        f"unsaved footage at the path: {has_unsaved_footage}; status "
+        f"{process.returncode}; {verdicts}",
     )

@@ -46,5 +46,6 @@ def test_watch_continues_after_job_of_empty_file(stack: ExitStack, directory: Pa
         job = list_jobs(client)["2"]
     assert_no_bug(
         clip not in saved,
-        f"later clip saved: {clip in saved}; the watch's error is {watch_error}; {describe_job(job)}",
+        f"later clip saved: {clip in saved}; the watch's error is {watch_error}; "
+        f"{describe_job(job)}",
     )

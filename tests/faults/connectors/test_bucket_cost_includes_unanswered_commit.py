@@ -1,4 +1,4 @@
-"""The next change of a bucket takes over the cost of a commit that ended before its payment's answer."""
+"""A bucket's next change takes over the cost of a commit that ended before its payment's answer."""
 
 import os
 from concurrent.futures import ThreadPoolExecutor
@@ -41,5 +41,7 @@ def test_bucket_cost_includes_unanswered_commit(stack, directory, monkeypatch):
     cost, debit = sum(entry["cost"] for entry in entries), BALANCE - client.get_balance()
     assert_no_bug(
         cost != debit,
-        f"the costs in ls are {[(entry['name'], entry['state'], entry['cost']) for entry in entries]}, and the debit is {debit}",
+        f"the costs in ls are "
+        f"{[(entry['name'], entry['state'], entry['cost']) for entry in entries]}, "
+        f"and the debit is {debit}",
     )

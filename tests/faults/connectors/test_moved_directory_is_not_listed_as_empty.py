@@ -3,7 +3,6 @@
 In the control, another directory is moved.
 """
 
-import os
 import subprocess
 
 import pytest
@@ -37,9 +36,11 @@ def test_moved_directory_is_not_listed_as_empty(stack, directory):
     stack.callback(shell.kill)
 
     client.run_command("mv", "Harbour/Day2" if IS_CONTROL else "Harbour/Day1", "Harbour/Monday")
-    wait_until(lambda: "Monday" in os.listdir(mount_point), 60, "the mount shows the move")
+    wait_until(
+        lambda: mount_point / "Monday" in mount_point.iterdir(), 60, "the mount shows the move"
+    )
     shell.communicate(b"\n", timeout=60)
-    names = sorted(os.listdir(copy)) if copy.exists() else []
+    names = sorted(path.name for path in copy.iterdir()) if copy.exists() else []
     assert_no_bug(
         shell.returncode == 0 and names != CLIP_NAMES,
         f"`cp -r .` in the card's directory has status {shell.returncode}, and copies {names}",

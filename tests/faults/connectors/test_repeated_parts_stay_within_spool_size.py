@@ -3,6 +3,7 @@
 In the control, each part is sent once.
 """
 
+import contextlib
 import os
 
 import pytest
@@ -41,9 +42,7 @@ def test_repeated_parts_stay_within_spool_size(stack, directory):
         part = os.urandom(5 * MIB)
         for _ in range(1 if IS_CONTROL else 2):
             s3.upload_part(PartNumber=number, Body=part, **upload)
-    try:
+    with contextlib.suppress(TimeoutError):
         wait_until(lambda: measure_parts(spool) <= SPOOL_SIZE, 20, "the spool has drained")
-    except TimeoutError:
-        pass
     size = measure_parts(spool)
     assert_no_bug(size > SPOOL_SIZE, f"the spool of {SPOOL_SIZE // MIB} MiB has {size // MIB} MiB")

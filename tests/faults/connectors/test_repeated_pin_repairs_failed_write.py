@@ -79,6 +79,7 @@ def test_repeated_pin_repairs_failed_write(stack, directory):
             is_playable = False
     assert_no_bug(
         second_outcome.exit_status == 0 and not is_playable,
-        f"first pin: {describe_outcome(first_outcome)}; second: {describe_outcome(second_outcome)}; "
+        f"first pin: {describe_outcome(first_outcome)}; second: "
+        f"{describe_outcome(second_outcome)}; "
         f"{damaged_count} pinned chunks are damaged; the clip plays offline: {is_playable}",
     )

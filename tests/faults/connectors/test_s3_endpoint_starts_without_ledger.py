@@ -1,4 +1,4 @@
-"""An S3 endpoint that restarts while the ledger is down must serve reads from the home's catalog."""
+"""An S3 endpoint that restarts while the ledger is down serves reads from the home's catalog."""
 
 import os
 

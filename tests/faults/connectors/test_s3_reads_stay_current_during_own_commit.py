@@ -1,4 +1,4 @@
-"""While an S3 endpoint saves an object over a slow uplink, its reads must see other programs' changes."""
+"""While an S3 endpoint saves an object over a slow uplink, it reads other programs' changes."""
 
 import os
 import time
@@ -56,6 +56,9 @@ def test_s3_reads_stay_current_during_own_commit(stack, directory, monkeypatch):
     is_old, renamed = results["edit"] == old_content, results["old-edit"]
     assert_no_bug(
         is_old or renamed == "NoSuchBucket",
-        f"{PROPAGATION_S} s after the changes, edit/cut.edl has the {'OLD' if is_old else 'new'} bytes, and "
-        f"old-edit/cut.edl gives {renamed if isinstance(renamed, str) else 'its bytes'}; a PutObject was running: {is_writing}",
+        f"{PROPAGATION_S} s after the changes, edit/cut.edl has the "
+        f"{'OLD' if is_old else 'new'} bytes, and "
+        f"old-edit/cut.edl gives "
+        f"{renamed if isinstance(renamed, str) else 'its bytes'}; "
+        f"a PutObject was running: {is_writing}",
     )

@@ -53,6 +53,7 @@ def test_relayed_node_publishes_new_address_in_its_subnet(stack, directory):
     require_condition(old_dial_count + new_dial_count > 0, "the client has tried a hole punch")
     assert_no_bug(
         old_dial_count > 0,
-        f"the node is at {new_address}, and its peers list it at {get_listed_address()}; the client "
+        f"the node is at {new_address}, and its peers list it at "
+        f"{get_listed_address()}; the client "
         f"sent {old_dial_count} SYNs to the old address and {new_dial_count} to the new one",
     )

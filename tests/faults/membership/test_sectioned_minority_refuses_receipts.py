@@ -84,6 +84,7 @@ def test_sectioned_minority_refuses_receipts(stack, directory):
     assert_no_bug(
         minority_count > 0,
         f"{minority_count} of {len(minority)} nodes of the minority and {majority_count} of "
-        f"{len(majority)} of the majority attest; {misplaced_count} of {index + 1} files were saved "
+        f"{len(majority)} of the majority attest; {misplaced_count} of "
+        f"{index + 1} files were saved "
         f"with a chunk on under 3 nodes of its close group",
     )

@@ -55,5 +55,6 @@ def test_widened_table_keeps_isolation(stack, directory):
     assert_no_bug(
         saved_time_s is not None and saved_time_s < ISOLATION_DURATION_S,
         f"{sum(map(is_attesting, minority))} of {len(minority)} nodes of the minority attest; "
-        f"seconds from the partition to the first saved file: {saved_time_s}, expected at least 300",
+        f"seconds from the partition to the first saved file: "
+        f"{saved_time_s}, expected at least 300",
     )

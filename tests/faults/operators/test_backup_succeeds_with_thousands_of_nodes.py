@@ -1,4 +1,4 @@
-"""`backup` works when the ledger knows 4,000 nodes, which is under a seventh of the planned network.
+"""`backup` works when the ledger knows 4,000 nodes, under a seventh of the planned network.
 
 So many processes do not fit into a test. Their valid records are added to peers.cache, as those of
 nodes that are off, and the ledger then writes that file itself.
@@ -71,6 +71,7 @@ def test_backup_succeeds_with_thousands_of_nodes(stack, directory):
     assert_no_bug(
         outcome.exit_status != 0 or update.exit_status != 0,
         f"peers.cache has {cache_file.stat().st_size} bytes; backup ends with "
-        f"{describe_outcome(outcome)}, and backup --update with {describe_outcome(update)}; the new "
+        f"{describe_outcome(outcome)}, and backup --update with "
+        f"{describe_outcome(update)}; the new "
         f"backup exists: {(directory / 'later').exists()}; {outcome.stderr}",
     )

@@ -1,4 +1,4 @@
-"""After an upgrade, `sudo larkspur-node init` measures the downlink, and the service still starts."""
+"""After an upgrade, `sudo larkspur-node init` measures the downlink, and the service starts."""
 
 import os
 import shutil

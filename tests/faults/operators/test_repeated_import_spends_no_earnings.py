@@ -1,4 +1,4 @@
-"""After a restore without the log, a bank file that is imported again covers what it had paid for."""
+"""After a restore without the log, a bank file imported again covers what it had paid for."""
 
 import datetime
 
@@ -48,5 +48,6 @@ def test_repeated_import_spends_no_earnings(stack, directory):
     paid_amount = network.run_command("payout", "--reference", "january")["total_amount"]
     assert_no_bug(
         paid_amount < expected_amount,
-        f"{earnings} earned and {expected_amount} payable before the restore; {paid_amount} paid out",
+        f"{earnings} earned and {expected_amount} payable before the restore; "
+        f"{paid_amount} paid out",
     )

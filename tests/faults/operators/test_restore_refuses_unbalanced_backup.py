@@ -44,7 +44,8 @@ def test_restore_refuses_unbalanced_backup(stack, directory):
     status = network.run_command("status")
     assert_no_bug(
         balance != DEPOSIT_AMOUNT,
-        f"restore succeeds with the warnings {outcome.stderr!r}; log_state is {status['log_state']} "
+        f"restore succeeds with the warnings {outcome.stderr!r}; log_state is "
+        f"{status['log_state']} "
         f"and is_restore_pending {status['is_restore_pending']}; the balance is {balance}, "
         f"expected {DEPOSIT_AMOUNT}",
     )

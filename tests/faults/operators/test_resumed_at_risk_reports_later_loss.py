@@ -51,6 +51,7 @@ def test_resumed_at_risk_reports_later_loss(stack, directory):
     assert_no_bug(
         report["missing_count"] != chunk_count,
         f"{chunk_count} chunks have no copy; the last run has is_complete {report['is_complete']}, "
-        f"is_outage_complete {report['is_outage_complete']}, missing_count {report['missing_count']} "
+        f"is_outage_complete {report['is_outage_complete']}, missing_count "
+        f"{report['missing_count']} "
         f"and fewest_copy_count {report['payers'][0]['fewest_copy_count']}",
     )

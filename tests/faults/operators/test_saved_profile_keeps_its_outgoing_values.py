@@ -36,5 +36,6 @@ def test_saved_profile_keeps_its_outgoing_values(stack, directory):
     assert_no_bug(
         outcome.exit_status == 0 and client.get_balance() != 100 * UNITS_PER_EURO,
         f"the import ends with status {outcome.exit_status}, new_count "
-        f"{outcome.output.get('new_count')} and outgoing_count {outcome.output.get('outgoing_count')}",
+        f"{outcome.output.get('new_count')} and outgoing_count "
+        f"{outcome.output.get('outgoing_count')}",
     )

@@ -37,5 +37,6 @@ def test_leave_counts_chunks_of_emptied_disk(directory):
     lost_count = len(addresses - set(cluster.map_holders(other_nodes)))
     assert_no_bug(
         outcome.exit_status == 0 and lost_count > 0,
-        f"{lost_count} chunks are only on the disconnected disk; leave: {describe_outcome(outcome)}",
+        f"{lost_count} chunks are only on the disconnected disk; leave: "
+        f"{describe_outcome(outcome)}",
     )

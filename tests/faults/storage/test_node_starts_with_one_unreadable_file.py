@@ -29,7 +29,7 @@ def flip_inode_bit(mount_point, path):
     location = subprocess.check_output(command, text=True)
     block, offset = re.search(r"block (\d+), offset 0x(\w+)", location).groups()
     position = int(block) * 4096 + int(offset, 16) + INODE_TIME_OFFSET
-    with open(image_path, "r+b") as image:
+    with image_path.open("r+b") as image:
         image.seek(position)
         value = image.read(1)[0]
         image.seek(position)

@@ -1,4 +1,4 @@
-"""A member whose download_limit can carry an upload in 432 s must have it within about 10 minutes."""
+"""A member whose download_limit can carry an upload in 432 s has it within about 10 minutes."""
 
 import time
 
@@ -44,5 +44,6 @@ def test_slow_member_has_upload_within_ten_minutes(stack, directory):
     }
     assert_no_bug(
         absent,
-        f"{time.monotonic() - start_time:.0f} s after the upload, the member lacks {len(absent)} of {len(addresses)} chunks; in MiB: {sizes}",
+        f"{time.monotonic() - start_time:.0f} s after the upload, the member lacks "
+        f"{len(absent)} of {len(addresses)} chunks; in MiB: {sizes}",
     )
