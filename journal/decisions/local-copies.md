@@ -59,4 +59,4 @@ An independent tester (a model) and the daemon's seeded test found these, beside
 ## A card that was rewritten
 
 A card is recognized by content: a clip under its name, under another name with its size and time, or by the first two MiB of the 64 largest files. Once no such bytes remain, as after a format,
-it equals the next card of the same camera, which may have the same label and volume id. Denying the verdict then would deny it whenever the next card is in the reader, which is the purpose of a copy.
+it equals the next card of the same camera, which may have the same label and volume id. So the copied card keeps its verdict, but [its path gets none](../bugs/erase-verdict/verdict-names-path-with-other-footage.md).

@@ -10,13 +10,15 @@ class PathSelection {
  public:
   // Also adds the directories above `path`, but nothing below it.
   void add_path(std::string_view path) {
-    while (hashes_.insert(Hash()(path)).second && path.contains('/'))
+    while (!path.empty() && hashes_.insert(Hash()(path)).second && path.contains('/'))
       path = path.substr(0, path.rfind('/'));
   }
   // The root, whose path is empty, is always selected.
   bool contains(std::string_view path) const {
     return path.empty() || hashes_.contains(Hash()(path));
   }
+  // Does not count the root.
+  size_t get_path_count() const { return hashes_.size(); }
 
  private:
   using Hash = std::hash<std::string_view>;

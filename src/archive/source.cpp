@@ -22,6 +22,11 @@ std::string find_inner_path(const std::filesystem::path& root,
   return path.empty() || *path.begin() == ".." ? "" : path.generic_string();
 }
 
+std::unexpected<Error> make_missing_entry_error(const std::filesystem::path& root) {
+  return make_error(ErrorCode::kSourceChanged,
+                    "a file of '{}' has changed or is absent since the scan", root.string());
+}
+
 }  // namespace
 
 SourceWalker::SourceWalker(EventLoop& loop, const SourceSnapshot& snapshot, WalkMode mode,
@@ -97,6 +102,7 @@ void SourceSnapshot::add_entry(const SourceEntry& entry) {
     has_user_data_ = std::ranges::none_of(split_path(entry.relative_path), is_system_name);
   }
   file_count_ += entry.metadata.type == EntryType::kFile ? 1 : 0;
+  directory_count_ += entry.metadata.type == EntryType::kDirectory ? 1 : 0;
   tail_size_ += entry.size % kPieceSize;
   anchor_count_ += is_pack_anchor(entry.metadata.name, entry.size) ? 1 : 0;
   fingerprints_.push_back(entry.fingerprint);
@@ -129,11 +135,43 @@ Task<Result<SourceSnapshot>> SourceSnapshot::select_entries(EventLoop& loop,
   part.selection_ = std::make_shared<PathSelection>(std::move(selection));
   part.metadata_policy_ = metadata_policy_;
   part.findings_ = findings_;
+  const std::vector<uint64_t> scanned = list_sorted_fingerprints();
   for (SourceWalker walker(loop, part, WalkMode::kTrackWrites);;) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry) co_return part;
+    if (!entry) break;
+    if (entry->metadata.type != EntryType::kDirectory &&
+        !std::ranges::binary_search(scanned, entry->fingerprint)) {
+      co_return make_changed_error(*entry);
+    }
     part.add_entry(*entry);
   }
+  if (part.get_entry_count() <= part.selection_->get_path_count())
+    co_return make_missing_entry_error(root_);
+  co_return part;
+}
+
+Task<Result<SourceSnapshot>> SourceSnapshot::select_scanned_entries(EventLoop& loop) const {
+  const std::vector<uint64_t> scanned = list_sorted_fingerprints();
+  PathSelection selection;
+  for (SourceWalker walker(loop, *this);;) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) break;
+    // A new entry changes the fingerprint of its directory.
+    if (entry->metadata.type == EntryType::kDirectory ||
+        std::ranges::binary_search(scanned, entry->fingerprint)) {
+      selection.add_path(entry->relative_path);
+    }
+  }
+  CO_ASSIGN_OR_RETURN(SourceSnapshot part, co_await select_entries(loop, std::move(selection)));
+  if (part.get_entry_count() - part.directory_count_ != get_entry_count() - directory_count_)
+    co_return make_missing_entry_error(root_);
+  co_return part;
+}
+
+std::vector<uint64_t> SourceSnapshot::list_sorted_fingerprints() const {
+  std::vector<uint64_t> fingerprints = fingerprints_;
+  std::ranges::sort(fingerprints);
+  return fingerprints;
 }
 
 Result<> SourceSnapshot::check_entry(size_t index, const SourceEntry& entry) const {
@@ -141,13 +179,19 @@ Result<> SourceSnapshot::check_entry(size_t index, const SourceEntry& entry) con
   return make_changed_error(entry);
 }
 
+Result<> SourceSnapshot::check_next_entry(size_t index,
+                                          const std::optional<SourceEntry>& entry) const {
+  if (entry) return check_entry(index, *entry);
+  if (index == fingerprints_.size()) return {};
+  return make_changed_error({.path = root_.string()});
+}
+
 Task<Result<>> SourceSnapshot::check_unchanged(EventLoop& loop) const {
   SourceWalker walker(loop, *this);
   for (size_t index = 0;; ++index) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry && index == fingerprints_.size()) co_return {};
-    if (!entry) co_return make_changed_error({.path = root_.string()});
-    CO_RETURN_IF_ERROR(check_entry(index, *entry));
+    CO_RETURN_IF_ERROR(check_next_entry(index, entry));
+    if (!entry) co_return {};
   }
 }
 

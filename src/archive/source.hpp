@@ -29,8 +29,11 @@ class SourceSnapshot {
   // Returns a snapshot whose walks return `entries`, whatever is at the resolved path `root` now.
   static SourceSnapshot from_entries(std::filesystem::path root, RecordedEntries entries,
                                      PathPatterns excluded, SourceFindings findings);
-  // Returns a snapshot of the present state of some entries, which no change of the others affects.
+  // Returns a snapshot of some entries, which no change of the others affects. Returns
+  // kSourceChanged if one of them is absent, or is a file or link that differs from this scan.
   Task<Result<SourceSnapshot>> select_entries(EventLoop& loop, PathSelection selection) const;
+  // As select_entries for all entries of this scan, so the result ignores files that appear later.
+  Task<Result<SourceSnapshot>> select_scanned_entries(EventLoop& loop) const;
 
   const std::filesystem::path& get_root() const { return root_; }
   // Returns the absolute path of the root, without symbolic links.
@@ -44,6 +47,8 @@ class SourceSnapshot {
   // Returns whether a file has bytes that no operating system has put there, as it does .DS_Store.
   bool has_user_data() const { return has_user_data_; }
   uint64_t get_entry_count() const { return fingerprints_.size(); }
+  // Returns the SourceEntry::fingerprint of each entry, in ascending order.
+  std::vector<uint64_t> list_sorted_fingerprints() const;
   // Counts the regular files.
   uint64_t get_file_count() const { return file_count_; }
   // Returns the total size of the files' tails.
@@ -54,6 +59,8 @@ class SourceSnapshot {
 
   // Returns kSourceChanged unless `entry` equals the one at `index` of the scan.
   Result<> check_entry(size_t index, const SourceEntry& entry) const;
+  // As check_entry for a result of SourceWalker::read_next, so a walk that ends early fails too.
+  Result<> check_next_entry(size_t index, const std::optional<SourceEntry>& entry) const;
   // Scans the tree again, and returns kSourceChanged for the first entry that differs.
   Task<Result<>> check_unchanged(EventLoop& loop) const;
 
@@ -71,6 +78,7 @@ class SourceSnapshot {
   MetadataPolicy metadata_policy_ = MetadataPolicy::kOmit;
   uint64_t size_ = 0;
   uint64_t file_count_ = 0;
+  uint64_t directory_count_ = 0;
   uint64_t tail_size_ = 0;
   uint64_t anchor_count_ = 0;
   std::vector<uint64_t> fingerprints_;

@@ -75,8 +75,10 @@ class AbsenceSearch {
     PathSelection absent;
     // The stored counterparts of the current entry and of the directories above it.
     std::vector<std::optional<Entry>> counterparts{std::move(root)};
-    for (SourceWalker walker(reader_.get_loop(), source, WalkMode::kTrackWrites);;) {
+    SourceWalker walker(reader_.get_loop(), source, WalkMode::kTrackWrites);
+    for (size_t index = 0;; ++index) {
       CO_ASSIGN_OR_RETURN(const auto local, co_await walker.read_next());
+      CO_RETURN_IF_ERROR(source.check_next_entry(index, local));
       if (!local) co_return absent;
       if (local->depth == 0) continue;
       counterparts.resize(local->depth);

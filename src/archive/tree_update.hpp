@@ -35,7 +35,7 @@ struct KnownComparisons {
 
 // Compares the content of `source` with that of `directory`, and returns the entries that it lacks.
 // Fetches only the manifest, and for an audit the packs. Adds to `names` the entries that it has
-// found under another name.
+// found under another name. Returns kSourceChanged if the tree differs from `source`.
 Task<Result<SourceSnapshot>> select_absent_entries(ArchiveReader& reader, Entry directory,
                                                    const SourceSnapshot& source,
                                                    CipherKey secret_key,

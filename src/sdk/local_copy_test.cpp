@@ -241,6 +241,7 @@ TEST_F(LocalCopyTest, QueuedJobsOfOnePathKeepTheirCardsApart) {
   const PutOutcome earlier = task.await_resume();
   ASSERT_TRUE(is_success(earlier.result));
   EXPECT_TRUE(earlier.sources[0].has_other_card);
+  EXPECT_FALSE(earlier.sources[0].is_safe_to_erase());
   EXPECT_EQ(fetch_tree(earlier.sources[0].location->link.to_text()), first_content);
   EXPECT_EQ(read_tree(first, false), first_content);
   EXPECT_EQ(save_source(first_options).upload->paid_chunk_count, 0);

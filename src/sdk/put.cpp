@@ -21,10 +21,19 @@ bool is_regular_file(const File& file) {
 UpdateSummary summarize_update(const Source& source, const StoredNames& names) {
   const uint64_t file_count = source.snapshot->get_file_count();
   const uint64_t added_count = source.additions ? source.additions->get_file_count() : file_count;
-  // The additions include files that have appeared since the snapshot.
-  UpdateSummary summary{added_count, file_count - std::min(file_count, added_count)};
+  // The plan fails unless it has compared each other file of the snapshot.
+  UpdateSummary summary{added_count, file_count - added_count};
   for (const auto& [path, name] : names) summary.renamed_paths[path] = get_stored_path(names, path);
   return summary;
+}
+
+std::vector<uint64_t> list_card_fingerprints(const SourceOutcome& item) {
+  if (!item.copied_source) return item.source.snapshot->list_sorted_fingerprints();
+  std::vector<uint64_t> fingerprints;
+  std::ranges::transform(item.copied_source->get_record().entries, std::back_inserter(fingerprints),
+                         &SourceEntry::fingerprint);
+  std::ranges::sort(fingerprints);
+  return fingerprints;
 }
 
 // A source passes only when the command ends, so a step that has passed changes nothing.
@@ -170,11 +179,8 @@ class PutRun {
     co_return {};
   }
 
-  // A single file has nothing to merge, and is added as without an update.
   UploadDestination& select_destination(const SourceOutcome& item, UploadDestination& parent) {
-    if (!options_.is_update ||
-        item.source.snapshot->get_entry_count() == item.source.snapshot->get_file_count())
-      return parent;
+    if (!item.source.additions) return parent;
     return updates_.emplace(&item, parent.select_update_directory(item.source.name)).first->second;
   }
 
@@ -188,6 +194,7 @@ class PutRun {
       const uint64_t revision = index.get_last_revision();
       CO_ASSIGN_OR_RETURN(item.location,
                           co_await upload_source(job_, item.source, destination, item.upload));
+      if (item.source.snapshot) item.saved_fingerprints = list_card_fingerprints(item);
       const auto first = index.get_first_entries().find(item.location->link.to_text());
       if (first != index.get_first_entries().end() && first->second.revision() > revision &&
           item.upload->paid_chunk_count > 0) {
@@ -214,9 +221,8 @@ class PutRun {
     EraseVerdict::Options options{
         .trusts_cache = options_.trusts_cache,
         .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
-        .is_reported_later = &item != &sources_.back()};
-    if (item.copied_source)
-      options.check_original = std::bind_front(&PutRun::check_original, this, std::ref(item));
+        .is_reported_later = &item != &sources_.back(),
+        .check_original = std::bind_front(&PutRun::check_original, this, std::ref(item))};
     if (const auto update = updates_.find(&item); update != updates_.end()) {
       options.stored_names = update->second.get_stored_names();
     } else if (options_.project_path) {
@@ -229,6 +235,10 @@ class PutRun {
   }
 
   Task<CheckOutcome> check_original(SourceOutcome& item) {
+    if (!item.copied_source) {
+      co_return classify_source_error(co_await check_source_identity(
+          job_.get_loop(), *item.source.snapshot, *item.source.identity));
+    }
     CO_RETURN_IF_ERROR(check_local_copies(item));
     co_return co_await item.copied_source->check_original(job_, item.has_other_card);
   }

@@ -33,6 +33,11 @@ struct PutOptions {
   std::optional<SourceIdentity> expected_identity{};
   // The drive of a finished copy is absent or replaced, so the card is not copied again.
   bool is_copy_drive_absent = false;
+  // Awaited once the card is scanned and identified, so the later steps read the card that it has
+  // examined. Its error counts as an absent card. It does not run on a resume from the copies.
+  std::function<Task<Result<>>(const SourceOutcome&)> on_scanned{};
+  // Runs before the card is read for the copies.
+  std::function<void()> on_copy_started{};
   // Runs once the card is no longer needed, before any use of the network, and also on a resume.
   std::function<void(const SourceOutcome&)> on_copied{};
   // Awaited before the first use of the network. Its result is released once the last source is
@@ -73,6 +78,9 @@ struct SourceOutcome {
   // It has failed because its card or the drive of a copy is absent, or another card is there.
   bool is_device_absent = false;
   std::optional<UpdateSummary> update{};
+  // Ascending. The SourceEntry::fingerprint on the card of each entry that this run has read or
+  // compared, and that the destination has. Empty until `location` is set.
+  std::vector<uint64_t> saved_fingerprints{};
 
   std::vector<LocalCopy> copies{};
   std::shared_ptr<CopiedSource> copied_source{};
@@ -84,6 +92,10 @@ struct SourceOutcome {
     return copied_source && std::ranges::none_of(copies, [](const LocalCopy& copy) {
              return copy.error.has_value();
            });
+  }
+  // `erase_check` is about the card, but this is about whatever is at its path.
+  bool is_safe_to_erase() const {
+    return is_finished && erase_check == CheckResult::kPassed && !has_other_card;
   }
   bool has_failed() const { return error.has_value(); }
 };

@@ -96,11 +96,8 @@ class SourceOpener {
                            "'{}' must be copied again, but the drive of a copy is absent",
                            source_.path);
     }
+    if (options_.on_copy_started) options_.on_copy_started();
     const SourceSnapshot& snapshot = *source_.snapshot;
-    std::optional<SourceIdentity> identity = options_.expected_identity;
-    if (!identity || identity->fingerprint.empty()) {
-      CO_ASSIGN_OR_RETURN(identity, co_await identify_source(job_.get_loop(), snapshot));
-    }
     CopyOptions copy_options{{},
                              source_.name,
                              options_.is_update,
@@ -108,8 +105,8 @@ class SourceOpener {
                              options_.expected_identity.has_value()};
     std::ranges::transform(options_.copy_directories, std::back_inserter(copy_options.directories),
                            resolve_existing_prefix);
-    Result<SourceRecord> record =
-        co_await copy_source(job_, snapshot, *identity, std::move(copy_options), item_.copies);
+    Result<SourceRecord> record = co_await copy_source(job_, snapshot, *source_.identity,
+                                                       std::move(copy_options), item_.copies);
     if (!record) {
       item_.is_device_absent = record.error().code == ErrorCode::kNotFound;
       co_return std::unexpected(record.error());
@@ -129,6 +126,12 @@ class SourceOpener {
   }
 
  private:
+  // A single file has nothing to merge, and is added as without an update.
+  bool is_directory_update() const {
+    return options_.is_update &&
+           source_.snapshot->get_entry_count() != source_.snapshot->get_file_count();
+  }
+
   void set_snapshot(SourceSnapshot snapshot) {
     source_.path = snapshot.get_resolved_root().string();
     if (options_.name.empty()) source_.name = snapshot.get_name();
@@ -137,6 +140,8 @@ class SourceOpener {
 
   void use_copies(const std::shared_ptr<CopiedSource>& copied) {
     set_snapshot(copied->make_snapshot(PathPatterns(options_.excluded)));
+    source_.identity = copied->get_record().identity;
+    if (is_directory_update()) source_.additions = source_.snapshot;
     source_.card_id = copied->get_record().identity.fingerprint + job_.get_options().charge_key;
     item_.copied_source = copied;
     item_.read_unix_time_s = copied->get_record().read_unix_time_s;
@@ -195,18 +200,26 @@ class SourceOpener {
     co_return {};
   }
 
-  Task<Result<>> check_identity() {
-    CO_ASSIGN_OR_RETURN(const SourceIdentity identity,
-                        co_await identify_source(job_.get_loop(), *source_.snapshot));
-    if (identity.matches(*options_.expected_identity)) co_return {};
+  Task<Result<>> identify_card() {
+    if (is_directory_update()) {
+      CO_ASSIGN_OR_RETURN(source_.additions,
+                          co_await source_.snapshot->select_scanned_entries(job_.get_loop()));
+    }
+    CO_ASSIGN_OR_RETURN(source_.identity,
+                        co_await identify_source(job_.get_loop(), source_.get_tree()));
+    co_return {};
+  }
+
+  Result<> check_identity() {
+    if (!options_.expected_identity || source_.identity->matches(*options_.expected_identity))
+      return {};
     item_.is_device_absent = true;
     const bool has_data = std::exchange(source_.snapshot, {})->has_user_data();
     if (!has_data)
-      co_return make_error(ErrorCode::kSourceUnreadable, "no card is mounted on '{}'",
-                           source_.path);
-    co_return make_error(ErrorCode::kSourceChanged,
-                         "'{}' has another card than the expected one, or its files have changed",
-                         source_.path);
+      return make_error(ErrorCode::kSourceUnreadable, "no card is mounted on '{}'", source_.path);
+    return make_error(ErrorCode::kSourceChanged,
+                      "'{}' has another card than the expected one, or its files have changed",
+                      source_.path);
   }
 
   Task<Result<>> scan_tree() {
@@ -216,14 +229,25 @@ class SourceOpener {
     }
     CO_RETURN_IF_ERROR(co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(),
                                                      source_.path));
-    if (options_.expected_identity) CO_RETURN_IF_ERROR(co_await check_identity());
+    CO_RETURN_IF_ERROR(co_await identify_card());
+    CO_RETURN_IF_ERROR(check_identity());
     const bool makes_copies = !options_.copy_directories.empty();
     CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
     // An omitted file would shift the packs that are already paid.
     if (!makes_copies && std::ranges::any_of(unfinished, [&](const UnfinishedUpload& upload) {
           return includes_system_metadata(upload, *source_.snapshot);
         })) {
+      const SourceSnapshot entries = source_.get_tree();
+      const SourceIdentity identity = *source_.identity;
       CO_RETURN_IF_ERROR(co_await take_snapshot(MetadataPolicy::kKeep));
+      // The identity of the first scan shows that the second has seen the same card.
+      CO_RETURN_IF_ERROR(co_await identify_card());
+      CO_RETURN_IF_ERROR(co_await check_source_identity(job_.get_loop(), entries, identity));
+    }
+    if (options_.on_scanned) {
+      const Result<> result = co_await options_.on_scanned(item_);
+      item_.is_device_absent = !result;
+      CO_RETURN_IF_ERROR(result);
     }
     if (const Result<> uncached = check_uncached(*source_.snapshot);
         !uncached && options_.should_verify && !options_.trusts_cache) {
@@ -234,7 +258,7 @@ class SourceOpener {
     if (self_contained) co_return {};
     // A path with an unfinished upload had data before, so its card has been removed.
     item_.is_device_absent =
-        !source_.snapshot->has_user_data() &&
+        !source_.snapshot->has_user_data() && !options_.selection &&
         (options_.should_verify || makes_copies ||
          std::ranges::count(unfinished, source_.path, &UnfinishedUpload::source) > 0);
     if (item_.is_device_absent) co_return self_contained;

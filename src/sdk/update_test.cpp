@@ -110,6 +110,43 @@ TEST_P(UpdateTest, UnselectedFilesMayChangeMeanwhile) {
   EXPECT_EQ(fetch_tree(upload), expected);
 }
 
+TEST_P(UpdateTest, FileThatChangesOrVanishesDuringTheWaitFailsTheUpdate) {
+  options.should_verify = false;
+  const std::vector<std::function<void()>> changes = {[&] { fs::remove(card / "new.mov"); },
+                                                      [&] { write_clip(card / "new.mov", 3, 5); }};
+  for (const bool is_stored : {false, true}) {
+    if (is_stored) save_source(options);
+    const size_t upload_count = list_names(laptop).size();
+    for (const auto& apply_change : changes) {
+      write_clip(card / "new.mov", 2, is_stored ? 2000 : 1000);
+      PutOptions waiting_options = options;
+      waiting_options.acquire_upload_turn = [&] {
+        apply_change();
+        return grant_turn();
+      };
+      const PutOutcome outcome = put_sources(laptop, waiting_options);
+      EXPECT_EQ(get_outcome_name(outcome.result), "source_changed");
+      EXPECT_TRUE(outcome.sources.at(0).saved_fingerprints.empty());
+      EXPECT_EQ(list_names(laptop).size(), upload_count);
+    }
+  }
+}
+
+TEST_P(UpdateTest, FileThatAppearsDuringTheWaitIsNotCountedAsSaved) {
+  options.should_verify = false;
+  const TreeContent expected = read_tree(card);
+  const SourceSnapshot snapshot =
+      world.run_task(SourceSnapshot::scan_tree(laptop.host.loop, card)).value();
+  options.acquire_upload_turn = [&] {
+    write_clip(card / "CLIPS/later.mov", 2);
+    return grant_turn();
+  };
+  const SourceOutcome outcome = save_source(options);
+  EXPECT_EQ(outcome.saved_fingerprints, snapshot.list_sorted_fingerprints());
+  EXPECT_EQ(outcome.update->added_file_count, expected.size());
+  EXPECT_EQ(fetch_tree(upload), expected);
+}
+
 TEST_P(UpdateTest, FileThatAppearsMeanwhileDeniesOnlyTheVerdict) {
   for (const std::string name : {"first", "second"}) {
     const auto job = laptop.account->create_job();

@@ -105,6 +105,12 @@ class CatalogVerifier {
   FailureList failures_;
 };
 
+Task<CheckOutcome> check_scanned_card(EventLoop& loop, const SourceSnapshot& source,
+                                      Result<SourceIdentity> identity) {
+  if (!identity) co_return classify_source_error(std::unexpected(identity.error()));
+  co_return classify_source_error(co_await check_source_identity(loop, source, *identity));
+}
+
 }  // namespace
 
 Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
@@ -119,10 +125,15 @@ Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
                       co_await scan_source_tree(job, options.source_path, options.excluded));
   CO_RETURN_IF_ERROR(
       co_await examine_copied_cards(job.get_loop(), get_home(), source.get_resolved_root()));
-  EraseVerdict verdict(job, catalog, location, source,
-                       {.trusts_cache = options.trusts_cache,
-                        .on_probed = observer.on_probed,
-                        .settle_duration = job.get_options().retry_duration.value_or(0s)});
+  // The comparison gives the better report on a source that cannot be read.
+  const Result<SourceIdentity> identity = co_await identify_source(job.get_loop(), source);
+  EraseVerdict verdict(
+      job, catalog, location, source,
+      {.trusts_cache = options.trusts_cache,
+       .on_probed = observer.on_probed,
+       .settle_duration = job.get_options().retry_duration.value_or(0s),
+       .check_original = std::bind_front(check_scanned_card, std::ref(job.get_loop()),
+                                         std::cref(source), identity)});
   EraseEvidence evidence;
   CheckOutcome outcome = co_await verdict.check_source(evidence);
   co_return EraseReport{std::move(source), std::move(evidence), std::move(outcome)};

@@ -26,8 +26,8 @@ Task<Result<SourceIdentity>> identify_source(EventLoop& loop, const SourceSnapsh
   SourceWalker walker(loop, source);
   for (size_t index = 0;; ++index) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    CO_RETURN_IF_ERROR(source.check_next_entry(index, entry));
     if (!entry) break;
-    CO_RETURN_IF_ERROR(source.check_entry(index, *entry));
     std::string sample;
     offset += entry->size;
     if (offset > sample_offset) {
@@ -50,6 +50,16 @@ Task<Result<SourceIdentity>> identify_source(EventLoop& loop, const SourceSnapsh
       co_await run_offloaded(loop, WorkKind::kBlockingIo,
                              std::bind_front(platform::get_volume_id, source.get_resolved_root())),
       digest.to_hex()};
+}
+
+Task<Result<>> check_source_identity(EventLoop& loop, const SourceSnapshot& source,
+                                     SourceIdentity identity) {
+  if (source.is_recorded()) co_return {};
+  CO_ASSIGN_OR_RETURN(const SourceIdentity present, co_await identify_source(loop, source));
+  if (present == identity) co_return {};
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "'{}' has another card than at its scan, or its files have changed",
+                       source.get_root().string());
 }
 
 }  // namespace larkspur

@@ -17,6 +17,11 @@ struct SourceIdentity {
   }
 };
 
+// Returns kSourceChanged if the tree at the path of `source` differs from that scan.
 Task<Result<SourceIdentity>> identify_source(EventLoop& loop, const SourceSnapshot& source);
+// Returns kSourceChanged unless the card at the path of `source` is unchanged and has `identity`.
+// A recorded source passes, because each of its reads is checked against the card's checksums.
+Task<Result<>> check_source_identity(EventLoop& loop, const SourceSnapshot& source,
+                                     SourceIdentity identity);
 
 }  // namespace larkspur

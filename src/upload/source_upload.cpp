@@ -63,7 +63,7 @@ class Upload {
         limits.max_total ? std::min(balance, *limits.max_total - limits.paid_amount) : balance;
     const uint64_t project_count = destination.estimate_chunk_count();
     uint64_t max_count =
-        project_count + (source_.snapshot ? estimate_max_chunk_count(get_tree())
+        project_count + (source_.snapshot ? estimate_max_chunk_count(source_.get_tree())
                                           : source_.get_size() / kStoredBytesPerNewChunk + 3);
     // A resumed upload would otherwise read all of a source whose rest the balance can pay.
     CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
@@ -135,8 +135,11 @@ class Upload {
   }
 
  private:
-  const SourceSnapshot& get_tree() const {
-    return source_.additions ? *source_.additions : *source_.snapshot;
+  // Another card may have the same names, sizes and times, which are all that a read checks.
+  Task<Result<>> check_same_card() const {
+    const auto& identity = source_.is_partial ? source_.additions_identity : source_.identity;
+    if (!identity) co_return {};
+    co_return co_await check_source_identity(job_.get_loop(), source_.get_tree(), *identity);
   }
 
   Result<std::optional<LockFile>> lock_source() const {
@@ -167,8 +170,9 @@ class Upload {
     StoredStripes::Policy policy;
     if (is_resumed) {
       StoredStripes stripes(*sink_, policy);
-      CO_RETURN_IF_ERROR(co_await write_tree_data(
-          start_pass("saving", *sink_, summary->saved_size, &stripes), get_tree(), source_.layout));
+      CO_RETURN_IF_ERROR(
+          co_await write_tree_data(start_pass("saving", *sink_, summary->saved_size, &stripes),
+                                   source_.get_tree(), source_.layout));
       CO_RETURN_IF_ERROR(co_await stripes.wait_for_records());
       policy = stripes.plan_second_pass(source_.snapshot->get_findings());
       CO_RETURN_IF_ERROR(co_await open_sink(summary));
@@ -186,7 +190,9 @@ class Upload {
     if (source_.is_empty_update()) {
       sink_->end_input();
     } else {
+      CO_RETURN_IF_ERROR(co_await check_same_card());
       CO_ASSIGN_OR_RETURN(link, co_await save_content(shared_summary));
+      CO_RETURN_IF_ERROR(co_await check_same_card());
       if (!source_.additions) summary.location = {*link, ""};
     }
     SavingSink& sink = *sink_;
@@ -227,7 +233,7 @@ class Upload {
   Task<Result<Link>> write_source(std::string phase, ChunkSink& sink, uint64_t& completed_size,
                                   StripeLog* stripe_log = nullptr) {
     const WriteContext context = start_pass(std::move(phase), sink, completed_size, stripe_log);
-    if (source_.snapshot) return write_tree(context, get_tree(), source_.layout);
+    if (source_.snapshot) return write_tree(context, source_.get_tree(), source_.layout);
     if (source_.stored_root) return rewrite_tree(context, job_.get_reader(), *source_.stored_root);
     if (!source_.command_line.empty())
       return write_command_output(context, source_.command_line, source_.name, source_.stream_size);

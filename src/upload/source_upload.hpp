@@ -1,5 +1,6 @@
 #pragma once
 
+#include "upload/source_identity.hpp"
 #include "upload/upload_destination.hpp"
 #include "upload/upload_sinks.hpp"
 
@@ -18,8 +19,12 @@ struct Source {
   // Tells apart the copied cards of one path and size, and their jobs, whose uploads may overlap.
   std::string card_id{};
   std::optional<EarlierLayout> layout{};
-  // Of an update: the part of `snapshot` that the destination lacks.
+  // Of an update: the part of `snapshot` that the destination lacks. Until plan_upload, all of it.
+  // It ignores the files that appear after the scan.
   std::optional<SourceSnapshot> additions{};
+  // Of the card that the scan has seen, and of `additions` on that card once they are planned.
+  std::optional<SourceIdentity> identity{};
+  std::optional<SourceIdentity> additions_identity{};
   bool is_partial = false;  // The destination has the directory, and all but `additions`.
   std::function<void()> on_input_ended{};  // See ChunkSink::end_input.
 
@@ -27,6 +32,8 @@ struct Source {
     if (stored_root) return stored_root->get_totals().size;
     return snapshot ? snapshot->get_size() : 0;
   }
+  // Returns the entries to save.
+  const SourceSnapshot& get_tree() const { return additions ? *additions : *snapshot; }
   uint64_t get_upload_size() const { return additions ? additions->get_size() : get_size(); }
   bool is_empty_update() const { return is_partial && additions->get_entry_count() == 1; }
 };

@@ -33,21 +33,11 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
   if (const Session& session = job.get_session(); session.get_team() != nullptr)
     known.audit_key = session.get_own_secrets().secret.derive_archive_key();
   job.get_progress().start_phase("comparing", source.get_size());
-  auto additions = co_await select_absent_entries(job.get_reader(), directory, *source.snapshot,
+  auto additions = co_await select_absent_entries(job.get_reader(), directory, *source.additions,
                                                   job.get_secret().derive_archive_key(),
                                                   job.get_progress().get_callback(), known, names);
   record_comparisons(job.get_state(), source_id, std::move(known.new_ids));
   co_return additions;
-}
-
-// The result ignores the entries that appear later.
-Task<Result<SourceSnapshot>> select_present_entries(EventLoop& loop, const SourceSnapshot& source) {
-  PathSelection selection;
-  for (SourceWalker walker(loop, source);;) {
-    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry) co_return co_await source.select_entries(loop, std::move(selection));
-    selection.add_path(entry->relative_path);
-  }
 }
 
 }  // namespace
@@ -56,14 +46,20 @@ Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destinat
   if (destination.is_update()) {
     CO_ASSIGN_OR_RETURN(const auto point, co_await destination.open_directory());
     if (const std::optional<Entry>& directory = point->get_stored_directory()) {
-      source.is_partial = true;
+      EventLoop& loop = job.get_loop();
       CO_ASSIGN_OR_RETURN(
-          source.additions,
+          SourceSnapshot additions,
           co_await select_additions(job, source, *directory, destination.get_stored_names()));
+      // From here on, the files that the destination has may change.
+      source.additions_identity = source.identity;
+      if (!additions.is_recorded()) {
+        CO_ASSIGN_OR_RETURN(source.additions_identity, co_await identify_source(loop, additions));
+      }
+      CO_RETURN_IF_ERROR(co_await check_source_identity(loop, *source.additions, *source.identity));
+      source.additions = std::move(additions);
+      source.is_partial = true;
       co_return {};
     }
-    CO_ASSIGN_OR_RETURN(source.additions,
-                        co_await select_present_entries(job.get_loop(), *source.snapshot));
   }
   CO_ASSIGN_OR_RETURN(source.layout, co_await find_earlier_layout(job, source, destination));
   co_return {};

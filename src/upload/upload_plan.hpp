@@ -4,7 +4,8 @@
 
 namespace larkspur {
 
-// Compares `source` with what the account has, and sets its `additions` or its `layout`.
+// Compares `source` with what the account has, and narrows the `additions` of an update or sets
+// its `layout`.
 Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination);
 
 }  // namespace larkspur

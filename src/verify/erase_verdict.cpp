@@ -215,11 +215,6 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   co_return CheckOutcome::from_finding(check_replicated(job_, *probe));
 }
 
-Task<CheckOutcome> EraseVerdict::check_unchanged() {
-  if (source_.is_recorded()) co_return co_await options_.check_original();
-  co_return classify_source_error(co_await source_.check_unchanged(job_.get_loop()));
-}
-
 Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
   const CheckOutcome outcome = co_await check_upload(evidence);
   if (!outcome.has_passed()) co_return outcome;
@@ -227,7 +222,7 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
   CO_RETURN_IF_ERROR(
       co_await check_still_listed(job_.get_reader(), catalog_.get_index(), location_));
-  co_return co_await check_unchanged();
+  co_return co_await options_.check_original();
 }
 
 Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
@@ -247,7 +242,7 @@ Task<CheckOutcome> EraseVerdict::confirm_holders(EraseEvidence& evidence) {
 }
 
 Task<CheckOutcome> EraseVerdict::confirm_unchanged() {
-  co_return co_await renew_verdict(co_await check_unchanged());
+  co_return co_await renew_verdict(co_await options_.check_original());
 }
 
 Task<CheckOutcome> EraseVerdict::renew_verdict(CheckOutcome outcome) {

@@ -54,7 +54,8 @@ class EraseVerdict {
     std::function<Task<LinkPath>(CheckResult comparison)> on_compared{};
     // Present if the location is the result of an update. Its other entries are then ignored.
     std::optional<StoredNames> stored_names{};
-    // Required for a recorded source, whose MHL lists and present state only it can check.
+    // Required. Passes only if the card is unchanged and still the one that was scanned. For a
+    // recorded source it also checks the MHL lists.
     std::function<Task<CheckOutcome>()> check_original{};
   };
 
@@ -70,7 +71,6 @@ class EraseVerdict {
 
  private:
   Task<CheckOutcome> check_upload(EraseEvidence& evidence);
-  Task<CheckOutcome> check_unchanged();
   Task<Result<TreeProbe>> probe_upload(std::optional<uint64_t> sample_size = {},
                                        FileVisitor on_file = {});
   Task<CheckOutcome> run_checks(EraseEvidence& evidence);

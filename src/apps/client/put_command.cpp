@@ -79,8 +79,24 @@ std::string describe_coverage(const SourceOutcome& outcome) {
   std::string text = describe_source(*outcome.source.snapshot);
   if (outcome.read_unix_time_s)
     text += ", as read at " + format_local_time(*outcome.read_unix_time_s);
-  if (outcome.has_other_card) text += "; NOT the card that is there now";
   return text;
+}
+
+// The verified card is no longer at its path, which has other footage.
+bool is_replaced_card(const SourceOutcome& outcome) {
+  return outcome.is_finished && outcome.has_other_card;
+}
+
+std::string describe_replaced_card(const SourceOutcome& outcome) {
+  return fmt::format(
+      "the card '{}' ({}) is saved and verified, but '{}' now has other footage, which this "
+      "command "
+      "has not saved",
+      outcome.source.name, describe_coverage(outcome), outcome.source.path);
+}
+
+std::string_view get_erase_check_name(const SourceOutcome& outcome) {
+  return is_replaced_card(outcome) ? "other_card" : get_result_name(outcome.erase_check);
 }
 
 void announce_copies(const Job& job, const SourceOutcome& outcome) {
@@ -115,6 +131,11 @@ std::vector<CommandOutput> format_sources(const Job& job,
 }
 
 std::string format_table_row(const PutOptions& options, const SourceOutcome& outcome) {
+  if (is_replaced_card(outcome)) {
+    return escape_text(fmt::format("NOT SAFE TO ERASE  '{}': {}", outcome.argument,
+                                   describe_replaced_card(outcome))) +
+           "\n";
+  }
   std::string verdict = options.is_dry_run ? "ESTIMATED" : "SAVED";
   if (options.should_verify) verdict = "SAFE TO ERASE";
   std::string row =
@@ -164,12 +185,16 @@ void report_sources(CommandContext& context, const PutOptions& options,
   output.json["sent_bytes"] = context.account.get_sent_bytes();
   output.json["elapsed_s"] = to_seconds(context.job.get_elapsed_time());
   if (options.should_verify) {
-    output.json["safe_to_erase"] = std::ranges::all_of(outcomes, &SourceOutcome::is_finished);
-    output.json["erase_check"] = get_result_name(
-        std::ranges::max_element(outcomes, {}, &SourceOutcome::erase_check)->erase_check);
-    if (outcomes.size() == 1 && outcomes[0].source.snapshot)
-      output.text += format_verdict_line(outcomes[0].is_finished, *outcomes[0].source.snapshot,
-                                         describe_coverage(outcomes[0]));
+    output.json["safe_to_erase"] = std::ranges::all_of(outcomes, &SourceOutcome::is_safe_to_erase);
+    output.json["erase_check"] = get_erase_check_name(
+        *std::ranges::max_element(outcomes, {}, [](const SourceOutcome& outcome) {
+          return std::pair(outcome.erase_check, outcome.has_other_card);
+        }));
+    if (const SourceOutcome& first = outcomes[0]; outcomes.size() == 1 && first.source.snapshot) {
+      output.text += format_verdict_line(
+          first.is_safe_to_erase(), *first.source.snapshot,
+          is_replaced_card(first) ? "it has other footage now" : describe_coverage(first));
+    }
   }
   for (size_t index = 0; index < outcomes.size(); ++index) {
     const SourceOutcome& outcome = outcomes[index];
@@ -177,8 +202,8 @@ void report_sources(CommandContext& context, const PutOptions& options,
     set_name_member(item, "source", outcome.argument);
     item.update(outputs[index].json);
     if (options.should_verify) {
-      item["safe_to_erase"] = outcome.is_finished;
-      item["erase_check"] = get_result_name(outcome.erase_check);
+      item["safe_to_erase"] = outcome.is_safe_to_erase();
+      item["erase_check"] = get_erase_check_name(outcome);
     }
     if (outcome.has_failed()) item["error"] = format_error(*outcome.error);
     if (options.project_path && outcome.location)
@@ -232,7 +257,11 @@ Task<Result<>> run_put(CommandContext& context, PutOptions options) {
   options.on_copied = std::bind_front(announce_copies, std::cref(context.job));
   const PutOutcome outcome = co_await context.account.put_sources(context.job, options);
   if (!outcome.sources.empty()) report_sources(context, options, outcome.sources);
-  co_return outcome.result;
+  CO_RETURN_IF_ERROR(outcome.result);
+  // A script erases the path after status 0.
+  const auto replaced = std::ranges::find_if(outcome.sources, is_replaced_card);
+  if (replaced == outcome.sources.end()) co_return {};
+  co_return make_error(ErrorCode::kSourceChanged, "{}", describe_replaced_card(*replaced));
 }
 
 }  // namespace larkspur::client_app

@@ -24,7 +24,6 @@ from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
 @pytest.mark.parametrize("has_other_card", [False, True])
-@pytest.mark.known_bug
 def test_queued_update(stack: ExitStack, directory: Path, has_other_card: bool) -> None:
     client = start_devnet(stack, directory).client
     reader = directory / "CARD"
@@ -50,7 +49,6 @@ def test_queued_update(stack: ExitStack, directory: Path, has_other_card: bool) 
     )
 
 
-@pytest.mark.known_bug
 def test_second_source_of_put(stack: ExitStack, directory: Path) -> None:
     client = start_devnet(stack, directory).client
     first_source = write_random_file(directory / "A001/a.mov", 6 * MIB).parent

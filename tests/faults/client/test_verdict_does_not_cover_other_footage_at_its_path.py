@@ -7,14 +7,11 @@ stays empty.
 import shutil
 import subprocess
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_verdict_does_not_cover_other_footage_at_its_path(stack, directory):
     client = stack.enter_context(run_devnet(directory / "network", 7)).client
     card = directory / "CARD"
