@@ -1,10 +1,13 @@
 #include "apps/ledger/ledger_directory.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/key_file.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
+#include "ledger/bank/text.hpp"
 #include "platform/server_file.hpp"
 #include "platform/server_process.hpp"
 
@@ -36,9 +39,9 @@ bool is_damaged(const auto& key) {
 }
 
 Result<> copy_small_file(const fs::path& source, const fs::path& destination, FileMode mode,
-                         Overwrite overwrite) {
+                         Overwrite overwrite, size_t max_size = kMaxFileSize) {
   if (overwrite == Overwrite::kNo && !is_absent(destination)) return {};
-  ASSIGN_OR_RETURN(const std::string bytes, read_file(source, kMaxFileSize));
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(source, max_size));
   return write_file(destination, bytes, overwrite, mode);
 }
 
@@ -112,7 +115,7 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
         rename_sibling(name, destination.path_ / fmt::format("{}.damaged", name), Overwrite::kYes));
   }
   if (overwrite == Overwrite::kYes) {
-    const auto profiles = read_file(get_bank_profile_file(), kMaxFileSize);
+    const auto profiles = read_file(get_bank_profile_file(), bank::kMaxFileSize);
     if ((!is_absent(path_ / kAdminKeyName) && !read_admin_key()) || !read_admin_public_key() ||
         (profiles && !nlohmann::json::accept(*profiles))) {
       return make_error(ErrorCode::kCorruptData,
@@ -121,13 +124,17 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
                         destination.path_.string());
     }
   }
-  const std::string peer_cache_name = get_peer_cache_file().filename();
-  const std::string profile_name = get_bank_profile_file().filename();
-  for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName,
-                           peer_cache_name.c_str(), profile_name.c_str()}) {
-    if (is_absent(path_ / name)) continue;
-    RETURN_IF_ERROR(copy_small_file(path_ / name, destination.path_ / name, 0600, overwrite));
-  }
+  const auto copy_if_present = [&](const fs::path& name, size_t max_size) -> Result<> {
+    if (is_absent(path_ / name)) return {};
+    return copy_small_file(path_ / name, destination.path_ / name, 0600, overwrite, max_size);
+  };
+  for (const char* name : {kLedgerKeyName, kAdminKeyName, kAdminPublicKeyName})
+    RETURN_IF_ERROR(copy_if_present(name, kMaxFileSize));
+  RETURN_IF_ERROR(copy_if_present(get_bank_profile_file().filename(), bank::kMaxFileSize));
+  // The cache is only a hint, and each census writes it again.
+  if (const auto copied = copy_if_present(get_peer_cache_file().filename(), kMaxPeerCacheSize);
+      !copied)
+    spdlog::warn("continuing without the peer cache: {}", copied.error().message);
   return {};
 }
 

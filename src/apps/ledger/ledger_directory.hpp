@@ -9,6 +9,8 @@
 
 namespace larkspur::ledger_app {
 
+inline constexpr size_t kMaxPeerCacheSize = 64 * kMiB;
+
 // The files of a ledger besides its ledger tables: network.json, ledger.key, admin.key, admin.pub,
 // database.url, peers.cache and bank-profiles.json.
 // A ledger host needs no admin.key, and an administrator's machine no ledger.key.

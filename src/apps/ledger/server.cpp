@@ -16,7 +16,6 @@ namespace larkspur::ledger_app {
 namespace {
 
 constexpr size_t kRecordCacheSize = 32768;
-constexpr size_t kMaxPeerCacheSize = 64 * kMiB;
 constexpr Duration kMinAuditInterval = 1ms;
 // Half of the time after which a container engine kills a process that it stops.
 constexpr Duration kAlertDrainTimeout = 5s;
