@@ -34,8 +34,10 @@ Result<> validate_range(const wire::StoreChunkRequest& request, size_t payload_s
 // To the write path, an assembly is one request whose payload is the whole chunk.
 class ChunkAssembler::Assembly final : public IncomingRequest {
  public:
-  Assembly(EventLoop& loop, const IncomingRequest& first_request, size_t size, Callbacks callbacks)
+  Assembly(EventLoop& loop, std::string address, const IncomingRequest& first_request, size_t size,
+           Callbacks callbacks)
       : loop_(loop),
+        address_(std::move(address)),
         callbacks_(std::move(callbacks)),
         chunk_(std::make_shared<PartialChunk>(loop, size)),
         changed_(chunk_->get_change_condition()),
@@ -61,6 +63,10 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
       co_await changed_.wait_for(deadline - loop_.get_time());
     }
     co_return chunk_->join_blocks();
+  }
+
+  bool is_idle_for(const ChunkAddress& address) const {
+    return is_admitted_ && request_count_ == 0 && address_ == address.get_view();
   }
 
   Task<> write_chunk() {
@@ -115,6 +121,7 @@ class ChunkAssembler::Assembly final : public IncomingRequest {
   }
 
   EventLoop& loop_;
+  std::string address_;
   Callbacks callbacks_;
   std::shared_ptr<PartialChunk> chunk_;
   Condition& changed_;
@@ -133,12 +140,17 @@ Task<Result<std::optional<Amount>>> ChunkAssembler::receive_range(
                                      compute_sha256({request.nonce()}).get_view(),
                                      request.proof().SerializeAsString()});
   if (!assemblies_.contains(key)) {
-    assemblies_[key] =
-        std::make_shared<Assembly>(loop_, incoming, request.chunk_size(), std::move(callbacks));
+    assemblies_[key] = std::make_shared<Assembly>(loop_, request.address(), incoming,
+                                                  request.chunk_size(), std::move(callbacks));
     scope_.spawn(run_assembly(key, assemblies_[key]));
   }
   const std::shared_ptr<Assembly> assembly = assemblies_[key];
   co_return co_await assembly->receive_block(request.offset() / kBlockSize, incoming);
+}
+
+bool ChunkAssembler::has_idle_assembly(const ChunkAddress& address) const {
+  return std::ranges::any_of(assemblies_,
+                             [&](const auto& item) { return item.second->is_idle_for(address); });
 }
 
 Task<> ChunkAssembler::run_assembly(Digest key, std::shared_ptr<Assembly> assembly) {

@@ -31,6 +31,8 @@ class ChunkAssembler {
   // first request are used, also after this has returned.
   Task<Result<std::optional<Amount>>> receive_range(const wire::StoreChunkRequest& request,
                                                     IncomingRequest& incoming, Callbacks callbacks);
+  // Returns whether an admitted assembly of `address` has no request. Its sender may be gone.
+  bool has_idle_assembly(const ChunkAddress& address) const;
 
  private:
   class Assembly;

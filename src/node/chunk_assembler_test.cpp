@@ -26,6 +26,16 @@ TEST_F(NodeTest, AnAbandonedTransferReturnsItsShareOfThePool) {
   EXPECT_EQ(holders[0]->get_node()->get_status().replication.pool_used_bytes, 0);
 }
 
+TEST_F(NodeTest, AnAbandonedTransferDelaysNoLaterOne) {
+  for (const NodeHost* holder : holders) ASSERT_TRUE(store_block(*holder, 0, payload));
+  world.run_for(500ms);
+  const TimePoint start_time = world.get_time();
+  ASSERT_TRUE(store(*holders[0], proof, payload));
+  world.run_for(1s);
+  EXPECT_LT(world.get_time() - start_time, 2s);
+  for (size_t index = 0; index < 5; ++index) EXPECT_TRUE(holders[index]->has_chunk(address));
+}
+
 // Senders with keys of their own, which start transfers and never finish them.
 class UnfinishedRangeTest : public NodeTest {
  protected:

@@ -86,8 +86,10 @@ Task<Result<Amount>> UploadService::write_chunk(Distributor::Key key,
     };
   }
   if (!listener || !request.allows_transit() || replicator.should_hold(address)) {
+    // A wait for the transfer of an interrupted client would look like a stall to its successor.
+    const bool is_hedge = request.is_urgent() || assembler_.has_idle_assembly(address);
     co_return co_await replicator.write_chunk(address, request.proof(), incoming, listener,
-                                              request.is_urgent());
+                                              is_hedge);
   }
   CO_RETURN_IF_ERROR(context_.check_section_coordination(address));
   CO_ASSIGN_OR_RETURN(Payload payload, co_await replicator.receive_transit_chunk(
