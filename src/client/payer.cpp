@@ -216,6 +216,12 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
       ++context_.statistics.paid_chunk_count;
       context_.statistics.paid_amount += outcome.payment->price;
       order.budget->paid_amount += outcome.payment->price;
+      // A ledger of release 0.4.0 ignores max_price.
+      if (order.agreement && outcome.payment->price > order.agreement->price) {
+        order.result = make_error(ErrorCode::kProtocolError,
+                                  "the ledger charged {} for a chunk whose agreed price is {}",
+                                  outcome.payment->price.value, order.agreement->price.value);
+      }
     }
     if (outcome.payment && order.on_paid) {
       order.on_paid(outcome.paid_address, outcome.payment->price, outcome.is_charged);
@@ -240,6 +246,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
       chunk.set_base_address(order->content->base_address.to_bytes());
     }
     if (!order->agreement) continue;
+    chunk.set_max_price(order->agreement->price.value);
     chunk.set_label_number(add_label(request, order->label));
     for (const VerifiedQuote& quote : order->agreement->quotes)
       *chunk.add_quotes() = quote.envelope;

@@ -176,6 +176,12 @@ TEST_F(PaymentTest, IgnoresQuotesOfUnregisteredAndRevokedNodes) {
   EXPECT_EQ(get_refusal(make_batch(1, {300, 300, 300})), ErrorCode::kNoAgreement);
 }
 
+TEST_F(PaymentTest, ChargesNoMoreThanTheAgreedPrice) {
+  wire::PayRequest request = make_batch(1);
+  request.mutable_chunks(0)->set_max_price(1);
+  EXPECT_EQ(get_refusal(request), ErrorCode::kNoAgreement);
+}
+
 TEST_F(PaymentTest, RefusedChunkDoesNotFailItsBatch) {
   auto request = make_batch(3);
   request.mutable_chunks(1)->mutable_quotes()->DeleteSubrange(0, 3);

@@ -11,6 +11,7 @@ Result<QuotedChunk> parse_chunk(const wire::ChunkPayment& payment, size_t group_
   QuotedChunk chunk;
   ASSIGN_OR_RETURN(chunk.address, parse_id<ChunkAddress>(payment.address(), "address"));
   chunk.label_index = payment.label_number();
+  if (payment.max_price() != 0) chunk.max_price = Amount{payment.max_price()};
   if (!payment.tag().empty()) {
     ASSIGN_OR_RETURN(chunk.tag, parse_id<accounting::PaymentTag>(payment.tag(), "tag"));
   }
@@ -104,8 +105,15 @@ Result<Amount> compute_price(const PricingInput& input, const QuotedChunk& chunk
     }
   }
   const bool is_only_group = !nearest.empty() && nearest.size() <= input.parameters.group_size;
-  const auto agreement =
+  auto agreement =
       compute_agreement(chunk.address, verified, input.parameters, input.beacon, is_only_group);
+  // The client has counted each of its quotes, so a dropped one must not count as a refusal.
+  if (is_only_group && agreement && agreement->quotes.size() < chunk.quotes.size())
+    agreement = compute_agreement(chunk.address, verified, input.parameters, input.beacon);
+  if (agreement && chunk.max_price && agreement->price > *chunk.max_price) {
+    return make_error(ErrorCode::kNoAgreement, "the price {} exceeds the agreed max_price {}{}",
+                      agreement->price.value, chunk.max_price->value, defects);
+  }
   if (agreement) {
     RETURN_IF_ERROR(check_group_price(input, *agreement, nearest));
     return agreement->price;

@@ -16,6 +16,7 @@ struct ClaimedQuote {
 
 struct QuotedChunk : accounting::PaymentOrder {
   std::vector<ClaimedQuote> quotes;
+  std::optional<Amount> max_price{};
 };
 
 // Checks the limits of `request` and parses it.
@@ -39,7 +40,7 @@ inline size_t get_signer_rank_limit(const NetworkParameters& parameters) {
 
 // Returns the agreed price, or kNotFound without quotes. A quote counts as missing if its signature
 // is not that of one of `input.signers`, or if its signer is past the rank limit among `neighbors`.
-// Thread-safe.
+// Fails with kNoAgreement above `chunk.max_price`. Thread-safe.
 Result<Amount> compute_price(const PricingInput& input, const QuotedChunk& chunk,
                              std::span<const RecordPtr> neighbors);
 
