@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness.bank_exports import save_profile
+from harness.bank_exports import import_later, save_profile
 from harness.ledger import create_ledger_network
 from harness.programs import build_command, wait_until
 
@@ -78,7 +78,7 @@ def import_row(network, row, reference_column="Transaction ID"):
     export = network.directory / "bank.csv"
     export.write_text(f"Date,{reference_column},Text,Amount\n{row}\n")
     save_profile(network, export)
-    (deposit,) = network.try_command("deposit", "--csv", export).output["deposits"]
+    (deposit,) = import_later(network, export).output["deposits"]
     return deposit["status"]
 
 

@@ -1,10 +1,13 @@
 """Imports bank exports, and compares the credited amounts with the expected ones."""
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
+from unittest import mock
 
 from harness.fault_test import assert_no_bug, require_condition
 from harness.ledger import LedgerNetwork, create_ledger_network
+from harness.programs import Outcome
 
 UNITS_PER_EURO = 10_000_000
 
@@ -27,6 +30,17 @@ class ImportCase:
 def save_profile(network: LedgerNetwork, sample: Path, *arguments: object) -> None:
     """Confirms the layout of the CSV file `sample`, which credits nothing."""
     network.run_command("deposit", "--csv", sample, "--save-profile", "bank", *arguments)
+
+
+def import_later(network: LedgerNetwork, export: Path) -> Outcome:
+    """Imports the CSV file `export` in the year 2100, so that none of its rows is in the future."""
+    environment = {
+        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "FAKETIME": "@2100-01-01 00:00:00",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+    }
+    with mock.patch.dict(os.environ, environment):
+        return network.try_command("deposit", "--csv", export)
 
 
 def check_imports(directory: Path, cases: list[ImportCase]) -> None:
@@ -54,7 +68,7 @@ def check_imports(directory: Path, cases: list[ImportCase]) -> None:
             )
             for text in case.exports:
                 path.write_bytes(text.replace("CODE", code).encode(case.encoding))
-                outcome = network.try_command("deposit", "--csv", path)
+                outcome = import_later(network, path)
                 statuses.append(outcome.exit_status)
             euros = client.get_balance() / UNITS_PER_EURO
             summary = f"{case.name}: EUR {euros:.2f} for {case.expected_euros}, status {statuses}"

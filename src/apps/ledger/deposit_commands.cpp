@@ -10,7 +10,6 @@ struct DepositOptions {
   std::string account;
   std::string amount;
   std::string reference;
-  bool is_repeated = false;
   bool undoes_reversal = false;
   uint32_t undone_number = 0;
   ImportCommandOptions file;
@@ -35,7 +34,7 @@ Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOption
   request.set_account(options.account);
   request.set_amount(amount.value);
   request.set_reference(options.reference);
-  request.set_is_repeated(options.is_repeated);
+  request.set_is_repeated(options.file.import.is_repeated);
   request.set_undoes_reversal(options.undoes_reversal);
   request.set_undone_number(options.undone_number);
   ASSIGN_OR_RETURN(const auto response, client->call(request));
@@ -96,8 +95,8 @@ void add_deposit_commands(CommandLine& command_line) {
       .add_option("--number", options.undone_number,
                   "Which reversed deposit, as given to `reverse`")
       ->needs(undo);
-  auto* const repeated = add_repeated_flag(command, options.is_repeated);
-  add_import_options(command, options.file, {account, amount, reference, undo, repeated});
+  add_repeated_flag(command, options.file.import.is_repeated);
+  add_import_options(command, options.file, {account, amount, reference, undo});
 
   const auto reverse = command_line.add_command(
       "reverse", "Take a deposit back; a spent one leaves a negative balance",

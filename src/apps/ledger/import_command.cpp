@@ -1,5 +1,7 @@
 #include "apps/ledger/import_command.hpp"
 
+#include <fmt/chrono.h>
+
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/import_output.hpp"
 #include "apps/ledger/ledger_directory.hpp"
@@ -17,7 +19,9 @@ Result<T> add_path_to_error(Result<T> result, const std::filesystem::path& path)
 }
 
 Result<CommandOutput> import_export(AdminClient& client, const bank::BankExport& bank_export,
-                                    const bank::ImportOptions& options) {
+                                    bank::ImportOptions options) {
+  const std::tm now = fmt::localtime(std::time(nullptr));
+  options.today = bank::make_date(now.tm_year + 1900, now.tm_mon + 1, now.tm_mday).value();
   ASSIGN_OR_RETURN(const auto outcomes,
                    bank::import_rows(bank_export.rows, options,
                                      [&](const auto& request) { return client.call(request); }));

@@ -31,14 +31,21 @@ Result<ValueSet> find_similar_ids(Connection& connection, std::string_view accou
     searches.insert({"source < $3", {row.source()}});
     searches.insert({"source > $3", {row.source()}});
     for (const bool may_repeat : {false, true}) {
-      if (!row.may_change_reference() && (!may_repeat || row.unix_days().empty())) continue;
+      if (!row.may_change_reference() && row.unix_days().empty()) continue;
       if (row.unix_days().empty())
         searches.insert({"source = $3 AND may_repeat_reference = $4", {row.source(), may_repeat}});
       constexpr std::string_view kByDay =
           "source = $3 AND may_repeat_reference = $4 AND unix_day = $5";
       searches.insert({kByDay, {row.source(), may_repeat, kAnyDay}});
-      for (const int64_t day : row.unix_days())
+      for (const int64_t day : row.unix_days()) {
         searches.insert({kByDay, {row.source(), may_repeat, day}});
+        const int64_t last_day =
+            std::min<int64_t>(day + kMaxDateDifferenceDays, row.last_listed_unix_day());
+        for (int64_t near_day =
+                 std::max<int64_t>(day - kMaxDateDifferenceDays, row.first_listed_unix_day());
+             near_day <= last_day; ++near_day)
+          searches.insert({kByDay, {row.source(), may_repeat, near_day}});
+      }
     }
   }
   ValueSet ids;

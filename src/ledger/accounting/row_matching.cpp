@@ -15,9 +15,6 @@ namespace {
 
 using wire::RowOrigin;
 
-// Formats differ in which date they give: of the order, the booking or the value. This is less than
-// the period of a weekly standing order.
-constexpr int64_t kMaxDateDifferenceDays = 6;
 // A treasurer may enter a transfer on the payer's word, before the bank ledger tables it.
 constexpr int64_t kMaxBookingDelayDays = 14;
 // The ledger counts days in UTC.
@@ -65,9 +62,16 @@ std::pair<bool, int64_t> compute_date_distance(const RowOrigin& row,
   return {!booking_day && difference < 0, std::abs(difference)};
 }
 
-// For two rows of one source, with different references.
-bool may_be_same_row(const RowOrigin& row, bool may_change_reference, const RowOrigin& earlier) {
-  return (may_change_reference || (is_dated(row) && earlier.may_repeat_reference())) &&
+// For two rows of one source, with different references, where the file of `request` lacks
+// `earlier`. If it should list that, the bank may have changed its id and its date.
+bool may_be_same_row(const RowOrigin& row, const wire::DepositRequest& request,
+                     const RowOrigin& earlier) {
+  if (!is_dated(row) || !is_dated(earlier))
+    return request.may_change_reference() || (is_dated(row) && earlier.may_repeat_reference());
+  const bool is_in_period = earlier.unix_days(0) >= request.first_listed_unix_day() &&
+                            earlier.unix_days(0) <= request.last_listed_unix_day();
+  if (is_in_period) return are_dates_within(row, earlier, kMaxDateDifferenceDays);
+  return (request.may_change_reference() || earlier.may_repeat_reference()) &&
          are_dates_within(row, earlier, 0);
 }
 
@@ -270,8 +274,7 @@ class RowMatcher {
     const RowOrigin& row = origins_[row_index];
     if (is_free(transfer_index, row.source())) return may_be_transfer(row, transfer_index);
     return std::ranges::any_of(transfers_[transfer_index].origins, [&](const RowOrigin& earlier) {
-      return earlier.source() == row.source() &&
-             may_be_same_row(row, rows_[row_index].may_change_reference(), earlier);
+      return earlier.source() == row.source() && may_be_same_row(row, rows_[row_index], earlier);
     });
   }
 

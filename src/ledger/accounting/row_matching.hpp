@@ -11,6 +11,10 @@
 // doubt. All arguments have one account and amount. See docs/design/bank-import.md.
 namespace larkspur::accounting {
 
+// Formats differ in which date they give: of the order, the booking or the value. This is less than
+// the period of a weekly standing order.
+inline constexpr int64_t kMaxDateDifferenceDays = 6;
+
 // The deposits under one reference: a transfer, and its repetitions after reversals.
 struct KnownTransfer {
   std::string reference;

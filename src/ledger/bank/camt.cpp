@@ -33,8 +33,9 @@ Result<Decimal> parse_signed_amount(xml_node amount, const std::string& indicato
 
 bool is_return(xml_node node) {
   const std::string indicator = get_text(node, "RvslInd");
+  const std::string code = get_text(node, "BkTxCd/Domn/Fmly/SubFmlyCd");
   return indicator == "true" || indicator == "1" || !node.child("RtrInf").empty() ||
-         get_text(node, "BkTxCd/Domn/Fmly/SubFmlyCd") == "RRTN";
+         code == "RRTN" || code == "UPDD" || get_text(node, "BkTxCd/Prtry/Cd").starts_with("NRTI");
 }
 
 // Reads an Ntry, without its texts and details.
@@ -73,6 +74,9 @@ void add_details(xml_node details, StatementEntry& entry) {
   entry.add_text(get_text(details, "Refs/EndToEndId"));
   entry.add_text(get_text(details, "AddtlTxInf"));
   entry.is_reversal |= is_return(details);
+  entry.end_to_end_id = get_text(details, "Refs/EndToEndId").substr(0, kMaxIdSize);
+  const xml_node instructed = details.first_element_by_path("AmtDtls/InstdAmt/Amt");
+  if (const auto amount = parse_signed_amount(instructed, "CRDT")) entry.original_amount = *amount;
 }
 
 // Returns the transfers of a batch booking, or nothing if their amounts do not add up to it.
@@ -126,14 +130,28 @@ std::vector<StatementEntry> list_transfers(xml_node node, StatementEntry booking
   return {booking};
 }
 
+// A statement may have balances for each currency and day. Keeps the first and the last.
 Result<> read_balances(xml_node node, Statement& statement) {
+  std::map<std::string, std::pair<bool, Date>> opening_ranks;
+  std::map<std::string, Date> closing_dates;
   for (const xml_node balance : node.children("Bal")) {
     const std::string type = get_text(balance, "Tp/CdOrPrtry/Cd");
-    const bool is_opening = type == "OPBD" || (type == "PRCD" && !statement.opening_balance);
-    if (!is_opening && type != "CLBD") continue;
+    if (type != "OPBD" && type != "PRCD" && type != "CLBD") continue;
     ASSIGN_OR_RETURN(const Decimal amount,
                      parse_signed_amount(balance.child("Amt"), get_text(balance, "CdtDbtInd")));
-    (is_opening ? statement.opening_balance : statement.closing_balance) = amount;
+    const std::string currency = balance.child("Amt").attribute("Ccy").value();
+    const Date date =
+        parse_date(get_text(balance, "Dt/Dt") + get_text(balance, "Dt/DtTm")).value_or(Date());
+    Balances& balances = statement.balances[currency];
+    if (type == "CLBD") {
+      if (balances.closing && date < closing_dates[currency]) continue;
+      balances.closing = amount;
+      closing_dates[currency] = date;
+    } else if (const std::pair rank(type != "OPBD", date);
+               !balances.opening || rank < opening_ranks[currency]) {
+      balances.opening = amount;
+      opening_ranks[currency] = rank;
+    }
   }
   return {};
 }
@@ -143,8 +161,15 @@ Result<> check_totals(xml_node summary, Totals totals) {
     const Total& total = totals[name];
     const xml_node stated = summary.child(name);
     const auto sum = parse_money(get_text(stated, "Sum"), ".");
+    // Some banks state the net sum of both directions.
+    const Decimal net_sum = name == std::string_view("TtlNtries")
+                                ? totals["TtlCdtNtries"].sum - totals["TtlDbtNtries"].sum
+                                : total.sum;
+    const auto is_stated = [&](Decimal value) {
+      return sum->value == value || sum->value == -value;
+    };
     if (stated.child("NbOfNtries").text().as_llong(total.count) == total.count &&
-        (!sum || sum->value == total.sum || sum->value == -total.sum)) {
+        (!sum || is_stated(total.sum) || is_stated(net_sum))) {
       continue;
     }
     return make_error(ErrorCode::kCorruptData,

@@ -49,7 +49,12 @@ TEST(CsvExportTest, ReadsLayoutsOfBanks) {
        {.settled_cells = {"state=Completed"}}},
   };
   for (const auto& [text, options] : layouts) {
-    EXPECT_THAT(read_rows(text, options), ElementsAre(EndsWith(" 123450"))) << text;
+    std::vector<std::string> rows = read_rows(text, options);
+    if (std::ranges::count(text, '@') == 2) {
+      EXPECT_THAT(rows.back(), HasSubstr("counts as outgoing")) << text;
+      rows.pop_back();
+    }
+    EXPECT_THAT(rows, ElementsAre(EndsWith(" 123450"))) << text;
   }
 }
 
@@ -245,7 +250,9 @@ TEST(CsvExportTest, SavingKeepsOmittedOptionsOnlyUnderTheSameName) {
   const std::string text = insert_code("id;text;amount;Tila\nA1;@;5,00;2\n");
   ASSERT_TRUE(confirm_profile(profiles, "id;text;amount;Tila\nA0;fee;-1.00;1\n",
                               {.name = "first", .settled_cells = {"Tila=1"}}));
-  ASSERT_TRUE(confirm_profile(profiles, text, {.name = "first"}));
+  EXPECT_THAT(confirm_profile(profiles, text, {.name = "first"}).error().message,
+              HasSubstr("check --decimal-separator"));
+  ASSERT_TRUE(confirm_profile(profiles, text, {.name = "first", .decimal_separator = ","}));
   EXPECT_EQ(profiles.at(0).decimal_separator, ",");
   EXPECT_THAT(describe_rows(read_csv(profiles, text)), ElementsAre(HasSubstr("--settled")));
   ASSERT_TRUE(confirm_profile(profiles, text, {.name = "second"}));
@@ -262,12 +269,13 @@ TEST(CsvExportTest, NewPayerOrStatementNumberHoldsNoRowBack) {
 
 TEST(CsvExportTest, OutgoingValueOverridesTheSign) {
   for (const std::string rows : {"Type\nA1,@,5.00,D\n", "Details\nA1,@,5.00,DEBIT\n"})
-    EXPECT_THAT(read_rows("id,text,amount," + rows), ElementsAre()) << rows;
+    EXPECT_THAT(read_rows("id,text,amount," + rows), ElementsAre(HasSubstr("pass --outgoing")))
+        << rows;
   EXPECT_THAT(read_rows("id,text,Debit/credit,amount\nA1,@,Debit,5.00\nA2,@,Credit,6.00\n"),
-              ElementsAre("3 A2 600"));
+              ElementsAre(HasSubstr("counts as outgoing"), "3 A2 600"));
   EXPECT_THAT(read_rows("id,text,Laji,amount\nA1,@,Otto,5.00\nA2,@,Pano,6.00\n",
                         {.outgoing_cells = {"Laji=Otto"}}),
-              ElementsAre("3 A2 600"));
+              ElementsAre(HasSubstr("counts as outgoing"), "3 A2 600"));
 }
 
 TEST(CsvExportTest, NoProfileConfirmsAnotherCurrencyByItself) {
@@ -331,7 +339,7 @@ TEST(CsvExportTest, RefusesInputPastItsLimits) {
 }
 
 TEST(CsvExportTest, RefusesDamagedOrNewerProfiles) {
-  EXPECT_EQ(parse_profiles(R"({"format_version": 2})").error().code,
+  EXPECT_EQ(parse_profiles(R"({"format_version": 3})").error().code,
             ErrorCode::kUnsupportedVersion);
   EXPECT_EQ(parse_profiles("{").error().code, ErrorCode::kCorruptData);
   EXPECT_EQ(parse_profiles(format_profiles({{.columns = {"a"}, .amount_index = 1}})).error().code,
@@ -340,6 +348,36 @@ TEST(CsvExportTest, RefusesDamagedOrNewerProfiles) {
 
 TEST(CsvExportTest, TextCellHasNoFormulaUnderAnyDelimiter) {
   EXPECT_EQ(format_text_cell("a;=1;b| +2\t\"@c"), "\"a;'=1;b|' +2\t'\"\"@c\"");
+}
+
+TEST(CsvExportTest, SavingGuessesOutgoingValuesOnlyAmongNewOnes) {
+  std::vector<CsvProfile> profiles;
+  const std::string text = insert_code("id,text,amount,Type\nA1,@,5.00,D\nA2,Rent,6.00,W\n");
+  ASSERT_TRUE(confirm_profile(profiles, text, {.outgoing_cells = {"Type=W"}}));
+  ASSERT_TRUE(confirm_profile(profiles, text + "A3,Fee,1.00,Debit\n"));
+  EXPECT_THAT(profiles.at(0).outgoing_values.at(3), ElementsAre("debit", "w"));
+}
+
+TEST(CsvExportTest, HoldsBackANewLabel) {
+  const std::string sample = "id,text,amount\nA1,Ref: @,5.00\n";
+  for (const std::string label : {"PENDING: ", "Vorgemerkt:", "[On hold] ", "*Hold* "}) {
+    EXPECT_THAT(read_later_rows(sample, sample + "A2," + label + "@,6.00\nA3,10:15 @,7.00\n"),
+                ElementsAre("2 A1 500", HasSubstr("label"), "4 A3 700"));
+  }
+  EXPECT_THAT(read_rows(sample + "A2,Pending: @,6.00\n"),
+              ElementsAre("2 A1 500", HasSubstr("label")));
+}
+
+TEST(CsvExportTest, UnmarkedReturnHoldsBackItsTransfer) {
+  const auto read_pair = [](std::string_view first, std::string_view second) {
+    return read_rows(fmt::format("Date,id,text,amount\n2027-01-04,A1,@,{}\n2027-01-05,A2,@,{}\n",
+                                 first, second));
+  };
+  const auto is_named = HasSubstr("counts as outgoing");
+  EXPECT_THAT(read_pair("50.00", "-50.00"), ElementsAre(HasSubstr("back in row 3"), is_named));
+  EXPECT_THAT(read_pair("50.00", "-53.00"), ElementsAre(HasSubstr("back in row 3"), is_named));
+  EXPECT_THAT(read_pair("50.00", "-20.00"), ElementsAre("2 A1 5000", is_named));
+  EXPECT_THAT(read_pair("-50.00", "50.00"), ElementsAre(is_named, HasSubstr("transfer in row 2")));
 }
 
 }  // namespace

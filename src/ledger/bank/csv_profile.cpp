@@ -18,11 +18,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvProfile, name, columns, has_header, amount
                                    notes, settled_headings, known_values, known_patterns,
                                    text_indexes, titles, last_titles, min_decimal_place_count,
                                    max_decimal_place_count, min_cell_count, max_cell_count,
-                                   has_rows_without_id)
+                                   has_rows_without_id, known_labels)
 
 namespace {
 
-constexpr int64_t kFormatVersion = 1;
+constexpr int64_t kFormatVersion = 2;
 
 bool has_valid_indexes(const CsvProfile& profile) {
   std::set<size_t> indexes = {profile.amount_index};
@@ -57,6 +57,15 @@ std::string make_cell_pattern(std::string_view cell) {
   return has_digits(cell) ? std::string(kDigitPattern) : normalize_cell(cell);
 }
 
+std::string find_label(std::string_view cell) {
+  constexpr size_t kMaxLabelSize = 32;
+  const bool is_enclosed = cell.starts_with('[') || cell.starts_with('(') || cell.starts_with('*');
+  cell = cell.substr(std::min(cell.find_first_not_of("[(*"), cell.size()), kMaxLabelSize);
+  const size_t size = cell.find_first_of(is_enclosed ? ":])*" : ":");
+  if (size == std::string_view::npos || has_digits(cell.substr(0, size))) return "";
+  return normalize_cell(cell.substr(0, size));
+}
+
 std::vector<std::string> list_column_names(const CsvRow& header) {
   std::vector<std::string> names(header.get_width());
   std::ranges::transform(std::span(header.cells).first(names.size()), names.begin(),
@@ -73,9 +82,11 @@ std::string make_line_pattern(std::string_view line) {
 }
 
 Result<std::vector<CsvProfile>> parse_profiles(std::string_view text) try {
-  const auto document = nlohmann::json::parse(text);
-  if (document.at("format_version") != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion, "its format_version is not {}",
+  auto document = nlohmann::json::parse(text);
+  if (document.at("format_version") == 1) {
+    for (auto& profile : document.at("profiles")) profile["known_labels"] = nlohmann::json::array();
+  } else if (document.at("format_version") != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "its format_version is not between 1 and {}",
                       kFormatVersion);
   }
   auto profiles = document.at("profiles").get<std::vector<CsvProfile>>();

@@ -37,8 +37,9 @@ struct CsvProfile {
   ColumnValues known_patterns{};  // Results of make_cell_pattern.
   // The columns of free text: with an account, or with more patterns than a status has.
   std::set<size_t> text_indexes{};
-  std::set<std::string> titles{};       // Patterns of the lines above the header.
-  std::set<std::string> last_titles{};  // Of those directly above it.
+  std::set<std::string> known_labels{};  // Results of find_label.
+  std::set<std::string> titles{};        // Patterns of the lines above the header.
+  std::set<std::string> last_titles{};   // Of those directly above it.
   size_t min_decimal_place_count = 2;
   size_t max_decimal_place_count = 2;
   size_t min_cell_count = 0;
@@ -54,6 +55,10 @@ std::string normalize_cell(std::string_view cell);
 
 // Returns kDigitPattern, or the normalized cell.
 std::string make_cell_pattern(std::string_view cell);
+
+// Returns the normalized words with which a bank may have marked the text `cell`, as in
+// "Pending: ..." or "[Hold] ...", or an empty string.
+std::string find_label(std::string_view cell);
 
 // Returns the normalized cells, which identify a bank's exports.
 std::vector<std::string> list_column_names(const CsvRow& header);

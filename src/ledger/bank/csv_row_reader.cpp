@@ -110,6 +110,15 @@ bool CsvRowReader::has_excess_cells(const CsvRow& row) const {
          row.cells.size() > std::max(header_.cells.size(), profile_.max_cell_count);
 }
 
+std::set<std::string> CsvRowReader::list_labels(const CsvRow& row) const {
+  std::set<std::string> labels;
+  for (size_t index = 0; index < row.cells.size(); ++index) {
+    if (!profile_.ignored_indexes.contains(index)) labels.insert(find_label(row.get_cell(index)));
+  }
+  labels.erase("");
+  return labels;
+}
+
 Entry CsvRowReader::read_entry(const CsvRow& row) const {
   const Money money = read_amount(row).value_or(Money());
   Entry entry{.number = row.number,
@@ -123,6 +132,8 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
               .id = join_reference(row),
               // The key of a reference omits spaces, so different cells can join to one key.
               .may_repeat_id = profile_.reference_indexes.size() > 1};
+  entry.has_ambiguous_date =
+      std::ranges::adjacent_find(entry.dates, std::not_equal_to()) != entry.dates.end();
   entry.may_change_id = entry.may_repeat_id && !entry.dates.empty();
   // If its cells may have shifted, even its sign is unknown.
   if (has_excess_cells(row)) {
@@ -134,8 +145,10 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
         "it has {} cells, but the profile expects {}; is the file cut off, or a quotation mark not "
         "doubled?",
         row.cells.size(), profile_.min_cell_count);
-  } else if (has_outgoing_value(row) || has_amount_in_other_column(row)) {
-    entry.amount = -1;
+  } else if (const auto debit = read_amount_in_other_column(row)) {
+    entry.amount = -std::max(*debit, -*debit);
+  } else if (has_outgoing_value(row)) {
+    entry.amount = -std::max({entry.amount, -entry.amount, Decimal{1}});
   } else if (entry.amount >= 0) {
     if (const auto index = find_other_value(row, profile_.settled_values)) {
       entry.defect = describe_cell(row, *index) + ", which the profile's --settled does not list";
@@ -153,20 +166,20 @@ bool CsvRowReader::has_outgoing_value(const CsvRow& row) const {
 }
 
 // With separate columns for debits and credits, a debit's amount column is empty or 0.
-bool CsvRowReader::has_amount_in_other_column(const CsvRow& row) const {
-  if (profile_.amount_index >= row.cells.size()) return false;
+std::optional<Decimal> CsvRowReader::read_amount_in_other_column(const CsvRow& row) const {
+  if (profile_.amount_index >= row.cells.size()) return std::nullopt;
   const std::string cell = row.get_cell(profile_.amount_index);
   const auto amount = read_amount(row);
-  if (amount ? amount->value != 0 : !cell.empty() && cell != "-") return false;
+  if (amount ? amount->value != 0 : !cell.empty() && cell != "-") return std::nullopt;
   for (size_t index = 0; index < row.cells.size(); ++index) {
     const auto money = parse_money(row.get_cell(index), profile_.decimal_separator);
     if (money && money->value != 0 && !money->may_be_id() &&
         std::ranges::count(profile_.reference_indexes, index) == 0 &&
         std::ranges::count(profile_.date_indexes, index) == 0) {
-      return true;
+      return money->value;
     }
   }
-  return false;
+  return std::nullopt;
 }
 
 // A heading can also have text in the status column, but it fills few cells.
@@ -219,6 +232,13 @@ std::string CsvRowReader::find_value_defect(const CsvRow& row) const {
   if (index) {
     return describe_cell(row, *index) +
            ", which is new; if such rows are settled deposits, save the profile with this file";
+  }
+  for (const std::string& label : list_labels(row)) {
+    if (profile_.known_labels.contains(label) || find_accounts(row).empty()) continue;
+    return fmt::format(
+        "its text has the label {}, which is new; if such rows are settled deposits, save the "
+        "profile with this file",
+        quote_excerpt(label));
   }
   return "";
 }

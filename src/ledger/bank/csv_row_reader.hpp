@@ -26,7 +26,7 @@ class CsvRowReader {
 
   // Returns whether `row` has a credit or a debit.
   bool has_amount(const CsvRow& row) const {
-    return read_amount(row) || has_amount_in_other_column(row);
+    return read_amount(row) || read_amount_in_other_column(row);
   }
   std::optional<Money> read_amount(const CsvRow& row) const;
   // Returns several dates if the file does not show whether the day or the month comes first.
@@ -34,12 +34,14 @@ class CsvRowReader {
   // A row without reference columns has no id.
   bool has_id(const CsvRow& row) const;
   bool has_excess_cells(const CsvRow& row) const;
+  // Returns the labels of the cells that the profile does not ignore.
+  std::set<std::string> list_labels(const CsvRow& row) const;
 
   Entry read_entry(const CsvRow& row) const;
 
  private:
   bool has_outgoing_value(const CsvRow& row) const;
-  bool has_amount_in_other_column(const CsvRow& row) const;
+  std::optional<Decimal> read_amount_in_other_column(const CsvRow& row) const;
   bool has_status(const CsvRow& row) const;
   std::optional<size_t> find_new_pattern(const CsvRow& row) const;
   std::string join_reference(const CsvRow& row) const;

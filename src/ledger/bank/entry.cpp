@@ -4,51 +4,36 @@
 
 #include <regex>
 #include <set>
+#include <span>
 
 #include "core/hash.hpp"
 #include "ledger/accounting/references.hpp"
+#include "ledger/bank/returned_transfers.hpp"
 
 namespace larkspur::bank {
 namespace {
 
 using accounting::compute_reference_key;
 
-Date get_booking_date(const Entry& entry) { return entry.dates.empty() ? Date() : entry.dates[0]; }
-
-// Returns what a reversal may share with its transfer besides the amount, the most specific first.
-std::vector<std::string> list_reversal_keys(const Entry& entry) {
-  std::vector<std::string> keys;
-  if (is_usable_id(entry.id)) keys.push_back("id " + entry.id);
-  if (entry.accounts.size() == 1) keys.push_back("account " + entry.accounts.begin()->first);
-  return keys;
+std::optional<Date> get_booking_date(const Entry& entry) {
+  if (entry.dates.empty()) return std::nullopt;
+  return entry.has_ambiguous_date ? std::ranges::min(entry.dates) : entry.dates[0];
 }
 
-// For each reversal, holds back the latest earlier transfer with its amount and id or account. If
-// the reversal names no account, the amount suffices where only one transfer has it.
-void hold_reversed_transfers(std::vector<Entry>& entries) {
-  std::vector<Entry*> ordered(entries.size());
-  std::ranges::transform(entries, ordered.begin(), [](Entry& entry) { return &entry; });
-  std::ranges::sort(ordered, {}, [](const Entry* entry) {
-    return std::tuple(get_booking_date(*entry), entry->is_reversal, entry->number);
-  });
-  std::map<std::pair<Decimal, std::string>, std::vector<Entry*>> credits;
-  for (Entry* entry : ordered) {
-    std::vector<std::string> keys = list_reversal_keys(*entry);
-    if (!entry->is_reversal) {
-      keys.emplace_back();
-      for (const std::string& key : keys) credits[{entry->amount, key}].push_back(entry);
-      continue;
-    }
-    if (entry->accounts.empty() && credits[{-entry->amount, ""}].size() == 1) keys.emplace_back();
-    for (const std::string& key : keys) {
-      std::vector<Entry*>& candidates = credits[{-entry->amount, key}];
-      while (!candidates.empty() && !candidates.back()->defect.empty()) candidates.pop_back();
-      if (candidates.empty()) continue;
-      candidates.back()->defect = fmt::format("the bank takes it back in row {}", entry->number);
-      break;
-    }
+// Returns the first and the last booking date of each source.
+std::map<std::string_view, std::pair<Date, Date>> find_periods(std::span<const Entry> entries) {
+  std::map<std::string_view, std::pair<Date, Date>> periods;
+  for (const Entry& entry : entries) {
+    if (entry.dates.empty() || entry.has_ambiguous_date) continue;
+    const Date date = entry.dates[0];
+    auto& [first, last] = periods.try_emplace(entry.source, date, date).first->second;
+    first = std::min(first, date);
+    last = std::max(last, date);
   }
+  return periods;
 }
+
+int32_t get_unix_day(Date date) { return static_cast<int32_t>(date.time_since_epoch().count()); }
 
 // Banks reuse ids, and some generate them anew for each export.
 void assess_ids(std::vector<Entry>& entries) {
@@ -78,6 +63,11 @@ std::string find_defect(const Entry& entry, const Currency& currency) {
     return entry.amount < 0 ? "the bank takes an incoming transfer back; if that was credited, "
                               "`reverse` its deposit"
                             : "it returns an outgoing transfer, and is no deposit";
+  }
+  if (entry.amount < 0) {
+    return "it counts as outgoing, but has a payment code; if it returns or refunds a credited "
+           "deposit, `reverse` that, and if it is incoming, correct the profile's --outgoing or "
+           "enter it by hand";
   }
   if (!entry.currency.empty() && !is_currency_name(entry.currency, currency)) {
     return fmt::format("its currency {} is not the network's", quote_excerpt(entry.currency));
@@ -130,7 +120,7 @@ Result<wire::DepositRequest> make_deposit(const Entry& entry, size_t copy_index,
   deposit.set_may_change_reference(entry.may_change_id);
   deposit.set_source(compute_sha256({entry.source}).get_prefix());
   for (const Date date : entry.dates) {
-    const auto day = static_cast<int32_t>(date.time_since_epoch().count());
+    const auto day = get_unix_day(date);
     if (std::ranges::count(deposit.unix_days(), day) == 0) deposit.add_unix_days(day);
   }
   return deposit;
@@ -150,19 +140,26 @@ bool is_usable_id(std::string_view text) {
 }
 
 BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency) {
-  if (std::ranges::any_of(entries, &Entry::is_reversal)) hold_reversed_transfers(entries);
+  hold_returned_transfers(entries);
   assess_ids(entries);
+  const auto periods = find_periods(entries);
   BankExport result;
   std::map<std::string_view, size_t> copy_counts;
   for (const Entry& entry : entries) {
-    if (entry.amount < 0 && !entry.is_reversal) {
+    if (entry.amount < 0 && !entry.is_reversal && !has_payment_code(entry.accounts)) {
       result.outgoing_row_numbers.push_back(entry.number);
     } else if (entry.amount == 0 && entry.defect.empty()) {
       result.note_row_numbers.push_back(entry.number);
     } else {
-      result.rows.push_back({entry.number, describe_entry(entry),
-                             make_deposit(entry, copy_counts[entry.content], currency)});
-      if (result.rows.back().deposit) ++copy_counts[entry.content];
+      BankRow& row = result.rows.emplace_back(
+          entry.number, describe_entry(entry),
+          make_deposit(entry, copy_counts[entry.content], currency), get_booking_date(entry));
+      if (!row.deposit) continue;
+      ++copy_counts[entry.content];
+      if (const auto period = periods.find(entry.source); period != periods.end()) {
+        row.deposit->set_first_listed_unix_day(get_unix_day(period->second.first));
+        row.deposit->set_last_listed_unix_day(get_unix_day(period->second.second));
+      }
     }
   }
   return result;

@@ -19,11 +19,14 @@ struct Entry {
   size_t number = 0;   // Its row in a CSV file, or its number among a statement's transfers.
   Decimal amount = 0;  // Negative if it is outgoing.
   bool is_in_units = false;
-  std::string currency{};     // Empty if the file names none.
-  std::vector<Date> dates{};  // The booking date first.
+  std::string currency{};           // Empty if the file names none.
+  std::vector<Date> dates{};        // The booking date first.
+  bool has_ambiguous_date = false;  // Any of `dates` may be the booking date.
   NamedAccounts accounts{};
-  bool is_reversal = false;  // It takes an earlier transfer back.
-  std::string defect{};      // Why it must not be credited, or empty.
+  bool is_reversal = false;                  // It takes an earlier transfer back.
+  std::optional<Decimal> original_amount{};  // Of the transfer that it may return; positive.
+  std::string end_to_end_id{};
+  std::string defect{};  // Why it must not be credited, or empty.
 
   std::string source{};   // The format and bank account, within which ids are comparable.
   std::string content{};  // Equal in each export that lists this transfer unchanged.
@@ -34,11 +37,12 @@ struct Entry {
   size_t balanced_statement_number = 0;
 };
 
-// A transfer that is or may be incoming, or that takes an incoming one back.
+// A transfer that is or may be incoming, or that may take an incoming one back.
 struct BankRow {
   size_t number = 0;
   std::string description;               // Its date, amount and id.
   Result<wire::DepositRequest> deposit;  // Or why the row cannot be credited.
+  std::optional<Date> booking_date{};    // The earliest possible one.
 };
 
 // Accounts for every transfer of a file, and for every other line below a CSV file's header.

@@ -50,6 +50,7 @@ Result<std::vector<wire::DepositOutcome>> send_rows(std::span<const BankRow> row
     request.set_is_dry_run(options.is_dry_run);
     for (const size_t index : batch) {
       wire::DepositRequest& deposit = *request.add_deposits() = *rows[index].deposit;
+      deposit.set_is_repeated(options.is_repeated);
       if (options.recorded_rows.numbers.contains(rows[index].number)) {
         deposit.set_decided_status(wire::DEPOSIT_STATUS_RECORDED);
       } else if (options.new_rows.numbers.contains(rows[index].number)) {
@@ -83,11 +84,23 @@ Result<> validate_decisions(std::span<const BankRow> rows, const ImportOptions& 
   return {};
 }
 
+std::vector<BankRow> hold_future_rows(std::span<const BankRow> rows, Date today) {
+  std::vector<BankRow> result(rows.begin(), rows.end());
+  for (BankRow& row : result) {
+    if (!row.deposit || row.booking_date <= today) continue;
+    row.deposit = make_error(ErrorCode::kCorruptData,
+                             "it is dated after today, {}, so it is pending; import a later file",
+                             format_date(today));
+  }
+  return result;
+}
+
 }  // namespace
 
-Result<std::vector<wire::DepositOutcome>> import_rows(std::span<const BankRow> rows,
+Result<std::vector<wire::DepositOutcome>> import_rows(std::span<const BankRow> file_rows,
                                                       const ImportOptions& options,
                                                       const LedgerCall& call_ledger) {
+  const std::vector<BankRow> rows = hold_future_rows(file_rows, options.today);
   RETURN_IF_ERROR(validate_decisions(rows, options));
   ASSIGN_OR_RETURN(const auto probe, call_ledger({}));
   if (!probe.compares_sources()) {

@@ -16,6 +16,8 @@ struct RowSelection {
 
 struct ImportOptions {
   bool is_dry_run = false;
+  bool is_repeated = false;  // As in DepositRequest.
+  Date today = Date::max();  // A row that is booked later is held back.
   // The treasurer's decisions on rows that may repeat an earlier deposit.
   RowSelection new_rows{};
   RowSelection recorded_rows{};

@@ -161,6 +161,19 @@ TEST_P(ImportTest, EqualRowsAreTwoTransfersOnlyIfBalancesOrTheTreasurerSaySo) {
   EXPECT_EQ(get_balance(), 2000);
 }
 
+TEST_P(ImportTest, RowAfterTodayIsHeldBack) {
+  EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}}, {.today = kFirstDate + std::chrono::days(1)}),
+            "NH");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}}), "RN");
+}
+
+TEST_P(ImportTest, RowThatMayReplaceAnUnlistedDepositIsHeldBack) {
+  EXPECT_EQ(import_transfers({{1, "A1"}, {4, "A2"}}), "NN");
+  EXPECT_EQ(import_file(make_export(GetParam(), {{4, "B2"}}, 1)), "H");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {5, "B2"}}), "RH");
+  EXPECT_EQ(import_file(make_export(GetParam(), {{5, "A3"}}, 2)), "N");
+}
+
 TEST_P(ImportTest, SameIdIsRecognizedInAnotherFormat) {
   EXPECT_EQ(import_transfers({{1, "A1"}}), "N");
   EXPECT_EQ(import_in_other_format({{1, "A2"}, {1, "a1"}}), "NR");

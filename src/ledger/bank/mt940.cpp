@@ -16,8 +16,9 @@ std::unexpected<Error> make_field_error(std::string_view line) {
   return make_error(ErrorCode::kCorruptData, "field {} is malformed", quote_excerpt(line));
 }
 
-// An amount may end with its decimal comma.
+// An amount may end with its decimal comma, for which some banks write a period.
 std::optional<Money> parse_swift_amount(std::string text) {
+  std::ranges::replace(text, '.', ',');
   if (text.ends_with(',')) text.pop_back();
   return parse_money(text, ",");
 }
@@ -33,9 +34,29 @@ std::string remove_subfield_markers(std::string_view text) {
   return std::regex_replace(std::string(text), kMarker, "");
 }
 
+// Reads what the lines after the first of field 61 say about a return. `information` is field 86.
+void read_return_details(const std::string& text, const std::string& information, Entry& entry) {
+  // The German banks' transaction codes, and the Dutch banks' code words.
+  static const std::regex kReturn(R"(^(108|109|159|181|184)[^\d\w ,.]|/RTRN/|/RTYP/)");
+  static const std::regex kOriginalAmount(R"((?:/OCMT/[A-Z]{3}|OAMT\+)(\d{1,18}[,.]?\d{0,3}))");
+  static const std::regex kEndToEndId(R"(EREF[+/]([^/+]{1,35}?)(?:/|[A-Z]{4}\+|$))");
+  entry.is_reversal |= std::regex_search(information, kReturn);
+  std::smatch match;
+  if (std::regex_search(text, match, kOriginalAmount)) {
+    if (const auto money = parse_swift_amount(match[1])) entry.original_amount = money->value;
+  }
+  if (std::regex_search(text, match, kEndToEndId)) entry.end_to_end_id = match[1];
+}
+
 class Mt940Reader {
  public:
   Result<> read_line(std::string_view line) {
+    if (!partial_field_.empty()) {
+      const bool is_continued = !line.starts_with(':');
+      if (is_continued) partial_field_ += line;
+      RETURN_IF_ERROR(start_entry(std::exchange(partial_field_, "")));
+      if (is_continued) return {};
+    }
     if (line.starts_with(":60F:") || line.starts_with(":60M:")) return open_statement(line);
     const bool is_closing = line.starts_with(":62F:") || line.starts_with(":62M:");
     if (is_closing || line.starts_with(":61:")) {
@@ -43,13 +64,18 @@ class Mt940Reader {
         return make_error(ErrorCode::kCorruptData, "no opening balance (:60F:) precedes it");
       }
       finish_entry();
-      return is_closing ? close_statement(line) : start_entry(line);
+      if (is_closing) return close_statement(line);
+      // A line break may precede the amount, or the transaction type that ends it.
+      static const std::regex kComplete(R"([CD][A-Z]?\d+[,.]?\d* *[A-Z/])");
+      if (std::regex_search(std::string(line.substr(0, kMaxLineSize)), kComplete))
+        return start_entry(line);
+      partial_field_ = line;
+      return {};
     }
     if (!is_open()) {
       if (line.starts_with(":25:")) bank_account_ = trim_text(line.substr(4, kMaxLineSize));
     } else if (line.starts_with(":86:")) {
-      // The German banks' transaction code for a returned transfer.
-      if (entry_ && line.starts_with(":86:159?")) entry_->is_reversal = true;
+      information_offset_ = std::min(information_offset_, text_.size());
       text_ += line.substr(4);
     } else {
       text_ += line;
@@ -63,7 +89,7 @@ class Mt940Reader {
   }
 
  private:
-  bool is_open() const { return !statements_.empty() && !statements_.back().closing_balance; }
+  bool is_open() const { return !currency_.empty(); }
 
   Result<> check_closed() const {
     if (!is_open()) return {};
@@ -73,7 +99,7 @@ class Mt940Reader {
   }
 
   static Result<Money> parse_balance(std::string_view line) {
-    static const std::regex kBalance(R"(:6..:([CD])\d{6}([A-Z]{3})(\d+,?\d*) *(-.*)?)");
+    static const std::regex kBalance(R"(:6..:([CD])\d{6}([A-Z]{3})?(\d+[,.]?\d*) *(-.*)?)");
     const std::string field(line.substr(0, kMaxLineSize));
     std::smatch match;
     if (!std::regex_match(field, match, kBalance)) return make_field_error(line);
@@ -85,23 +111,25 @@ class Mt940Reader {
   Result<> open_statement(std::string_view line) {
     RETURN_IF_ERROR(check_closed());
     ASSIGN_OR_RETURN(const Money balance, parse_balance(line));
+    if (balance.currency.empty()) return make_field_error(line);
     currency_ = balance.currency;
-    statements_.push_back({"MT940", bank_account_, {}, balance.value});
+    statements_.push_back({"MT940", bank_account_, {}, {{currency_, {balance.value}}}});
     return check_transfer_count(statements_.size());
   }
 
   Result<> close_statement(std::string_view line) {
     ASSIGN_OR_RETURN(const Money balance, parse_balance(line));
-    statements_.back().closing_balance = balance.value;
-    if (balance.currency == currency_) return {};
+    const std::string currency = std::exchange(currency_, "");
+    statements_.back().balances[currency].closing = balance.value;
+    if (balance.currency.empty() || balance.currency == currency) return {};
     return make_error(ErrorCode::kCorruptData, "the statement opens in {} and closes in {}",
-                      currency_, balance.currency);
+                      currency, balance.currency);
   }
 
   Result<> start_entry(std::string_view line) {
     // Value date, booking date, direction, funds code, amount, transaction type, references.
     static const std::regex kEntry(
-        R"(:61:(\d\d)(\d\d)(\d\d)(?:(\d\d)(\d\d)| {4})?([RE]?)([CD])[A-Z]?(\d+,?\d*)([A-Z].{0,3})(.*))");
+        R"(:61:(\d\d)(\d\d)(\d\d)(?:(\d\d)(\d\d)| {4})?([RE]?)([CD])[A-Z]?(\d+[,.]?\d*) *([A-Z].{0,3})?(.*))");
     const std::string field(line.substr(0, kMaxLineSize));
     std::smatch match;
     if (!std::regex_match(field, match, kEntry)) return make_field_error(line);
@@ -131,17 +159,27 @@ class Mt940Reader {
 
   void finish_entry() {
     if (entry_) {
-      entry_->add_text(text_.size() > kMaxRowSize ? text_ : remove_subfield_markers(text_));
+      if (text_.size() > kMaxRowSize) {
+        entry_->add_text(text_);
+      } else {
+        const std::string text = remove_subfield_markers(text_);
+        entry_->add_text(text);
+        read_return_details(text, text_.substr(std::min(information_offset_, text_.size())),
+                            *entry_);
+      }
       statements_.back().entries.push_back(*std::exchange(entry_, std::nullopt));
     }
     text_.clear();
+    information_offset_ = SIZE_MAX;
   }
 
   std::vector<Statement> statements_;
   std::string bank_account_;
-  std::string currency_;
+  std::string currency_;       // Of the open statement, or empty.
+  std::string partial_field_;  // A field 61 that may continue in the next line.
   std::optional<StatementEntry> entry_;
-  std::string text_;  // The lines that follow the first one of `entry_`.
+  std::string text_;                      // The lines that follow the first one of `entry_`.
+  size_t information_offset_ = SIZE_MAX;  // Of field 86 in `text_`.
   size_t entry_count_ = 0;
 };
 

@@ -1,7 +1,9 @@
 // Open Financial Exchange. Version 1 is SGML whose leaf elements need no end tag, and version 2 is
 // XML. Banks mix the two, so both are rewritten as XML.
 
+#include <regex>
 #include <set>
+#include <span>
 
 #include "core/bytes.hpp"
 #include "core/unicode.hpp"
@@ -19,6 +21,9 @@ constexpr size_t kMaxTagSize = 64;
 constexpr auto kIncomingTypes =
     std::to_array<std::string_view>({"credit", "int", "div", "dep", "atm", "pos", "xfer", "check",
                                      "payment", "directdep", "repeatpmt", "other"});
+// Those of them that it does not also allow for outgoing money.
+constexpr auto kCreditTypes =
+    std::to_array<std::string_view>({"credit", "div", "dep", "directdep"});
 
 // Returns the "NAME", "/NAME" or "NAME/" of the tag with which `text` starts, or an empty string.
 std::string_view get_leading_tag(std::string_view text) {
@@ -48,15 +53,18 @@ std::string take_content(std::string_view& text) {
 }
 
 std::string close_leaf_elements(std::string_view text) {
-  std::set<std::string_view> closed_names;
+  std::set<std::string_view> closed_names = {"STMTRS"};
   for (size_t index = text.find("</"); index != text.npos; index = text.find("</", index + 1)) {
     const std::string_view tag = get_leading_tag(text.substr(index));
     if (!tag.empty()) closed_names.insert(tag.substr(1));
   }
   std::string xml;
   while (!text.empty()) {
-    const std::string_view tag = get_leading_tag(text);
+    std::string_view tag = get_leading_tag(text);
     text.remove_prefix(tag.size() + 2);
+    // One bank closes the statement of a credit card with the end tag of the other kind.
+    if (tag == "CCSTMTRS") tag = "STMTRS";
+    if (tag == "/CCSTMTRS") tag = "/STMTRS";
     const std::string content = take_content(text);
     xml += fmt::format("<{}>{}", tag, content);
     const bool is_leaf = !trim_text(content).empty() || !closed_names.contains(tag);
@@ -64,6 +72,50 @@ std::string close_leaf_elements(std::string_view text) {
     if (is_leaf && !tag.contains('/') && !text.starts_with(end_tag)) xml += end_tag;
   }
   return xml;
+}
+
+bool has_type(xml_node node, std::span<const std::string_view> types) {
+  return std::ranges::count(types, fold_case(get_text(node, "TRNTYPE"))) > 0;
+}
+
+// Some banks write no signs, and others invert them. Holds back the positive transfers whose type
+// has no direction, if a type contradicts its sign and no debit confirms the signs.
+void hold_undirected_transfers(const pugi::xpath_node_set& transactions,
+                               std::vector<StatementEntry>& entries) {
+  bool is_contradicted = false;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const xml_node node = transactions[index].node();
+    const Decimal amount = entries[index].amount;
+    if (amount < 0 && !has_type(node, kIncomingTypes)) return;
+    is_contradicted |=
+        amount < 0 ? has_type(node, kCreditTypes) : amount > 0 && !has_type(node, kIncomingTypes);
+  }
+  for (size_t index = 0; is_contradicted && index < entries.size(); ++index) {
+    StatementEntry& entry = entries[index];
+    if (entry.amount <= 0 || !entry.defect.empty() ||
+        has_type(transactions[index].node(), kCreditTypes))
+      continue;
+    entry.defect =
+        "its TRNTYPE has no direction, and other rows contradict their signs; if it is incoming, "
+        "enter it by hand";
+  }
+}
+
+// Reads TRNAMT. An unreadable amount is a defect of its row, since no balance depends on it.
+void read_amount(xml_node node, StatementEntry& entry) {
+  const std::string text = get_text(node, "TRNAMT");
+  // Some banks print a float, with more decimal places than a Decimal has.
+  static const std::regex kFloat(R"(([-+]?\d{1,18}[.,]\d{4})0{8}\d{0,20})");
+  std::smatch match;
+  const auto money = parse_money(std::regex_match(text, match, kFloat) ? match.str(1) : text);
+  if (money && money->currency.empty()) {
+    entry.amount = money->value;
+    return;
+  }
+  // A row of a daily balance has neither digits nor an account.
+  if (!has_digits(text) && entry.accounts.empty()) return;
+  if (text.starts_with('-')) entry.amount = -1;
+  entry.defect = fmt::format("its TRNAMT {} is malformed or ambiguous", quote_excerpt(text));
 }
 
 // `corrected_ids` are the FITIDs that other transactions of the statement replace or delete.
@@ -80,23 +132,17 @@ std::string find_defect(xml_node node, const StatementEntry& entry,
         quote_excerpt(id));
   }
   if (corrected_ids.contains(entry.id)) return "another transfer of this file corrects it";
-  if (entry.amount > 0 && std::ranges::count(kIncomingTypes, fold_case(type)) == 0) {
+  if (entry.amount > 0 && !has_type(node, kIncomingTypes)) {
     return fmt::format("its amount is positive, but its TRNTYPE is {}", quote_excerpt(type));
   }
   return "";
 }
 
-Result<StatementEntry> read_transaction(xml_node node, const std::string& default_currency) {
+StatementEntry read_transaction(xml_node node, const std::string& default_currency) {
   StatementEntry entry;
   entry.id = get_text(node, "FITID");
   // Some banks number the transfers of each download anew.
   entry.may_change_id = true;
-  const auto money = parse_money(get_text(node, "TRNAMT"));
-  if (!money || !money->currency.empty()) {
-    return make_error(ErrorCode::kCorruptData, "TRNAMT {} of transfer {} is malformed or ambiguous",
-                      quote_excerpt(get_text(node, "TRNAMT")), quote_excerpt(entry.id));
-  }
-  entry.amount = money->value;
   // With ORIGCURRENCY instead, the amount is converted already.
   entry.currency = get_text(node, "CURRENCY/CURSYM");
   if (entry.currency.empty()) entry.currency = default_currency;
@@ -110,10 +156,11 @@ Result<StatementEntry> read_transaction(xml_node node, const std::string& defaul
   // NAME has at most 32 characters, and some banks continue it in MEMO.
   entry.add_text(get_text(node, "NAME") + " " + get_text(node, "MEMO"));
   for (const char* name : {"EXTDNAME", "REFNUM", "CHECKNUM"}) entry.add_text(get_text(node, name));
+  read_amount(node, entry);
   return entry;
 }
 
-Result<Statement> read_statement(xml_node node) {
+Statement read_statement(xml_node node) {
   Statement statement{"OFX", ""};
   for (const char* path :
        {"BANKACCTFROM/BANKID", "BANKACCTFROM/ACCTID", "CCACCTFROM/ACCTID", "INVACCTFROM/ACCTID"}) {
@@ -127,10 +174,11 @@ Result<Statement> read_statement(xml_node node) {
   corrected_ids.erase("");
   const std::string currency = get_text(node, "CURDEF").substr(0, kMaxTagSize);
   for (const pugi::xpath_node& item : transactions) {
-    ASSIGN_OR_RETURN(StatementEntry entry, read_transaction(item.node(), currency));
+    StatementEntry entry = read_transaction(item.node(), currency);
     if (entry.defect.empty()) entry.defect = find_defect(item.node(), entry, corrected_ids);
     statement.entries.push_back(std::move(entry));
   }
+  hold_undirected_transfers(transactions, statement.entries);
   return statement;
 }
 
@@ -151,7 +199,7 @@ Result<std::vector<Statement>> parse_ofx(std::string_view text) {
   RETURN_IF_ERROR(check_transfer_count(std::max(unread_count, nodes.size())));
   std::vector<Statement> statements;
   for (const pugi::xpath_node& item : nodes) {
-    ASSIGN_OR_RETURN(statements.emplace_back(), read_statement(item.node()));
+    statements.push_back(read_statement(item.node()));
     unread_count -= statements.back().entries.size();
   }
   if (unread_count == 0) return statements;

@@ -16,6 +16,7 @@ constexpr auto kReferenceColumns =
     std::to_array<std::string_view>({"transaction id", "bank reference", "transaction reference",
                                      "id", "reference", "referenz", "référence"});
 constexpr auto kStatusColumnWords = std::to_array<std::string_view>({"status", "state", "pending"});
+constexpr auto kPendingWords = std::to_array<std::string_view>({"pending"});
 constexpr auto kTypeColumnWords =
     std::to_array<std::string_view>({"type", "direction", "debit", "dr", "info"});
 constexpr auto kCreditIndicators =
@@ -62,7 +63,12 @@ class ProfileBuilder {
   void choose_decimal_separator() {
     const ColumnStatistics& column = statistics_.columns[profile_.amount_index];
     if (column.decimal_separators.size() == 1) {
-      profile_.decimal_separator = *column.decimal_separators.begin();
+      const std::string saved =
+          std::exchange(profile_.decimal_separator, *column.decimal_separators.begin());
+      if (saved.empty() || saved == profile_.decimal_separator) return;
+      open_questions_.push_back(fmt::format(
+          "Its amounts have '{}', but the saved profile has '{}': check --decimal-separator.",
+          profile_.decimal_separator, saved));
     } else if (profile_.decimal_separator.empty() &&
                (!column.decimal_separators.empty() || column.ambiguous_money_count > 0)) {
       const bool has_comma = std::ranges::any_of(
@@ -92,14 +98,23 @@ class ProfileBuilder {
     }
   }
 
+  // Guesses only for the values that the saved profile has not seen. "D" can also mean a deposit,
+  // so it asks if the guess would leave no row with an account incoming.
   void choose_outgoing_values() {
     for (const size_t index : list_free_columns()) {
       if (!is_categorical(index) || has_word(profile_.columns[index], kStatusColumnWords)) continue;
+      const auto known = profile_.known_values.find(index);
+      bool has_guess = false;
       for (const auto& [value, count] : statistics_.columns[index].value_counts) {
-        if (std::ranges::count(kDebitIndicators, value) > 0) {
-          profile_.outgoing_values[index].insert(value);
+        if (std::ranges::count(kDebitIndicators, value) > 0 &&
+            (known == profile_.known_values.end() || !known->second.contains(value))) {
+          has_guess |= profile_.outgoing_values[index].insert(value).second;
         }
       }
+      if (!has_guess || !are_all_payers_outgoing(index)) continue;
+      open_questions_.push_back(
+          fmt::format("Column {} has {}: pass --outgoing for each value that means outgoing.",
+                      quote_column(index), list_values(statistics_.columns[index])));
     }
   }
 
@@ -157,6 +172,10 @@ class ProfileBuilder {
         continue;
       }
       learn_patterns(row);
+      for (const std::string& label : reader.list_labels(row)) {
+        if (!has_word(label, kPendingWords) && !find_accounts(row).empty())
+          profile_.known_labels.insert(label);
+      }
       for (auto& [index, values] : profile_.known_values) {
         const std::string value = normalize_cell(row.get_cell(index));
         if (!is_currency_column(index) || value.empty() || is_currency_name(value, currency_)) {
@@ -178,6 +197,18 @@ class ProfileBuilder {
   }
 
  private:
+  // Returns whether rows name accounts, and each of them has an outgoing value in column `index`.
+  bool are_all_payers_outgoing(size_t index) const {
+    bool has_payer = false;
+    for (const CsvRow& row : table_.rows) {
+      if (find_accounts(row).empty()) continue;
+      if (!profile_.outgoing_values.at(index).contains(normalize_cell(row.get_cell(index))))
+        return false;
+      has_payer = true;
+    }
+    return has_payer;
+  }
+
   void learn_patterns(const CsvRow& row) {
     for (size_t index = 0; index < table_.header.cells.size(); ++index) {
       if (profile_.text_indexes.contains(index)) continue;
@@ -268,7 +299,11 @@ class ProfileBuilder {
   }
 
   void choose_date_column() {
-    for (const size_t index : list_free_columns()) {
+    std::vector<size_t> indexes = list_free_columns();
+    // A single reference column has an id, which may only look like a date.
+    if (profile_.reference_indexes.size() > 1)
+      std::ranges::copy(profile_.reference_indexes, std::back_inserter(indexes));
+    for (const size_t index : indexes) {
       if (!statistics_.columns[index].holds_dates()) continue;
       profile_.date_indexes = {index};
       return;

@@ -1,5 +1,7 @@
 #include "ledger/bank/statement.hpp"
 
+#include <set>
+
 #include "core/bytes.hpp"
 #include "core/utf8.hpp"
 #include "ledger/bank/statement_formats.hpp"
@@ -19,35 +21,55 @@ Result<std::vector<Statement>> parse_statements(std::string_view text) {
   return {};
 }
 
-// Returns whether `statement` has both balances. Fails if its entries do not lead from one to the
-// other, with or without those that are not booked.
-Result<bool> check_balances(const Statement& statement, size_t number) {
-  if (!statement.opening_balance || !statement.closing_balance) return false;
-  Decimal booked_sum = 0;
-  Decimal sum = 0;
+// Returns the currencies in which `statement` has both balances. Fails if its entries do not lead
+// from one to the other, with or without those that are not booked.
+Result<std::set<std::string>> check_balances(const Statement& statement, size_t number) {
+  std::map<std::string, Decimal> booked_sums;
+  std::map<std::string, Decimal> sums;
   for (const StatementEntry& entry : statement.entries) {
-    sum += entry.amount;
-    if (entry.is_booked) booked_sum += entry.amount;
+    sums[entry.currency] += entry.amount;
+    if (entry.is_booked) booked_sums[entry.currency] += entry.amount;
   }
-  const Decimal change = *statement.closing_balance - *statement.opening_balance;
-  if (change == booked_sum || change == sum) return true;
-  return make_error(ErrorCode::kCorruptData,
-                    "the balance of statement {} goes from {} to {}, but its booked transfers add "
-                    "up to {}; download it again, without a filter",
-                    number, format_decimal(*statement.opening_balance),
-                    format_decimal(*statement.closing_balance), format_decimal(booked_sum));
+  std::set<std::string> currencies;
+  for (const auto& [currency, balances] : statement.balances) {
+    if (!balances.opening || !balances.closing) continue;
+    const Decimal change = *balances.closing - *balances.opening;
+    if (change != booked_sums[currency] && change != sums[currency]) {
+      return make_error(ErrorCode::kCorruptData,
+                        "the balance of statement {} goes from {} to {}, but its booked transfers "
+                        "add up to {} in {}; download it again, without a filter",
+                        number, format_decimal(*balances.opening),
+                        format_decimal(*balances.closing), format_decimal(booked_sums[currency]),
+                        quote_excerpt(currency));
+    }
+    currencies.insert(currency);
+  }
+  return currencies;
 }
 
-// Returns the balance before each booking date's first entry. It is equal in overlapping exports,
-// and differs between two statements that each have a part of one day.
-std::map<Date, Decimal> compute_day_balances(const Statement& statement) {
+// Returns the balance in `currency` before each booking date's first entry, or nothing without an
+// opening balance. It is equal in overlapping exports, and differs between two statements that each
+// have a part of one day.
+std::map<Date, Decimal> compute_day_balances(const Statement& statement,
+                                             const std::string& currency) {
+  const auto stated = statement.balances.find(currency);
+  if (stated == statement.balances.end() || !stated->second.opening) return {};
   std::map<Date, Decimal> balances;
   for (const StatementEntry& entry : statement.entries) {
-    if (entry.is_booked && !entry.dates.empty()) balances[entry.dates[0]] += entry.amount;
+    if (entry.is_booked && !entry.dates.empty() && entry.currency == currency)
+      balances[entry.dates[0]] += entry.amount;
   }
-  Decimal balance = statement.opening_balance.value_or(0);
+  Decimal balance = *stated->second.opening;
   for (auto& [date, value] : balances) balance += std::exchange(value, balance);
   return balances;
+}
+
+Date find_first_booking_date(const Statement& statement) {
+  Date first_date = Date::max();
+  for (const StatementEntry& entry : statement.entries) {
+    if (entry.is_booked && !entry.dates.empty()) first_date = std::min(first_date, entry.dates[0]);
+  }
+  return first_date;
 }
 
 }  // namespace
@@ -74,19 +96,19 @@ Result<BankExport> parse_statement_file(std::string_view bytes, const Currency& 
   std::vector<Entry> entries;
   for (size_t number = 1; number <= statements.size(); ++number) {
     Statement& statement = statements[number - 1];
-    ASSIGN_OR_RETURN(const bool is_balanced, check_balances(statement, number));
-    std::map<Date, Decimal> day_balances = compute_day_balances(statement);
+    ASSIGN_OR_RETURN(const auto balanced_currencies, check_balances(statement, number));
+    std::map<Date, Decimal> day_balances = compute_day_balances(statement, currency.code);
+    const Date first_date = find_first_booking_date(statement);
     for (Entry& entry : statement.entries) {
       const Date date = entry.dates.empty() ? Date() : entry.dates[0];
       entry.number = entries.size() + 1;
       entry.source = statement.format + " " + statement.bank_account.substr(0, kMaxBankAccountSize);
-      entry.content =
-          fmt::format("{}\n{}\n{}\n{}\n{}\n{}", entry.source, format_date(date),
-                      format_decimal(statement.opening_balance ? day_balances[date] : 0),
-                      format_decimal(entry.amount), entry.id, entry.content);
+      entry.content = fmt::format("{}\n{}\n{}\n{}\n{}\n{}", entry.source, format_date(date),
+                                  format_decimal(day_balances[date]), format_decimal(entry.amount),
+                                  entry.id, entry.content);
       // The statement would list an earlier transfer of this day, unless under another id.
-      entry.may_change_id |= !day_balances.empty() && date > day_balances.begin()->first;
-      entry.balanced_statement_number = is_balanced ? number : 0;
+      entry.may_change_id |= date > first_date;
+      entry.balanced_statement_number = balanced_currencies.contains(entry.currency) ? number : 0;
       entries.push_back(std::move(entry));
     }
   }

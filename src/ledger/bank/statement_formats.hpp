@@ -19,13 +19,17 @@ struct StatementEntry : Entry {
   }
 };
 
+struct Balances {
+  std::optional<Decimal> opening{};
+  std::optional<Decimal> closing{};
+};
+
 // One bank account's transfers in one period.
 struct Statement {
   std::string format;
   std::string bank_account;
   std::vector<StatementEntry> entries{};
-  std::optional<Decimal> opening_balance{};
-  std::optional<Decimal> closing_balance{};
+  std::map<std::string, Balances> balances{};  // By currency.
 };
 
 // Also reads camt.052 and camt.054, whose entries have the same structure.

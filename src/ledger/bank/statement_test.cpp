@@ -95,7 +95,7 @@ TEST(CamtTest, CreditsOnlyBookedEntriesOfAnyVersion) {
                              {.id = "A3", .status = "<Prtry>HELD</Prtry>"},
                              {.id = "A4", .status = ""},
                              {.id = "A5", .status = "<Cd>BOOK</Cd>", .date = "2027-01-04+01:00"},
-                             {.id = "A6", .direction = "DBIT"}})),
+                             {.id = "A6", .direction = "DBIT", .details = ""}})),
       ElementsAre(HasSubstr("'PDNG'"), HasSubstr("'INFO'"), HasSubstr("'HELD'"),
                   HasSubstr("not BOOK"), "5 A5 500"));
 }
@@ -227,7 +227,9 @@ TEST(Mt940Test, TextAfterClosingBalanceBelongsToNoEntry) {
 }
 
 TEST(Mt940Test, CreditsNoDebitOrReversal) {
-  EXPECT_THAT(read_rows(format_mt940(":61:270104D5,NTRF@", "1,", "6,")), IsEmpty());
+  EXPECT_THAT(read_rows(format_mt940(":61:270104D5,NTRF@", "1,", "6,")),
+              ElementsAre(HasSubstr("counts as outgoing")));
+  EXPECT_THAT(read_rows(format_mt940(":61:270104D5,NTRFRent", "1,", "6,")), IsEmpty());
   EXPECT_THAT(read_rows(format_mt940(":61:270104C5,NTRF@\n:61:270105RCR5,NTRF@", "0,")),
               ElementsAre(HasSubstr("back in row 2"), HasSubstr("`reverse`")));
   for (const char* entry :
@@ -294,6 +296,59 @@ TEST(OfxTest, OnlyUnconvertedAmountIsInAnotherCurrency) {
           format_ofx_transfer("A1", "5", "<MEMO>@<CURRENCY><CURSYM>USD</CURRENCY>") +
           format_ofx_transfer("A2", "5", "<MEMO>@<ORIGCURRENCY><CURSYM>USD</ORIGCURRENCY>"))),
       ElementsAre(HasSubstr("'USD'"), "2 A2 500"));
+}
+
+TEST(CamtTest, ReturnWithAnotherAmountHoldsBackItsTransfer) {
+  const std::string reference = "<Refs><EndToEndId>ORDER-1</EndToEndId></Refs>";
+  const std::string unpaid =
+      "<BkTxCd><Domn><Fmly><SubFmlyCd>UPDD</SubFmlyCd></Fmly></Domn></BkTxCd>";
+  for (const std::string& details :
+       {format_details(""), "<TxDtls>" + reference + "</TxDtls>",
+        std::string(
+            "<TxDtls><AmtDtls><InstdAmt><Amt Ccy='EUR'>5</Amt></InstdAmt></AmtDtls></TxDtls>")}) {
+    for (const char* amount : {"4.10", "8.00"}) {
+      EXPECT_THAT(read_rows(format_camt({{.details = format_details(reference)},
+                                         {.id = "A2",
+                                          .amount = amount,
+                                          .direction = "DBIT",
+                                          .elements = unpaid,
+                                          .details = details}})),
+                  ElementsAre(HasSubstr("back in row 2"), HasSubstr("`reverse`")));
+    }
+  }
+}
+
+TEST(CamtTest, ChecksDailyBalancesFromTheFirstToTheLast) {
+  const auto format_day = [](int day, const char* opening, const char* closing) {
+    return replace_all(format_camt_balance("OPBD", opening) + format_camt_balance("CLBD", closing),
+                       "</Bal>", fmt::format("<Dt><Dt>2027-01-0{}</Dt></Dt></Bal>", day).c_str());
+  };
+  const std::vector<CamtEntry> entries = {{}, {.id = "A2", .date = "2027-01-05"}};
+  EXPECT_THAT(read_rows(format_camt(entries, format_day(5, "6", "11") + format_day(4, "1", "6"))),
+              ElementsAre("1 A1 500", "2 A2 500"));
+  EXPECT_THAT(read_rows(format_camt(entries, format_day(4, "1", "6") + format_day(5, "6", "12"))),
+              ElementsAre(HasSubstr("from 1.00 to 12.00")));
+}
+
+TEST(Mt940Test, FindsReturnCodeWithAnySeparatorAndLineBreak) {
+  for (const std::string text : {"109~00@", "1\n81?00@", "/NAME/Lee/RT\nRN/AC04/@"}) {
+    EXPECT_THAT(read_rows(format_mt940(":61:270104C5,N051\n:86:" + text, "5,")),
+                ElementsAre(HasSubstr("returns")));
+  }
+  EXPECT_THAT(read_rows(format_mt940(":61:270104C5,N051//A1\n:86:109 Films @", "5,")),
+              ElementsAre(EndsWith(" 500")));
+}
+
+TEST(Mt940Test, ReadsBanksVariantsOfAmountsAndBalances) {
+  const std::string text = format_mt940(":61:270104C5.\n50NTRFNONREF//A1\n:86:@", "6.50", "1.00");
+  EXPECT_THAT(read_rows(replace_all(text, "62F:C270131EUR", "62M:C270131")),
+              ElementsAre("1 A1 550"));
+}
+
+TEST(OfxTest, ReadsFloatsAndAWrongEndTag) {
+  EXPECT_THAT(read_rows(replace_all(format_ofx(format_ofx_transfer("A1", "5.100000000000001")),
+                                    "<STMTRS>", "<CCSTMTRS>")),
+              ElementsAre("1 A1 510"));
 }
 
 }  // namespace

@@ -62,6 +62,11 @@ void find_accounts(std::string_view text, NamedAccounts& accounts) {
   }
 }
 
+bool has_payment_code(const NamedAccounts& accounts) {
+  return std::ranges::any_of(
+      accounts, [](const auto& item) { return item.second.size() == kPaymentCodeSize; });
+}
+
 bool has_digits(std::string_view text) {
   return text.find_first_of("0123456789") != std::string_view::npos;
 }

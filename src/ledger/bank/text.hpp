@@ -20,6 +20,9 @@ using NamedAccounts = std::map<std::string, std::string>;
 // Adds those in the free `text`, in which a bank may have inserted spaces and line breaks.
 void find_accounts(std::string_view text, NamedAccounts& accounts);
 
+// Returns whether one of `accounts` is named by its payment code, which is for incoming transfers.
+bool has_payment_code(const NamedAccounts& accounts);
+
 bool has_digits(std::string_view text);
 
 // Returns the case-folded runs of letters and digits. Every character beyond ASCII is a letter.

@@ -4,8 +4,6 @@ A multi-currency account has one pair of balances for each currency in one state
 state the net amount as the sum of all entries. The control has one currency and the gross sum.
 """
 
-import pytest
-
 from harness.bank_statements import (
     describe_results,
     format_camt,
@@ -41,7 +39,6 @@ STATEMENTS = {
 }
 
 
-@pytest.mark.known_bug
 def test_camt_with_consistent_balances_is_imported(directory):
     results = import_statements(directory, STATEMENTS)
     assert_no_bug(any(result.euros != 50 for result in results.values()), describe_results(results))

@@ -5,7 +5,7 @@ The export lists the newest transfer first. In the control, it lists the oldest 
 
 import datetime
 
-from harness.bank_exports import save_profile
+from harness.bank_exports import import_later, save_profile
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.ledger import create_ledger_network
 
@@ -22,7 +22,7 @@ def test_manual_deposit_holds_no_other_row(directory):
         header = "Date,Transaction ID,Amount,Currency,Description\n"
         path.write_text(header + "".join(rows if IS_CONTROL else reversed(rows)))
         save_profile(network, path)
-        outcome = network.try_command("deposit", "--csv", path)
+        outcome = import_later(network, path)
         assert_no_bug(
             client.get_balance() != 10**9,
             f"{describe_outcome(outcome)}: {outcome.output.get('deposits')}",

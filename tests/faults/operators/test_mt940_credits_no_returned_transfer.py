@@ -5,8 +5,6 @@ direct debit with the transaction code 109. Both keep the plain mark C or D, and
 In the control, each return has the type NRTI.
 """
 
-import pytest
-
 from harness.bank_statements import describe_results, format_mt940, import_statements
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
@@ -38,7 +36,6 @@ STATEMENTS = {
 }
 
 
-@pytest.mark.known_bug
 def test_mt940_credits_no_returned_transfer(directory):
     results = import_statements(
         directory, {name: format_mt940(lines, "1000,00") for name, lines in STATEMENTS.items()}

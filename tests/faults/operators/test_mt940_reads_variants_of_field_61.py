@@ -4,8 +4,6 @@ Each statement has a deposit of EUR 50 in the standard form, and a fee in a form
 In the control, the fee has the standard form too.
 """
 
-import pytest
-
 from harness.bank_statements import describe_results, format_mt940, import_statements
 from harness.fault_test import IS_CONTROL, assert_no_bug
 
@@ -18,7 +16,6 @@ FEES = {
 }
 
 
-@pytest.mark.known_bug
 def test_mt940_reads_variants_of_field_61(directory):
     statements = {
         name: format_mt940([*DEPOSIT, *(STANDARD_FEE if IS_CONTROL else fee), ":86:FEE"], "1048,00")

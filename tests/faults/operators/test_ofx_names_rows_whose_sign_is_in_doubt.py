@@ -4,8 +4,6 @@ Some banks write every amount without a sign, and others invert the signs. In th
 signs follow the standard.
 """
 
-import pytest
-
 from harness.bank_statements import (
     describe_results,
     format_ofx,
@@ -29,7 +27,6 @@ STATEMENTS = {
 }
 
 
-@pytest.mark.known_bug
 def test_ofx_names_rows_whose_sign_is_in_doubt(directory):
     results = import_statements(directory, STATEMENTS)
     is_refund_credited = results["unsigned"].euros != 0

@@ -2,8 +2,6 @@
 
 import datetime
 
-import pytest
-
 from harness.administration import erase_log, restore_in_place
 from harness.bank_exports import save_profile
 from harness.earnings import accrue_earnings, start_earning_network
@@ -15,7 +13,6 @@ DEPOSIT_AMOUNT = 10**10
 PROFILE_OPTIONS = ("--amount-column", "Amount", "--reference-column", "Id", "--amounts-in", "units")
 
 
-@pytest.mark.known_bug
 def test_repeated_import_spends_no_earnings(stack, directory):
     network = start_earning_network(stack, directory)
     _, volunteer = accrue_earnings(network, 20 * MIB)

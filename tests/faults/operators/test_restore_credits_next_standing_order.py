@@ -5,7 +5,7 @@ books are not restored.
 """
 
 from harness.administration import restore_in_place
-from harness.bank_exports import UNITS_PER_EURO, save_profile
+from harness.bank_exports import UNITS_PER_EURO, import_later, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 
@@ -25,7 +25,7 @@ def test_restore_credits_next_standing_order(stack, directory):
         restore_in_place(network, backup)
         network.run_command("reconcile", "--no-payouts")
     path.write_text(EXPORT.format("2027-02-04", code))
-    outcome = network.try_command("deposit", "--csv", path)
+    outcome = import_later(network, path)
     euros = client.get_balance() / UNITS_PER_EURO
     assert_no_bug(
         euros != 100 and outcome.exit_status == 0,

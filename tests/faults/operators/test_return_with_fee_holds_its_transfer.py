@@ -4,8 +4,6 @@ The return names the original amount, the end-to-end id and the payment code. In
 has no fee.
 """
 
-import pytest
-
 from harness.bank_statements import (
     describe_results,
     format_camt,
@@ -44,7 +42,6 @@ STATEMENTS = {
 }
 
 
-@pytest.mark.known_bug
 def test_return_with_fee_holds_its_transfer(directory):
     results = import_statements(directory, STATEMENTS)
     assert_no_bug(any(result.euros != 0 for result in results.values()), describe_results(results))

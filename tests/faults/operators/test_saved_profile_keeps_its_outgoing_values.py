@@ -1,7 +1,5 @@
 """Saving a profile again keeps the options that are omitted, so deposits stay incoming."""
 
-import pytest
-
 from harness.bank_exports import UNITS_PER_EURO, save_profile
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -19,7 +17,6 @@ def write_export(path, month, code):
     return path
 
 
-@pytest.mark.known_bug
 def test_saved_profile_keeps_its_outgoing_values(stack, directory):
     network = start_network(stack, directory, 0, currency="EUR")
     client = network.create_client("client")

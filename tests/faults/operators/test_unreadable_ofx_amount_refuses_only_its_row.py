@@ -3,8 +3,6 @@
 In the control, that row has an amount with two decimal places.
 """
 
-import pytest
-
 from harness.bank_statements import (
     describe_results,
     format_ofx,
@@ -22,7 +20,6 @@ OTHER_ROWS = {
 }
 
 
-@pytest.mark.known_bug
 def test_unreadable_ofx_amount_refuses_only_its_row(directory):
     statements = {
         name: format_ofx(
