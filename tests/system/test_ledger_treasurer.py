@@ -86,13 +86,13 @@ def test_row_that_may_be_a_manual_deposit_is_held_back(network):
     client = network.create_client("client")
     account = client.get_account()
     network.run_command("deposit", account, "EUR 5", "--reference", "mine")
-    assert import_row(network, f"2020-01-02,T1,{account},5.00") == "refused"
+    assert import_row(network, f"2020-01-20,T1,{account},5.00") == "refused"
     assert import_row(network, f"02/01/2020,T2,{account},5.00") == "refused"
     assert import_row(network, f"2099-01-02,T3,{account},5.00") == "new"
     network.run_command("deposit", account, "EUR 5", "--reference", "T2")
     assert import_row(network, f"02/01/2020,T2,{account},5.00") == "recorded"
     network.run_command("reverse", "--reference", "mine")
-    assert import_row(network, f"2020-01-02,T1,{account},5.00") == "new"
+    assert import_row(network, f"2020-01-20,T1,{account},5.00") == "new"
     assert client.get_balance() == 15 * EURO
     network.run_command("check")
 

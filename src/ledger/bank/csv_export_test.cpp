@@ -361,8 +361,9 @@ TEST(CsvExportTest, SavingGuessesOutgoingValuesOnlyAmongNewOnes) {
 TEST(CsvExportTest, HoldsBackANewLabel) {
   const std::string sample = "id,text,amount\nA1,Ref: @,5.00\n";
   for (const std::string label : {"PENDING: ", "Vorgemerkt:", "[On hold] ", "*Hold* "}) {
-    EXPECT_THAT(read_later_rows(sample, sample + "A2," + label + "@,6.00\nA3,10:15 @,7.00\n"),
-                ElementsAre("2 A1 500", HasSubstr("label"), "4 A3 700"));
+    EXPECT_THAT(
+        read_later_rows(sample, fmt::format("{}A2,{}@,6.00\nA3,10:15 @,7.00\n", sample, label)),
+        ElementsAre("2 A1 500", HasSubstr("label"), "4 A3 700"));
   }
   EXPECT_THAT(read_rows(sample + "A2,Pending: @,6.00\n"),
               ElementsAre("2 A1 500", HasSubstr("label")));

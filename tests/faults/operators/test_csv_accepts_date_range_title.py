@@ -24,7 +24,7 @@ def test_csv_accepts_date_range_title(stack, directory):
     refused_cases = []
     for index, prefix in enumerate([HEADER] if IS_CONTROL else prefixes):
         (path := directory / "export.csv").write_text(
-            f"{prefix}\n2027-01-08,{code},TX{index},50.00\n"
+            f"{prefix}\n2027-01-08,{code},TX{index},{50 + index}.00\n"
         )
         save_profile(network, path, "--note", "Brought forward")
         balance = client.get_balance()
