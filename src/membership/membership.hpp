@@ -32,6 +32,10 @@ class Membership {
   // kUnreachable and no positions instead, and the caller must publish again afterwards.
   virtual void publish_positions(NodeState state, const Bands& bands) = 0;
 
+  // Signs and gossips the own record with a new sequence alone. The nodes that hand off chunks then
+  // offer them to this node again.
+  virtual void renew_record() = 0;
+
   // Returns whether the node has dialled every listed node of get_known_range(), since it joined or
   // was last cut off, paused or suspended. It turns false without a call of the listeners.
   virtual bool has_complete_view() const = 0;

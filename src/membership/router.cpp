@@ -325,6 +325,10 @@ void Router::publish_positions(NodeState state, const Bands& bands) {
   if (!was_member && get_own_record()->has_positions()) components_->discovery.join_section();
 }
 
+void Router::renew_record() {
+  components_->view.own.exceed_sequence(get_own_record()->sequence + 1);
+}
+
 bool Router::has_complete_view() const { return components_->view.has_complete_view(); }
 
 AddressRange Router::get_known_range() const { return components_->view.get_known_range(); }

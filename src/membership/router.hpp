@@ -51,6 +51,7 @@ class Router final : public Membership {
   std::string get_reachability_reason() const override;
   Result<> check_mutual_admission() const override;
   void publish_positions(NodeState state, const Bands& bands) override;
+  void renew_record() override;
   bool has_complete_view() const override;
   AddressRange get_known_range() const override;
   std::vector<RecordPtr> rank_nearest(Position target, size_t count,

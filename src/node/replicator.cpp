@@ -135,6 +135,7 @@ Result<Placement> Replicator::check_attestation(const ChunkAddress& address,
     return make_error(ErrorCode::kWrongGroup, "the node is not in the group of address {}",
                       address.to_hex());
   }
+  RETURN_IF_ERROR(components_->gate.check_other_section(address.get_prefix()));
   if (components_->context.membership.may_be_outranked(address.get_prefix())) {
     return make_error(
         ErrorCode::kWrongGroup,

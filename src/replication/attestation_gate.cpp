@@ -1,17 +1,13 @@
 #include "replication/attestation_gate.hpp"
 
-#include "core/backoff.hpp"
-
 namespace larkspur::replication {
 namespace {
 
 using placement::SectionNode;
 using placement::SectionView;
 
-constexpr Duration kLedgerTimeout = 10s;
-constexpr Backoff kPollBackoff(250ms, 20s);
-// A node that attests polls less often in a network with more sections, up to this factor.
-constexpr int kMaxDelayFactor = 8;
+// One peer could lie.
+constexpr size_t kMinConfirmingPeerCount = 2;
 
 }  // namespace
 
@@ -21,21 +17,30 @@ AttestationGate::AttestationGate(ReplicationContext context, PersistentState& pe
       persistent_state_(persistent_state),
       section_(section),
       ledger_(context, context.transport, context.network),
-      state_(context.get_parameters().get_majority(), true),
-      tasks_(context.loop) {
+      own_check_(context, section, ledger_, [this] { save_state(); }) {
   section.add_listener([this](const placement::ViewChange& change, const std::set<uint64_t>&) {
     // The node has no positions yet, so the stored state may just have been loaded.
     if (change.get_previous_view().nodes.empty()) {
-      tasks_.cancel_all();
-      state_ = {context_.get_parameters().get_majority(),
-                persistent_state_.get_values().needs_majority_check};
+      own_check_.reset_state(persistent_state_.get_values().needs_majority_check);
+      other_checks_.clear();
     }
     update_state();
   });
 }
 
-void AttestationGate::record_peer_count(uint64_t peer, size_t node_count) {
-  if (std::exchange(counts_by_peer_[peer], node_count) != node_count) update_state();
+Result<> AttestationGate::check_other_section(Position target) const {
+  const SectionView& view = *section_.get_view();
+  if (!view.known_range.contains(target)) {
+    return make_error(ErrorCode::kSyncing, "the node has not yet listed the address's section");
+  }
+  for (const auto& [subtree, check] : other_checks_) {
+    if (subtree.contains(target)) return check.get_state().check_majority();
+  }
+  return {};
+}
+
+void AttestationGate::record_peer_count(uint64_t peer, const PeerReport& report) {
+  if (std::exchange(counts_by_peer_[peer], report) != report) update_state();
 }
 
 void AttestationGate::clear_peer_counts() {
@@ -50,8 +55,8 @@ size_t AttestationGate::count_expected_nodes(const PublicKey& caller_key,
   if (own == nullptr || own->held_mask == 0) return 0;
   // A joiner that cannot ask the ledger must not activate in a minority either.
   const SectionNode* caller = view.find_peer(caller_key);
-  const bool counts_all_absent =
-      (caller == nullptr || caller->held_mask == 0) && !state_.is_in<AttestationState::Majority>();
+  const bool counts_all_absent = (caller == nullptr || caller->held_mask == 0) &&
+                                 !get_state().is_in<AttestationState::Majority>();
   return std::ranges::count_if(view.nodes, [&](const SectionNode& node) {
     return range.contains(node.id_prefix) &&
            (node.record ? node.record->has_active_positions() : counts_all_absent || node.is_lost);
@@ -59,67 +64,45 @@ size_t AttestationGate::count_expected_nodes(const PublicKey& caller_key,
 }
 
 void AttestationGate::update_state() {
-  const size_t previous_index = state_.get_state().index();
-  state_.handle_section_counts(count_section_nodes());
-  if (state_.get_state().index() != previous_index) tasks_.cancel_all();
-  if (tasks_.get_task_count() == 0 && should_poll_ledger()) tasks_.spawn(poll_ledger());
+  const SectionView& view = *section_.get_view();
+  const int section_depth = view.parameters.section_depth;
+  own_check_.update_state(AddressRange::from_prefix(view.own_id_prefix, section_depth),
+                          summarize_peer_reports());
+  // The own check also covers the subtrees that lie deeper within its range.
+  const int max_depth = std::min(section_depth, own_check_.get_counted_range().prefix_length + 1);
+  const int min_depth = view.known_range.prefix_length + 1;
+  std::erase_if(other_checks_, [&](const auto& entry) {
+    return entry.first.prefix_length < min_depth || entry.first.prefix_length > max_depth;
+  });
+  for (int depth = min_depth; depth <= max_depth && !view.nodes.empty(); ++depth) {
+    const auto subtree =
+        AddressRange::from_prefix(view.own_id_prefix ^ Position{1} << (64 - depth), depth);
+    other_checks_.try_emplace(subtree, context_, section_, ledger_, [] {})
+        .first->second.update_state(subtree, {});
+  }
 }
 
-SectionCounts AttestationGate::count_section_nodes() const {
-  const SectionView& view = *section_.get_view();
+SectionCounts AttestationGate::summarize_peer_reports() const {
   SectionCounts counts;
-  for (const SectionNode& node : view.nodes) {
-    ++(node.record ? counts.present_count : counts.absent_count);
-    if (node.record && node.held_mask != 0) ++counts.holder_count;
-    if (node.is_lost) ++counts.lost_count;
-  }
   if (!section_.has_complete_view()) return counts;
   std::vector<size_t> peer_counts;
-  for (const auto& [peer, count] : counts_by_peer_) {
-    if (count > 0 && view.find_peer(peer) != nullptr) peer_counts.push_back(count);
+  size_t confirming_count = 0;
+  for (const auto& [peer, report] : counts_by_peer_) {
+    if (report.node_count == 0 || section_.get_view()->find_peer(peer) == nullptr) continue;
+    peer_counts.push_back(report.node_count);
+    if (report.is_in_majority) ++confirming_count;
   }
   if (peer_counts.empty()) return counts;
   const auto median = peer_counts.begin() + (std::ssize(peer_counts) - 1) / 2;
   std::ranges::nth_element(peer_counts, median);
   counts.expected_count = *median;
+  counts.is_confirmed_by_peers = confirming_count >= kMinConfirmingPeerCount;
   return counts;
 }
 
-bool AttestationGate::should_poll_ledger() const {
-  return state_.needs_ledger_counts() && section_.has_complete_view() &&
-         !section_.get_view()->nodes.empty();
-}
-
-Task<> AttestationGate::poll_ledger() {
-  Backoff backoff = kPollBackoff;
-  while (should_poll_ledger()) {
-    state_.handle_ledger_counts(co_await fetch_ledger_counts());
-    if (state_.needs_confirmation() != persistent_state_.get_values().needs_majority_check)
-      persistent_state_.change_values().needs_majority_check = state_.needs_confirmation();
-    const int factor = state_.is_in<AttestationState::Majority>()
-                           ? std::min(1 << context_.get_parameters().section_depth, kMaxDelayFactor)
-                           : 1;
-    co_await sleep_for(context_.loop, factor * backoff.take_delay(context_.random));
-  }
-}
-
-Task<Result<LedgerCounts>> AttestationGate::fetch_ledger_counts() {
-  const SectionView& view = *section_.get_view();
-  wire::CountLiveNodesRequest request;
-  request.set_range_first(view.known_range.first);
-  request.set_range_prefix_length(view.known_range.prefix_length);
-  for (const SectionNode& node : view.nodes) {
-    if (node.record) request.add_excluded_id_prefixes(node.id_prefix);
-  }
-  request.set_grace_period_s(placement::kIsolationTimeout / 1s);
-  const auto response = co_await ledger_.call(request, kLedgerTimeout);
-  // A ledger of release 0.2.0 lacks the method.
-  if (!response && response.error().code == ErrorCode::kUnsupportedVersion)
-    co_return LedgerCounts();
-  CO_RETURN_IF_ERROR(response);
-  const size_t silent_count = std::min(response->silent_node_count(), response->node_count());
-  co_return LedgerCounts{response->node_count() - silent_count, silent_count,
-                         response->known_node_count()};
+void AttestationGate::save_state() {
+  if (get_state().needs_confirmation() != persistent_state_.get_values().needs_majority_check)
+    persistent_state_.change_values().needs_majority_check = get_state().needs_confirmation();
 }
 
 }  // namespace larkspur::replication

@@ -2,42 +2,42 @@
 
 #include <map>
 
-#include "replication/attestation_state.hpp"
-#include "replication/section_tracker.hpp"
-#include "rpc/ledger_client.hpp"
+#include "replication/majority_check.hpp"
 
 namespace larkspur::replication {
 
-// Runs an AttestationState: it supplies the counts of the view, the peers and the ledger, and
-// stores what must outlast a restart.
+// Runs a MajorityCheck for the own section, and one for each other part of a wider table. It
+// supplies the counts of the peers, and stores what must outlast a restart.
 class AttestationGate {
  public:
   AttestationGate(ReplicationContext context, PersistentState& persistent_state,
                   SectionTracker& section);
 
-  const AttestationState& get_state() const { return state_; }
+  // Returns the state in the own section.
+  const AttestationState& get_state() const { return own_check_.get_state(); }
+  // Fails with kSyncing if `target` is in another section, whose majority the node may not reach.
+  Result<> check_other_section(Position target) const;
 
-  // Records the node_count of a peer's CompareListsResponse. A node that catches up may have no
+  // Records the report of a peer's CompareListsResponse. A node that catches up may have no
   // history, and is thereby isolated together with its peers.
-  void record_peer_count(uint64_t peer, size_t node_count);
+  void record_peer_count(uint64_t peer, const PeerReport& report);
   void clear_peer_counts();
-  // Returns that node_count for the peer with `caller_key`, which knows the nodes of `range`.
+  // Returns the node_count of the report for the peer with `caller_key`, which knows the nodes of
+  // `range`.
   size_t count_expected_nodes(const PublicKey& caller_key, AddressRange range) const;
 
  private:
   void update_state();
-  SectionCounts count_section_nodes() const;
-  bool should_poll_ledger() const;
-  Task<> poll_ledger();
-  Task<Result<LedgerCounts>> fetch_ledger_counts();
+  SectionCounts summarize_peer_reports() const;
+  void save_state();
 
   ReplicationContext context_;
   PersistentState& persistent_state_;
   const SectionTracker& section_;
   LedgerClient ledger_;
-  AttestationState state_;
-  std::map<uint64_t, size_t> counts_by_peer_;
-  TaskScope tasks_;
+  MajorityCheck own_check_;
+  std::map<AddressRange, MajorityCheck> other_checks_;  // By the subtrees beside the own id.
+  std::map<uint64_t, PeerReport> counts_by_peer_;
 };
 
 }  // namespace larkspur::replication

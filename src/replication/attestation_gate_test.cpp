@@ -194,6 +194,28 @@ TEST(MajorityCheck, NodesThatWereAbsentAtAStartCountLater) {
   }
 }
 
+// 5 of 8 nodes are off while 8 others join, and return cut off from those and from the ledger.
+TEST(MajorityCheck, NodesWithAnOldHistoryDoNotAttestWithoutTheLedger) {
+  TestNetwork network(8);
+  network.seed_chunks(50);
+  const auto minority = network.nodes | std::views::drop(3) | std::views::take(5);
+  std::ranges::for_each(minority, &Machine::kill_node);
+  network.start_new_nodes(8);
+  ASSERT_TRUE(network.wait_until_active(10min));
+  const auto is_in_minority = [&](const sim::Host& host) {
+    return host.index >= network.nodes[3].host.index && host.index <= network.nodes[7].host.index;
+  };
+  network.world.get_network().set_partition([&](const sim::Host& left, const sim::Host& right) {
+    return is_in_minority(left) != is_in_minority(right);
+  });
+  for (size_t index = 3; index < 8; ++index) network.nodes[index].start_node();
+  const auto attests = [&] { return attests_any_of(network.nodes[4], network.addresses); };
+  EXPECT_FALSE(network.wait_until(attests, 10min));
+  EXPECT_TRUE(network.nodes[4].is_active());
+  network.world.get_network().set_partition({});
+  EXPECT_TRUE(network.wait_until(attests, 5min));
+}
+
 TEST(MajorityCheck, RestartedNodeAttestsWhileTheLedgerIsDown) {
   TestNetwork network(5);
   network.seed_chunks(1);

@@ -5,6 +5,8 @@
 namespace larkspur::replication {
 namespace {
 
+constexpr const char* kAskingReason = "asking it now";
+
 bool is_minority(size_t own_count, size_t other_count) {
   return placement::is_mass_absence(own_count, own_count + other_count);
 }
@@ -16,13 +18,25 @@ AttestationState::AttestationState(size_t receipt_count, bool needs_confirmation
   if (needs_confirmation) state_ = Checking();
 }
 
+void AttestationState::require_confirmation() {
+  needs_confirmation_ = true;
+  if (is_in<Majority>()) state_ = Checking();
+}
+
+void AttestationState::forget_section_size() {
+  if (is_in<Majority>()) state_ = Majority();
+}
+
 void AttestationState::handle_section_counts(const SectionCounts& counts) {
+  has_old_history_ &= !counts.is_confirmed_by_peers;
   const bool was_required = requires_ledger();
   section_ = counts;
   if (has_lost_majority() || (is_minority_by_peers() && !is_in<Minority>())) {
     state_ = Isolated();
   } else if (requires_ledger()) {
     if (!was_required || is_in<Isolated>()) state_ = Checking();
+  } else if (has_old_history_) {
+    if (!is_in<Unconfirmed>()) state_ = Unconfirmed{{ErrorCode::kSyncing, kAskingReason}};
   } else if (!is_in<Majority>()) {
     state_ = Majority();
   }
@@ -30,10 +44,12 @@ void AttestationState::handle_section_counts(const SectionCounts& counts) {
 
 void AttestationState::handle_ledger_counts(const Result<LedgerCounts>& counts) {
   if (!counts) {
-    if (requires_ledger() && !is_in<Isolated, Minority>()) state_ = Unconfirmed{counts.error()};
+    if ((requires_ledger() || has_old_history_) && !is_in<Isolated, Minority>())
+      state_ = Unconfirmed{counts.error()};
     return;
   }
   State verdict = judge_ledger_counts(*counts);
+  has_old_history_ = false;
   needs_confirmation_ = !std::holds_alternative<Majority>(verdict);
   // The lost nodes may yet restart on the other side of a partition, so no answer ends the wait.
   if (!is_in<Isolated>() || (std::holds_alternative<Minority>(verdict) && !has_lost_majority()))
@@ -42,8 +58,12 @@ void AttestationState::handle_ledger_counts(const Result<LedgerCounts>& counts) 
 
 AttestationState::State AttestationState::judge_ledger_counts(const LedgerCounts& ledger) const {
   // Without a history, the node has had no isolation in which to wait for the silent nodes.
-  const size_t other_count =
-      ledger.answering_count + (needs_confirmation_ ? ledger.silent_count : 0);
+  size_t other_count = ledger.answering_count;
+  if (needs_confirmation_) {
+    other_count += ledger.silent_count;
+  } else if (has_old_history_) {
+    other_count += ledger.silent_count - std::min(ledger.silent_count, section_.absent_count);
+  }
   // Silent nodes may be joiners that have failed, so they only prolong the state Minority. Nodes
   // that are too few to save a chunk must not block a section that has lost its disks.
   const size_t active_count = is_in<Minority>() ? other_count : ledger.answering_count;
@@ -70,7 +90,7 @@ Result<> AttestationState::check_majority() const {
   return make_error(ErrorCode::kSyncing,
                     "accepting no uploads until the ledger confirms that this node reaches "
                     "most of its section: {}",
-                    unconfirmed != nullptr ? unconfirmed->ledger_error.message : "asking it now");
+                    unconfirmed != nullptr ? unconfirmed->ledger_error.message : kAskingReason);
 }
 
 bool AttestationState::may_activate(bool is_joiner) const {

@@ -7,13 +7,21 @@
 
 namespace larkspur::replication {
 
-// The nodes of the own known range, by the own history and by the peers.
+// What a peer says of its section. See CompareListsResponse.
+struct PeerReport {
+  size_t node_count = 0;
+  bool is_in_majority = false;
+  bool operator==(const PeerReport&) const = default;
+};
+
+// The nodes of one range of sections, by the own history and by the peers.
 struct SectionCounts {
   size_t present_count = 0;
   size_t holder_count = 0;    // The present nodes that have been active.
   size_t absent_count = 0;    // The remembered nodes that are not present.
   size_t lost_count = 0;      // See SectionNode::is_lost.
   size_t expected_count = 0;  // Most peers expect at least this many holders; 0 if unknown.
+  bool is_confirmed_by_peers = false;  // They are in the majority themselves.
 };
 
 // The active nodes of that range that are not present, by the ledger.
@@ -36,7 +44,7 @@ class AttestationState {
   struct Isolated {};
   // The ledger must confirm the majority, and its first call is running.
   struct Checking {};
-  // The same after that call has failed.
+  // The same after that call has failed, or while only the age of the history is in doubt.
   struct Unconfirmed {
     Error ledger_error;
   };
@@ -49,6 +57,14 @@ class AttestationState {
 
   // `receipt_count` receipts save a chunk. `needs_confirmation` is the stored value.
   AttestationState(size_t receipt_count, bool needs_confirmation);
+
+  // The counts now cover nodes of which the node has no history.
+  void require_confirmation();
+  // The section may have grown while the node was away. So it attests only once the ledger has
+  // answered, or its peers have confirmed it.
+  void mark_history_as_old() { has_old_history_ = true; }
+  // The counts now cover other nodes.
+  void forget_section_size();
 
   void handle_section_counts(const SectionCounts& counts);
   // The call must have started after the last change of the state by handle_section_counts.
@@ -80,6 +96,7 @@ class AttestationState {
   State state_ = Majority();
   SectionCounts section_;
   bool needs_confirmation_;
+  bool has_old_history_ = false;
 };
 
 }  // namespace larkspur::replication

@@ -20,6 +20,8 @@ static_assert(2 * kPartialActivationInterval <= placement::kJoinerTimeout);
 // that have not moved would inherit chunks that they soon give up again.
 constexpr size_t kMovedPercent = 90;
 constexpr Duration kStallDuration = placement::kIsolationTimeout + kMaxDetectionDelay;
+// Each such record has the nodes in a handoff list their stores.
+constexpr Duration kLossAnnouncementInterval = 4min;
 
 }  // namespace
 
@@ -177,6 +179,18 @@ void BandController::update_bands() {
     bands_.parent_mask &= ~bands_.active_mask;
   }
   if (is_reachable) publish_bands();
+  announce_losses();
+}
+
+void BandController::announce_losses() {
+  const StoreUsage usage = store_.get_usage();
+  const uint64_t loss_count = usage.unlisted_chunk_count + usage.recovery_count;
+  if (context_.get_time() < next_loss_announcement_time_ ||
+      std::exchange(announced_loss_count_, loss_count) == loss_count ||
+      !context_.membership.get_own_record()->has_active_positions())
+    return;
+  next_loss_announcement_time_ = context_.get_time() + kLossAnnouncementInterval;
+  context_.membership.renew_record();
 }
 
 BandMask BandController::get_target_mask() const {

@@ -41,6 +41,8 @@ class BandController {
   void advance_catch_up();
   bool can_leave_parent_section() const;
   void publish_bands();
+  // Renews the record after the store has lost chunks, whose last copy may be in a Handoff.
+  void announce_losses();
 
   ReplicationContext context_;
   PersistentState& state_;
@@ -58,6 +60,8 @@ class BandController {
   uint64_t fetched_bytes_ = 0;  // At the previous update.
   TimePoint progress_time_ = context_.get_time();
   uint64_t recovery_count_ = 0;  // Of the store, at the previous update.
+  uint64_t announced_loss_count_ = 0;
+  TimePoint next_loss_announcement_time_;
   TimePoint activation_time_;
   Condition update_requested_;
   TaskScope tasks_;

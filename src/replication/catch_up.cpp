@@ -19,6 +19,9 @@ constexpr Duration kMinorityTimeout = 20s;
 constexpr Duration kStallTimeout = 5min;
 static_assert(2 * kQueryTimeout + kMinPeerBackoff < kMinorityTimeout, "each peer is asked twice");
 static_assert(kMaxDetectionDelay < kStallTimeout && kStallTimeout < kRepairDeadline);
+// A chunk that is still listed has had its next attempt after this time.
+constexpr Duration kRefusalLifetime = 2 * kRetryInterval;
+constexpr size_t kMaxRefusedChunkCount = 8192;
 
 std::vector<uint64_t> rank_other_holders(const SectionView& view, SlotRanking& ranking,
                                          Position target) {
@@ -94,6 +97,29 @@ void CatchUp::remove_peer(uint64_t peer) {
   failed_peers_.erase(peer);
 }
 
+void CatchUp::record_refusal(const ChunkAddress& address, const BandMask& band_mask,
+                             uint64_t source, TimePoint now) {
+  // One peer's false list must not displace the chunks that exist.
+  if (refused_chunks_.size() == kMaxRefusedChunkCount) {
+    std::erase_if(refused_chunks_, [&](const auto& entry) {
+      return !entry.second.has_other_source || now - entry.second.attempt_time >= kRefusalLifetime;
+    });
+  }
+  if (refused_chunks_.size() < kMaxRefusedChunkCount)
+    refused_chunks_.try_emplace(address, RefusedChunk{band_mask, source});
+  record_drop(address, {&source, 1}, now);
+}
+
+void CatchUp::record_drop(const ChunkAddress& address, std::span<const uint64_t> sources,
+                          TimePoint now) {
+  const auto entry = refused_chunks_.find(address);
+  if (entry == refused_chunks_.end()) return;
+  RefusedChunk& chunk = entry->second;
+  chunk.has_other_source |=
+      std::ranges::any_of(sources, [&](uint64_t source) { return source != chunk.first_source; });
+  chunk.attempt_time = now;
+}
+
 bool CatchUp::is_stalled(TimePoint now) const { return now - progress_time_ >= kStallTimeout; }
 
 BandMask CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder,
@@ -107,6 +133,10 @@ BandMask CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder
     tolerated_count = std::min(tolerated_count, view.parameters.get_majority() - 1);
 
   BandMask mask = remainder.corroborated_mask;
+  for (const auto& [address, chunk] : refused_chunks_) {
+    if (chunk.has_other_source && now - chunk.attempt_time < kRefusalLifetime && !is_stalled(now))
+      mask |= chunk.band_mask;
+  }
   BandMask silent_mask = 0;
   std::set<uint64_t> silent_peers;
   const auto add_silent_peer = [&](uint64_t peer, const BandMask& peer_mask) {

@@ -39,6 +39,13 @@ class CatchUp {
     failed_peers_.erase(source);
     progress_time_ = now;
   }
+  // A read error ends in a refusal too. So the bands of `band_mask` wait for a chunk that a source
+  // has refused and another has listed, also while no need for it is queued.
+  void record_refusal(const ChunkAddress& address, const BandMask& band_mask, uint64_t source,
+                      TimePoint now);
+  // Records that a need with the remaining `sources` has left the queue without its chunk.
+  void record_drop(const ChunkAddress& address, std::span<const uint64_t> sources, TimePoint now);
+  void record_arrival(const ChunkAddress& address) { refused_chunks_.erase(address); }
   // Returns whether nothing has arrived for so long that all sources count as failed.
   bool is_stalled(TimePoint now) const;
 
@@ -47,6 +54,14 @@ class CatchUp {
                                 const placement::SectionView& view) const;
 
  private:
+  struct RefusedChunk {
+    BandMask band_mask;
+    uint64_t first_source = 0;
+    bool has_other_source = false;
+    TimePoint attempt_time{};
+  };
+
+  std::map<ChunkAddress, RefusedChunk> refused_chunks_;
   std::map<uint64_t, bool> awaited_peers_;     // The value tells whether a comparison has failed.
   std::map<uint64_t, BandMask> failed_peers_;  // With the bands of the chunks that were given up.
   TimePoint answer_time_;

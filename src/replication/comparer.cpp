@@ -120,11 +120,11 @@ void Comparer::start_due_comparisons() {
 
 Task<> Comparer::run_comparison(RecordPtr peer, bool should_announce) {
   const uint64_t id_prefix = peer->id.get_prefix();
-  const Result<size_t> node_count = co_await compare_lists(peer, should_announce);
-  const bool has_succeeded = node_count.has_value();
+  const Result<PeerReport> report = co_await compare_lists(peer, should_announce);
+  const bool has_succeeded = report.has_value();
   if (running_peers_.at(id_prefix)) {
     if (has_succeeded) resume_times_[id_prefix] = context_.get_time() + kForwardingDelay;
-    on_comparison_(id_prefix, node_count);
+    on_comparison_(id_prefix, report);
   }
   if (!has_succeeded) {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kPollInterval / 4));
@@ -134,7 +134,7 @@ Task<> Comparer::run_comparison(RecordPtr peer, bool should_announce) {
   changed_.notify_all();
 }
 
-Task<Result<size_t>> Comparer::compare_lists(RecordPtr peer, bool should_announce) {
+Task<Result<PeerReport>> Comparer::compare_lists(RecordPtr peer, bool should_announce) {
   CO_RETURN_IF_ERROR(co_await section_.update_index());
   const uint64_t id_prefix = peer->id.get_prefix();
   const placement::ViewPtr view = section_.get_view();
@@ -157,7 +157,7 @@ Task<Result<size_t>> Comparer::compare_lists(RecordPtr peer, bool should_announc
   CO_RETURN_IF_ERROR(check_view());
   if (should_announce) record_announcement(id_prefix, request.own_fingerprint());
   if (comparison.summaries) lists_.replace_lists(id_prefix, *comparison.summaries);
-  co_return comparison.node_count;
+  co_return comparison.report;
 }
 
 }  // namespace larkspur::replication

@@ -13,8 +13,8 @@ namespace larkspur::replication {
 // Peers are named by their id prefix.
 class Comparer {
  public:
-  // `node_count` is that of the answer, or the error of the comparison.
-  using Listener = std::function<void(uint64_t peer, const Result<size_t>& node_count)>;
+  // `report` is that of the answer, or the error of the comparison.
+  using Listener = std::function<void(uint64_t peer, const Result<PeerReport>& report)>;
 
   Comparer(ReplicationContext context, SectionTracker& section, SourceTracker& sources,
            ListClient& client, RemoteLists& lists, Listener on_comparison);
@@ -35,7 +35,7 @@ class Comparer {
   Task<> dispatch_comparisons();
   void start_due_comparisons();
   Task<> run_comparison(RecordPtr peer, bool should_announce);
-  Task<Result<size_t>> compare_lists(RecordPtr peer, bool should_announce);
+  Task<Result<PeerReport>> compare_lists(RecordPtr peer, bool should_announce);
   bool is_announced(uint64_t peer) const;
 
   ReplicationContext context_;

@@ -245,8 +245,8 @@ Task<> Fetcher::run_transfer(Transfer transfer, PayloadPool::PermitPtr permit) {
   const ChunkAddress& address = transfer.need.entry.address;
   const Result<> stored = co_await transfer_chunk(transfer, std::move(permit));
   if (stored) {
-    queue_.update_need(address, [](Need&) { return false; });
-    listeners_.on_progress(transfer.source->id.get_prefix());
+    queue_.complete_need(address);
+    listeners_.on_progress(address, transfer.source->id.get_prefix());
   } else if (classify_error(stored.error()) == ErrorClass::kLocal) {
     co_await sleep_for(context_.loop, kPollInterval);
   } else {
@@ -358,6 +358,7 @@ void Fetcher::record_error(const Transfer& transfer, const Error& error) {
   };
   if (has_refused) {
     queue_.update_need(transfer.need.entry.address, [&](Need& need) {
+      listeners_.on_refusal(need, peer);
       if (!keep_unless_only_source(need)) return false;
       need.sources.erase(std::ranges::remove(need.sources, peer).begin(), need.sources.end());
       return true;

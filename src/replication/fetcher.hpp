@@ -15,7 +15,9 @@ namespace larkspur::replication {
 class Fetcher {
  public:
   struct Listeners {
-    std::function<void(uint64_t source)> on_progress;
+    std::function<void(const ChunkAddress&, uint64_t source)> on_progress;
+    // `source` has listed the chunk, but says that it cannot supply it.
+    std::function<void(const Need&, uint64_t source)> on_refusal;
     // A need was removed because none of its sources supplies it. The last one is `source`, which
     // `has_refused` if it said that it lacks the chunk.
     std::function<void(const ChunkAddress&, uint64_t source, bool has_refused)> on_give_up;

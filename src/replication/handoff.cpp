@@ -44,7 +44,7 @@ Task<> Handoff::run_passes() {
     co_await sleep_for(context_.loop, delay.take_delay(context_.random));
     if (context_.membership.get_reachability() == Reachability::kProbing) continue;
     const auto ranges = co_await list_sections();
-    if (!ranges) continue;
+    if (!ranges || !co_await follow_store(*ranges)) continue;
     std::erase_if(sections_, [&](const auto& entry) {
       return !std::ranges::binary_search(*ranges, entry.first);
     });
@@ -65,6 +65,25 @@ Task<> Handoff::run_passes() {
     }
     is_complete_ = is_complete;
   }
+}
+
+Task<Result<>> Handoff::follow_store(std::vector<AddressRange> ranges) {
+  const uint64_t recovery_count = store_.get_usage().recovery_count;
+  if (ranges.empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const auto summaries, co_await store_.summarize_ranges(ranges));
+  const bool has_recovered = std::exchange(recovery_count_, recovery_count) != recovery_count;
+  for (size_t index = 0; index < ranges.size(); ++index) {
+    Section& section = sections_[ranges[index]];
+    const uint64_t count = summaries[index].chunk_count;
+    section.is_rescan_due |= std::exchange(section.chunk_count, count) < count || has_recovered;
+    // A scan that restarted at each change might never reach its end.
+    if (section.is_rescan_due &&
+        (section.first_scan.is_finished || !section.first_scan.last_address)) {
+      section.first_scan = {};
+      section.is_rescan_due = false;
+    }
+  }
+  co_return {};
 }
 
 Task<Result<std::vector<AddressRange>>> Handoff::list_sections() {

@@ -32,12 +32,18 @@ class Handoff {
     std::set<NodeId> failed_ids;
     Scan first_scan;
     TimePoint listing_time;
+    uint64_t chunk_count = 0;    // At the last pass.
+    bool is_rescan_due = false;  // The store has gained chunks since `first_scan` began.
 
-    bool is_confirmed() const { return first_scan.is_finished && failed_ids.empty(); }
+    bool is_confirmed() const {
+      return first_scan.is_finished && failed_ids.empty() && !is_rescan_due;
+    }
   };
   using TargetSelector = std::function<std::vector<RecordPtr>(const ChunkAddress&)>;
 
   Task<> run_passes();
+  // Has each section scanned again that has gained chunks.
+  Task<Result<>> follow_store(std::vector<AddressRange> ranges);
   // Returns the sections that have such chunks.
   Task<Result<std::vector<AddressRange>>> list_sections();
   // Lists the section, and makes the offers to its new members and to those that have failed.
@@ -53,6 +59,7 @@ class Handoff {
   OfferSender& sender_;
   SourceAnnouncer announcer_{context_, store_, sender_};
   std::map<AddressRange, Section> sections_;
+  uint64_t recovery_count_ = 0;  // Of the store, at the last pass.
   bool is_complete_ = false;
   TaskScope tasks_;
 };

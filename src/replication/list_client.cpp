@@ -31,12 +31,12 @@ Task<Result<ListClient::Comparison>> ListClient::compare_lists(RecordPtr peer,
                                                                placement::ViewPtr view) {
   request.set_first_key(ListKey::from_slot(view->get_slot(view->known_range.first), {}).value);
   request.set_known_prefix_length(view->known_range.prefix_length);
-  size_t node_count = 0;
+  PeerReport report;
   const uint32_t last_slot = view->get_slot(view->known_range.get_last());
   std::optional summaries = std::vector<ListSummary>();
   for (bool has_next_page = true; has_next_page;) {
     CO_ASSIGN_OR_RETURN(const auto response, co_await query_peer(peer, request));
-    node_count = response.node_count();
+    report = {response.node_count(), response.is_in_majority()};
     if (response.is_unchanged()) {
       summaries.reset();
       break;
@@ -57,7 +57,7 @@ Task<Result<ListClient::Comparison>> ListClient::compare_lists(RecordPtr peer,
     }
   }
   ++context_.counters.reconciliation_count;
-  co_return Comparison{std::move(summaries), node_count};
+  co_return Comparison{std::move(summaries), report};
 }
 
 Task<Result<ListClient::Listing>> ListClient::list_missing_chunks(RecordPtr peer,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "placement/chunk_list.hpp"
+#include "replication/attestation_state.hpp"
 #include "replication/source_tracker.hpp"
 #include "rpc/replication_rpc.hpp"
 
@@ -13,7 +14,7 @@ class ListClient {
   struct Comparison {
     // In key order. Absent if the request's known_fingerprint is current.
     std::optional<std::vector<placement::ListSummary>> summaries;
-    size_t node_count = 0;  // See CompareListsResponse.
+    PeerReport report;
   };
   struct Entry : ChunkEntry {
     bool is_night_member = false;  // In the view of the peer; see placement::Duty.

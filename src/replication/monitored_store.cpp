@@ -54,9 +54,14 @@ Task<Result<T>> MonitoredStore::run_operation(Task<Result<T>> operation) {
 
 template <typename T>
 Task<Result<T>> MonitoredStore::run_read(ChunkAddress address, Task<Result<T>> read) {
+  const uint64_t taken_loss_count = taken_loss_count_;
   Result<T> result = co_await run_operation(std::move(read));
   verifies_writes_ |= is_read_failure(result);
-  if (!result && result.error().code == ErrorCode::kCorruptData) listeners_.on_corruption(address);
+  if (!result && result.error().code == ErrorCode::kCorruptData) {
+    // Counted twice, this loss would hide another one.
+    if (taken_loss_count == taken_loss_count_) ++reported_loss_count_;
+    listeners_.on_corruption(address);
+  }
   if (!result && result.error().code == ErrorCode::kIoError && !failure_) {
     listeners_.on_read_error(address);
   }
@@ -132,6 +137,13 @@ Task<Result<>> MonitoredStore::refresh_index() { return run_operation(store_.ref
 
 Task<Result<std::vector<ChunkAddress>>> MonitoredStore::list_corrupt_chunks() {
   return run_operation(store_.list_corrupt_chunks());
+}
+
+bool MonitoredStore::take_unreported_loss() {
+  const uint64_t loss_count = store_.get_usage().unlisted_chunk_count;
+  if (std::exchange(reported_loss_count_, loss_count) == loss_count) return false;
+  ++taken_loss_count_;
+  return true;
 }
 
 Task<Result<>> MonitoredStore::wait_for_stall() {

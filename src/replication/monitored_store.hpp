@@ -50,6 +50,10 @@ class MonitoredStore final : public ChunkStore {
   Task<Result<std::vector<ChunkAddress>>> list_corrupt_chunks() override;
   StoreUsage get_usage() const override { return store_.get_usage(); }
 
+  // Returns whether chunks have left the store since the last call without a call of on_corruption,
+  // as in a read that was cancelled.
+  bool take_unreported_loss();
+
   // Returns the cause of the failure, until the disk has worked again for a while.
   const std::optional<std::string>& get_failure() const { return failure_; }
 
@@ -74,6 +78,8 @@ class MonitoredStore final : public ChunkStore {
   std::optional<std::string> failure_;
   int failed_write_count_ = 0;  // Since the last successful write.
   int required_probe_count_ = 3;
+  uint64_t reported_loss_count_ = 0;  // Of StoreUsage::unlisted_chunk_count.
+  uint64_t taken_loss_count_ = 0;     // The calls of take_unreported_loss that returned true.
   // After a failed read, writes are read back until one is intact.
   bool verifies_writes_ = false;
   // The last chunk that was not. A probe would not show that fault.

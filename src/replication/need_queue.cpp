@@ -79,6 +79,10 @@ bool NeedQueue::add_need(Need need) {
   return true;
 }
 
+void NeedQueue::complete_need(const ChunkAddress& address) {
+  if (const auto entry = needs_.find(address); entry != needs_.end()) erase_entry(entry);
+}
+
 void NeedQueue::update_need(const ChunkAddress& address, const std::function<bool(Need&)>& update) {
   if (const auto entry = needs_.find(address); entry != needs_.end()) update_entry(entry, update);
 }
@@ -90,18 +94,23 @@ void NeedQueue::update_needs(const std::function<bool(Need&)>& update) {
 void NeedQueue::update_entry(NeedMap::iterator entry, const std::function<bool(Need&)>& update) {
   Need& need = entry->second;
   Need updated = need;
-  const bool is_kept = update(updated);
-  const bool is_moved = !is_kept || get_order_key(updated) != get_order_key(need) ||
+  if (!update(updated)) {
+    on_drop_(need);
+    return erase_entry(entry);
+  }
+  const bool is_moved = get_order_key(updated) != get_order_key(need) ||
                         Entry(updated).source_hash != Entry(need).source_hash;
   add_to_totals(need, -1);
   if (is_moved) order_.erase(Entry(need));
-  if (!is_kept) {
-    needs_.erase(entry);
-    return;
-  }
   need = std::move(updated);
   if (is_moved) order_.emplace(need);
   add_to_totals(need, 1);
+}
+
+void NeedQueue::erase_entry(NeedMap::iterator entry) {
+  add_to_totals(entry->second, -1);
+  order_.erase(Entry(entry->second));
+  needs_.erase(entry);
 }
 
 bool NeedQueue::has_room(Urgency urgency) const {

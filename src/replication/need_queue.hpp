@@ -55,8 +55,16 @@ class NeedQueue {
   // chunks fetch different ones first, and can then supply each other.
   explicit NeedQueue(uint64_t own_id_prefix) : order_(Order{own_id_prefix}) {}
 
+  // `listener` gets each need that leaves the queue, except by complete_need. It must not change
+  // the queue.
+  void set_drop_listener(std::function<void(const Need&)> listener) {
+    on_drop_ = std::move(listener);
+  }
+
   // Merges `need` with one of the same address. Returns false if the queue is full.
   bool add_need(Need need);
+  // Removes the need of a chunk that is stored now.
+  void complete_need(const ChunkAddress& address);
   // Calls `update` for a need if it exists, or for all, and removes those for which it returns
   // false.
   void update_need(const ChunkAddress& address, const std::function<bool(Need&)>& update);
@@ -81,6 +89,7 @@ class NeedQueue {
   using NeedMap = std::map<ChunkAddress, Need>;
 
   void update_entry(NeedMap::iterator entry, const std::function<bool(Need&)>& update);
+  void erase_entry(NeedMap::iterator entry);
   // `factor` is 1 or -1.
   void add_to_totals(const Need& need, int64_t factor);
 
@@ -89,6 +98,7 @@ class NeedQueue {
   uint64_t byte_count_ = 0;
   std::array<size_t, kUrgencyCount> counts_by_urgency_{};
   std::set<uint64_t> limited_peers_;
+  std::function<void(const Need&)> on_drop_ = [](const Need&) {};
 };
 
 }  // namespace larkspur::replication

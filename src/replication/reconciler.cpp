@@ -19,6 +19,12 @@ constexpr size_t kMaxRoundCount = 4;
 constexpr int kRefillWaitDivisor = 10;
 constexpr uint64_t kMaxPrefetchFullnessPercent = 80;
 
+constexpr size_t kMaxUnreplacedCount = 4096;
+
+AddressRange get_slot_range(const SectionView& view, const ChunkAddress& address) {
+  return view.get_slot_range(view.get_slot(address.get_prefix()));
+}
+
 void add_range(std::set<AddressRange>& ranges, AddressRange range) {
   constexpr size_t kMaxRangeCount = 4096;
   ranges.insert(range);
@@ -27,7 +33,7 @@ void add_range(std::set<AddressRange>& ranges, AddressRange range) {
 
 }  // namespace
 
-Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTracker& section,
+Reconciler::Reconciler(ReplicationContext context, MonitoredStore& store, SectionTracker& section,
                        AttestationGate& gate, SourceTracker& sources, Fetcher& fetcher)
     : context_(context),
       store_(store),
@@ -38,9 +44,9 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
       client_(context, store, sources),
       lists_(section.get_index()),
       comparer_(context, section, sources, client_, lists_,
-                [this](uint64_t peer, const Result<size_t>& node_count) {
-                  const bool has_succeeded = node_count.has_value();
-                  if (catch_up_ && has_succeeded) gate_.record_peer_count(peer, *node_count);
+                [this](uint64_t peer, const Result<PeerReport>& report) {
+                  const bool has_succeeded = report.has_value();
+                  if (catch_up_ && has_succeeded) gate_.record_peer_count(peer, *report);
                   lists_changed_.notify_all();
                   if (!catch_up_ || !catch_up_->is_awaited(peer)) return;
                   catch_up_->record_comparison(peer, has_succeeded, context_.get_time());
@@ -52,17 +58,25 @@ Reconciler::Reconciler(ReplicationContext context, ChunkStore& store, SectionTra
   section.add_listener(std::bind_front(&Reconciler::apply_change, this));
   fetcher.set_listeners(
       {.on_progress =
-           [this](uint64_t source) {
-             if (catch_up_) catch_up_->record_progress(source, context_.get_time());
+           [this](const ChunkAddress& address, uint64_t source) {
+             if (!catch_up_) return;
+             catch_up_->record_progress(source, context_.get_time());
+             catch_up_->record_arrival(address);
+           },
+       .on_refusal =
+           [this](const Need& need, uint64_t source) {
+             if (catch_up_ && need.is_member && need.catch_up_mask != 0)
+               catch_up_->record_refusal(need.entry.address, need.catch_up_mask, source,
+                                         context_.get_time());
            },
        .on_give_up =
            [this](const ChunkAddress& address, uint64_t source, bool has_refused) {
              const SectionView& view = *section_.get_view();
              const uint32_t slot = view.get_slot(address.get_prefix());
-             add_range(failed_ranges_, view.get_slot_range(slot));
              if (catch_up_)
                catch_up_->record_failure(source, has_refused ? 0 : view.get_own_band_mask(slot));
            }});
+  fetcher.change_queue().set_drop_listener(std::bind_front(&Reconciler::record_dropped_need, this));
   tasks_.spawn(dispatch_rounds());
   tasks_.spawn(run_anti_entropy());
 }
@@ -143,6 +157,7 @@ void Reconciler::handle_comparison(uint64_t peer, uint64_t peer_fingerprint,
 void Reconciler::expect_chunk(const ChunkAddress& address) {
   placement::SlotRanking ranking(*section_.get_view());
   if (Need need{.entry = {address}}; !assess_need(need, ranking)) return;
+  add_range(failed_ranges_, get_slot_range(*section_.get_view(), address));
   for (const placement::Duty& duty : ranking.assign_address(address.get_prefix()).duties) {
     comparer_.request_comparison(duty.node->id_prefix);
   }
@@ -160,7 +175,7 @@ void Reconciler::replace_chunk(const ChunkAddress& address) {
       need.sources.push_back(duty.node->id_prefix);
   }
   std::ranges::sort(need.sources);
-  if (!need.sources.empty()) fetcher_.change_queue().add_need(std::move(need));
+  if (need.sources.empty() || !fetcher_.change_queue().add_need(need)) record_dropped_need(need);
 }
 
 void Reconciler::apply_change(const placement::ViewChange& change,
@@ -177,12 +192,16 @@ void Reconciler::apply_change(const placement::ViewChange& change,
 
   reconsider_declined_ranges(change);
   placement::SlotRanking ranking(view);
+  bool has_lost_last_source = false;
   fetcher_.change_queue().update_needs([&](Need& need) {
     const auto is_absent = [&](uint64_t peer) { return view.find_peer(peer) == nullptr; };
     need.sources.erase(std::ranges::remove_if(need.sources, is_absent).begin(), need.sources.end());
+    has_lost_last_source |= need.sources.empty();
     return !need.sources.empty() &&
            (change.get_effect(need.reach) == Effect::kNone || assess_need(need, ranking));
   });
+  // A source that has refused such a chunk may have recovered.
+  if (has_lost_last_source) retry_failed_ranges();
   lists_changed_.notify_all();
 }
 
@@ -205,8 +224,12 @@ void Reconciler::update_peers(const placement::ViewChange& change) {
 }
 
 void Reconciler::reconsider_declined_ranges(const placement::ViewChange& change) {
+  // Further own bands are no vacancy, but also promote the node.
+  const bool has_own_change =
+      std::ranges::count(change.list_changed_nodes(), section_.get_view()->own_id_prefix) > 0;
   std::erase_if(declined_ranges_, [&](AddressRange range) {
-    if (change.get_effect(range) != Effect::kVacancy) return false;
+    if (change.get_effect(range) < (has_own_change ? Effect::kDisplacement : Effect::kVacancy))
+      return false;
     record_coverage<"replication.declined_range_reopened">();
     lists_.reopen_lists(range);
     // The peers count on a standby to have its share, and announce nothing when it is promoted.
@@ -237,16 +260,47 @@ Task<> Reconciler::run_anti_entropy() {
   for (int64_t round = 1;; ++round) {
     co_await sleep_for(context_.loop, context_.random.add_jitter(kAntiEntropyInterval));
     const bool is_retry_due = round % (kRetryInterval / kAntiEntropyInterval) == 0;
-    if (co_await section_.update_index()) comparer_.compare_next_peer(is_retry_due);
+    if (co_await section_.update_index()) {
+      lists_.remove_equal_lists();
+      comparer_.compare_next_peer(is_retry_due);
+    }
+    if (store_.take_unreported_loss()) {
+      reopen_lists();
+      lists_changed_.notify_all();
+      compare_peers_in({});
+    }
+    if (!std::exchange(had_prefetch_space_, has_prefetch_space()) && had_prefetch_space_) {
+      for (const AddressRange range : std::exchange(declined_ranges_, {}))
+        add_range(failed_ranges_, range);
+    }
     if (gate_.get_state().is_minority_by_peers()) compare_peers_in({});
     if (!is_retry_due) continue;
     retry_failed_ranges();
+    co_await retry_replacements();
     // A holder that stays without active positions may be unable to dial, and so to announce.
     for (const SectionNode& node : section_.get_view()->nodes) {
       if (node.record && node.held_mask != 0 && !node.record->has_active_positions() &&
           context_.get_time() - node.change_time > kRetryInterval)
         comparer_.request_comparison(node.id_prefix);
     }
+  }
+}
+
+void Reconciler::record_dropped_need(const Need& need) {
+  const ChunkAddress& address = need.entry.address;
+  add_range(failed_ranges_, get_slot_range(*section_.get_view(), address));
+  // The scrubber finds the others again.
+  if (need.replaces_stored_copy && unreplaced_addresses_.size() < kMaxUnreplacedCount)
+    unreplaced_addresses_.insert(address);
+  if (catch_up_) {
+    catch_up_->record_drop(address, {need.sources.data(), need.sources.size()},
+                           context_.get_time());
+  }
+}
+
+Task<> Reconciler::retry_replacements() {
+  for (const ChunkAddress& address : std::exchange(unreplaced_addresses_, {})) {
+    if (co_await contains_chunk(store_, address) != false) replace_chunk(address);
   }
 }
 
@@ -366,7 +420,12 @@ bool Reconciler::queue_needs(const ListingRound& round,
     }
     // A band waits only for the own share, never for what the node inherits from others.
     const uint32_t slot = view.get_slot(address.get_prefix());
-    if (reason == Reason::kShare && round.catch_up_slots.contains(slot)) add_to_catch_up(need);
+    // A list that was read before the comparison with its peer is not marked as part of the
+    // catch-up.
+    const auto is_awaited = [&](uint64_t peer) { return catch_up_ && catch_up_->is_awaited(peer); };
+    if (reason == Reason::kShare &&
+        (round.catch_up_slots.contains(slot) || std::ranges::any_of(need.sources, is_awaited)))
+      add_to_catch_up(need);
     if (round.has_only_shared_lists && round.catch_up_slots.empty())
       need.forward_deadline = context_.get_time() + kMaxForwardingDelay;
     need.queue_time = context_.get_time();

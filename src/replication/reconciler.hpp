@@ -3,14 +3,17 @@
 #include "replication/attestation_gate.hpp"
 #include "replication/comparer.hpp"
 #include "replication/fetcher.hpp"
+#include "replication/monitored_store.hpp"
 
 namespace larkspur::replication {
 
 // Finds what this node lacks: it reads the lists that its peers keep for it, and queues each
-// missing chunk that its own view assigns to it too.
+// missing chunk that its own view assigns to it too. A list counts as read only while each of its
+// chunks is stored, queued or declined, so it is read again after any loss of a chunk, any drop of
+// a need, and any change of the reason for a decline.
 class Reconciler {
  public:
-  Reconciler(ReplicationContext context, ChunkStore& store, SectionTracker& section,
+  Reconciler(ReplicationContext context, MonitoredStore& store, SectionTracker& section,
              AttestationGate& gate, SourceTracker& sources, Fetcher& fetcher);
 
   // Compares with all peers, and has the bands wait for what they list.
@@ -49,7 +52,9 @@ class Reconciler {
   void await_peer(uint64_t peer);
   void compare_peers_in(AddressRange range);
   Task<> run_anti_entropy();
+  void record_dropped_need(const Need& need);
   void retry_failed_ranges();
+  Task<> retry_replacements();
   void add_to_catch_up(Need& need) const;
   void requeue_unconfirmed_needs();
   Task<> dispatch_rounds();
@@ -62,7 +67,7 @@ class Reconciler {
   std::optional<placement::Reason> assess_need(Need& need, placement::SlotRanking& ranking);
 
   ReplicationContext context_;
-  ChunkStore& store_;
+  MonitoredStore& store_;
   SectionTracker& section_;
   AttestationGate& gate_;
   SourceTracker& sources_;
@@ -73,9 +78,12 @@ class Reconciler {
   std::optional<CatchUp> catch_up_;
   bool awaits_new_peers_ = false;  // The catch-up does, until the view is complete.
   bool is_standby_enabled_ = true;
-  // The reaches of chunks that the node did not take. A vacancy in one has its lists read again.
+  bool had_prefetch_space_ = true;  // At the last round of anti-entropy.
+  // The reaches of chunks that the node did not take.
   std::set<AddressRange> declined_ranges_;
-  std::set<AddressRange> failed_ranges_;  // The slots of the chunks that the Fetcher gave up.
+  std::set<AddressRange> failed_ranges_;  // The slots of missing chunks that are not queued.
+  // Of the dropped needs of replace_chunk. No list shows an unreadable copy as missing.
+  std::set<ChunkAddress> unreplaced_addresses_;
   std::optional<TimePoint> refill_time_;  // When the unread lists of a refill are due.
   Condition lists_changed_;
   TaskScope rounds_;

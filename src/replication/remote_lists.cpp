@@ -102,6 +102,16 @@ void RemoteLists::remove_peer(uint64_t peer) {
   }
 }
 
+void RemoteLists::remove_equal_lists() {
+  for (auto entry = lists_by_peer_.begin(); entry != lists_by_peer_.end();) {
+    std::erase_if(entry->second, [&](const List& list) {
+      return list.state == State::kRead && list.get_key().get_kind() == ListKind::kShared &&
+             list.summary == index_.summarize_list(entry->first, list.get_key());
+    });
+    entry = entry->second.empty() ? lists_by_peer_.erase(entry) : std::next(entry);
+  }
+}
+
 void RemoteLists::reopen_lists(AddressRange range) {
   const placement::SectionView& view = *index_.get_view();
   for (auto& [peer, lists] : lists_by_peer_) {

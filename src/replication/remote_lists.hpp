@@ -60,6 +60,9 @@ class RemoteLists {
   void end_catch_up();
   void remove_peer(uint64_t peer);
   void remove_all_peers() { lists_by_peer_.clear(); }
+  // Forgets the lists that were read and now equal the own ones. A comparison then shows any change
+  // of either.
+  void remove_equal_lists();
   // Has the lists of the slots that overlap `range` read again.
   void reopen_lists(AddressRange range);
 

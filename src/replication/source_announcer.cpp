@@ -55,6 +55,11 @@ Task<> SourceAnnouncer::run_passes() {
     co_await sleep_for(context_.loop, kPollInterval / 4);
     has_changed_ = has_new_record();
     own_sequence_ = membership.get_own_record()->sequence;
+    // The listed bitmaps omit the chunks that the store has found since.
+    if (const uint64_t count = store_.get_usage().recovery_count;
+        std::exchange(recovery_count_, count) != count) {
+      for (auto& [section, listings] : sections_) listings.clear();
+    }
     membership.start_table();
     co_await update_sections();
     TaskScope announcements(context_.loop);

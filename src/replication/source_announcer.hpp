@@ -39,6 +39,7 @@ class SourceAnnouncer {
   std::map<AddressRange, Listings> sections_;
   std::set<ChunkAddress> requested_addresses_;  // Stored here, and waiting for their push.
   uint64_t own_sequence_ = 0;                   // At the start of the last pass.
+  uint64_t recovery_count_ = 0;                 // Of the store, at that time too.
   bool has_changed_ = false;                    // Whether that pass found new directory nodes.
   Condition own_record_changed_;
   Condition chunk_requested_;

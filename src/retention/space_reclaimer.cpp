@@ -66,6 +66,7 @@ Task<bool> SpaceReclaimer::delete_batch(std::vector<ChunkAddress> addresses, pla
     if (is_timeout(result)) {
       // The removal may still run, so the lock is held until a later write has ended.
       while (is_timeout(result)) result = co_await store_.probe_disk();
+      reconciler_.expect_chunk(address);
       break;
     }
     if (!result) continue;

@@ -216,7 +216,8 @@ Result<> BlockingStore::update_segments(size_t max_deferred_count) {
   const uint64_t previous_count = index_->get_chunk_count();
   const Result<uint64_t> found_count = follower_.update_index(get_parts(), max_deferred_count);
   // An update that fails may have unlisted chunks too.
-  const uint64_t lost_count = previous_count - std::min(previous_count, index_->get_chunk_count());
+  const uint64_t expected_count = previous_count + found_count.value_or(0);
+  const uint64_t lost_count = expected_count - std::min(expected_count, index_->get_chunk_count());
   lost_chunk_count_ += lost_count;
   if (lost_count + found_count.value_or(0) > 0) {
     spdlog::warn("segment files were lost or have returned; {} chunks are stored now",
@@ -261,8 +262,9 @@ Result<> BlockingStore::discard_record(const RecordLocation& location) {
   log_damage(get_parts(), {&location, 1});
   if (!segments_.read_proof(location)) {
     const auto is_neighbor = [&](const RecordLocation& other) { return other != location; };
-    ASSIGN_OR_RETURN(const size_t lost_count,
-                     hide_erased_records(get_parts(), {location.segment_id}, is_neighbor));
+    ASSIGN_OR_RETURN(
+        const size_t lost_count,
+        hide_erased_records(get_parts(), {location.segment_id}, is_neighbor, RecordPart::kHeader));
     lost_chunk_count_ += lost_count;
     if (lost_count > 0) ++recovery_count_;
   }

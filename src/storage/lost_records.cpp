@@ -73,6 +73,16 @@ Result<> log_missing_records(StoreParts store, const std::set<SegmentId>& ids,
   return {};
 }
 
+Result<> check_record(const SegmentDirectory& segments, const RecordLocation& location,
+                      RecordPart part) {
+  if (part == RecordPart::kHeader) {
+    RETURN_IF_ERROR(segments.read_proof(location));
+  } else {
+    RETURN_IF_ERROR(segments.read_chunk(location));
+  }
+  return {};
+}
+
 }  // namespace
 
 void log_damage(StoreParts store, std::span<const RecordLocation> locations) {
@@ -91,7 +101,7 @@ void log_lost_records(StoreParts store, SegmentId id, std::span<const RecordLoca
 }
 
 Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& ids,
-                                   const RecordFilter& is_suspect) {
+                                   const RecordFilter& is_suspect, RecordPart checked_part) {
   std::vector<RecordLocation> locations;
   RETURN_IF_ERROR(visit_listed_records(store, ids, [&](std::span<const RecordLocation> batch) {
     std::ranges::copy_if(batch, std::back_inserter(locations), is_suspect);
@@ -104,9 +114,9 @@ Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& 
   std::optional<SegmentId> unreadable_id;  // Each bad sector can take seconds.
   for (const RecordLocation& location : locations) {
     if (location.segment_id == unreadable_id) continue;
-    const auto proof = store.segments.read_proof(location);
-    if (proof) continue;
-    if (proof.error().code == ErrorCode::kCorruptData) {
+    const Result<> checked = check_record(store.segments, location, checked_part);
+    if (checked) continue;
+    if (checked.error().code == ErrorCode::kCorruptData) {
       store.index.hide_record(location);
       hidden_locations.push_back(location);
     } else {

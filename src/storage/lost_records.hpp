@@ -25,10 +25,12 @@ void log_damage(StoreParts store, std::span<const RecordLocation> locations);
 void log_lost_records(StoreParts store, SegmentId id, std::span<const RecordLocation> locations,
                       uint64_t segment_size);
 
-// Logs and hides those records of the segments `ids` that pass `is_suspect` and have no intact
-// header. Returns their number.
+enum class RecordPart { kHeader, kWhole };
+
+// Logs and hides those records of the segments `ids` that pass `is_suspect` and whose
+// `checked_part` is not intact. Returns their number.
 Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& ids,
-                                   const RecordFilter& is_suspect);
+                                   const RecordFilter& is_suspect, RecordPart checked_part);
 
 // Forgets each segment, with its records, that `file_sizes` lacks or lists as shorter than its
 // indexed size. It first logs the records that the files lack.

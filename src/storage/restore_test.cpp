@@ -169,6 +169,19 @@ TEST_P(RestoreTest, RecordRestoredBesideAHoleIsListedWithLargeBlocks) {
   expect_exact_content({chunks[1], chunks[2]});
 }
 
+TEST_P(RestoreTest, RecordsInNewHolesAreUnlistedUntilTheyReturn) {
+  loop.run_for(21s);
+  // The second record keeps its header.
+  fs::resize_file(segment_path, record_size + kBlockSize);
+  fs::resize_file(segment_path, backup.size());
+  update_store();
+  EXPECT_EQ(list_chunks().size(), 1);
+  EXPECT_EQ(loop.run_task(store->list_corrupt_chunks()).value().size(), 2);
+  restore_range(0);
+  update_store();
+  expect_exact_content(chunks);
+}
+
 TEST_P(RestoreTest, HolesOfRemovedChunksCauseNoScan) {
   const auto sync_count = std::make_shared<int>(0);
   options.sync_segment = [sync_count](const File& file) {

@@ -36,14 +36,22 @@ Result<uint64_t> SegmentFollower::update_index(StoreParts store, size_t max_defe
     if (versions.contains(location.segment_id))
       versions[location.segment_id].record_bytes += location.get_record_size();
   }
-  if (is_first_update_) RETURN_IF_ERROR(hide_records_in_holes(store, versions));
+  if (is_first_update_) {
+    SegmentSummaryMap summaries = store.index.list_segments();
+    VersionMap unchecked_versions = versions;
+    std::erase_if(unchecked_versions, [&](const auto& entry) {
+      return is_checked(summaries[entry.first], entry.second.change_time_ns);
+    });
+    RETURN_IF_ERROR(hide_records_in_holes(store, unchecked_versions));
+  }
   const bool is_first_update = std::exchange(is_first_update_, false);
   const uint64_t retained_count = store.index.get_chunk_count();
   SegmentSummaryMap summaries = store.index.list_segments();
   missing_segment_count_ = store.log.count_missing_segments(file_sizes);
   std::erase_if(states_, [&](const auto& entry) { return !file_sizes.contains(entry.first); });
   ScanBudget budget{max_deferred_count, is_first_update ? kMaxInitiallyScannedBytes : UINT64_MAX};
-  for (auto& [id, version] : versions) {
+  VersionMap suspect_versions;
+  for (auto [id, version] : versions) {
     const SegmentSummary& summary = summaries[id];
     version.record_bytes += summary.record_bytes;
     SegmentState& state = states_[id];
@@ -65,9 +73,14 @@ Result<uint64_t> SegmentFollower::update_index(StoreParts store, size_t max_defe
       spdlog::warn("cannot index segment {:016x}: {}", std::to_underlying(id),
                    coverage.error().message);
     state.coverage = coverage.value_or(Coverage::kUnreadable);
+    if (!state.has_listed_records && coverage && state.coverage != Coverage::kDeferred)
+      suspect_versions[id] = versions.at(id);
   }
+  const uint64_t found_count = store.index.get_chunk_count() - retained_count;
+  RETURN_IF_ERROR(hide_records_in_holes(store, suspect_versions));
+  for (const auto& [id, version] : suspect_versions) states_[id].has_listed_records = true;
   save_checks(store.index);
-  return store.index.get_chunk_count() - retained_count;
+  return found_count;
 }
 
 size_t SegmentFollower::count_unreadable_segments() const {
@@ -91,11 +104,11 @@ bool SegmentFollower::SegmentState::is_retry_due() const {
 }
 
 Result<> SegmentFollower::hide_records_in_holes(StoreParts store, const VersionMap& versions) {
+  if (versions.empty()) return {};
   SegmentSummaryMap summaries = store.index.list_segments();
   std::set<SegmentId> ids;
   std::map<SegmentId, Extents> extents_by_segment;
   for (const auto& [id, version] : versions) {
-    if (is_checked(summaries[id], version.change_time_ns)) continue;
     Extents extents = store.segments.list_extents(id).value_or(Extents{});
     uint64_t data_bytes = 0;
     for (const auto& [end, start] : extents) data_bytes += end - start;
@@ -105,9 +118,10 @@ Result<> SegmentFollower::hide_records_in_holes(StoreParts store, const VersionM
     ids.insert(id);
     extents_by_segment[id] = std::move(extents);
   }
-  RETURN_IF_ERROR(hide_erased_records(store, ids, [&](const RecordLocation& location) {
+  const auto is_suspect = [&](const RecordLocation& location) {
     return overlaps_hole(location, extents_by_segment[location.segment_id]);
-  }));
+  };
+  RETURN_IF_ERROR(hide_erased_records(store, ids, is_suspect, RecordPart::kWhole));
   return {};
 }
 
@@ -121,6 +135,8 @@ Result<SegmentFollower::Coverage> SegmentFollower::index_segment(StoreParts stor
   if (summary.indexed_size == version.file_size) {
     ASSIGN_OR_RETURN(const auto data_bytes, store.segments.count_data_bytes(id));
     state.has_listed_records |= data_bytes.second == version.record_bytes;
+    // A write in the clock tick of the previous check has not changed the version.
+    if (data_bytes.second < version.record_bytes) state.has_listed_records = false;
     if (data_bytes.second <= version.record_bytes) return Coverage::kComplete;
     is_ambiguous = data_bytes.first <= version.record_bytes;
   }
@@ -133,7 +149,8 @@ Result<SegmentFollower::Coverage> SegmentFollower::index_segment(StoreParts stor
   }
   SegmentIndexer indexer(store, id, {0, summary.indexed_size, version.file_size});
   RETURN_IF_ERROR(indexer.index_records());
-  state.has_listed_records |= indexer.get_listed_bytes() == summary.record_bytes;
+  // A record with an intact header may still end in a hole, unless the holes are those of erasures.
+  state.has_listed_records |= is_ambiguous && indexer.get_listed_bytes() == summary.record_bytes;
   state.guessed_addresses = indexer.get_guessed_addresses();
   if (indexer.has_unidentified_block()) return Coverage::kUnreadable;
   return is_ambiguous && !indexer.has_corrupt_record() && !indexer.has_read_error()

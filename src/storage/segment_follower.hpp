@@ -10,9 +10,8 @@ namespace larkspur::storage {
 class SegmentFollower {
  public:
   // Also scans up to `max_deferred_count` segments whose scan is not urgent: their surplus data may
-  // only be the zeros beside their holes, or they would have delayed the first update. That update
-  // also hides the records that are in holes. Returns by how many chunks the scans have grown the
-  // index.
+  // only be the zeros beside their holes, or they would have delayed the first update. It also
+  // hides the records that are in holes. Returns by how many chunks the scans have grown the index.
   Result<uint64_t> update_index(StoreParts store, size_t max_deferred_count);
   // These describe the last update.
   uint64_t get_file_size(SegmentId id) { return states_[id].version.file_size; }
@@ -45,6 +44,7 @@ class SegmentFollower {
   };
 
   // The index lags behind the holes after a crash on a full disk, or if it is an older copy.
+  // Another program makes holes too, as in a restore that sets the file's size first.
   static Result<> hide_records_in_holes(StoreParts store, const VersionMap& versions);
   // Scans the segment unless the index accounts for all of its data.
   static Result<Coverage> index_segment(StoreParts store, SegmentId id,

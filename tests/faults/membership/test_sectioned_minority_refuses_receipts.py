@@ -40,7 +40,6 @@ def list_holders(nodes):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_sectioned_minority_refuses_receipts(stack, directory):
     network = start_two_halves(stack, directory, section_depth=0 if IS_CONTROL else 1)
     network.upload_file("first-clip", 1000)

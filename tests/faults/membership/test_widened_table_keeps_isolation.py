@@ -28,7 +28,6 @@ def cut_off_nodes(network, nodes):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_widened_table_keeps_isolation(stack, directory):
     network = start_two_halves(stack, directory, section_depth=0 if IS_CONTROL else 1)
     network.upload_file("first-clip", 1000)

@@ -27,7 +27,6 @@ REPAIR_TIMEOUT_S = 120
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_corrupt_copy_is_refetched_after_cancelled_read(directory):
     cluster = Cluster(directory)
     for _ in range(4):

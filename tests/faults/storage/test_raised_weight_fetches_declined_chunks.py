@@ -26,7 +26,6 @@ REPAIR_TIMEOUT_S = 120
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_raised_weight_fetches_declined_chunks(directory):
     cluster = Cluster(directory, max_position_count=64)
     for _ in range(6):

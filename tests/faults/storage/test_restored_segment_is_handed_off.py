@@ -24,7 +24,6 @@ REPAIR_TIMEOUT_S = 150
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_restored_segment_is_handed_off(directory):
     cluster = Cluster(directory, relayed_nodes="off")
     *members, holder = [cluster.add_node() for _ in range(6)]

@@ -26,7 +26,6 @@ REPAIR_TIMEOUT_S = 120
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_running_node_notices_holes_in_segment(directory):
     cluster = Cluster(directory)
     member, *_ = [cluster.add_node() for _ in range(5)]
