@@ -1,15 +1,17 @@
 # The programs of earlier releases, and the upgrades from them.
 .PHONY: earlier-releases test-upgrade test-mixed-uploads
 
-# Releases 0.1.0, 0.2.0 and 0.3.0.
+# Releases 0.1.0 to 0.4.0.
 RELEASED_COMMIT := 2f6a5d8
 RELEASED_BIN ?= build/$(RELEASED_COMMIT)/build/release/bin
 PREVIOUS_BIN ?= build/7588595/build/release/bin
 RELEASE_0_3_BIN ?= build/02ebdfc3/build/release/bin
+RELEASE_0_4_BIN ?= build/e787c440/build/release/bin
 RELEASE_VARIABLES = RELEASED_BIN=$(abspath $(RELEASED_BIN)) \
-  PREVIOUS_BIN=$(abspath $(PREVIOUS_BIN)) RELEASE_0_3_BIN=$(abspath $(RELEASE_0_3_BIN))
+  PREVIOUS_BIN=$(abspath $(PREVIOUS_BIN)) RELEASE_0_3_BIN=$(abspath $(RELEASE_0_3_BIN)) \
+  RELEASE_0_4_BIN=$(abspath $(RELEASE_0_4_BIN))
 
-earlier-releases: $(RELEASED_BIN) $(PREVIOUS_BIN) $(RELEASE_0_3_BIN)
+earlier-releases: $(RELEASED_BIN) $(PREVIOUS_BIN) $(RELEASE_0_3_BIN) $(RELEASE_0_4_BIN)
 
 # The programs of a commit.
 build/%/build/release/bin:

@@ -1,6 +1,6 @@
 """Upgrades a network that each release has filled, on each database, as the upgrade guide says.
 
-The programs of 0.1.0, 0.2.0 and 0.3.0 are in RELEASED_BIN, PREVIOUS_BIN and RELEASE_0_3_BIN.
+VARIABLES names the environment variable that has the directory of each release's programs.
 """
 
 import os
@@ -18,7 +18,12 @@ from harness.footage import MIB, describe_tree, write_card, write_clips
 from harness.postgresql import run_postgresql
 from harness.programs import Json, build_command, run_json_command
 
-VARIABLES = {"0.1.0": "RELEASED_BIN", "0.2.0": "PREVIOUS_BIN", "0.3.0": "RELEASE_0_3_BIN"}
+VARIABLES = {
+    "0.1.0": "RELEASED_BIN",
+    "0.2.0": "PREVIOUS_BIN",
+    "0.3.0": "RELEASE_0_3_BIN",
+    "0.4.0": "RELEASE_0_4_BIN",
+}
 NODE_COUNT = 10
 REPLICA_COUNT = 3
 
@@ -163,6 +168,8 @@ def test_upgrade_keeps_links_balances_and_catalogs(
     monkeypatch.setattr(programs, "PROGRAM_DIRECTORY", Path(os.environ[VARIABLES[release]]))
     url = stack.enter_context(run_postgresql()) if database == "postgresql" else ""
     network = FaultNetwork(tmp_path, stack)
+    if release == "0.4.0":
+        network.replica_node_count = REPLICA_COUNT
     network.start_ledgers(*(("--database", url) if url else ()))
     network.add_nodes(NODE_COUNT, "--positions", 16)
     network.wait_for_nodes()

@@ -21,6 +21,7 @@ FAILOVER_TIMEOUT_S = 100
 WAITER_QUERY = "SELECT 1 FROM pg_locks WHERE NOT granted AND locktype = 'relation'"
 
 
+@pytest.mark.slow
 @pytest.mark.known_bug
 def test_frozen_process_blocks_no_recovery(stack, directory):
     server = DatabaseServer(stack, directory / "postgresql", 5544)

@@ -32,6 +32,7 @@ def is_serving(address):
         return False
 
 
+@pytest.mark.slow
 @pytest.mark.known_bug
 def test_init_as_root_leaves_node_startable(stack, directory):
     network = start_network(stack, directory, 0, failure_domain="subnet", **EARLIER_RANKING)

@@ -66,7 +66,13 @@ def test_prepaid_chunks_leave_no_negative_balance_after_restore(stack, directory
     wait_until(lambda: client.get_balance() < BALANCE, 60, "the upload has paid")
     restore_ledger(network, backup)
     network.run_command("reconcile", "--no-payouts")
-    network.run_command("transfer", *accounts, client.get_balance(), "--reference", "gift")
+
+    def transfer_balance():
+        """Fails if the running upload pays between the two commands."""
+        arguments = (*accounts, client.get_balance(), "--reference", "gift")
+        return network.try_command("transfer", *arguments).exit_status == 0
+
+    wait_until(transfer_balance, 60, "the whole balance is transferred")
     if not IS_CONTROL:
         subprocess.run(["nft", "delete table inet faults"], check=True)
     process.communicate(timeout=400)

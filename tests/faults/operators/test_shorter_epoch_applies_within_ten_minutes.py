@@ -12,6 +12,7 @@ from harness.programs import wait_until
 ADOPTION_TIMEOUT_S = 630
 
 
+@pytest.mark.slow
 @pytest.mark.known_bug
 def test_shorter_epoch_applies_within_ten_minutes(stack, directory):
     network = start_network(stack, directory, node_count=3)

@@ -12,6 +12,7 @@ from harness.programs import build_command
 OUTAGE_S = 125
 
 
+@pytest.mark.slow
 @pytest.mark.known_bug
 def test_leave_keeps_replica_during_ledger_outage(stack, directory):
     network = start_network(stack, directory, replica_node_count=3)

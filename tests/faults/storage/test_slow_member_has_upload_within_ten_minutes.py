@@ -15,6 +15,7 @@ SOURCE_SIZE = 26 << 20
 TIMEOUT_S = 622
 
 
+@pytest.mark.slow
 @pytest.mark.known_bug
 def test_slow_member_has_upload_within_ten_minutes(stack, directory):
     network = start_network(stack, directory, 0)
