@@ -2,20 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/hash.hpp"
 #include "ledger/accounting/admin_keys.hpp"
 #include "ledger/accounting/audit_log.hpp"
+#include "ledger/command.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
-namespace {
-
-int64_t hash_request(const IncomingRequest& request, std::string_view body) {
-  const std::string bytes = request.peer_key.to_bytes() + encode_big_endian(request.method);
-  return static_cast<int64_t>(compute_sha256({bytes, body}).get_prefix());
-}
-
-}  // namespace
 
 AccessControl::AccessControl(const Context& context, std::optional<PublicKey> administrator_key,
                              RpcServer& server)
@@ -46,8 +38,9 @@ Task<Result<Message>> AccessControl::serve_admin_request(IncomingRequest& reques
     entry.set_outcome(std::string(get_error_name(ErrorCode::kPermissionDenied)));
     // The hash omits the body, so that refused requests cannot fill the log. The refusal does not
     // depend on the write.
-    std::ignore = co_await context_.write_database(accounting::record_action, entry,
-                                                   hash_request(request, ""));
+    std::ignore = co_await context_.write_database(
+        accounting::record_action, entry,
+        static_cast<int64_t>(hash_request(request, "").get_prefix()));
     co_return make_error(ErrorCode::kPermissionDenied,
                          "`{}` needs the role {}, but the key of '{}' has the role {}", rule.action,
                          get_role_name(rule.min_role), caller.name(), get_role_name(caller.role()));
@@ -80,20 +73,19 @@ Task<Result<wire::AdminKey>> AccessControl::identify_caller(PublicKey key) {
 Task<Result<Message>> AccessControl::serve_after_entry(IncomingRequest& request,
                                                        const AdminRule& rule,
                                                        wire::AuditLogEntry entry) {
-  CO_ASSIGN_OR_RETURN(const auto action,
+  CO_ASSIGN_OR_RETURN(const int64_t sequence,
                       co_await context_.write_database(accounting::start_action, std::move(entry),
-                                                       hash_request(request, request.body)));
+                                                       identify_command(context_, request)));
   Result<Message> response = co_await server_.handle_request(request);
-  if (!response && is_temporary(response.error().code)) co_return response;
+  if (sequence == 0 || (!response && is_temporary(response.error().code))) co_return response;
   std::string outcome = "ok";
   if (!response) {
     outcome = get_error_name(response.error().code);
-  } else if (!action.is_retry && rule.is_unchanged(response->body)) {
+  } else if (rule.is_unchanged(response->body)) {
     outcome = "unchanged";
   }
   // After a failure the outcome stays unknown, which is true for a reader of the log.
-  std::ignore =
-      co_await context_.write_database(accounting::finish_action, action.sequence, outcome);
+  std::ignore = co_await context_.write_database(accounting::finish_action, sequence, outcome);
   co_return response;
 }
 
@@ -118,14 +110,14 @@ Task<Result<wire::AddAdminKeyResponse>> AccessControl::add_key(
     co_return make_error(ErrorCode::kInvalidArgument,
                          "public_key is the administrator's own, which cannot have another role");
   }
-  co_return co_await context_.write_database(accounting::add_admin_key, request,
-                                             context_.get_unix_seconds());
+  co_return co_await write_command(context_, incoming, accounting::add_admin_key, request,
+                                   context_.get_unix_seconds());
 }
 
 Task<Result<wire::RemoveAdminKeyResponse>> AccessControl::remove_key(
-    const wire::RemoveAdminKeyRequest& request, IncomingRequest& /*incoming*/) {
-  return context_.write_database(accounting::remove_admin_key, request,
-                                 context_.get_unix_seconds());
+    const wire::RemoveAdminKeyRequest& request, IncomingRequest& incoming) {
+  return write_command(context_, incoming, accounting::remove_admin_key, request,
+                       context_.get_unix_seconds());
 }
 
 Task<Result<wire::ListAdminKeysResponse>> AccessControl::list_keys(

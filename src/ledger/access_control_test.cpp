@@ -1,6 +1,7 @@
 #include "ledger/admin_rules.hpp"
 #include "ledger/ledger_fixture.hpp"
 #include "rpc/access_rpc.hpp"
+#include "rpc/ledger_command.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -26,7 +27,8 @@ RoleMap list_expected_roles() {
       assign_role<wire::ListAccountsRequest, wire::DepositRequest, wire::ImportDepositsRequest,
                   wire::ReverseDepositRequest, wire::TransferRequest, wire::LabelAccountRequest,
                   wire::PreviewPayoutRequest, wire::RecordPayoutRequest,
-                  wire::ListPayoutItemsRequest, wire::ListAuditLogRequest>(kTreasurer));
+                  wire::ListPayoutItemsRequest, wire::ListAuditLogRequest,
+                  wire::WaiveNodePollRequest, wire::ConfirmPayoutExportRequest>(kTreasurer));
   roles.merge(assign_role<
               wire::CreateInvitationsRequest, wire::RevokeInvitationRequest,
               wire::ListInvitationsRequest, wire::RevokeNodeRequest, wire::SetPayoutAccountRequest,
@@ -120,6 +122,30 @@ TEST_F(AccessControlTest, EveryRequestIsServedOnlyToItsRoles) {
           << get_role_name(role) << ": " << message;
     }
   }
+}
+
+TEST_F(AccessControlTest, OnlyTheAdministratorTransfersFromFrozenAccount) {
+  set_frozen(payer, true);
+  wire::TransferRequest request;
+  request.set_source_account(AccountId{payer}.to_text());
+  request.set_destination_account(AccountId{nodes[0].key_pair.public_key}.to_text());
+  request.set_amount(5);
+  request.set_reference("rescue");
+  EXPECT_THAT(call(treasurer, request), fails_with(ErrorCode::kAccountFrozen));
+  EXPECT_EQ(get_balance(payer), kBalance);
+  EXPECT_TRUE(call(administrator, request).value().is_new());
+}
+
+TEST_F(AccessControlTest, RetryOfRecordedDepositIsNotLoggedAsSecondOne) {
+  ASSERT_THAT(deposit_as(treasurer, "bank"), succeeds());
+  ASSERT_THAT(deposit_as(treasurer, "bank"), succeeds());
+  // As if the ledger had been killed during the repetition.
+  change_database(&sql::Connection::execute,
+                  "UPDATE audit_log SET outcome = 'unknown' WHERE outcome = 'unchanged'",
+                  sql::Row());
+  ASSERT_THAT(deposit_as(treasurer, "bank"), succeeds());
+  EXPECT_THAT(list_outcomes("treasurer-1"),
+              testing::ElementsAre("deposit: ok", "deposit: unchanged"));
 }
 
 TEST_F(AccessControlTest, RefusedRequestsChangeNothingAndAreRecordedOnceAnHour) {

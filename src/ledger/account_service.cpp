@@ -3,6 +3,7 @@
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/wallet.hpp"
+#include "ledger/command.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -76,9 +77,10 @@ Task<Result<wire::ListEntriesResponse>> AccountService::list_entries(
 Task<Result<wire::TransferFundsResponse>> AccountService::transfer_funds(
     const wire::TransferFundsRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(transfers_.admit_request(incoming.peer_endpoint.address));
-  co_return co_await context_.write_database(
-      accounting::transfer_funds, accounting::Credential::from_request(incoming.peer_key, request),
-      request, context_.get_unix_seconds(), context_.get_parameters().price_floor);
+  co_return co_await write_command(context_, incoming, accounting::transfer_funds,
+                                   accounting::Credential::from_request(incoming.peer_key, request),
+                                   request, context_.get_unix_seconds(),
+                                   context_.get_parameters().price_floor);
 }
 
 Task<Result<wire::ListStatementResponse>> AccountService::list_statement(

@@ -6,6 +6,7 @@
 #include "core/utf8.hpp"
 #include "rpc/access_rpc.hpp"
 #include "rpc/admin_rpc.hpp"
+#include "rpc/ledger_command.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -81,6 +82,12 @@ void add_treasurer_rules(RuleTable& table) {
   table.add_read<wire::ListAccountsRequest>("accounts", kTreasurer);
   table.add_read<wire::ListPayoutItemsRequest>("payout", kTreasurer);
   table.add_read<wire::PreviewPayoutRequest>("payout", kTreasurer);
+  // It completes the command whose RecordPayoutRequest has an entry.
+  table.add_read<wire::ConfirmPayoutExportRequest>("payout", kTreasurer);
+  table.add_change<wire::WaiveNodePollRequest>(
+      "ignore-absent-nodes", kTreasurer, [](const auto& request) {
+        return Json{{"includes_witnesses", request.includes_witnesses()}};
+      });
   table.add_read<wire::ListAuditLogRequest>("audit-log", kTreasurer);
   table.add_change<wire::ImportDepositsRequest>("deposit", kTreasurer, describe_import);
   table.add_change<wire::DepositRequest>("deposit", kTreasurer, [](const auto& request) {

@@ -1,6 +1,7 @@
 #include "ledger/admin_service.hpp"
 
 #include "core/async.hpp"
+#include "ledger/accounting/admin_keys.hpp"
 #include "ledger/accounting/deposits.hpp"
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
@@ -10,6 +11,7 @@
 #include "ledger/accounting/sanctions.hpp"
 #include "ledger/accounting/status.hpp"
 #include "ledger/chunk_health.hpp"
+#include "ledger/command.hpp"
 #include "ledger/replica_admin_service.hpp"
 #include "ledger/sql/damage.hpp"
 
@@ -52,6 +54,19 @@ Result<wire::RevokeNodeResponse> revoke_checked_node(sql::Connection& connection
   return accounting::revoke_node(connection, request);
 }
 
+// Only the administrator, who can also end a freeze, may rescue a frozen account's balance.
+Result<wire::TransferResponse> record_permitted_transfer(sql::Connection& connection,
+                                                         const wire::TransferRequest& request,
+                                                         const PublicKey& caller,
+                                                         int64_t unix_time_s) {
+  ASSIGN_OR_RETURN(auto response, accounting::record_transfer(connection, request, unix_time_s));
+  ASSIGN_OR_RETURN(const auto issued_key, accounting::find_admin_key(connection, caller));
+  if (!issued_key || !response.is_new() || !response.source().is_frozen()) return response;
+  return make_error(ErrorCode::kAccountFrozen,
+                    "account {} is frozen, so only the administrator can transfer from it",
+                    response.source().account());
+}
+
 }  // namespace
 
 template <typename Request, auto function>
@@ -66,17 +81,21 @@ Task<Result<ResponseOf<Request>>> AdminService::serve_read(const Request& reques
 
 template <typename Request, auto function>
 Task<Result<ResponseOf<Request>>> AdminService::serve_write(const Request& request,
-                                                            IncomingRequest& /*incoming*/) {
+                                                            IncomingRequest& incoming) {
   if constexpr (std::invocable<decltype(function), sql::Connection&, Request>) {
-    return context_.write_database(function, request);
+    return write_command(context_, incoming, function, request);
   } else {
-    return context_.write_database(function, request, context_.get_unix_seconds());
+    return write_command(context_, incoming, function, request, context_.get_unix_seconds());
   }
 }
 
 AdminService::AdminService(const Context& context, RpcServer& server, NodeRegistry& registry,
-                           Census& census, PaymentRecovery& recovery)
-    : context_(context), registry_(registry), census_(census), recovery_(recovery) {
+                           Census& census, PaymentRecovery& recovery, NodePoll& node_poll)
+    : context_(context),
+      registry_(registry),
+      census_(census),
+      recovery_(recovery),
+      node_poll_(node_poll) {
   using Self = AdminService;
   const auto add_methods = [&](auto... methods) { (server.add_method(this, methods), ...); };
   add_methods(&Self::serve_read<wire::ListInvitationsRequest, accounting::list_invitations>,
@@ -91,14 +110,20 @@ AdminService::AdminService(const Context& context, RpcServer& server, NodeRegist
               &Self::serve_write<wire::ImportPayoutRequest, accounting::import_payout>,
               &Self::serve_read<wire::PreviewPayoutRequest, accounting::preview_payout>,
               &Self::serve_write<wire::ImportDepositsRequest, accounting::import_deposits>,
-              &Self::serve_write<wire::TransferRequest, accounting::record_transfer>,
               &Self::serve_write<wire::LabelAccountRequest, accounting::label_account>,
-              &Self::set_payout_account, &Self::list_at_risk, &Self::revoke_node,
-              &Self::run_recovery, &Self::finish_restore, &Self::check_accounts, &Self::get_status);
+              &Self::transfer_amount, &Self::set_payout_account, &Self::list_at_risk,
+              &Self::revoke_node, &Self::run_recovery, &Self::finish_restore, &Self::check_accounts,
+              &Self::get_status);
+}
+
+Task<Result<wire::TransferResponse>> AdminService::transfer_amount(
+    const wire::TransferRequest& request, IncomingRequest& incoming) {
+  return write_command(context_, incoming, record_permitted_transfer, request, incoming.peer_key,
+                       context_.get_unix_seconds());
 }
 
 Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
-    const wire::RevokeNodeRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::RevokeNodeRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
   const Semaphore::Permit lock = co_await revocation_mutex_.acquire();
   int64_t revocation_count = 0;
@@ -112,19 +137,19 @@ Task<Result<wire::RevokeNodeResponse>> AdminService::revoke_node(
   if (!request.is_forced()) {
     CO_ASSIGN_OR_RETURN(revocation_count, co_await last_copies_.check_node(id));
   }
-  CO_ASSIGN_OR_RETURN(auto response, co_await context_.write_database(revoke_checked_node, request,
-                                                                      revocation_count));
+  CO_ASSIGN_OR_RETURN(auto response, co_await write_command(context_, incoming, revoke_checked_node,
+                                                            request, revocation_count));
   CO_RETURN_IF_ERROR(co_await registry_.load_revocations());
   response.set_replica_address(replica_address);
   co_return response;
 }
 
 Task<Result<wire::SetPayoutAccountResponse>> AdminService::set_payout_account(
-    const wire::SetPayoutAccountRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::SetPayoutAccountRequest& request, IncomingRequest& incoming) {
   CO_ASSIGN_OR_RETURN(const auto id, parse_id<NodeId>(request.node_id(), "node_id"));
   CO_ASSIGN_OR_RETURN(auto response,
-                      co_await context_.write_database(accounting::set_payout_account, request,
-                                                       context_.get_unix_seconds()));
+                      co_await write_command(context_, incoming, accounting::set_payout_account,
+                                             request, context_.get_unix_seconds()));
   const Result<> delivery = co_await run_with_timeout(context_.loop, kDeliveryTimeout,
                                                       deliver_certificate(registry_, census_, id));
   response.set_is_stored_on_node(delivery.has_value());
@@ -137,12 +162,18 @@ Task<Result<wire::RecoverPaymentsResponse>> AdminService::run_recovery(
 }
 
 Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
-    const wire::FinishRestoreRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::FinishRestoreRequest& request, IncomingRequest& incoming) {
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_database(accounting::get_restore_state));
+  // From now on an older database, which polls a majority too, can make no payout.
+  if (state == accounting::RestoreState::kPaymentsRecovered &&
+      context_.log.get_writer().get_status().forced_term > 0 && !node_poll_.is_waived())
+    CO_RETURN_IF_ERROR(co_await node_poll_.poll_majority());
   // A transaction of its own, which a refusal does not roll back.
   CO_RETURN_IF_ERROR(
       co_await context_.write_database(accounting::expect_payout, request.last_payout_reference()));
-  co_return co_await context_.write_database(accounting::finish_restore, request,
-                                             context_.get_unix_seconds());
+  co_return co_await write_command(context_, incoming, accounting::finish_restore, request,
+                                   context_.get_unix_seconds());
 }
 
 Task<Result<wire::CheckBooksResponse>> AdminService::check_accounts(

@@ -3,6 +3,7 @@
 #include "core/semaphore.hpp"
 #include "ledger/census.hpp"
 #include "ledger/last_copy_check.hpp"
+#include "ledger/node_poll.hpp"
 #include "ledger/payment_recovery.hpp"
 #include "rpc/admin_rpc.hpp"
 
@@ -12,7 +13,7 @@ namespace larkspur::ledger {
 class AdminService {
  public:
   AdminService(const Context& context, RpcServer& server, NodeRegistry& registry, Census& census,
-               PaymentRecovery& recovery);
+               PaymentRecovery& recovery, NodePoll& node_poll);
 
  private:
   // Each passes the request to `function` of the ledger tables, with the currency and the time if
@@ -22,6 +23,8 @@ class AdminService {
   template <typename Request, auto function>
   Task<Result<ResponseOf<Request>>> serve_write(const Request& request, IncomingRequest& incoming);
 
+  Task<Result<wire::TransferResponse>> transfer_amount(const wire::TransferRequest& request,
+                                                       IncomingRequest& incoming);
   Task<Result<wire::RevokeNodeResponse>> revoke_node(const wire::RevokeNodeRequest& request,
                                                      IncomingRequest& incoming);
   Task<Result<wire::SetPayoutAccountResponse>> set_payout_account(
@@ -43,6 +46,7 @@ class AdminService {
   Semaphore revocation_mutex_{context_.loop, 1};
   LastCopyCheck last_copies_{context_, registry_, census_};
   PaymentRecovery& recovery_;
+  NodePoll& node_poll_;
 };
 
 }  // namespace larkspur::ledger

@@ -2,6 +2,7 @@
 #include "ledger/network_fixture.hpp"
 #include "ledger/upgrade.hpp"
 #include "rpc/checkpoint_rpc.hpp"
+#include "rpc/ledger_command.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -188,6 +189,25 @@ TEST_F(CheckpointImportTest, PayoutNamesAbsentHolderUntilItIsWaived) {
     request.set_ignores_absent_nodes(ignores_absent_nodes);
     EXPECT_THAT(call(administrator, request), succeeds());
   }
+}
+
+TEST_F(CheckpointImportTest, BankImportWaitsForAbsentHolderUntilItIsWaived) {
+  hosts[6].kill_node();
+  world.run_for(5min);
+  upgrade_and_serve(database);
+  world.run_for(1min);
+  wire::ImportDepositsRequest request;
+  wire::DepositRequest& row = *request.add_deposits();
+  row.set_account(AccountId{payer}.to_text());
+  row.set_amount(50);
+  row.set_reference("bank-3");
+  const auto refusal = call(administrator, request);
+  ASSERT_THAT(refusal, fails_with(ErrorCode::kUnavailable));
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr(hosts[6].identity.id.to_hex()));
+  wire::WaiveNodePollRequest waiver;
+  waiver.set_includes_witnesses(true);
+  ASSERT_THAT(call(administrator, waiver), succeeds());
+  EXPECT_THAT(call(administrator, request), succeeds());
 }
 
 TEST_F(CheckpointImportTest, AbsentHolderBlocksNoPreviewAndIsReadOnItsReturn) {

@@ -4,7 +4,22 @@
 
 namespace larkspur::ledger {
 
+namespace {
+
 using Json = nlohmann::ordered_json;
+
+// An older copy of the ledger may publish files before it learns of this one, which therefore skips
+// `sequence_step` numbers.
+NetworkConfig add_ledger_member(NetworkConfig network, const char* name, const Json& value,
+                                uint64_t sequence_step) {
+  Json document = Json::parse(network.to_json());
+  document["ledger"][name] = value;
+  network.signed_json = document.dump();
+  network.sequence += sequence_step;
+  return network;
+}
+
+}  // namespace
 
 // Only a file that the ledger has signed keeps this member, so it is well-formed.
 ForcedSet ForcedSet::from_network(const NetworkConfig& network) {
@@ -19,13 +34,19 @@ ForcedSet ForcedSet::from_network(const NetworkConfig& network) {
 NetworkConfig ForcedSet::add_to_network(NetworkConfig network) const {
   Json addresses = Json::array();
   for (const HostPort& replica : replicas) addresses.push_back(replica.to_text());
-  Json document = Json::parse(network.to_json());
-  document["ledger"]["forced_log"] = {{"term", term}, {"replicas", addresses}};
-  network.signed_json = document.dump();
-  // An older copy of the ledger may publish files before it learns of this one.
   constexpr uint64_t kSequenceStep = 1000;
-  network.sequence += kSequenceStep;
-  return network;
+  return add_ledger_member(std::move(network), "forced_log",
+                           {{"term", term}, {"replicas", addresses}}, kSequenceStep);
+}
+
+int64_t get_last_payout_number(const NetworkConfig& network) {
+  return Json::parse(network.to_json())["ledger"].value("last_payout_number", int64_t{0});
+}
+
+NetworkConfig add_last_payout_number(NetworkConfig network, int64_t number) {
+  // Less than that of a force, whose file must replace this one.
+  constexpr uint64_t kSequenceStep = 99;
+  return add_ledger_member(std::move(network), "last_payout_number", number, kSequenceStep);
 }
 
 }  // namespace larkspur::ledger

@@ -16,4 +16,8 @@ struct ForcedSet {
   NetworkConfig add_to_network(NetworkConfig network) const;
 };
 
+// The same for the member ledger.last_payout_number, which is 0 if it is absent.
+int64_t get_last_payout_number(const NetworkConfig& network);
+NetworkConfig add_last_payout_number(NetworkConfig network, int64_t number);
+
 }  // namespace larkspur::ledger

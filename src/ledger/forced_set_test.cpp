@@ -1,6 +1,7 @@
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/network_fixture.hpp"
+#include "rpc/ledger_command.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -119,12 +120,47 @@ TEST_F(ForcedSetTest, FilesThatOlderBackupPublishesDoNotHideForcedSet) {
 TEST_F(ForcedSetTest, ChangeThatOnlyDroppedReplicasConfirmedLeavesRestorePending) {
   set_online(hosts, false);
   serve_with_first_network_file(backup);
+  ASSERT_THAT(deposit(payer, 1, "bank"), fails_with(ErrorCode::kUnavailable));
+  ASSERT_THAT(call(administrator, wire::WaiveNodePollRequest(), kLongCall), succeeds());
   ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
   expect_no_second_payout();
   set_online(hosts, true);
   world.run_for(10min);
   EXPECT_GT(get_totals().payouts(), 0);
   EXPECT_TRUE(get_status().books().is_restore_pending());
+}
+
+using PayoutGuardTest = ForcedSetTest;
+
+TEST_F(PayoutGuardTest, NodesRevealPayoutThatDatabaseAndAllReplicasHaveForgotten) {
+  set_online(replicas, false);
+  serve_with_first_network_file(database);
+  world.run_for(1min);
+  change_database(accounting::record_audit,
+                  accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
+  change_database(accounting::close_epoch_if_due, 0s,
+                  to_unix_seconds(ledger_host.loop.get_unix_time()));
+  ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
+  world.run_for(1s);
+  const auto snapshot = snapshot_database(*database);
+  std::vector<sim::MemoryLog> old_logs;
+  for (const sim::LogReplica& replica : successors) old_logs.push_back(replica.get_log());
+  first_network = network;
+  ASSERT_GT(record_payout("february").value(), 0);
+
+  ledger.reset();
+  for (size_t index = 0; index < successors.size(); ++index) {
+    successors[index].get_log() = old_logs[index];
+    successors[index].start_replica();
+  }
+  serve_with_first_network_file(snapshot);
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    ASSERT_FALSE(record_payout("march"));
+    world.run_for(attempt * 1s);
+  }
+  wire::FinishRestoreRequest request;
+  request.set_last_payout_reference("january");
+  EXPECT_EQ(call(administrator, request, kLongCall).value().missing_payout_count(), 1);
 }
 
 }  // namespace

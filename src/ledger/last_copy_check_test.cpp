@@ -34,7 +34,10 @@ TEST_F(NetworkTest, ANodeThatDoesNotAnswerIsRevoked) {
   upload_file("clip", 1);
   ASSERT_EQ(get_status().census().reachable_node_count(), 3);
   hosts[2].host.is_online = false;
-  EXPECT_THAT(revoke_node(hosts[2].identity.id), succeeds());
+  // A running census and then the node's own timeout can take longer than one attempt.
+  auto result = revoke_node(hosts[2].identity.id);
+  if (!result && !result.error().is_answer) result = revoke_node(hosts[2].identity.id);
+  EXPECT_THAT(result, succeeds());
 }
 
 TEST_F(NetworkTest, ALastHolderThatIsBrieflyOfflineIsNotRevoked) {

@@ -11,6 +11,7 @@
 #include "ledger/alert_service.hpp"
 #include "ledger/auditor.hpp"
 #include "ledger/beacon_service.hpp"
+#include "ledger/bootstrap_files.hpp"
 #include "ledger/catalog_service.hpp"
 #include "ledger/epoch_timer.hpp"
 #include "ledger/forced_set.hpp"
@@ -104,6 +105,11 @@ struct Ledger::Components final : RequestHandler {
         log(transport.make_context(), key_pair.seed, std::move(database),
             {.list_seed_hosts = std::bind_front(list_seed_hosts, std::cref(network.network),
                                                 options.initial_replicas),
+             .list_fallback_hosts = [&config =
+                                         network.network] { return config.bootstrap_endpoints; },
+             .update_hosts = std::bind_front(&Components::exchange_network_file, this),
+             .trusts_single_replica =
+                 network.network.parameters.failure_domain == FailureDomain::kNode,
              .locate_node = std::bind_front(&Components::locate_node, this),
              .get_forced_term = make_forced_term_reader(network.network)}),
         context{background_transport.make_context(), key_pair, log, finder},
@@ -137,6 +143,10 @@ struct Ledger::Components final : RequestHandler {
     return admission.handle_request(request);
   }
 
+  Task<> exchange_network_file(std::vector<HostPort> hosts) {
+    co_await ledger::exchange_with_hosts(context, network_files, std::move(hosts));
+  }
+
   std::optional<Destination> locate_node(const PublicKey& key) const {
     for (const RecordPtr& record : census.list_known_nodes()) {
       if (record->key == key) return get_destination(*record);
@@ -161,15 +171,16 @@ struct Ledger::Components final : RequestHandler {
   ledger::PaymentRecovery recovery{context,           registry,      census,
                                    checkpoint_import, network_files, publisher};
   ledger::AccessControl access{context, administrator_key, server};
-  ledger::RequestGate gate{context, publisher, checkpoint_import, recovery, access};
+  ledger::NodePoll node_poll{context, server, census, network_files};
+  ledger::RequestGate gate{context, publisher, checkpoint_import, recovery, node_poll, access};
   ledger::RequestAdmission admission{context, gate};
   ledger::LivenessService liveness{context, server, registry, census};
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};
   ledger::TeamService teams{context, server, census};
   ledger::PaymentService payments{context, server, registry, beacons, census};
-  ledger::AdminService administration{context, server, registry, census, recovery};
-  ledger::PayoutService payouts{context, server, census, network_files};
+  ledger::AdminService administration{context, server, registry, census, recovery, node_poll};
+  ledger::PayoutService payouts{context, server, node_poll, publisher};
   ledger::ReplicaAdminService replicas{context, server};
   ledger::Auditor auditor;
   ledger::AlertService alerts;

@@ -40,7 +40,7 @@ struct LedgerOptions {
   // Some nodes' records, with which a restarted ledger needs no bootstrap node.
   std::string peer_cache{};
   std::function<void(std::string)> write_peer_cache{};  // Runs on a blocking thread.
-  // Replaces the bootstrap nodes in list_seed_hosts.
+  // Replaces the bootstrap nodes in list_seed_hosts. Those are still asked for an existing log.
   std::vector<HostPort> initial_replicas{};
   // If set, it carries the calls to nodes other than those of the log, so that the handshakes of a
   // census do not delay payments.

@@ -20,6 +20,9 @@ class LostLogTest : public NetworkTest, public testing::WithParamInterface<uint6
   // Each value of --gtest_random_seed gives other seeds.
   LostLogTest() : NetworkTest(1000h, GetParam() + kSeedCount * GTEST_FLAG_GET(random_seed)) {
     ledger_options.audit_interval = 1000h;
+    ledger_options.on_network_update = [this](const NetworkConfig& update) {
+      world.get_config() = update;
+    };
     start_ledger();
     start_nodes(7);
     // With this escrow, an epoch releases about the price of a chunk.

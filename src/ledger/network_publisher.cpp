@@ -3,8 +3,10 @@
 #include "core/async.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/network_files.hpp"
+#include "ledger/accounting/payouts.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/bootstrap_files.hpp"
+#include "ledger/command.hpp"
 #include "ledger/forced_set.hpp"
 
 namespace larkspur::ledger {
@@ -48,6 +50,25 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
   return changed;
 }
 
+Result<> store_own_file(sql::Connection& connection, uint64_t sequence, const std::string& file,
+                        const std::optional<accounting::Command>& command) {
+  RETURN_IF_ERROR(accounting::store_network_file(connection, sequence, file));
+  if (!command) return {};
+  wire::PublishNetworkResponse response;
+  response.set_file(file);
+  response.set_is_new(true);
+  return accounting::record_command(connection, *command, response.SerializeAsString());
+}
+
+// For a file that the process has from its directory or a node.
+Result<> store_adopted_file(sql::Connection& connection, const NetworkConfig& network) {
+  ASSIGN_OR_RETURN(const auto stored, accounting::find_network_file(connection, network.sequence));
+  RETURN_IF_ERROR(
+      accounting::store_network_file(connection, network.sequence, network.signed_json));
+  if (stored) return {};
+  return accounting::expect_payout_number(connection, get_last_payout_number(network));
+}
+
 }  // namespace
 
 NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
@@ -77,7 +98,11 @@ Task<Result<ledger_log::Term>> NetworkPublisher::wait_until_current() {
 }
 
 Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
-    const wire::PublishNetworkRequest& request, IncomingRequest& /*incoming*/) {
+    const wire::PublishNetworkRequest& request, IncomingRequest& incoming) {
+  const accounting::Command command = identify_command(context_, incoming);
+  CO_ASSIGN_OR_RETURN(const auto earlier,
+                      co_await context_.read_database(accounting::find_command_response, command));
+  if (earlier) co_return parse_message<wire::PublishNetworkResponse>(*earlier);
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(request));
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   const auto changed = apply_request(context_.network, request, context_.get_unix_seconds());
@@ -89,7 +114,7 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
   if (response.is_new()) {
     CO_RETURN_IF_ERROR(co_await check_split(changed->parameters.section_depth));
     CO_RETURN_IF_ERROR(co_await check_activation(changed->parameters));
-    CO_ASSIGN_OR_RETURN(*response.mutable_file(), co_await publish_successor(*changed));
+    CO_ASSIGN_OR_RETURN(*response.mutable_file(), co_await publish_successor(*changed, command));
   }
   census_.request_run();
   co_return response;
@@ -113,11 +138,20 @@ Task<Result<>> NetworkPublisher::publish_forced_set() {
   co_return {};
 }
 
-Task<Result<std::string>> NetworkPublisher::publish_successor(NetworkConfig changed) {
+Task<Result<>> NetworkPublisher::publish_payout(int64_t number) {
+  CO_RETURN_IF_ERROR(co_await synchronize_with_database());
+  if (get_last_payout_number(context_.network) >= number) co_return {};
+  CO_RETURN_IF_ERROR(co_await publish_successor(add_last_payout_number(context_.network, number)));
+  census_.request_run();
+  co_return {};
+}
+
+Task<Result<std::string>> NetworkPublisher::publish_successor(
+    NetworkConfig changed, std::optional<accounting::Command> command) {
   std::string file = changed.sign_successor(context_.signatures, context_.key_pair);
   CO_RETURN_IF_ERROR(context_.network.verify_update(file, context_.signatures));
   CO_RETURN_IF_ERROR(
-      co_await context_.write_database(accounting::store_network_file, changed.sequence + 1, file));
+      co_await context_.write_database(store_own_file, changed.sequence + 1, file, command));
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   co_return file;
 }
@@ -133,8 +167,7 @@ Task<Result<>> NetworkPublisher::synchronize_with_database() {
                                                accounting::find_network_file, network.sequence));
     co_return logged ? files_.adopt_file(*logged) : Result<>();
   }
-  co_return co_await context_.write_database(accounting::store_network_file, network.sequence,
-                                             network.signed_json);
+  co_return co_await context_.write_database(store_adopted_file, network);
 }
 
 Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkRequest& request) {

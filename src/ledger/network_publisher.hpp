@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/accounting/commands.hpp"
 #include "ledger/census.hpp"
 #include "ledger/checkpoint_import.hpp"
 #include "rpc/admin_rpc.hpp"
@@ -19,14 +20,18 @@ class NetworkPublisher {
   Task<Result<ledger_log::Term>> wait_until_current();
   // Publishes a file that names the log's last forced set, unless the current one does.
   Task<Result<>> publish_forced_set();
+  // Publishes a file that states payout `number`, unless the current one does.
+  Task<Result<>> publish_payout(int64_t number);
+  // Leaves the newer file in both this process and the ledger tables. These count as restored if
+  // they lack both that file and the payout that it states.
+  Task<Result<>> synchronize_with_database();
 
  private:
   Task<Result<wire::PublishNetworkResponse>> publish_network(
       const wire::PublishNetworkRequest& request, IncomingRequest& incoming);
   // Signs, logs and adopts `changed`, and returns its text.
-  Task<Result<std::string>> publish_successor(NetworkConfig changed);
-  // Leaves the newer file in both this process and the ledger tables.
-  Task<Result<>> synchronize_with_database();
+  Task<Result<std::string>> publish_successor(NetworkConfig changed,
+                                              std::optional<accounting::Command> command = {});
   // Old ledger tables may lack a file, whose sequence number must not be used again. Fails if they
   // may be old and no node has answered. `request` may name the only bootstrap nodes that still
   // run.

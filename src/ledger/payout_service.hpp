@@ -1,26 +1,30 @@
 #pragma once
 
-#include "ledger/census.hpp"
+#include "ledger/network_publisher.hpp"
+#include "ledger/node_poll.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
 
 // Serves RecordPayoutRequest, the only request with which money leaves. Besides the log's majority
-// it needs the nodes that may know of changes which this log lacks.
+// it needs a majority of the polled nodes: before it, to learn of any payout that the log lacks,
+// and after it, to tell them of this one.
 class PayoutService {
  public:
-  PayoutService(const Context& context, RpcServer& server, Census& census,
-                NetworkFileExchange& network_files);
+  PayoutService(const Context& context, RpcServer& server, NodePoll& node_poll,
+                NetworkPublisher& publisher);
 
  private:
   Task<Result<wire::RecordPayoutResponse>> record_payout(const wire::RecordPayoutRequest& request,
                                                          IncomingRequest& incoming);
-  // Exchanges the network file with so many nodes that one of them knows of any `replica force`.
-  Task<Result<>> poll_nodes();
+  Task<Result<wire::ConfirmPayoutExportResponse>> confirm_export(
+      const wire::ConfirmPayoutExportRequest& request, IncomingRequest& incoming);
+  Task<Result<>> check_new_payout(bool ignores_absent_nodes);
+  Task<Result<>> announce_payout(int64_t number, bool ignores_absent_nodes);
 
   const Context& context_;
-  Census& census_;
-  NetworkFileExchange& network_files_;
+  NodePoll& node_poll_;
+  NetworkPublisher& publisher_;
 };
 
 }  // namespace larkspur::ledger

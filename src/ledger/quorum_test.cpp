@@ -1,4 +1,5 @@
 #include "ledger/two_copies_fixture.hpp"
+#include "rpc/access_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -132,6 +133,30 @@ TEST_F(QuorumTest, OnlyInvitationsAndRegistrationsPrecedeFirstSet) {
   EXPECT_EQ(query_integer("SELECT COUNT(*) FROM nodes"), 1);
 }
 
+TEST_F(QuorumTest, ReplayKeepsRevocationFromBeforeFirstSet) {
+  erase_log();
+  kill_replicas({4});
+  serve_database(open_ledger_database(sql::create_test_database(), world.get_config().id).value());
+  const PublicKey treasurer = world.generate_key_pair().public_key;
+  wire::AddAdminKeyRequest addition;
+  addition.set_name("treasurer");
+  addition.set_role(wire::ADMIN_ROLE_TREASURER);
+  addition.set_public_key(treasurer.to_bytes());
+  ASSERT_THAT(call(administrator, addition), succeeds());
+  const auto snapshot = snapshot_database(*database);
+  start_replicas({4});
+
+  kill_replicas({0, 1, 2, 3, 4});
+  serve_database(snapshot);
+  wire::RemoveAdminKeyRequest removal;
+  removal.set_name("treasurer");
+  ASSERT_THAT(call(administrator, removal), succeeds());
+  start_replicas({0, 1, 2, 3, 4});
+  EXPECT_THAT(call(treasurer, wire::ListAccountsRequest()),
+              fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(query_integer("SELECT restore_count FROM books"), 1);
+}
+
 TEST_F(QuorumTest, ReplacedSetHasWholeLog) {
   const auto backup = copy_database(*database);
   ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
@@ -159,6 +184,7 @@ TEST_F(QuorumTest, ForcedSetKeepsSurvivingLogAndCountsAsRestore) {
   kill_replicas({0, 1, 2});
   serve_database(snapshot_database(*backup));
   ASSERT_THAT(force_set({3, 4}), succeeds());
+  EXPECT_THAT(force_set({4, 3}), succeeds());
   for (int restore_count = 0; restore_count < 2; ++restore_count) {
     EXPECT_THAT(call(administrator, wire::PreviewPayoutRequest()),
                 fails_with(ErrorCode::kPermissionDenied));

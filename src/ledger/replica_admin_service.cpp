@@ -25,6 +25,16 @@ std::string get_state_name(WriterState state) {
   std::unreachable();
 }
 
+// Returns whether an earlier request has forced exactly this set.
+bool is_forced_set(const ledger_log::WriterStatus& log,
+                   const wire::ChangeReplicasRequest& request) {
+  std::vector<std::string> addresses;
+  addresses.reserve(log.replicas.size());
+  for (const ledger_log::ReplicaStatus& member : log.replicas)
+    addresses.push_back(member.replica.address.to_text());
+  return log.forced_term > 0 && std::ranges::is_permutation(addresses, request.forced_addresses());
+}
+
 }  // namespace
 
 wire::LogStatus get_log_status(const ledger_log::LogWriter& writer) {
@@ -73,6 +83,8 @@ Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasReque
   const Result<> quorum = co_await writer_.wait_until_writable(kRecoveryTimeout);
   if (request.forced_addresses().empty()) {
     CO_RETURN_IF_ERROR(quorum);
+  } else if (quorum && is_forced_set(writer_.get_status(), request)) {
+    co_return {};
   } else if (quorum || writer_.get_state() == WriterState::kFenced) {
     co_return make_error(ErrorCode::kPermissionDenied,
                          "a majority of the replicas answers, so change them with `replica add` "
@@ -89,6 +101,12 @@ Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasReque
     });
     if (members.size() == 1)
       co_return co_await writer_.remove_replica(members.front().replica.key, kChangeTimeout);
+    if (members.empty()) {
+      co_return make_error(ErrorCode::kNotFound,
+                           "'{}' is no replica, or has been removed already; `replica list` shows "
+                           "the set",
+                           name);
+    }
     co_return make_error(
         ErrorCode::kNotFound,
         "{} replicas have the key or address '{}'; `replica list` shows their keys", members.size(),

@@ -1,19 +1,16 @@
 #include "ledger/request_gate.hpp"
 
+#include "ledger/accounting/checkpoints.hpp"
 #include "rpc/access_rpc.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
+#include "rpc/wallet_rpc.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
 // With the wait for the log, shorter than the timeout of a caller's attempt.
 constexpr Duration kRecoveryTimeout = 3s;
-
-template <typename... Requests>
-bool is_any_of(MethodId method) {
-  return ((method == Rpc<Requests>::kMethod) || ...);
-}
 
 // An old answer tells nodes and readers no less than none. The last two repair the replica set.
 bool is_independent_of_log(MethodId method) {
@@ -35,6 +32,13 @@ bool may_precede_replicas(MethodId method) {
       wire::RegisterNodeRequest, wire::OpenAccountRequest, wire::ListAccountsRequest,
       wire::GetBeaconRequest, wire::PublishNetworkRequest, wire::AddAdminKeyRequest,
       wire::RemoveAdminKeyRequest, wire::ListAdminKeysRequest, wire::ListAuditLogRequest>(method);
+}
+
+// A lost payment returns from the nodes, but none of these does.
+bool moves_money(const IncomingRequest& request) {
+  return is_any_of<wire::DepositRequest, wire::ImportDepositsRequest, wire::ReverseDepositRequest,
+                   wire::TransferRequest, wire::TransferFundsRequest>(request.method) &&
+         is_ledger_command(request.method, request.body);
 }
 
 bool accepts_unknown_state(const IncomingRequest& request) {
@@ -85,6 +89,8 @@ Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
 
 Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
   const Result<> check = co_await check_complete(request.method);
+  if (check && moves_money(request))
+    CO_RETURN_IF_ERROR(co_await check_not_superseded(request.method));
   // Before the first set, `larkspur init` then does not wait for the catalog.
   if (check && (context_.log.has_replica_set() || !accepts_unknown_state(request)))
     co_return co_await inner_.handle_request(request);
@@ -94,6 +100,13 @@ Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
   unknown.set_is_state_unknown(true);
   response.body = unknown.SerializeAsString();
   co_return response;
+}
+
+Task<Result<>> RequestGate::check_not_superseded(MethodId method) {
+  CO_RETURN_IF_ERROR(co_await node_poll_.poll_if_due(context_.log.get_writer().get_status().term));
+  // An import would credit a deposit again that only such a node knows.
+  if (!is_any_of<wire::ImportDepositsRequest>(method)) co_return {};
+  co_return co_await context_.read_database(accounting::check_holders_read);
 }
 
 Task<Result<>> RequestGate::check_complete(MethodId method) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/network_publisher.hpp"
+#include "ledger/node_poll.hpp"
 #include "ledger/payment_recovery.hpp"
 
 namespace larkspur::ledger {
@@ -10,11 +11,13 @@ namespace larkspur::ledger {
 class RequestGate final : public RequestHandler {
  public:
   RequestGate(const Context& context, NetworkPublisher& publisher,
-              CheckpointImport& checkpoint_import, PaymentRecovery& recovery, RequestHandler& inner)
+              CheckpointImport& checkpoint_import, PaymentRecovery& recovery, NodePoll& node_poll,
+              RequestHandler& inner)
       : context_(context),
         publisher_(publisher),
         checkpoint_import_(checkpoint_import),
         recovery_(recovery),
+        node_poll_(node_poll),
         inner_(inner) {}
 
   // Passes the request to `inner`, or fails with kUnavailable.
@@ -23,12 +26,15 @@ class RequestGate final : public RequestHandler {
  private:
   Task<Result<Message>> serve_in_one_term(IncomingRequest& request);
   Task<Result<Message>> serve_request(IncomingRequest& request);
+  // The replicas that a force has dropped would confirm a change that is lost later.
+  Task<Result<>> check_not_superseded(MethodId method);
   Task<Result<>> check_complete(MethodId method);
 
   const Context& context_;
   NetworkPublisher& publisher_;
   CheckpointImport& checkpoint_import_;
   PaymentRecovery& recovery_;
+  NodePoll& node_poll_;
   RequestHandler& inner_;
 };
 

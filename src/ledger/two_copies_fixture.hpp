@@ -92,6 +92,7 @@ class TwoCopiesTest : public LedgerTest {
       ++damaged_disk_count;
       replica.kill_replica();
       replica.host.disk.content = percentile < 96 ? old_disks[replica_index] : sim::DiskContent();
+      has_empty_disk |= replica.get_log().get_entries().empty();
       replica.start_replica();
     }
   }
@@ -114,18 +115,39 @@ class TwoCopiesTest : public LedgerTest {
       if (log.state() != "writing") continue;
       EXPECT_TRUE(std::ranges::all_of(log.replicas(), &wire::ReplicaSummary::is_admitted));
       damaged_disk_count = 0;
+      finish_restore(copy);
       return copy;
     }
     ADD_FAILURE() << "no copy writes although no fault remains";
     return copies[0];
   }
 
+  // With an empty disk and another restart, an election cannot exclude a loss. There is none.
+  void finish_restore(LedgerHost& copy) {
+    const bool may_be_restored = std::exchange(has_empty_disk, false);
+    database = copy.database;
+    if (query_integer("SELECT COUNT(*) FROM books WHERE restore_state <> 'none'") == 0) return;
+    EXPECT_TRUE(may_be_restored);
+    wire::RecoverPaymentsRequest recovery;
+    recovery.set_ignores_absent_nodes(true);
+    EXPECT_THAT(world.run_task(send_request(copy, administrator, recovery, {.timeout = 1h})),
+                succeeds());
+    wire::FinishRestoreRequest request;
+    change_database([&](sql::Connection& connection) {
+      auto row = connection.find_row("SELECT reference FROM payouts ORDER BY number DESC");
+      if (row && *row) request.set_last_payout_reference((*row)->front().get_text());
+      return row;
+    });
+    EXPECT_THAT(world.run_task(send_request(copy, administrator, request)), succeeds());
+  }
+
   template <typename Request>
   Task<Result<ResponseOf<Request>>> send_request(LedgerHost& copy, PublicKey caller,
-                                                 Request request) {
+                                                 Request request, CallOptions options = {}) {
     sim::Process process(world, caller_host, caller, std::nullopt);
-    CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(process.transport,
-                                                      {sim::get_endpoint(copy.host), {}}, request));
+    CO_ASSIGN_OR_RETURN(
+        auto reply,
+        co_await call_rpc(process.transport, {sim::get_endpoint(copy.host), {}}, request, options));
     co_return std::move(reply.body);
   }
 
@@ -147,6 +169,7 @@ class TwoCopiesTest : public LedgerTest {
     for (size_t attempt = 0; attempt < 4; ++attempt) {
       auto response =
           run_with_faults(12, send_request(copies[(first_index + attempt) % 2], caller, request));
+      if (!response && response.error().message.contains("payouts are frozen")) break;
       if (response || (response.error().is_answer && !is_temporary(response.error().code)))
         return response;
     }
@@ -158,6 +181,7 @@ class TwoCopiesTest : public LedgerTest {
   std::vector<sim::DiskContent> old_disks;
   // Since all replicas have last caught up. No protocol survives the loss of a majority's disks.
   size_t damaged_disk_count = 0;
+  bool has_empty_disk = false;
 };
 
 }  // namespace larkspur::ledger

@@ -9,7 +9,8 @@ namespace {
 // Invitations wait for the first search, when the seeds may not exist yet.
 constexpr Duration kFirstSeedTimeout = 3s;
 // The replicas that a forced set leaves behind may have promised terms that it has not seen.
-constexpr Term kForcedTermStep = 1000;
+// Elections that fail continuously take five days for this many.
+constexpr Term kForcedTermStep = Term{1} << 20;
 
 Tally count_votes(const ReplicaSet& members, const std::vector<Vote>& votes) {
   Tally tally(members.size());
@@ -28,15 +29,6 @@ bool is_conclusive(const ReplicaSet& members, const std::vector<Vote>& votes) {
 size_t count_members(const ReplicaSet& members, const std::vector<Vote>& votes) {
   return std::ranges::count_if(
       votes, [&](const Vote& vote) { return has_replica(members, vote.replica.key); });
-}
-
-// A voter that has run since the election of `control` has lost nothing, even if it is empty.
-bool has_lost_majority(const Control& control, std::vector<Vote> votes) {
-  std::erase_if(votes, [&](const Vote& vote) {
-    const auto voter = control.voters.find(vote.replica.key);
-    return voter != control.voters.end() && voter->second == vote.state.incarnation();
-  });
-  return count_votes(control.replicas, votes).has_empty_majority();
 }
 
 void insert_replica(ReplicaSet& replicas, const Replica& replica) {
@@ -83,8 +75,20 @@ Task<> send_heartbeats(WriterContext& context, Replica replica, Term term) {
   }
 }
 
+std::vector<HostPort> list_all_hosts(const WriterOptions& options) {
+  std::vector<HostPort> hosts = options.list_seed_hosts();
+  std::ranges::copy(options.list_fallback_hosts(), std::back_inserter(hosts));
+  return hosts;
+}
+
 std::unexpected<Error> make_quorum_error() {
   return make_error(ErrorCode::kUnavailable, "too few log replicas answer");
+}
+
+std::unexpected<Error> make_undecided_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "the replicas have two histories of one term, and those that answer cannot "
+                    "tell which is committed");
 }
 
 }  // namespace
@@ -99,6 +103,9 @@ Task<Result<LogSummary>> Elector::win_term() {
                          context_.options.get_forced_term());
   }
   const ReplicaSet members = replicas_;
+  const Tally tally = count_votes(members, poll.votes);
+  if (members.empty() || (tally.is_quorum() && !tally.excludes_commit()))
+    CO_RETURN_IF_ERROR(co_await confirm_hosts(poll));
   if (members.empty()) co_return co_await create_first_set(std::move(poll));
   const auto has_other_writer = [this](const Vote& vote) {
     return vote.log.term > own_term_ &&
@@ -113,7 +120,7 @@ Task<Result<LogSummary>> Elector::win_term() {
   const Goal is_quorum = [&](const Votes& votes) {
     return count_votes(members, votes).is_quorum();
   };
-  if (!is_quorum(poll.votes)) {
+  if (!tally.is_quorum()) {
     set_state(WriterState::kNoQuorum);
     co_return make_quorum_error();
   }
@@ -121,27 +128,34 @@ Task<Result<LogSummary>> Elector::win_term() {
 
   ReplicaSet targets = members;
   if (poll.newest.holder) insert_replica(targets, *poll.newest.holder);
-  const Term term = get_max_term(poll.max_term, poll.votes) + 1;
+  // The replicas may have forgotten terms, in which another copy of the database has written.
+  const Term restore_term = poll.newest.log.last.term + kForcedTermStep + restore_term_offset_;
+  const Term term =
+      std::max(get_max_term(poll.max_term, poll.votes) + 1,
+               may_have_lost_commit(poll.newest.log.control, poll.votes) ? restore_term : 0);
   CO_ASSIGN_OR_RETURN(Votes votes,
                       co_await collect_promises(targets, term, is_quorum, needs_all_votes_));
   TaskScope heartbeats(context_.loop);
   for (const Vote& vote : votes) heartbeats.spawn(send_heartbeats(context_, vote.replica, term));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
   needs_all_votes_ = true;
-  CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
-  if (source.log.control.replicas != members)
+  CO_ASSIGN_OR_RETURN(const ChosenCopy choice, co_await choose_copy(context_, outbox, votes));
+  // Once all members have voted, waiting can add nothing.
+  if (!choice.is_decided && count_members(members, votes) < members.size())
+    co_return make_undecided_error();
+  const Control& previous = choice.copy.log.control;
+  if (previous.replicas != members)
     co_return make_error(ErrorCode::kUnavailable, "the replica set has changed in the election");
-  needs_all_votes_ = false;
 
-  Control control = make_control(source.log.control, members, votes);
-  control.is_forced = has_lost_majority(source.log.control, votes);
-  if (outbox.control.drop_term < control.drop_term && outbox.last.term > 0) {
-    // The dropped replicas may have confirmed what the replay undoes.
-    CO_ASSIGN_OR_RETURN(const Index common_index,
-                        co_await compare_copies(context_, {outbox, std::nullopt}, source));
-    control.is_forced |= common_index < outbox.last.index;
-  }
-  co_return co_await start_term(context_, std::move(source), term, control);
+  Control control = make_control(previous, members, votes);
+  const bool may_have_lost = may_have_lost_commit(previous, votes);
+  if (may_have_lost && term < restore_term)
+    co_return make_error(ErrorCode::kUnavailable, "a replica has restarted in the election");
+  control.is_forced = !choice.is_decided || may_have_lost;
+  auto summary = co_await start_term(context_, choice.copy, votes, term, control);
+  // Another replica may have the entry that is damaged.
+  needs_all_votes_ = !summary && summary.error().code == ErrorCode::kCorruptData;
+  co_return summary;
 }
 
 Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, ReplicaSet replicas) {
@@ -158,9 +172,11 @@ Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, Repl
   // With no term between the two, no other change of the set can be in progress.
   CO_ASSIGN_OR_RETURN(Votes votes, co_await collect_promises(targets, term + 1, goal, false));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
-  CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
-  const Control control = make_control(source.log.control, replicas, votes);
-  co_return co_await start_term(context_, std::move(source), term + 1, control);
+  CO_ASSIGN_OR_RETURN(const ChosenCopy choice, co_await choose_copy(context_, outbox, votes));
+  if (!choice.is_decided) co_return make_undecided_error();
+  if (may_have_lost_commit(choice.copy.log.control, votes)) co_return make_quorum_error();
+  const Control control = make_control(choice.copy.log.control, replicas, votes);
+  co_return co_await start_term(context_, choice.copy, votes, term + 1, control);
 }
 
 Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
@@ -182,7 +198,8 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   Poll poll{{outbox, std::nullopt},
             {},
             std::max({outbox.term, own_term_, context_.options.get_forced_term()}),
-            {}};
+            {},
+            list_all_hosts(context_.options)};
   const Filter is_plausible = [&](const Vote& vote, bool) {
     return is_plausible_term(vote.log.term, std::max(poll.max_term, vote.log.last.term));
   };
@@ -191,37 +208,79 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   };
   const Goal is_decided = [&, waits_for_all = !additional.empty() || needs_all_votes_](
                               const Votes& votes) { return !waits_for_all && is_final(votes); };
-  // Each further iteration has found a higher term, or is the one that adds the seeds.
-  for (bool has_seeds = false;;) {
+  // Each further iteration has found a newer log, or adds the seed hosts or the other hosts.
+  while (true) {
     replicas_ = poll.newest.log.control.replicas;
     log_id_ = poll.newest.log.control.log_id;
     if (!replicas_.empty() && state_ == WriterState::kNoReplicaSet)
       set_state(WriterState::kRecovering);
     poll.votes = co_await run_round(merge_sets(replicas_, additional), 0, is_plausible, is_decided);
-    LogCopy newest = list_newest_copies(outbox, poll.votes).front();
-    if (newest.log.last.term > poll.newest.log.last.term) {
+    LogCopy newest = list_newest_copies(context_, outbox, poll.votes).front();
+    if (context_.get_rank(newest.log) > context_.get_rank(poll.newest.log)) {
       poll.newest = std::move(newest);
       poll.max_term = std::max(poll.max_term, poll.newest.log.term);
       if (poll.newest.log.control.replicas != replicas_) continue;
     }
-    if (has_seeds || is_final(poll.votes)) co_return poll;
-    has_seeds = true;
-    poll.seeds = co_await identify_seeds();
-    const size_t target_count = merge_sets(replicas_, additional).size();
-    for (const Result<Replica>& seed : poll.seeds) {
-      if (seed) insert_replica(additional, *seed);
-    }
-    if (merge_sets(replicas_, additional).size() == target_count) co_return poll;
+    if (is_final(poll.votes) || !co_await add_further_hosts(poll, additional)) co_return poll;
   }
 }
 
-Task<std::vector<Result<Replica>>> Elector::identify_seeds() {
+Task<bool> Elector::add_further_hosts(Poll& poll, ReplicaSet& additional) {
+  const size_t target_count = merge_sets(replicas_, additional).size();
+  while (poll.host_list_count < 2) {
+    const bool is_seed_list = poll.host_list_count++ == 0;
+    const auto identified = co_await identify_hosts(
+        is_seed_list ? context_.options.list_seed_hosts() : list_remaining_hosts(poll));
+    if (is_seed_list) poll.seeds = identified;
+    for (const Result<Replica>& host : identified) {
+      if (host) insert_replica(additional, *host);
+    }
+    if (merge_sets(replicas_, additional).size() > target_count) co_return true;
+  }
+  co_return false;
+}
+
+Task<std::vector<Result<Replica>>> Elector::identify_hosts(std::vector<HostPort> hosts) {
   const Duration timeout =
       state_ == WriterState::kRecovering ? kFirstSeedTimeout : CallOptions().timeout;
   std::vector<Task<Result<Replica>>> calls;
-  for (HostPort& host : context_.options.list_seed_hosts())
+  calls.reserve(hosts.size());
+  for (HostPort& host : hosts)
     calls.push_back(context_.client.identify_replica(std::move(host), timeout));
   return gather(context_.loop, std::move(calls));
+}
+
+std::vector<HostPort> Elector::list_remaining_hosts(const Poll& poll) const {
+  // Without a log id, the log of an abandoned upgrade could replace that of a silent seed.
+  if (log_id_ == 0 && !std::ranges::all_of(poll.seeds, &Result<Replica>::has_value)) return {};
+  const std::vector<HostPort> seed_hosts = context_.options.list_seed_hosts();
+  std::vector<HostPort> hosts = context_.options.list_fallback_hosts();
+  std::erase_if(hosts,
+                [&](const HostPort& host) { return std::ranges::count(seed_hosts, host) > 0; });
+  return hosts;
+}
+
+Task<Result<>> Elector::confirm_hosts(const Poll& poll) {
+  const WriterOptions& options = context_.options;
+  if (!options.update_hosts) co_return {};
+  std::vector<HostPort> addresses;
+  for (const Vote& vote : poll.votes) addresses.push_back(vote.replica.address);
+  co_await options.update_hosts(std::move(addresses));
+  if (list_all_hosts(options) == poll.hosts) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "a newer network file names other bootstrap nodes");
+}
+
+bool Elector::may_have_lost_commit(const Control& control, Votes votes) const {
+  // A voter that has run since the election of `control` has lost nothing, even if it is empty.
+  for (Vote& vote : votes) {
+    const auto voter = control.voters.find(vote.replica.key);
+    if (voter != control.voters.end() && voter->second == vote.state.incarnation())
+      vote.state.set_is_admitted(true);
+  }
+  const Tally tally = count_votes(control.replicas, votes);
+  if (control.replicas.size() == 1 && context_.options.trusts_single_replica)
+    return tally.has_empty_majority();
+  return !tally.excludes_commit();
 }
 
 Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
@@ -252,15 +311,15 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
   CO_ASSIGN_OR_RETURN(Votes votes,
                       co_await collect_promises(list_voters(poll.votes), term, has_all, true));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
-  LogCopy source = list_newest_copies(outbox, votes).front();
+  LogCopy source = list_newest_copies(context_, outbox, votes).front();
   if (!control.is_forced && source.log.last.term > 0)
     co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
-  source = (co_await choose_copy(context_, outbox, votes)).value_or(source);
+  if (const auto choice = co_await choose_copy(context_, outbox, votes)) source = choice->copy;
   control.voters = list_incarnations(votes);
   control.dropped = merge_sets(source.log.control.replicas, source.log.control.dropped);
   if (control.is_forced) control.drop_term = term;
   control.log_id = source.log.last.term > 0 ? source.log.control.log_id : context_.random() | 1;
-  co_return co_await start_term(context_, std::move(source), term, control);
+  co_return co_await start_term(context_, std::move(source), votes, term, control);
 }
 
 // A replica can promise, restart with an old disk, and be admitted in an earlier term before the

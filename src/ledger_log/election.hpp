@@ -41,12 +41,21 @@ class Elector {
     Votes votes;
     Term max_term = 0;  // Of the outbox, the newest log and this process.
     std::vector<Result<Replica>> seeds;
+    std::vector<HostPort> hosts;  // The seed and fallback hosts at its start.
+    int host_list_count = 0;      // How many of those two lists it has asked.
   };
 
   // Follows the sets in the replicas' logs to the newest one. With `additional` replicas it also
   // asks those, and waits for all.
   Task<Result<Poll>> poll_replicas(ReplicaSet additional);
-  Task<std::vector<Result<Replica>>> identify_seeds();
+  // Adds the seed hosts, and later the fallback hosts. Returns false once there is no new one.
+  Task<bool> add_further_hosts(Poll& poll, ReplicaSet& additional);
+  Task<std::vector<Result<Replica>>> identify_hosts(std::vector<HostPort> hosts);
+  // Returns the hosts that the seeds of `poll` leave to be asked.
+  std::vector<HostPort> list_remaining_hosts(const Poll& poll) const;
+  // Fails if the nodes of `poll` know of other hosts that may have the log.
+  Task<Result<>> confirm_hosts(const Poll& poll);
+  bool may_have_lost_commit(const Control& control, Votes votes) const;
   Task<Result<LogSummary>> create_first_set(Poll poll);
   // Needs the promises of all of `control.replicas`, and takes those of the other polled replicas.
   Task<Result<LogSummary>> install_set(Poll poll, Term term_step, Control control);
@@ -61,6 +70,8 @@ class Elector {
   WriterContext& context_;
   WriterState state_ = WriterState::kRecovering;
   ReplicaSet replicas_;
+  // Keeps two processes from choosing one term if the replicas forget both promises.
+  Term restore_term_offset_ = context_.random.generate_below(Term{1} << 19);
   uint64_t log_id_ = 0;
   Term own_term_ = 0;  // The highest one that this process has requested or written in.
   bool has_had_term_ = false;

@@ -84,9 +84,9 @@ struct Control {
   Voters voters{};
   Index term_start_index = 0;
   uint64_t nonce = 0;
-  // Committed entries may be missing before this one: the administrator has forced the set, a
-  // majority of the replicas had empty disks, or dropped replicas have confirmed another history.
-  // It counts as a restore.
+  // Committed entries may be missing before this one: the administrator has forced the set, the
+  // election could not exclude a lost commit, or the database has undone confirmed entries. It
+  // counts as a restore.
   bool is_forced = false;
   // The members before the set was forced in `drop_term`. They may not know of the change.
   ReplicaSet dropped{};

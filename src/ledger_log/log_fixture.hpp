@@ -21,19 +21,22 @@ struct TestWriter {
                     [this](const PublicKey& key) {
                       return moved_replica && moved_replica->key == key ? moved_replica
                                                                         : std::nullopt;
-                    }}) {}
+                    },
+                .get_forced_term = [this] { return forced_term; }}) {}
 
   // Adds an entry to the outbox, with a time that is `age` in the past.
   Task<Result<LogPosition>> append_entry(std::string plaintext,
                                          EntryKind kind = EntryKind::kExpiring, Duration age = 0s) {
     const int64_t unix_time_s = to_unix_seconds(process.context.loop.get_unix_time() - age);
     return query_store(process.store, LogAccess::kWrite,
-                       [codec = codec, plaintext = std::move(plaintext), kind,
-                        unix_time_s](LogTable& table) -> Result<LogPosition> {
+                       [codec = codec, plaintext = std::move(plaintext), kind, unix_time_s,
+                        age](LogTable& table) -> Result<LogPosition> {
                          ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
                          if (table.get_term() != last.term) return make_busy_error("recovering");
-                         const LogEntry entry =
-                             codec.seal_entry(last, kind, unix_time_s, plaintext);
+                         const LogEntry entry = codec.seal_entry(
+                             last, kind,
+                             age == 0s ? std::max(unix_time_s, last.unix_time_s) : unix_time_s,
+                             plaintext);
                          RETURN_IF_ERROR(table.append_entry(entry));
                          return entry.get_position();
                        });
@@ -60,6 +63,7 @@ struct TestWriter {
 
   EntryCodec codec;
   std::optional<Destination> moved_replica;
+  Term forced_term = 0;  // As the network file states it.
   sim::Process process;
   LogWriter writer;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 
 #include "ledger_log/log_fixture.hpp"
 #include "ledger_log/log_prefix.hpp"
@@ -9,17 +10,24 @@ namespace larkspur::ledger_log {
 
 // Runs writers on two copies of the database under the faults that a seed selects. It requires that
 // confirmed entries form one history, that no confirmed read is stale, and that the log recovers.
+// Only a term that counts as a restore may separate two histories.
+//
+// Severe faults are sets of one, empty disks beside the old one, and forces with absent replicas.
 class LogModel {
  public:
-  explicit LogModel(uint64_t seed) : world_({.seed = seed}), has_expiry_(seed % 4 == 0) {
+  LogModel(uint64_t seed, bool has_severe_faults)
+      : world_({.seed = seed}), has_expiry_(seed % 4 == 0), has_severe_faults_(has_severe_faults) {
     spdlog::set_level(spdlog::level::err);
     seed_hosts_.resize(seed % 3 == 0 ? 5 : 3);
+    if (has_severe_faults && seed % 5 == 0) seed_hosts_.resize(1);
   }
 
-  // Returns false if the run has ended in the one state that needs the administrator.
+  // Returns false if a restore has lost a confirmed entry.
   bool run_faults() {
     start_process(0);
     EXPECT_TRUE(world_.run_until([&] { return !confirmed_.empty(); }, 1min));
+    // A database without entries would start another log once all replicas are empty.
+    if (has_severe_faults_) outbox_snapshots_.fill(get_outbox(*hosts_[1]) = get_outbox(*hosts_[0]));
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
       take_snapshots();
       apply_fault();
@@ -35,8 +43,25 @@ class LogModel {
   static constexpr size_t kReplicaCount = 6;
 
   struct Process : TestWriter {
-    using TestWriter::TestWriter;
+    Process(sim::World& world, sim::Host& host, std::vector<HostPort> seed_hosts)
+        : TestWriter(world, host, std::move(seed_hosts)), outbox(get_outbox(host)) {}
+
+    std::set<Digest> list_restores() const {
+      std::set<Digest> hashes;
+      for (const auto& [index, entry] : outbox.get_entries()) {
+        if (entry.kind == EntryKind::kControl && codec.open_control(entry).value().is_forced)
+          hashes.insert(entry.hash);
+      }
+      return hashes;
+    }
+
+    sim::MemoryLog& outbox;
     TaskScope clients{process.context.loop};
+  };
+
+  struct Answer {
+    LogPosition position;
+    std::set<Digest> restores;  // The entries of its history that count as one.
   };
 
   uint64_t draw(uint64_t bound) { return world_.get_random().generate_below(bound); }
@@ -44,7 +69,10 @@ class LogModel {
 
   void start_process(size_t index) {
     processes_[index] = nullptr;
-    processes_[index] = std::make_unique<Process>(world_, get_host(index), seed_hosts_);
+    const Term forced_term = knows_force_[index / 2] ? forced_term_ : 0;
+    processes_[index] = std::make_unique<Process>(
+        world_, get_host(index), forced_term == 0 ? seed_hosts_ : replicas_.get_addresses());
+    processes_[index]->forced_term = forced_term;
     processes_[index]->clients.spawn(run_client(*processes_[index]));
     processes_[index]->clients.spawn(run_client(*processes_[index]));
   }
@@ -52,7 +80,7 @@ class LogModel {
   Task<> run_client(Process& process) {
     while (true) {
       co_await sleep_for(process.process.context.loop, 1ms * draw(draw(2) == 0 ? 1000 : 20));
-      const Index min_index = confirmed_.empty() ? 0 : confirmed_.rbegin()->first;
+      const Answer newest = confirmed_.empty() ? Answer() : confirmed_.rbegin()->second;
       const EntryKind kind = draw(4) == 0 ? EntryKind::kPermanent : EntryKind::kExpiring;
       const bool is_old = has_expiry_ && draw(2) == 0;
       const bool is_read = draw(3) == 0;
@@ -61,11 +89,24 @@ class LogModel {
                                                     is_old ? 2 * kRetentionPeriod : 0s);
       const auto position = co_await request;
       if (!position) continue;
-      EXPECT_GE(position->index, min_index) << "an answer is stale";
-      EXPECT_TRUE(confirmed_.emplace(position->index, *position).first->second == *position)
+      const Answer answer{*position, process.list_restores()};
+      forced_term_ = std::max(forced_term_, process.writer.get_status().forced_term);
+      EXPECT_TRUE(position->index >= newest.position.index || answer.restores != newest.restores)
+          << "an answer is stale";
+      const Answer& first = confirmed_.emplace(position->index, answer).first->second;
+      EXPECT_TRUE(first.position == *position || first.restores != answer.restores)
           << "two entries are confirmed at index " << position->index;
-      if (!is_read && (!is_old || kind == EntryKind::kPermanent)) retained_.push_back(*position);
+      if (!is_read && (!is_old || kind == EntryKind::kPermanent)) retained_.push_back(answer);
     }
+  }
+
+  Task<> force_set(Process& process) {
+    const size_t first_index = draw(kReplicaCount);
+    ReplicaSet replicas;
+    for (size_t count = 1 + draw(3); count > 0; --count)
+      replicas.push_back(replicas_[(first_index + count) % kReplicaCount].get_replica());
+    process.forced_term = forced_term_;
+    std::ignore = co_await process.writer.force_replicas(std::move(replicas), TestWriter::kTimeout);
   }
 
   static Task<> change_set(Process& process, Replica replica, bool is_addition) {
@@ -85,6 +126,13 @@ class LogModel {
   }
 
   void apply_fault() {
+    if (draw(6) == 0 && !has_severe_faults_) damage_entry();
+    if (draw(12) == 0 && !has_expiry_) {
+      // Expiry tolerates one wrong clock.
+      const int sign = static_cast<int>(draw(3)) - 1;
+      world_.get_network().get_hosts()[wrong_clock_index_].loop.set_clock_offset(2 * sign *
+                                                                                 kRetentionPeriod);
+    }
     switch (draw(3)) {
       case 0:
         apply_replica_fault(draw(kReplicaCount));
@@ -97,6 +145,22 @@ class LogModel {
     }
   }
 
+  // Damages one copy of an entry that all members of the first set have.
+  void damage_entry() {
+    const size_t holder_index = draw(kReplicaCount + hosts_.size());
+    sim::MemoryLog& log = holder_index < kReplicaCount
+                              ? replicas_[holder_index].get_log()
+                              : get_outbox(*hosts_[holder_index - kReplicaCount]);
+    const LogEntry entry = log.find_last_entry(1 + draw(confirmed_.rbegin()->first)).value();
+    for (size_t index = 0; index < seed_hosts_.size(); ++index) {
+      if (has_position(replicas_[index].get_log(), entry.get_position()) == false) return;
+    }
+    // Once the other copies have expired, nothing can replace it.
+    if (has_expiry_ && entry.kind == EntryKind::kExpiring) return;
+    if (entry.index > 0 && damaged_indexes_.insert(entry.index).second)
+      log.damage_entry(entry.index);
+  }
+
   void apply_replica_fault(size_t index) {
     sim::LogReplica& replica = replicas_[index];
     const uint64_t choice = draw(10);
@@ -105,8 +169,11 @@ class LogModel {
       return;
     }
     replica.kill_replica();
-    // The protocol tolerates one old or empty disk at a time among restarted replicas.
-    if (choice < 6 && old_disk_index_.value_or(index) == index) {
+    // The protocol tolerates one old or empty disk at a time among restarted replicas. With further
+    // empty ones it must notice that it cannot exclude a loss.
+    if (has_severe_faults_ && (choice == 1 || choice == 6)) {
+      replica.get_log() = {};
+    } else if (choice < 6 && old_disk_index_.value_or(index) == index) {
       old_disk_index_ = index;
       replica.get_log() = choice == 1 ? sim::MemoryLog() : replica_snapshots_[index];
     }
@@ -120,12 +187,12 @@ class LogModel {
     } else if (choice == 2) {
       processes_[index] = nullptr;
     } else if (choice < 5) {
-      // Entries that expire at once would hide a rollback under a running process.
-      const bool is_restore = has_expiry_ || draw(3) == 0;
-      if (is_restore) processes_[index] = nullptr;
-      if (is_restore) processes_[index ^ 1] = nullptr;
-      get_outbox(get_host(index)) = outbox_snapshots_[draw(3) == 0 ? draw(2) : index / 2];
-      if (is_restore) start_process(index);
+      roll_back_database(index);
+    } else if (choice == 5 && has_severe_faults_) {
+      // Host 1 is an older copy, which learns of a force late.
+      knows_force_[1] = draw(4) == 0;
+      if (processes_[0] && processes_[0]->writer.get_state() != WriterState::kWriting)
+        processes_[0]->clients.spawn(force_set(*processes_[0]));
     } else {
       for (const auto& process : processes_) {
         if (!process || process->writer.get_state() != WriterState::kWriting) continue;
@@ -135,6 +202,25 @@ class LogModel {
         if (!is_addition) break;
       }
     }
+  }
+
+  void roll_back_database(size_t index) {
+    // Entries that expire at once would hide a rollback under a running process.
+    const bool is_restore = has_expiry_ || draw(3) == 0;
+    if (is_restore) processes_[index] = nullptr;
+    if (is_restore) processes_[index ^ 1] = nullptr;
+    get_outbox(get_host(index)) = outbox_snapshots_[draw(3) == 0 ? draw(2) : index / 2];
+    if (is_restore) start_process(index);
+    if (is_restore && draw(2) == 0) interrupt_replay(index);
+  }
+
+  // Restarts the process once it has changed the end of its outbox.
+  void interrupt_replay(size_t index) {
+    sim::MemoryLog& outbox = get_outbox(get_host(index));
+    const auto last = outbox.find_last_entry(kMaxIndex);
+    for (int step = 0; step < 200 && outbox.find_last_entry(kMaxIndex) == last; ++step)
+      world_.run_for(2ms);
+    start_process(index);
   }
 
   void apply_network_fault() {
@@ -171,60 +257,73 @@ class LogModel {
       if (other / 2 != index / 2) processes_[other] = nullptr;
       if (processes_[other]) processes_[other]->clients.cancel_all();
     }
-    if (!processes_[index]) start_process(index);
+    knows_force_ = {true, true};
+    if (forced_term_ > 0) processes_[index ^ 1] = nullptr;
+    if (!processes_[index] || forced_term_ > 0) start_process(index);
     processes_[index]->clients.cancel_all();
     world_.run_for(40s);
-    const auto last = world_.run_task(processes_[index]->commit_entry("last"));
-    if (!last) {
-      // Only one process on the database runs the elections.
-      std::string messages = last.error().message;
-      if (const auto& other = processes_[index ^ 1])
-        messages += world_.run_task(other->commit_entry("last")).error().message;
-      EXPECT_TRUE(messages.contains("two histories")) << messages;
-      return false;
+    auto last = world_.run_task(processes_[index]->commit_entry("last"));
+    // Every copy of a forced log may have been erased.
+    if (!last && last.error().message.contains("`replica force` has replaced")) {
+      world_.run_task(force_set(*processes_[index]));
+      last = world_.run_task(processes_[index]->commit_entry("last"));
     }
+    EXPECT_TRUE(last) << last.error().message;
+    if (!last) return false;
     world_.run_for(2s);
-    retained_.push_back(*last);
+    const std::set<Digest> restores = processes_[index]->list_restores();
+    retained_.push_back({*last, restores});
     std::vector<sim::MemoryLog*> logs = {&get_outbox(get_host(index))};
     for (const ReplicaStatus& status : processes_[index]->writer.get_status().replicas) {
       EXPECT_TRUE(status.is_admitted) << status.error;
       logs.push_back(
           &std::ranges::find(replicas_, status.replica.key, &sim::LogReplica::key)->get_log());
     }
+    bool has_loss = false;
     for (sim::MemoryLog* log : logs) {
-      const auto is_lost = [&](const LogPosition& item) {
-        return has_position(*log, item) == false;
-      };
-      EXPECT_EQ(std::ranges::count_if(retained_, is_lost), 0);
+      for (const Answer& answer : retained_) {
+        if (has_position(*log, answer.position) == true) continue;
+        has_loss = true;
+        if (!std::ranges::includes(answer.restores, restores)) continue;
+        ADD_FAILURE() << "entry " << answer.position.index << " is lost without a later restore";
+        return false;
+      }
     }
-    return true;
+    return !has_loss;
   }
 
   sim::World world_;
   bool has_expiry_;
+  bool has_severe_faults_;
   sim::LogReplicas replicas_{world_, kReplicaCount};
   std::vector<HostPort> seed_hosts_ = replicas_.get_addresses();
   std::array<sim::Host*, 2> hosts_ = {&world_.add_host(), &world_.add_host()};
   std::array<sim::MemoryLog, kReplicaCount> replica_snapshots_;
   std::array<sim::MemoryLog, 2> outbox_snapshots_;
   std::optional<size_t> old_disk_index_;
-  std::map<Index, LogPosition> confirmed_;
-  std::vector<LogPosition> retained_;
+  size_t wrong_clock_index_ = draw(kReplicaCount + hosts_.size());
+  std::set<Index> damaged_indexes_;
+  Term forced_term_ = 0;  // Of the last force that has confirmed anything.
+  std::array<bool, 2> knows_force_ = {true, false};
+  std::map<Index, Answer> confirmed_;
+  std::vector<Answer> retained_;
   std::array<std::unique_ptr<Process>, 4> processes_;
 };
 
-inline void run_log_model(uint64_t first_seed, uint64_t seed_count) {
+inline void run_log_model(uint64_t first_seed, uint64_t seed_count,
+                          bool has_severe_faults = false) {
   uint64_t confirmed_count = 0;
-  uint64_t undecided_count = 0;
+  uint64_t loss_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    LogModel model(seed);
-    if (!model.run_faults()) ++undecided_count;
+    LogModel model(seed, has_severe_faults);
+    if (!model.run_faults()) ++loss_count;
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed;
     confirmed_count += model.get_confirmed_count();
   }
-  fmt::print("{} confirmed entries, {} undecided runs\n", confirmed_count, undecided_count);
+  fmt::print("{} confirmed entries, {} runs with a loss\n", confirmed_count, loss_count);
   EXPECT_GT(confirmed_count, 50 * seed_count);
-  EXPECT_LE(undecided_count, seed_count / 100);
+  // Otherwise only two histories that no election can decide may lose an entry.
+  if (!has_severe_faults) EXPECT_LE(loss_count, seed_count / 1000);
 }
 
 }  // namespace larkspur::ledger_log

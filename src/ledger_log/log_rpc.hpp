@@ -19,6 +19,10 @@ namespace larkspur::ledger_log {
 inline constexpr size_t kMaxBatchSize = 256 * kKiB;
 static_assert(2 * std::max(kMaxBatchSize, kMaxPlaintextSize) <= kMaxBodySize);
 
+// Each copy of the log reads one batch per interval to find damage, and pauses after each pass.
+inline constexpr Duration kScrubInterval = 1s;
+inline constexpr Duration kScrubPause = 1h;
+
 // How long kExpiring entries stay: 30 days, and a margin for wrong clocks.
 inline constexpr std::chrono::seconds kRetentionPeriod = 32 * 24h;
 

@@ -9,6 +9,28 @@
 
 namespace larkspur::ledger_log {
 
+struct EntryBatch {
+  std::vector<LogEntry> entries;
+  Index damaged_index = 0;  // Of the damaged entry that follows `entries`, or 0.
+
+  // Appends a stored row, unless this or an earlier one does not match its hash.
+  void add_row(Index index, std::string_view hash, std::string_view bytes) {
+    if (damaged_index != 0) return;
+    auto entry = LogEntry::from_bytes(bytes);
+    if (entry && entry->hash.get_view() == hash) {
+      entries.push_back(*std::move(entry));
+    } else {
+      damaged_index = index;
+    }
+  }
+  // Returns the index of the last row that has been read, or 0.
+  Index get_end_index() const {
+    return std::max(damaged_index, entries.empty() ? 0 : entries.back().index);
+  }
+
+  bool operator==(const EntryBatch&) const = default;
+};
+
 // One copy of the whole log, inside one transaction: a replica's, or the outbox in the ledger's
 // database. Its methods may block.
 class LogTable {
@@ -20,12 +42,19 @@ class LogTable {
   virtual Result<Term> get_term() = 0;
   virtual Result<> set_term(Term term) = 0;
 
+  // Whether this copy may lack entries that it has confirmed: a replica that is being filled after
+  // it was empty, or an outbox that has undone such entries and has not logged that yet.
+  virtual Result<bool> is_incomplete() = 0;
+  virtual Result<> set_incomplete(bool is_incomplete) = 0;
+
   // Both return LogEntry() if there is none.
   virtual Result<LogEntry> find_last_entry(Index max_index) = 0;
   virtual Result<LogEntry> find_last_control_entry() = 0;
-  // Returns the next entries in order: at least one if there is any, and no further one that would
-  // take the sum of their encoded sizes above `max_size`. It may return fewer.
-  virtual Result<std::vector<LogEntry>> read_entries(Index after_index, size_t max_size) = 0;
+  // Reads the next entries in order: at least one if there is any, and no further one that would
+  // take the sum of their encoded sizes above `max_size`. It may read fewer.
+  virtual Result<EntryBatch> read_entries(Index after_index, size_t max_size) = 0;
+  // Stores `entry` again if its row has either its hash or its bytes, and returns whether it has.
+  virtual Result<bool> repair_entry(const LogEntry& entry) = 0;
 
   // Stores `entry`, whose index is above all others. The outbox also replays it. If it skips an
   // index, payments have expired that this copy never had.

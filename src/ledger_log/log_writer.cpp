@@ -224,7 +224,10 @@ class LogWriter::Driver {
   Task<> expire_periodically() {
     while (true) {
       co_await sleep_for(context_.loop, kExpiryInterval);
-      const auto expire = [unix_time_s = context_.get_unix_seconds()](LogTable& table) {
+      // This host's clock also gives the entries their times.
+      const int64_t unix_time_s = std::min(context_.get_unix_seconds(),
+                                           context_.client.get_median_unix_seconds(get_replicas()));
+      const auto expire = [unix_time_s](LogTable& table) {
         return expire_entries(table, unix_time_s, kExpiryBatchSize);
       };
       while (get_state() == WriterState::kWriting &&

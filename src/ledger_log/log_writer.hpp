@@ -21,6 +21,14 @@ struct WriterOptions {
   // asked for a log if the outbox names no set or an unreachable one. If there is no log, the first
   // 5, 3 or 1 of them become the first set, once all of those answer.
   std::function<std::vector<HostPort>()> list_seed_hosts;
+  // The hosts that are asked for a log after the seed hosts, but never become the first set.
+  std::function<std::vector<HostPort>()> list_fallback_hosts = [] {
+    return std::vector<HostPort>();
+  };
+  // Optional. Asks these nodes for a newer network file, which may change both lists of hosts.
+  std::function<Task<>(std::vector<HostPort>)> update_hosts{};
+  // For test networks: a set of one is assumed never to restart with an old disk.
+  bool trusts_single_replica = false;
   // Optional. Returns the destination in the node's record, for a replica that has moved.
   std::function<std::optional<Destination>(const PublicKey&)> locate_node{};
   // Returns the highest term in which a set is known to have been forced. A log without that term

@@ -233,12 +233,170 @@ TEST_F(LogWriterTest, RestartOfAllReplicasNeedsNoAdministrator) {
   first = nullptr;
   get_outbox(host) = {};
   for (sim::LogReplica& replica : replicas) replica.start_replica();
-  restart_with_log(1, {});
   first = start_writer(host);
   EXPECT_LT(measure_commit(), 3s);
   EXPECT_EQ(has_position(get_outbox(host), committed), true);
   EXPECT_FALSE(has_forced_entry());
   expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, EmptyAndRestartedReplicaCountAsForced) {
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  get_outbox(host) = {};
+  for (sim::LogReplica& replica : replicas) replica.start_replica();
+  restart_with_log(1, {});
+  first = start_writer(host);
+  EXPECT_LT(measure_commit(), 3s);
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  EXPECT_TRUE(has_forced_entry());
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, ReplicaThatRestartsDuringItsRefillStillCountsAsEmpty) {
+  commit_entry();
+  replicas[1].kill_replica();
+  restart_with_log(0, {});
+  world.run_for(10s);
+  ASSERT_FALSE(replicas[0].get_log().get_entries().empty());
+  ASSERT_FALSE(replicas[0].is_admitted());
+  replicas[0].start_replica();
+  replicas[1].start_replica();
+  commit_entry();
+  EXPECT_TRUE(has_forced_entry());
+  expect_equal_logs();
+  EXPECT_EQ(replicas[0].get_log().is_incomplete(), false);
+}
+
+TEST_F(LogWriterTest, RestartOfTheOnlyReplicaCountsAsForced) {
+  commit_entry();
+  for (const size_t index : {1, 2})
+    ASSERT_TRUE(world.run_task(first->writer.remove_replica(replicas[index].key, kTimeout)));
+  first = nullptr;
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_FALSE(has_forced_entry());
+  replicas[0].start_replica();
+  commit_entry();
+  EXPECT_TRUE(has_forced_entry());
+}
+
+TEST_F(LogWriterTest, UndecidableHistoriesCountAsForced) {
+  commit_entry();
+  world.run_for(1s);
+  const sim::MemoryLog snapshot = get_outbox(host);
+  cut_links(host, {0});
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  replicas[0].get_log() = snapshot;
+  const EntryCodec codec(world.get_ledger_key_pair().seed);
+  for (int index = 0; index < 3; ++index) {
+    const LogEntry last = replicas[0].get_log().find_last_entry(kMaxIndex).value();
+    ASSERT_TRUE(replicas[0].get_log().append_entry(
+        codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "lost")));
+  }
+  get_outbox(host) = snapshot;
+  replicas[2].start_replica();
+  cut_links(host, {});
+  first = start_writer(host);
+  ASSERT_TRUE(commit_entry(*first));
+  EXPECT_TRUE(has_forced_entry());
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  expect_equal_logs();
+}
+
+TEST_F(LogWriterTest, InterruptedUndoForForcedSetCountsAsForced) {
+  commit_entry();
+  get_outbox(other_host) = get_outbox(host);
+  cut_links(host, {0, 1, 2});
+  const sim::LogReplicas successors(world);
+  ReplicaSet forced;
+  for (const sim::LogReplica& replica : successors) forced.push_back(replica.get_replica());
+  ASSERT_TRUE(world.run_task(first->writer.force_replicas(forced, kTimeout)));
+  for (int index = 0; index < 10; ++index)
+    ASSERT_TRUE(world.run_task(first->commit_entry(std::string(kMaxPlaintextSize, 'x'))));
+  const Term forced_term = first->writer.get_status().forced_term;
+  first = nullptr;
+  auto copy = start_writer(other_host);
+  const LogPosition dropped = commit_entry(*copy).value();
+  copy = nullptr;
+  // The dropped replicas' terms have outrun that of the force.
+  ASSERT_TRUE(replicas[0].get_log().set_term(forced_term + 10));
+  ASSERT_TRUE(replicas[1].get_log().set_term(forced_term + 10));
+  copy = start_writer(other_host);
+  ASSERT_GT(commit_entry(*copy).value().term, forced_term);
+
+  const auto follow_forced_set = [&] {
+    copy = nullptr;
+    copy = std::make_unique<TestWriter>(world, other_host, successors.get_addresses());
+    copy->forced_term = forced_term;
+  };
+  follow_forced_set();
+  sim::MemoryLog& outbox = get_outbox(other_host);
+  for (int step = 0; step < 60'000 && has_position(outbox, dropped) == true; ++step)
+    world.run_for(1ms);
+  ASSERT_EQ(outbox.is_incomplete(), true);
+  follow_forced_set();
+  ASSERT_TRUE(commit_entry(*copy));
+  const LogEntry start = outbox.find_last_control_entry().value();
+  const Index start_index = copy->codec.open_control(start).value().term_start_index;
+  EXPECT_TRUE(copy->codec.open_control(outbox.get_entries().at(start_index)).value().is_forced);
+}
+
+TEST_F(LogWriterTest, ReplayTakesDamagedEntriesFromOtherReplicas) {
+  commit_entry();
+  const sim::MemoryLog backup = get_outbox(host);
+  std::vector<LogPosition> positions(6);
+  std::ranges::generate(positions, [&] { return commit_entry(); });
+  world.run_for(10s);
+  first = nullptr;
+  for (size_t index = 0; index < 3; ++index) {
+    replicas[index].get_log().damage_entry(positions[index].index);
+    replicas[index].get_log().damage_entry(positions[(index + 1) % 3].index);
+  }
+  get_outbox(host) = backup;
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_FALSE(has_forced_entry());
+  expect_equal_logs();
+  world.run_for(kScrubPause + 1min);
+  for (const sim::LogReplica& replica : replicas)
+    EXPECT_TRUE(replica.get_log().get_damaged_indexes().empty());
+}
+
+TEST_F(LogWriterTest, DamagedOutboxEntryIsRepairedOrReported) {
+  const LogPosition repairable = commit_entry();
+  const LogPosition lost = commit_entry();
+  commit_entry();
+  world.run_for(10s);
+  get_outbox(host).damage_entry(repairable.index);
+  world.run_for(kScrubPause + 1min);
+  EXPECT_TRUE(get_outbox(host).get_damaged_indexes().empty());
+
+  first = nullptr;
+  get_outbox(host).damage_entry(repairable.index);
+  for (sim::MemoryLog* log : {&get_outbox(host), &replicas[1].get_log(), &replicas[2].get_log()})
+    log->damage_entry(lost.index);
+  restart_with_log(0, {});
+  first = start_writer(host);
+  world.run_for(10s);
+  EXPECT_EQ(has_position(replicas[0].get_log(), repairable), true);
+  EXPECT_TRUE(first->writer.get_status().replicas[0].error.contains("is damaged in the database"));
+}
+
+TEST_F(LogWriterTest, ClockThatIsAheadExpiresNothing) {
+  const LogPosition payment = commit_entry();
+  host.loop.set_clock_offset(2 * kRetentionPeriod);
+  commit_entry();
+  world.run_for(11min);
+  EXPECT_EQ(has_position(get_outbox(host), payment), true);
+
+  host.loop.set_clock_offset(0s);
+  first = nullptr;
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_LE(get_outbox(host).find_last_control_entry().value().unix_time_s,
+            to_unix_seconds(host.loop.get_unix_time()));
 }
 
 TEST_F(LogWriterTest, EmptyMajorityCountsAsForced) {

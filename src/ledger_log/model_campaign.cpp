@@ -11,6 +11,10 @@ TEST_P(LogModelCampaign, KeepsConfirmedEntriesUnderRandomFaults) {
   run_log_model(GetParam() * kSeedCountPerTest, kSeedCountPerTest);
 }
 
+TEST_P(LogModelCampaign, CountsEachLossAsRestoreUnderSevereFaults) {
+  run_log_model(GetParam() * kSeedCountPerTest, kSeedCountPerTest, true);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LogModelCampaign, testing::Range<uint64_t>(0, 20));
 
 }  // namespace

@@ -23,7 +23,7 @@ class Tally {
   }
 
   // Returns whether the counted members include every committed entry and won term. All members
-  // together always suffice, since waiting can add nothing.
+  // together suffice also without excludes_commit, since waiting can add nothing.
   bool is_quorum() const {
     return member_count_ > 0 &&
            (count_intact() >= get_majority(member_count_) || count_ == member_count_);

@@ -25,7 +25,7 @@ Task<Result<wire::LogPrefix>> fetch_prefix(WriterContext& context, const LogCopy
 // Returns an identifier of the first entry of `vote` that `copy` lacks, or an empty one.
 Task<Result<std::string>> find_branch(WriterContext& context, const LogCopy& copy,
                                       const Vote& vote) {
-  if (vote.log.last.term < copy.log.last.term) co_return std::string();
+  if (context.get_rank(vote.log) < context.get_rank(copy.log)) co_return std::string();
   const LogCopy other{vote.log, vote.replica};
   CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, copy, other));
   if (common_index == vote.log.last.index) co_return std::string();
@@ -33,8 +33,9 @@ Task<Result<std::string>> find_branch(WriterContext& context, const LogCopy& cop
   co_return prefix.SerializeAsString();
 }
 
-Task<Result<bool>> has_committed_entries(WriterContext& context, const LogCopy& copy,
-                                         const std::vector<Vote>& votes) {
+// Returns the number of members with a possibly committed entry that `copy` lacks.
+Task<Result<size_t>> count_objections(WriterContext& context, const LogCopy& copy,
+                                      const std::vector<Vote>& votes) {
   const ReplicaSet& members = copy.log.control.replicas;
   std::vector<std::pair<const Vote*, std::string>> branches;
   for (const Vote& vote : votes) {
@@ -42,6 +43,7 @@ Task<Result<bool>> has_committed_entries(WriterContext& context, const LogCopy& 
     CO_ASSIGN_OR_RETURN(std::string branch, co_await find_branch(context, copy, vote));
     branches.emplace_back(&vote, std::move(branch));
   }
+  size_t objection_count = 0;
   for (const auto& [holder, branch] : branches) {
     if (branch.empty()) continue;
     record_coverage<"ledger_log.two_histories_in_one_term">();
@@ -49,25 +51,42 @@ Task<Result<bool>> has_committed_entries(WriterContext& context, const LogCopy& 
     for (const auto& [vote, other_branch] : branches) {
       if (other_branch != branch) others.add_member(vote->state);
     }
-    if (!others.excludes_commit()) co_return false;
+    if (!others.excludes_commit()) ++objection_count;
   }
-  co_return true;
+  co_return objection_count;
 }
 
-Task<Result<>> fetch_entries(WriterContext& context, Replica holder, Term term, Index after_index,
+// Returns entry `index` of `source` from another replica that has the same history.
+Task<Result<LogEntry>> fetch_intact_entry(WriterContext& context, const LogCopy& source,
+                                          const std::vector<Vote>& votes, Term term, Index index) {
+  for (const Vote& vote : votes) {
+    if (vote.replica == source.holder) continue;
+    const LogCopy other{vote.log, vote.replica};
+    if ((co_await compare_copies(context, source, other)).value_or(0) < index) continue;
+    const auto batch =
+        co_await context.client.fetch_entries(vote.replica, context.codec, term, index - 1);
+    if (!batch || batch->entries.empty() || batch->entries.front().index != index) continue;
+    record_coverage<"ledger_log.damaged_entry_in_replay">();
+    co_return batch->entries.front();
+  }
+  co_return make_error(ErrorCode::kCorruptData,
+                       "log entry {} is damaged on {}, and no replica that answers has it intact",
+                       index, source.holder->address.to_text());
+}
+
+Task<Result<>> fetch_entries(WriterContext& context, const LogCopy& source,
+                             const std::vector<Vote>& votes, Term term, Index after_index,
                              std::vector<LogEntry>& entries) {
-  wire::ReadLogRequest request;
-  request.set_term(term);
-  request.set_after_index(after_index);
-  CO_ASSIGN_OR_RETURN(const auto response, co_await context.client.call(holder, request));
-  for (const std::string& bytes : response.entries()) {
-    CO_ASSIGN_OR_RETURN(entries.emplace_back(), LogEntry::from_bytes(bytes));
-    CO_RETURN_IF_ERROR(context.codec.open_entry(entries.back()));
+  CO_ASSIGN_OR_RETURN(EntryBatch batch, co_await context.client.fetch_entries(
+                                            *source.holder, context.codec, term, after_index));
+  entries = std::move(batch.entries);
+  if (batch.damaged_index != 0) {
+    CO_ASSIGN_OR_RETURN(LogEntry entry, co_await fetch_intact_entry(context, source, votes, term,
+                                                                    batch.damaged_index));
+    entries.push_back(std::move(entry));
   }
   if (context.options.prefetch_entries) co_await context.options.prefetch_entries(entries);
-  if (!entries.empty()) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "{} has left term {}", holder.address.to_text(),
-                       term);
+  co_return {};
 }
 
 // Refuses the ledger's own entries from now on, and returns the last entry.
@@ -80,11 +99,12 @@ Result<LogEntry> lock_outbox(LogTable& table, Term term) {
 }
 
 Result<> replace_suffix(LogTable& table, Term term, const wire::LogPrefix& prefix,
-                        const std::vector<LogEntry>& entries) {
+                        const std::vector<LogEntry>& entries, bool may_be_confirmed) {
   ASSIGN_OR_RETURN(LogEntry last, lock_outbox(table, term));
   ASSIGN_OR_RETURN(const bool is_continuation, has_prefix(table, prefix));
   if (!is_continuation) return make_superseded_error(term);
   if (last.index > prefix.index()) {
+    if (may_be_confirmed) RETURN_IF_ERROR(table.set_incomplete(true));
     RETURN_IF_ERROR(table.truncate_after(prefix.index()));
     ASSIGN_OR_RETURN(last, table.find_last_entry(kMaxIndex));
   }
@@ -99,8 +119,12 @@ Result<> replace_suffix(LogTable& table, Term term, const wire::LogPrefix& prefi
   return table.append_entries(entries);
 }
 
-Task<Result<>> replay_log(WriterContext& context, const LogCopy& source, Replica holder,
-                          Term term) {
+Task<Result<>> replay_log(WriterContext& context, const LogCopy& source,
+                          const std::vector<Vote>& votes, Term term) {
+  CO_ASSIGN_OR_RETURN(const LogSummary summary, co_await context.summarize_outbox());
+  // The replicas that a force has dropped may have confirmed what the replay undoes.
+  const bool may_be_confirmed =
+      summary.last.term > 0 && summary.control.drop_term < source.log.control.drop_term;
   LogCopy outbox;
   const auto lock = [term](LogTable& table) { return lock_outbox(table, term); };
   CO_ASSIGN_OR_RETURN(outbox.log.last,
@@ -110,7 +134,7 @@ Task<Result<>> replay_log(WriterContext& context, const LogCopy& source, Replica
       "the database lacks log entries {} to {}: undoing {} unconfirmed entries, and "
       "replaying from {}",
       common_index + 1, source.log.last.index, outbox.log.last.index - common_index,
-      holder.address.to_text());
+      source.holder->address.to_text());
   if (common_index < outbox.log.last.index) record_coverage<"ledger_log.undo">();
   CO_ASSIGN_OR_RETURN(wire::LogPrefix prefix, co_await fetch_prefix(context, source, common_index));
   // Each iteration replays one batch while it fetches the next.
@@ -119,12 +143,13 @@ Task<Result<>> replay_log(WriterContext& context, const LogCopy& source, Replica
     if (!fetched.empty()) {
       wire::LogPrefix previous = std::exchange(prefix, make_prefix(fetched.back()));
       stages.push_back(context.outbox.run_transaction(
-          LogAccess::kWrite,
-          [term, previous = std::move(previous), entries = std::exchange(fetched, {})](
-              LogTable& table) { return replace_suffix(table, term, previous, entries); }));
+          LogAccess::kWrite, [term, may_be_confirmed, previous = std::move(previous),
+                              entries = std::exchange(fetched, {})](LogTable& table) {
+            return replace_suffix(table, term, previous, entries, may_be_confirmed);
+          }));
     }
     if (prefix.index() < source.log.last.index)
-      stages.push_back(fetch_entries(context, holder, term, prefix.index(), fetched));
+      stages.push_back(fetch_entries(context, source, votes, term, prefix.index(), fetched));
     for (const Result<>& result : co_await gather(context.loop, std::move(stages)))
       CO_RETURN_IF_ERROR(result);
   }
@@ -162,41 +187,50 @@ Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
                            std::min(first.log.last.index, second.log.last.index));
 }
 
-std::vector<LogCopy> list_newest_copies(const LogSummary& outbox, const std::vector<Vote>& votes) {
+std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogSummary& outbox,
+                                        const std::vector<Vote>& votes) {
   std::vector<LogCopy> copies = {{outbox, std::nullopt}};
   for (const Vote& vote : votes) copies.push_back({vote.log, vote.replica});
-  std::ranges::sort(copies, std::greater(), [](const LogCopy& copy) {
-    return std::tuple(copy.log.last.term, copy.log.last.index, !copy.holder);
+  std::ranges::sort(copies, std::greater(), [&](const LogCopy& copy) {
+    return std::tuple(context.get_rank(copy.log), copy.log.last.index, !copy.holder);
   });
-  const Term term = copies.front().log.last.term;
-  std::erase_if(copies, [term](const LogCopy& copy) { return copy.log.last.term < term; });
+  const auto rank = context.get_rank(copies.front().log);
+  std::erase_if(copies, [&](const LogCopy& copy) { return context.get_rank(copy.log) < rank; });
   return copies;
 }
 
-Task<Result<LogCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
-                                  const std::vector<Vote>& votes) {
-  for (const LogCopy& copy : list_newest_copies(outbox, votes)) {
-    CO_ASSIGN_OR_RETURN(const bool is_complete,
-                        co_await has_committed_entries(context, copy, votes));
-    if (is_complete) co_return copy;
+Task<Result<ChosenCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
+                                     const std::vector<Vote>& votes) {
+  ChosenCopy best;
+  size_t min_objection_count = SIZE_MAX;
+  for (const LogCopy& copy : list_newest_copies(context, outbox, votes)) {
+    CO_ASSIGN_OR_RETURN(const size_t count, co_await count_objections(context, copy, votes));
+    if (count < min_objection_count) best = {copy, count == 0};
+    if (count == 0) break;
+    min_objection_count = std::min(min_objection_count, count);
   }
-  co_return make_error(ErrorCode::kUnavailable,
-                       "the replicas have two histories of one term, and those that answer cannot "
-                       "tell which is committed");
+  co_return best;
 }
 
-Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, Term term,
-                                    Control control) {
-  if (source.holder) CO_RETURN_IF_ERROR(co_await replay_log(context, source, *source.holder, term));
+Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, std::vector<Vote> votes,
+                                    Term term, Control control) {
+  if (source.holder) CO_RETURN_IF_ERROR(co_await replay_log(context, source, votes, term));
   control.nonce = context.random();
+  // Times never fall, except here, once both this clock and the replicas' are behind the last one.
+  const int64_t unix_time_s =
+      std::max(context.get_unix_seconds(),
+               std::min(source.log.last.unix_time_s,
+                        context.client.get_median_unix_seconds(control.replicas)));
   const auto append = [term, control, expected = source.log.last, codec = context.codec,
-                       unix_time_s =
-                           context.get_unix_seconds()](LogTable& table) -> Result<LogSummary> {
+                       unix_time_s](LogTable& table) -> Result<LogSummary> {
     // Other processes on the database may have added entries since the election.
     ASSIGN_OR_RETURN(const LogEntry last, lock_outbox(table, term));
     ASSIGN_OR_RETURN(const bool has_source, has_prefix(table, make_prefix(expected)));
     if (!has_source || last.term != expected.term) return make_superseded_error(term);
     LogSummary summary{term, {}, control};
+    ASSIGN_OR_RETURN(const bool is_incomplete, table.is_incomplete());
+    if (is_incomplete) RETURN_IF_ERROR(table.set_incomplete(false));
+    summary.control.is_forced |= is_incomplete;
     summary.control.term_start_index = last.index + 1;
     summary.last = codec.seal_control(last, term, unix_time_s, summary.control);
     RETURN_IF_ERROR(table.append_entry(summary.last));

@@ -58,6 +58,32 @@ ReplicaStatus ReplicaClient::get_status(const Replica& replica) const {
   return status;
 }
 
+int64_t ReplicaClient::get_median_unix_seconds(const ReplicaSet& replicas) const {
+  std::vector<int64_t> times;
+  for (const auto& [key, peer] : peers_) {
+    if (has_replica(replicas, key) && peer.state && peer.state->unix_time_s() != 0)
+      times.push_back(peer.state->unix_time_s());
+  }
+  std::ranges::sort(times);
+  return times.empty() ? INT64_MAX : times[times.size() / 2];
+}
+
+Task<Result<EntryBatch>> ReplicaClient::fetch_entries(Replica replica, const EntryCodec& codec,
+                                                      Term term, Index after_index) {
+  wire::ReadLogRequest request;
+  request.set_term(term);
+  request.set_after_index(after_index);
+  CO_ASSIGN_OR_RETURN(const auto response, co_await call(replica, request));
+  EntryBatch batch{{}, response.damaged_index()};
+  for (const std::string& bytes : response.entries()) {
+    CO_ASSIGN_OR_RETURN(batch.entries.emplace_back(), LogEntry::from_bytes(bytes));
+    CO_RETURN_IF_ERROR(codec.open_entry(batch.entries.back()));
+  }
+  if (batch.get_end_index() != 0) co_return batch;
+  co_return make_error(ErrorCode::kUnavailable, "{} has left term {}", replica.address.to_text(),
+                       term);
+}
+
 Task<Result<std::string>> ReplicaClient::send_request(Replica replica, MethodId method,
                                                       std::string body) {
   Peer& peer = peers_[replica.key];
@@ -75,7 +101,8 @@ Task<Result<std::string>> ReplicaClient::send_request(Replica replica, MethodId 
     co_return std::move(result->message.body);
   }
   const ErrorCode code = result.error().code;
-  if (result.error().is_answer && (code == ErrorCode::kDiskFull || code == ErrorCode::kIoError)) {
+  if (result.error().is_answer && (code == ErrorCode::kDiskFull || code == ErrorCode::kIoError ||
+                                   code == ErrorCode::kProtocolError)) {
     peer.unanswered_call_time.reset();
     peer.disk_error = std::exchange(peer.error, "");
   }

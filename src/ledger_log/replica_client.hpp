@@ -32,6 +32,15 @@ class ReplicaClient {
   PrefixReader make_prefix_reader(const Replica& replica);
   Task<> probe_replicas(ReplicaSet replicas);
   ReplicaStatus get_status(const Replica& replica) const;
+  // Returns the median of the clocks in the last answers, or INT64_MAX if none has stated one.
+  int64_t get_median_unix_seconds(const ReplicaSet& replicas) const;
+  // Shows `message` in the replica's status until it is admitted.
+  void record_store_error(const Replica& replica, std::string message) {
+    peers_[replica.key].disk_error = std::move(message);
+  }
+  // Returns the authentic entries after `after_index`. Fails if the replica has left `term`.
+  Task<Result<EntryBatch>> fetch_entries(Replica replica, const EntryCodec& codec, Term term,
+                                         Index after_index);
 
  private:
   struct Peer {

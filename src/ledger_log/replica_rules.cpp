@@ -11,8 +11,11 @@ namespace {
 // Each appended entry removes this many, so that a peak expires soon after its retention period.
 constexpr size_t kExpiryCountPerEntry = 8;
 
-wire::LogReplicaState make_state(Term promised_term, const LogEntry& last) {
+Result<wire::LogReplicaState> make_state(LogTable& table, Term promised_term,
+                                         const LogEntry& last) {
+  ASSIGN_OR_RETURN(const bool is_incomplete, table.is_incomplete());
   wire::LogReplicaState state;
+  state.set_has_started_empty(is_incomplete || last.index == 0);
   state.set_promised_term(promised_term);
   state.set_last_index(last.index);
   state.set_last_term(last.term);
@@ -40,6 +43,7 @@ Result<bool> merge_entries(LogTable& table, const AppendBatch& batch) {
     common_index = missing.front().index;
   }
   if (missing.empty()) return true;
+  if (last.index == 0) RETURN_IF_ERROR(table.set_incomplete(true));
   if (!missing.front().can_follow(last)) {
     // Only a database that has gone back in time writes a second history in one term.
     if (last.term == batch.term) return false;
@@ -56,7 +60,10 @@ Result<bool> merge_entries(LogTable& table, const AppendBatch& batch) {
 Result<AppendBatch> AppendBatch::from_request(const wire::AppendLogRequest& request) {
   if (request.term() == 0 || request.term() > kMaxTerm)
     return make_error(ErrorCode::kProtocolError, "term {} is out of range", request.term());
-  AppendBatch batch{request.term(), request.prefix(), {}};
+  AppendBatch batch{request.term(), request.prefix()};
+  if (!request.intact_entry().empty()) {
+    ASSIGN_OR_RETURN(batch.intact_entry, LogEntry::from_bytes(request.intact_entry()));
+  }
   for (const std::string& bytes : request.entries()) {
     ASSIGN_OR_RETURN(LogEntry entry, LogEntry::from_bytes(bytes));
     const bool is_chained = batch.entries.empty() ? can_follow_prefix(entry, batch.prefix)
@@ -77,7 +84,8 @@ Result<wire::PromiseLogTermResponse> promise_term(LogTable& table, Term term) {
   if (response.is_granted()) RETURN_IF_ERROR(table.set_term(term));
   ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
   ASSIGN_OR_RETURN(const LogEntry control, table.find_last_control_entry());
-  *response.mutable_state() = make_state(response.is_granted() ? term : promised_term, last);
+  ASSIGN_OR_RETURN(*response.mutable_state(),
+                   make_state(table, response.is_granted() ? term : promised_term, last));
   if (last.index > 0) response.set_last_entry(last.to_bytes());
   if (control.index > 0) response.set_last_control_entry(control.to_bytes());
   return response;
@@ -87,17 +95,20 @@ Result<wire::AppendLogResponse> append_batch(LogTable& table, const AppendBatch&
                                              int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const Term promised_term, table.get_term());
   if (batch.term > promised_term) RETURN_IF_ERROR(table.set_term(batch.term));
+  if (batch.intact_entry) RETURN_IF_ERROR(table.repair_entry(*batch.intact_entry));
   wire::AppendLogResponse response;
   if (batch.term >= promised_term) {
     ASSIGN_OR_RETURN(const bool is_accepted, merge_entries(table, batch));
     response.set_is_accepted(is_accepted);
   }
+  if (response.is_accepted() && batch.is_admission) RETURN_IF_ERROR(table.set_incomplete(false));
   if (response.is_accepted() && !batch.entries.empty()) {
     RETURN_IF_ERROR(
         expire_entries(table, unix_time_s, kExpiryCountPerEntry * batch.entries.size()));
   }
   ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
-  *response.mutable_state() = make_state(std::max(promised_term, batch.term), last);
+  ASSIGN_OR_RETURN(*response.mutable_state(),
+                   make_state(table, std::max(promised_term, batch.term), last));
   return response;
 }
 
@@ -105,9 +116,10 @@ Result<wire::ReadLogResponse> read_batch(LogTable& table, Term term, Index after
   wire::ReadLogResponse response;
   ASSIGN_OR_RETURN(const Term promised_term, table.get_term());
   if (term != promised_term) return response;
-  ASSIGN_OR_RETURN(const auto entries,
+  ASSIGN_OR_RETURN(const EntryBatch batch,
                    table.read_entries(std::min(after_index, kMaxIndex), kMaxBatchSize));
-  for (const LogEntry& entry : entries) response.add_entries(entry.to_bytes());
+  for (const LogEntry& entry : batch.entries) response.add_entries(entry.to_bytes());
+  response.set_damaged_index(batch.damaged_index);
   return response;
 }
 

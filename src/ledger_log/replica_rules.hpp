@@ -10,7 +10,9 @@ namespace larkspur::ledger_log {
 struct AppendBatch {
   Term term = 0;
   wire::LogPrefix prefix;
-  std::vector<LogEntry> entries;
+  std::vector<LogEntry> entries{};
+  std::optional<LogEntry> intact_entry{};
+  bool is_admission = false;  // Whether the replica is admitted if it accepts the entries.
 
   // Fails unless the entries form a chain that continues the prefix, with no term above `term`.
   static Result<AppendBatch> from_request(const wire::AppendLogRequest& request);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "ledger_log/log_prefix.hpp"
 #include "ledger_log/replica_rules.hpp"
 
@@ -47,8 +48,9 @@ Task<Result<wire::PromiseLogTermResponse>> ReplicaService::handle_promise(
 Task<Result<wire::AppendLogResponse>> ReplicaService::handle_append(
     const wire::AppendLogRequest& request, IncomingRequest& incoming) {
   CO_RETURN_IF_ERROR(check_caller(incoming));
-  append_time_ = environment_.loop.get_time();
+  if (!std::exchange(append_time_, environment_.loop.get_time())) scope_.spawn(scrub_entries());
   CO_ASSIGN_OR_RETURN(AppendBatch batch, AppendBatch::from_request(request));
+  batch.is_admission = incarnation_ != 0 && request.admitted_incarnation() == incarnation_;
   const int64_t unix_time_s = to_unix_seconds(environment_.loop.get_unix_time());
   auto append = [batch = std::move(batch), unix_time_s](LogTable& table) {
     return append_batch(table, batch, unix_time_s);
@@ -56,6 +58,7 @@ Task<Result<wire::AppendLogResponse>> ReplicaService::handle_append(
   CO_ASSIGN_OR_RETURN(auto response,
                       co_await run_in_transaction(incoming.body.size(), std::move(append)));
   if (response.is_accepted() && request.admitted_incarnation() == incarnation_) is_admitted_ = true;
+  response.set_damaged_index(std::exchange(damaged_index_, 0));
   set_volatile_state(request.term(), *response.mutable_state());
   co_return response;
 }
@@ -117,18 +120,32 @@ Task<> ReplicaService::run_transactions() {
   is_running_ = false;
 }
 
+Task<> ReplicaService::scrub_entries() {
+  for (Index index = 0;;) {
+    co_await sleep_for(environment_.loop, kScrubInterval);
+    if (!is_in_use() || damaged_index_ != 0) continue;
+    const auto read = [index](LogTable& table) { return table.read_entries(index, kMaxBatchSize); };
+    const auto batch = co_await run_in_transaction(kMaxBatchSize, read);
+    if (!batch) continue;
+    damaged_index_ = batch->damaged_index;
+    if (damaged_index_ != 0)
+      spdlog::warn("entry {} of the ledger's log is damaged; asking the ledger for it",
+                   damaged_index_);
+    index = batch->get_end_index();
+    if (index == 0) co_await sleep_for(environment_.loop, kScrubPause);
+  }
+}
+
 void ReplicaService::start_incarnation() {
   incarnation_ = environment_.random() | 1;
-  // Only an admission shows that an empty log has been filled.
-  if (std::exchange(is_admitted_, false)) has_started_empty_ = false;
+  is_admitted_ = false;
   writer_contact_time_ = environment_.loop.get_time();
 }
 
 void ReplicaService::set_volatile_state(Term request_term, wire::LogReplicaState& state) {
   const TimePoint now = environment_.loop.get_time();
   if (request_term == state.promised_term()) writer_contact_time_ = now;
-  if (state.last_index() == 0) has_started_empty_ = true;
-  state.set_has_started_empty(has_started_empty_);
+  state.set_unix_time_s(to_unix_seconds(environment_.loop.get_unix_time()));
   state.set_incarnation(incarnation_);
   state.set_is_admitted(is_admitted_);
   state.set_writer_idle_ms((now - writer_contact_time_) / 1ms);

@@ -38,6 +38,7 @@ class ReplicaService {
   template <typename Function, typename Output = std::invoke_result_t<Function&, LogTable&>>
   Task<Output> run_in_transaction(size_t request_size, Function function);
   Task<> run_transactions();
+  Task<> scrub_entries();
   void start_incarnation();
   void set_volatile_state(Term request_term, wire::LogReplicaState& state);
 
@@ -46,7 +47,7 @@ class ReplicaService {
   LogStore& store_;
   uint64_t incarnation_ = 0;  // 0 before the first request.
   bool is_admitted_ = false;
-  bool has_started_empty_ = false;
+  Index damaged_index_ = 0;  // Until the next response reports it.
   TimePoint writer_contact_time_;
   std::optional<TimePoint> append_time_;
   std::shared_ptr<Transaction> next_transaction_;

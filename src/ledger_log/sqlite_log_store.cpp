@@ -22,6 +22,10 @@ CREATE INDEX control_entries ON entries (log_index) WHERE kind = 0;
 CREATE INDEX expiring_entries ON entries (unix_time_s) WHERE kind = 2;
 )";
 
+// It is not part of kSchema, so that release 0.4.0 can still open the file.
+constexpr const char* kIncompleteSchema =
+    "CREATE TABLE IF NOT EXISTS incomplete (is_incomplete INTEGER PRIMARY KEY)";
+
 constexpr size_t kMaxReadCount = 2048;
 
 class SqliteLogTable final : public LogTable {
@@ -38,20 +42,30 @@ class SqliteLogTable final : public LogTable {
     return database_.execute("UPDATE promise SET term = ?", {term});
   }
 
+  Result<bool> is_incomplete() override {
+    ASSIGN_OR_RETURN(const auto row, database_.query_integer("SELECT 1 FROM incomplete"));
+    return row.has_value();
+  }
+
+  Result<> set_incomplete(bool is_incomplete) override {
+    return database_.execute(is_incomplete ? "INSERT OR IGNORE INTO incomplete VALUES (1)"
+                                           : "DELETE FROM incomplete");
+  }
+
   Result<LogEntry> find_last_entry(Index max_index) override {
     return query_entry(
-        "SELECT hash, bytes FROM entries WHERE log_index <= ? ORDER BY log_index DESC LIMIT 1",
+        "SELECT log_index, hash, bytes FROM entries WHERE log_index <= ? ORDER BY 1 DESC LIMIT 1",
         {max_index});
   }
 
   Result<LogEntry> find_last_control_entry() override {
     return query_entry(
-        "SELECT hash, bytes FROM entries INDEXED BY control_entries WHERE kind = 0 "
+        "SELECT log_index, hash, bytes FROM entries INDEXED BY control_entries WHERE kind = 0 "
         "ORDER BY log_index DESC LIMIT 1",
         {});
   }
 
-  Result<std::vector<LogEntry>> read_entries(Index after_index, size_t max_size) override {
+  Result<EntryBatch> read_entries(Index after_index, size_t max_size) override {
     size_t total_size = 0;
     size_t entry_count = 0;
     RETURN_IF_ERROR(database_.for_each_row(
@@ -61,8 +75,16 @@ class SqliteLogTable final : public LogTable {
           if (entry_count == 0 || total_size <= max_size) ++entry_count;
         }));
     return query_entries(
-        "SELECT hash, bytes FROM entries WHERE log_index > ? ORDER BY log_index LIMIT ?",
+        "SELECT log_index, hash, bytes FROM entries WHERE log_index > ? ORDER BY 1 LIMIT ?",
         {after_index, entry_count});
+  }
+
+  Result<bool> repair_entry(const LogEntry& entry) override {
+    RETURN_IF_ERROR(
+        database_.execute("UPDATE entries SET hash = ?1, bytes = ?2 WHERE log_index = ?3 AND (hash "
+                          "= ?1 OR bytes = ?2)",
+                          {entry.hash, sqlite::Blob{entry.to_bytes()}, entry.index}));
+    return database_.get_changed_row_count() > 0;
   }
 
   Result<> append_entry(const LogEntry& entry) override {
@@ -84,23 +106,22 @@ class SqliteLogTable final : public LogTable {
   }
 
  private:
-  Result<std::vector<LogEntry>> query_entries(std::string_view sql,
-                                              const sqlite::Parameters& parameters) {
-    std::vector<LogEntry> entries;
-    size_t row_count = 0;
+  Result<EntryBatch> query_entries(std::string_view sql, const sqlite::Parameters& parameters) {
+    EntryBatch batch;
     RETURN_IF_ERROR(database_.for_each_row(sql, parameters, [&](const sqlite::Row& row) {
-      ++row_count;
-      auto entry = LogEntry::from_bytes(row.get_bytes(1));
-      if (entry && entry->hash.get_view() == row.get_bytes(0)) entries.push_back(*std::move(entry));
+      batch.add_row(row.get_integer(0), row.get_bytes(1), row.get_bytes(2));
     }));
-    if (entries.size() < row_count)
-      return make_error(ErrorCode::kCorruptData, "a stored log entry does not match its hash");
-    return entries;
+    return batch;
   }
 
+  // Without this entry the replica cannot tell what its log is, so damage is that of the file.
   Result<LogEntry> query_entry(std::string_view sql, const sqlite::Parameters& parameters) {
-    ASSIGN_OR_RETURN(auto entries, query_entries(sql, parameters));
-    return entries.empty() ? LogEntry() : std::move(entries.front());
+    ASSIGN_OR_RETURN(EntryBatch batch, query_entries(sql, parameters));
+    if (batch.damaged_index != 0) {
+      return make_error(ErrorCode::kCorruptData, "log entry {} does not match its hash",
+                        batch.damaged_index);
+    }
+    return batch.entries.empty() ? LogEntry() : std::move(batch.entries.front());
   }
 
   sqlite::Database& database_;
@@ -132,6 +153,7 @@ class SqliteLogStore::LogFile {
     if (!database_) {
       ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path_, {.is_exclusive = true}));
       RETURN_IF_ERROR(database.apply_migrations({kSchema}));
+      RETURN_IF_ERROR(database.execute(kIncompleteSchema));
       database_.emplace(std::move(database));
     }
     SqliteLogTable table(*database_);

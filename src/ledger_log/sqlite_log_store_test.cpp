@@ -46,6 +46,7 @@ TEST_F(SqliteLogStoreTest, BehavesLikeTheMemoryLogAcrossRestarts) {
       const LogEntry last = expected.find_last_entry(kMaxIndex).value();
       const Index index = random.generate_below(last.index + 2);
       EXPECT_EQ(table.get_term(), expected.get_term());
+      EXPECT_EQ(table.is_incomplete(), expected.is_incomplete());
       EXPECT_EQ(table.find_last_entry(index), expected.find_last_entry(index));
       EXPECT_EQ(table.find_last_control_entry(), expected.find_last_control_entry());
       EXPECT_EQ(table.read_entries(index, 600), expected.read_entries(index, 600));
@@ -55,6 +56,7 @@ TEST_F(SqliteLogStoreTest, BehavesLikeTheMemoryLogAcrossRestarts) {
                            random.generate_bytes(random.generate_below(600)));
       for (LogTable* copy : std::initializer_list<LogTable*>{&table, &expected}) {
         RETURN_IF_ERROR(copy->set_term(step));
+        RETURN_IF_ERROR(copy->set_incomplete(step % 3 != 0));
         RETURN_IF_ERROR(step % 9 == 8 ? copy->truncate_after(last.index - 2)
                                       : copy->append_entry(entry));
       }
@@ -69,6 +71,24 @@ TEST_F(SqliteLogStoreTest, RollsBackFailedTransaction) {
     return make_busy_error("refused");
   }));
   EXPECT_EQ(find_last_entry(), LogEntry());
+}
+
+TEST_F(SqliteLogStoreTest, KeepsLogWithDamagedEntryAndRepairsIt) {
+  const LogEntry second_entry = codec.seal_entry(first_entry, EntryKind::kPermanent, 2, "payout");
+  ASSERT_TRUE(run_transaction([&](LogTable& table) {
+    return table.append_entries(std::vector{first_entry, second_entry});
+  }));
+  reopen_store();
+  std::string bytes = read_file(path, kMiB).value();
+  ++bytes.at(bytes.find(first_entry.ciphertext));
+  ASSERT_TRUE(write_file(path, bytes, Overwrite::kYes));
+  ASSERT_TRUE(run_transaction([&](LogTable& table) {
+    EXPECT_EQ(table.read_entries(0, kMiB), EntryBatch({}, 1));
+    EXPECT_EQ(table.repair_entry(codec.seal_entry({}, EntryKind::kPermanent, 1, "other")), false);
+    EXPECT_EQ(table.repair_entry(first_entry), true);
+    EXPECT_EQ(table.read_entries(0, kMiB), EntryBatch({first_entry, second_entry}));
+    return Result<>();
+  }));
 }
 
 TEST_F(SqliteLogStoreTest, ReplacesDamagedFileWithEmptyLog) {

@@ -4,6 +4,7 @@
 
 #include "core/async.hpp"
 #include "core/backoff.hpp"
+#include "ledger_log/recovery.hpp"
 
 namespace larkspur::ledger_log {
 namespace {
@@ -27,9 +28,11 @@ TermReplicator::TermReplicator(WriterContext& context, const LogSummary& outbox)
       cached_size_(outbox.last.get_encoded_size()),
       load_requested_(context.loop),
       pipelines_changed_(context.loop),
+      repairs_(context.loop),
       learner_scope_(context.loop),
       scope_(context.loop) {
   scope_.spawn(follow_outbox());
+  scope_.spawn(scrub_outbox());
   for (const Replica& replica : control_.replicas) scope_.spawn(follow_replica(replica));
   for (const Replica& replica : control_.dropped) {
     if (!has_replica(control_.replicas, replica.key)) scope_.spawn(retire_replica(replica));
@@ -90,10 +93,7 @@ Task<Result<>> TermReplicator::load_entries() {
   }
   if (cached_size_ >= kMaxCacheSize) co_return make_busy_error("too many entries are uncommitted");
   const uint64_t round = requested_round_;
-  const auto read = [index = cache_.back().index](LogTable& table) {
-    return table.read_entries(index, kMaxInFlightSize);
-  };
-  CO_ASSIGN_OR_RETURN(auto entries, co_await query_outbox(LogAccess::kRead, read));
+  CO_ASSIGN_OR_RETURN(auto entries, co_await read_outbox(cache_.back().index, kMaxInFlightSize));
   if (entries.empty() && round == started_round_) co_return {};
   for (LogEntry& entry : entries) {
     cached_size_ += entry.get_encoded_size();
@@ -107,10 +107,7 @@ Task<Result<>> TermReplicator::load_entries() {
 Task<Result<std::vector<LogEntry>>> TermReplicator::read_entries(Index after_index) {
   std::vector<LogEntry> entries;
   if (after_index + 1 < cache_.front().index) {
-    const auto read = [after_index](LogTable& table) {
-      return table.read_entries(after_index, kMaxBatchSize);
-    };
-    CO_ASSIGN_OR_RETURN(entries, co_await query_outbox(LogAccess::kRead, read));
+    CO_ASSIGN_OR_RETURN(entries, co_await read_outbox(after_index, kMaxBatchSize));
     std::erase_if(entries,
                   [&](const LogEntry& entry) { return entry.index >= cache_.front().index; });
     if (!entries.empty()) co_return entries;
@@ -125,6 +122,53 @@ Task<Result<std::vector<LogEntry>>> TermReplicator::read_entries(Index after_ind
   co_return entries;
 }
 
+Task<Result<std::vector<LogEntry>>> TermReplicator::read_outbox(Index after_index,
+                                                                size_t max_size) {
+  const auto read = [=](LogTable& table) { return table.read_entries(after_index, max_size); };
+  CO_ASSIGN_OR_RETURN(EntryBatch batch, co_await query_outbox(LogAccess::kRead, read));
+  const Index index = batch.damaged_index;
+  if (index == 0 || !batch.entries.empty()) co_return std::move(batch.entries);
+  for (const Replica& replica : control_.replicas) {
+    const auto copy =
+        co_await context_.client.fetch_entries(replica, context_.codec, term_, index - 1);
+    if (!copy || copy->entries.empty() || copy->entries.front().index != index) continue;
+    const auto repair = [entry = copy->entries.front()](LogTable& table) {
+      return table.repair_entry(entry);
+    };
+    CO_ASSIGN_OR_RETURN(const bool is_repaired, co_await query_outbox(LogAccess::kWrite, repair));
+    if (!is_repaired) continue;
+    spdlog::warn("log entry {} was damaged in the database, and is replaced with that of {}", index,
+                 replica.address.to_text());
+    co_return std::vector{copy->entries.front()};
+  }
+  co_return make_error(
+      ErrorCode::kCorruptData,
+      "log entry {} is damaged in the database, and no replica that answers has it intact", index);
+}
+
+Task<> TermReplicator::scrub_outbox() {
+  for (Index index = 0; !is_stopped_;) {
+    co_await sleep_for(context_.loop, index == 0 ? kScrubPause : kScrubInterval);
+    const auto entries = co_await read_outbox(index, kMaxBatchSize);
+    if (entries) {
+      index = entries->empty() ? 0 : entries->back().index;
+    } else if (entries.error().code == ErrorCode::kCorruptData) {
+      spdlog::error("{}", entries.error().message);
+      ++index;
+    }
+  }
+}
+
+// After a failure, the replica's next pass reports the entry again.
+Task<> TermReplicator::repair_replica(Replica replica, Index index) {
+  const auto entries = co_await read_outbox(std::min(index, kMaxIndex) - 1, 0);
+  if (!entries || entries->empty() || entries->front().index != index) co_return;
+  wire::AppendLogRequest request;
+  *request.mutable_prefix() = make_prefix(LogEntry());
+  request.set_intact_entry(entries->front().to_bytes());
+  std::ignore = co_await call_append(std::move(replica), std::move(request));
+}
+
 Task<Result<>> TermReplicator::append_marker(PublicKey key) {
   const uint64_t incarnation = tracker_.get_incarnation(key);
   Control control = control_;
@@ -133,7 +177,8 @@ Task<Result<>> TermReplicator::append_marker(PublicKey key) {
   const auto append = [control, codec = context_.codec, unix_time_s = context_.get_unix_seconds()](
                           LogTable& table) -> Result<LogEntry> {
     ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
-    LogEntry entry = codec.seal_control(last, last.term, unix_time_s, control);
+    LogEntry entry =
+        codec.seal_control(last, last.term, std::max(unix_time_s, last.unix_time_s), control);
     RETURN_IF_ERROR(table.append_entry(entry));
     return entry;
   };
@@ -169,8 +214,9 @@ Task<> TermReplicator::retire_replica(Replica replica) {
   while (true) {
     if (const auto response =
             co_await context_.client.call(replica, wire::PromiseLogTermRequest())) {
-      const Term last_term = response->state().last_term();
-      if (last_term == 0 || last_term >= control_.drop_term) co_return;
+      const auto vote = Vote::from_response(context_.codec, replica, *response);
+      if (!vote || vote->log.last.term == 0 || vote->log.control.drop_term >= control_.drop_term)
+        co_return;
       if (pipeline.get_task_count() == 0) pipeline.spawn(follow_replica(replica));
     }
     co_await sleep_for(context_.loop, kHeartbeatInterval);
@@ -181,8 +227,10 @@ Task<> TermReplicator::follow_replica(Replica replica) {
   Backoff backoff(10ms, kHeartbeatInterval / 2);
   while (!is_stopped_) {
     const TimePoint start_time = context_.loop.get_time();
-    // ReplicaClient keeps the error for the status.
-    std::ignore = co_await run_pipeline(replica);
+    // ReplicaClient keeps the errors of its calls for the status.
+    const Result<> result = co_await run_pipeline(replica);
+    if (!result && result.error().code == ErrorCode::kCorruptData && !result.error().is_answer)
+      context_.client.record_store_error(replica, result.error().message);
     if (context_.loop.get_time() - start_time > kHeartbeatInterval) backoff.reset();
     co_await sleep_for(context_.loop, backoff.take_delay(context_.random));
   }
@@ -291,6 +339,8 @@ Task<Result<wire::AppendLogResponse>> TermReplicator::call_append(Replica replic
     co_return refusal;
   }
   tracker_.record_state(replica.key, response->state(), cache_.back().index);
+  if (response->damaged_index() != 0 && repairs_.get_task_count() < kMaxReplicaCount)
+    repairs_.spawn(repair_replica(replica, response->damaged_index()));
   co_return response;
 }
 

@@ -45,6 +45,10 @@ class TermReplicator {
   Task<> follow_outbox();
   Task<Result<>> load_entries();
   Task<Result<std::vector<LogEntry>>> read_entries(Index after_index);
+  // If the first entry is damaged, it is replaced with a replica's copy, or this is kCorruptData.
+  Task<Result<std::vector<LogEntry>>> read_outbox(Index after_index, size_t max_size);
+  Task<> scrub_outbox();
+  Task<> repair_replica(Replica replica, Index index);
   Task<Result<>> append_marker(PublicKey key);
   // Runs `function` on the outbox. Stops instead if that has left the term or lost cached entries.
   template <typename Function, typename Output = std::invoke_result_t<Function&, LogTable&>>
@@ -81,6 +85,7 @@ class TermReplicator {
   Index learner_index_ = 0;
   Condition load_requested_;
   Condition pipelines_changed_;
+  TaskScope repairs_;
   TaskScope learner_scope_;
   TaskScope scope_;
 };

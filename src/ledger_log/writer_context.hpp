@@ -40,6 +40,11 @@ struct WriterContext : Environment {
     return control.drop_term < options.get_forced_term();
   }
 
+  // The newer log has the higher rank. The terms of dropped replicas can outrun those of a force.
+  std::pair<bool, Term> get_rank(const LogSummary& log) const {
+    return {!is_superseded(log.control), log.last.term};
+  }
+
   Task<Result<LogSummary>> summarize_outbox() const {
     return query_store(outbox, LogAccess::kRead,
                        [codec = codec](LogTable& table) -> Result<LogSummary> {

@@ -3,6 +3,7 @@
 #include "core/async.hpp"
 #include "core/backoff.hpp"
 #include "core/hedge.hpp"
+#include "rpc/ledger_command.hpp"
 
 namespace larkspur {
 namespace {
@@ -17,12 +18,33 @@ bool is_incompatible_peer(const Error& error) {
          error.code == ErrorCode::kInvalidNetworkFile;
 }
 
+// `cause` is the ledger's last refusal, or the failure of the last attempt.
+Error make_unavailable_error(MethodId method, const std::string& body, const Error& cause,
+                             Duration timeout) {
+  const bool is_change = is_ledger_change(method, body);
+  Error error{ErrorCode::kLedgerUnavailable, "", cause.is_answer ? cause.retry_delay : 0s,
+              cause.is_answer};
+  if (!cause.is_answer) {
+    error.message = fmt::format("the ledger did not answer within {:.0f} s: {}",
+                                to_seconds(timeout), cause.message);
+  } else if (is_change) {
+    error.message = fmt::format("the ledger cannot confirm the request for now: {}", cause.message);
+  } else {
+    error.message =
+        fmt::format("the ledger refuses the request for now: {}; try again later", cause.message);
+  }
+  // Any attempt, also one that was refused, may have been committed without its confirmation.
+  if (is_change) error.message += "; " + describe_unknown_outcome(method, body);
+  return error;
+}
+
 }  // namespace
 
 Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::string body,
                                                           Duration timeout) {
   EventLoop& loop = environment_.loop;
   const TimePoint deadline = loop.get_time() + timeout;
+  if (is_ledger_command(method, body)) body += make_command_suffix(environment_.random);
   size_t incompatible_count = 0;
   std::optional<Error> refusal;
   for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
@@ -48,18 +70,9 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     attempt_index_ = std::max(attempt_index_, attempt_index + 1);
     const Duration retry_delay =
         environment_.random.add_jitter(std::max(backoff.take_delay(), error.retry_delay));
-    if (loop.get_time() + retry_delay >= deadline) {
-      if (refusal) {
-        co_return std::unexpected(
-            Error{ErrorCode::kLedgerUnavailable,
-                  fmt::format("the ledger refuses the request for now: {}; try again later",
-                              refusal->message),
-                  refusal->retry_delay, true});
-      }
-      co_return make_error(ErrorCode::kLedgerUnavailable,
-                           "the ledger did not answer within {:.0f} s: {}", to_seconds(timeout),
-                           error.message);
-    }
+    if (loop.get_time() + retry_delay >= deadline)
+      co_return std::unexpected(
+          make_unavailable_error(method, body, refusal.value_or(error), timeout));
     co_await sleep_for(loop, retry_delay);
   }
 }

@@ -11,15 +11,22 @@ using ledger_log::LogEntry;
 
 Result<> MemoryLog::run_transaction(const ledger_log::LogStore::Body& body) {
   const Term previous_term = term_;
+  const bool was_incomplete = is_incomplete_;
   undo_records_.clear();
   Result<> result = body(*this);
   if (result) return result;
   term_ = previous_term;
+  is_incomplete_ = was_incomplete;
   for (const auto& [index, entry] : undo_records_) {
     entries_.erase(index);
     if (entry) entries_[index] = *entry;
   }
   return result;
+}
+
+Result<> MemoryLog::set_incomplete(bool is_incomplete) {
+  is_incomplete_ = is_incomplete;
+  return {};
 }
 
 Result<> MemoryLog::set_term(Term term) {
@@ -39,15 +46,26 @@ Result<LogEntry> MemoryLog::find_last_control_entry() {
   return LogEntry();
 }
 
-Result<std::vector<LogEntry>> MemoryLog::read_entries(Index after_index, size_t max_size) {
-  std::vector<LogEntry> entries;
+Result<ledger_log::EntryBatch> MemoryLog::read_entries(Index after_index, size_t max_size) {
+  ledger_log::EntryBatch batch;
   size_t size = 0;
   for (auto next = entries_.upper_bound(after_index); next != entries_.end(); ++next) {
     size += next->second.get_encoded_size();
-    if (size > max_size && !entries.empty()) break;
-    entries.push_back(next->second);
+    if (size > max_size && !batch.entries.empty()) break;
+    if (damaged_indexes_.contains(next->first)) {
+      batch.damaged_index = next->first;
+      break;
+    }
+    batch.entries.push_back(next->second);
   }
-  return entries;
+  return batch;
+}
+
+Result<bool> MemoryLog::repair_entry(const LogEntry& entry) {
+  const auto found = entries_.find(entry.index);
+  if (found == entries_.end() || found->second != entry) return false;
+  damaged_indexes_.erase(entry.index);
+  return true;
 }
 
 Result<> MemoryLog::append_entry(const LogEntry& entry) {
@@ -77,6 +95,7 @@ Result<size_t> MemoryLog::remove_expired(int64_t unix_time_s, size_t max_count) 
 }
 
 void MemoryLog::erase_entry(Index index) {
+  damaged_indexes_.erase(index);
   undo_records_.try_emplace(index, std::move(entries_.extract(index).mapped()));
 }
 

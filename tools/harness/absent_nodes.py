@@ -2,6 +2,7 @@
 
 import json
 import os
+from collections.abc import Sequence
 
 from nacl.signing import SigningKey
 
@@ -22,10 +23,14 @@ def sign_statement(key: SigningKey, type_name: str, network_id: bytes, body: byt
     return encode_fields((1, body), (2, signature))
 
 
-def create_node_record(ledger_key: SigningKey, network_id: bytes, host: str, port: int) -> bytes:
+def create_node_record(
+    ledger_key: SigningKey, network_id: bytes, host: str, port: int, payout_key: bytes | None
+) -> bytes:
     key = SigningKey.generate()
     public_key = bytes(key.verify_key)
-    body = encode_fields((1, public_key), (2, os.urandom(32)), (3, public_key), (4, 64))
+    body = encode_fields(
+        (1, public_key), (2, os.urandom(32)), (3, payout_key or public_key), (4, 64)
+    )
     certificate = sign_statement(ledger_key, "Certificate", network_id, body)
     body = encode_fields(
         (1, certificate), (2, encode_address(host)), (3, port), (4, ACTIVE_STATE), (5, 1), (7, 1)
@@ -33,7 +38,9 @@ def create_node_record(ledger_key: SigningKey, network_id: bytes, host: str, por
     return sign_statement(key, "NodeRecord", network_id, body)
 
 
-def append_cached_records(network: LedgerNetwork, node_count: int) -> None:
+def append_cached_records(
+    network: LedgerNetwork, node_count: int, payout_keys: Sequence[bytes] = ()
+) -> None:
     """Adds to peers.cache the valid records of `node_count` nodes that are off."""
     seed = (network.ledger_directory / "ledger.key").read_text().split()[2]
     ledger_key = SigningKey(bytes.fromhex(seed))
@@ -41,6 +48,6 @@ def append_cached_records(network: LedgerNetwork, node_count: int) -> None:
     unused_host = network.get_node_endpoint(len(network.nodes)).split(":")[0]
     with (network.ledger_directory / "peers.cache").open("ab") as file:
         for port in range(FIRST_PORT, FIRST_PORT + node_count):
-            file.write(
-                encode_field(2, create_node_record(ledger_key, network_id, unused_host, port))
-            )
+            payout_key = payout_keys[port % len(payout_keys)] if payout_keys else None
+            record = create_node_record(ledger_key, network_id, unused_host, port, payout_key)
+            file.write(encode_field(2, record))

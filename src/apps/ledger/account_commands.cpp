@@ -26,6 +26,7 @@ struct TransferOptions {
   std::string amount;
   std::string reference;
   bool is_repeated = false;
+  bool ignores_absent_nodes = false;
 };
 
 struct ListOptions {
@@ -57,6 +58,7 @@ Result<CommandOutput> run_label(const AdminOptions& admin, const LabelOptions& o
 Result<CommandOutput> run_transfer(const AdminOptions& admin, const TransferOptions& options) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   ASSIGN_OR_RETURN(const Amount amount, parse_amount(options.amount, client->get_currency()));
+  if (options.ignores_absent_nodes) RETURN_IF_ERROR(client->waive_node_poll());
   wire::TransferRequest request;
   request.set_is_repeated(options.is_repeated);
   request.set_source_account(options.source_account);
@@ -105,6 +107,7 @@ void add_transfer_command(CommandLine& command_line) {
   add_amount_argument(command, options.amount)->required();
   add_reference_option(command, options.reference)->required();
   add_repeated_flag(command, options.is_repeated);
+  add_absent_nodes_flag(command, options.ignores_absent_nodes);
 }
 
 }  // namespace

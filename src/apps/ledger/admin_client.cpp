@@ -26,6 +26,32 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const AdminOptions& opt
   return client;
 }
 
+Result<> AdminClient::waive_node_poll(bool includes_witnesses) {
+  wire::WaiveNodePollRequest request;
+  request.set_includes_witnesses(includes_witnesses);
+  const auto response = call(request);
+  // A ledger of release 0.4.0 polls only for a payout.
+  if (response || response.error().code == ErrorCode::kUnsupportedVersion) return {};
+  return std::unexpected(response.error());
+}
+
+Task<Error> AdminClient::wait_until_silent() {
+  constexpr Duration kProbeInterval = 2s;
+  wire::ExchangeNetworkFileRequest probe;
+  probe.set_sequence(UINT64_MAX);
+  for (TimePoint answer_time = loop_.get_time();;) {
+    co_await sleep_for(loop_, kProbeInterval);
+    const auto response = co_await ledger_->call_once(probe, timeout_);
+    if (response || response.error().is_answer) {
+      answer_time = loop_.get_time();
+    } else if (loop_.get_time() - answer_time >= timeout_) {
+      co_return Error{ErrorCode::kLedgerUnavailable,
+                      fmt::format("the ledger has not answered for {:.0f} s: {}",
+                                  to_seconds(timeout_), response.error().message)};
+    }
+  }
+}
+
 Task<Result<>> AdminClient::update_network(bool follows_move) {
   const Environment environment{loop_, random_, get_ed25519_scheme()};
   RecordVerifier records(StatementCodec(environment.signatures, network_), network_.parameters, 1);

@@ -7,6 +7,7 @@
 #include "core/async.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/ledger_client.hpp"
+#include "rpc/ledger_command.hpp"
 #include "transport/tls_transport.hpp"
 
 namespace larkspur::ledger_app {
@@ -25,10 +26,11 @@ class AdminClient {
     return loop_.run_task(ledger_->call(request, timeout_));
   }
 
-  // For a request that reads all ledger tables or all nodes, and may take hours.
+  // For a request that reads all ledger tables or all nodes, and may take hours. It fails
+  // once the ledger has answered no other request for the timeout.
   template <typename Request>
   Result<ResponseOf<Request>> call_long_running(const Request& request) {
-    return loop_.run_task(ledger_->call_once(request, 24h));
+    return loop_.run_task(call_while_responsive(request));
   }
 
   // Sends long-running requests concurrently.
@@ -36,9 +38,12 @@ class AdminClient {
   std::vector<Result<ResponseOf<Request>>> call_concurrently(const std::vector<Request>& requests) {
     std::vector<Task<Result<ResponseOf<Request>>>> calls;
     calls.reserve(requests.size());
-    for (const Request& request : requests) calls.push_back(ledger_->call_once(request, 24h));
+    for (const Request& request : requests) calls.push_back(call_while_responsive(request));
     return loop_.run_task(gather(loop_, std::move(calls)));
   }
+
+  // For --ignore-absent-nodes.
+  Result<> waive_node_poll(bool includes_witnesses = false);
 
   // Returns the items of all pages. `advance(request, last_item)` selects the next page.
   template <typename Request, typename Advance,
@@ -61,6 +66,25 @@ class AdminClient {
 
  private:
   AdminClient() = default;
+
+  template <typename Request>
+  Task<Result<ResponseOf<Request>>> call_while_responsive(Request request) {
+    constexpr MethodId kMethod = Rpc<Request>::kMethod;
+    const std::string body = request.SerializeAsString();
+    const bool is_command = is_ledger_command(kMethod, body);
+    if (is_command) request.MergeFromString(make_command_suffix(random_));
+    auto result = co_await race(loop_, ledger_->call_once(request, 24h),
+                                fail_once_silent<ResponseOf<Request>>());
+    if (!result && is_command && (!result.error().is_answer || is_temporary(result.error().code)))
+      result.error().message += "; " + describe_unknown_outcome(kMethod, body);
+    co_return result;
+  }
+  template <typename Response>
+  Task<Result<Response>> fail_once_silent() {
+    co_return std::unexpected(co_await wait_until_silent());
+  }
+  // Probes the process that serves the long-running requests.
+  Task<Error> wait_until_silent();
   // Fetches the ledger's network file. With `follows_move`, the bootstrap nodes name its endpoints
   // if it does not answer.
   Task<Result<>> update_network(bool follows_move);

@@ -76,6 +76,12 @@ CLI::Option* add_reference_option(CLI::App& command, std::string& reference) {
       ->type_name("ID");
 }
 
+CLI::Option* add_absent_nodes_flag(CLI::App& command, bool& ignores_absent_nodes) {
+  return command.add_flag(
+      "--ignore-absent-nodes", ignores_absent_nodes,
+      "Continue although absent nodes may know of changes that this ledger lacks");
+}
+
 CLI::Option* add_repeated_flag(CLI::App& command, bool& is_repeated) {
   return command.add_flag(
       "--repeated", is_repeated,

@@ -56,6 +56,7 @@ CLI::Option* add_account_argument(CLI::App& command, const std::string& name, st
 // Adds AMOUNT, which parse_amount reads once the network's currency is known.
 CLI::Option* add_amount_argument(CLI::App& command, std::string& amount);
 CLI::Option* add_reference_option(CLI::App& command, std::string& reference);
+CLI::Option* add_absent_nodes_flag(CLI::App& command, bool& ignores_absent_nodes);
 CLI::Option* add_repeated_flag(CLI::App& command, bool& is_repeated);
 
 void add_setup_commands(CommandLine& command_line);

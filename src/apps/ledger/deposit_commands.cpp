@@ -11,6 +11,7 @@ struct DepositOptions {
   std::string amount;
   std::string reference;
   bool undoes_reversal = false;
+  bool ignores_absent_nodes = false;
   uint32_t undone_number = 0;
   ImportCommandOptions file;
 };
@@ -20,10 +21,16 @@ struct ReverseOptions {
   uint32_t number = 0;
   std::string account;
   std::string amount;
+  bool ignores_absent_nodes = false;
 };
 
 Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOptions& options) {
-  if (!options.file.get_path().empty()) return run_import(admin, options.file);
+  const bool is_import = !options.file.get_path().empty();
+  if (options.ignores_absent_nodes && !options.file.import.is_dry_run) {
+    ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+    RETURN_IF_ERROR(client->waive_node_poll(is_import));
+  }
+  if (is_import) return run_import(admin, options.file);
   if (options.amount.empty() || options.reference.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "give ACCOUNT, AMOUNT and --reference, or --statement FILE, or --csv FILE");
@@ -61,6 +68,7 @@ Result<> check_conditional_reversal_supported(AdminClient& client) {
 
 Result<CommandOutput> run_reverse(const AdminOptions& admin, const ReverseOptions& options) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
+  if (options.ignores_absent_nodes) RETURN_IF_ERROR(client->waive_node_poll());
   wire::ReverseDepositRequest request;
   request.set_reference(options.reference);
   request.set_number(options.number);
@@ -96,12 +104,14 @@ void add_deposit_commands(CommandLine& command_line) {
                   "Which reversed deposit, as given to `reverse`")
       ->needs(undo);
   add_repeated_flag(command, options.file.import.is_repeated);
+  add_absent_nodes_flag(command, options.ignores_absent_nodes);
   add_import_options(command, options.file, {account, amount, reference, undo});
 
   const auto reverse = command_line.add_command(
       "reverse", "Take a deposit back; a spent one leaves a negative balance",
       "--reference bank-1042", run_reverse);
   add_reference_option(reverse.command, reverse.options.reference)->required();
+  add_absent_nodes_flag(reverse.command, reverse.options.ignores_absent_nodes);
   reverse.command.add_option("--number", reverse.options.number,
                              "Which deposit, from 1, if the reference has several");
   add_account_argument(reverse.command, "--account", reverse.options.account);

@@ -1,5 +1,7 @@
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
 #include "apps/ledger/formatting.hpp"
@@ -101,6 +103,34 @@ Result<CommandOutput> preview_payout(AdminClient& client, const std::string& ref
   return output;
 }
 
+Result<CommandOutput> export_payout(const AdminOptions& admin, AdminClient& client,
+                                    const wire::Payout& payout) {
+  PayoutFile file{payout, {}};
+  wire::ListPayoutItemsRequest list_request;
+  list_request.set_reference(payout.reference());
+  ASSIGN_OR_RETURN(file.items, list_payout_items(client, list_request));
+  // The database may have lost the payout between the requests.
+  int64_t listed_amount = 0;
+  for (const wire::PayoutItem& item : file.items) listed_amount += item.amount();
+  if (listed_amount != payout.total_amount()) {
+    return make_error(ErrorCode::kCorruptData,
+                      "the rows of payout '{}' add up to {}, not to its total {}, so nothing is "
+                      "exported; run `larkspur-ledger reconcile`",
+                      payout.reference(), listed_amount, payout.total_amount());
+  }
+  const fs::path path = get_export_directory(admin) /
+                        fmt::format("{:06}_{}.csv", payout.number(), payout.reference());
+  CommandOutput output = describe_payout(file, path.string(), client.get_currency());
+  RETURN_IF_ERROR(write_file(path, output.text, Overwrite::kYes));
+  wire::ConfirmPayoutExportRequest confirmation;
+  confirmation.set_number(payout.number());
+  // A ledger of release 0.4.0 expects no confirmation.
+  if (const auto confirmed = client.call(confirmation);
+      !confirmed && confirmed.error().code != ErrorCode::kUnsupportedVersion)
+    return std::unexpected(confirmed.error());
+  return output;
+}
+
 Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions& options) {
   if (options.reference.empty() && !options.is_dry_run) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -121,36 +151,24 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   request.set_ignores_absent_nodes(options.ignores_absent_nodes);
   ASSIGN_OR_RETURN(const auto response, client->call(request));
   const wire::Payout& payout = response.payout();
-  PayoutFile file{payout, {}};
   if (payout.number() == 0) {
     spdlog::info("no account is owed a payout, so reference '{}' stays unused", options.reference);
-    return describe_payout(file, nullptr, currency);
+    return describe_payout({payout, {}}, nullptr, currency);
   }
 
-  wire::ListPayoutItemsRequest list_request;
-  list_request.set_reference(payout.reference());
-  ASSIGN_OR_RETURN(file.items, list_payout_items(*client, list_request));
-  // The database may have lost the payout between the requests.
-  int64_t listed_amount = 0;
-  for (const wire::PayoutItem& item : file.items) listed_amount += item.amount();
-  if (listed_amount != payout.total_amount()) {
-    return make_error(ErrorCode::kCorruptData,
-                      "the rows of payout '{}' add up to {}, not to its total {}, so nothing is "
-                      "exported; run `larkspur-ledger reconcile`",
-                      payout.reference(), listed_amount, payout.total_amount());
-  }
-  const fs::path path = get_export_directory(admin) /
-                        fmt::format("{:06}_{}.csv", payout.number(), payout.reference());
-  CommandOutput output = describe_payout(file, path.string(), currency);
-  if (const auto written = write_file(path, output.text, Overwrite::kYes); !written) {
-    return make_error(written.error().code,
-                      "{}; payout '{}' is recorded, so repeat the command with the same "
-                      "--reference to export it",
-                      written.error().message, payout.reference());
+  auto output = export_payout(admin, *client, payout);
+  if (!output) {
+    if (output.error().code != ErrorCode::kCorruptData) {
+      output.error().message += fmt::format(
+          "; payout '{}' is recorded, so repeat the command with the same --reference to export it",
+          payout.reference());
+    }
+    return output;
   }
   spdlog::info("payout '{}' of {} {}; its export is {}", payout.reference(),
                format_amount({payout.total_amount()}, currency),
-               response.is_new() ? "is recorded" : "was recorded earlier", path.string());
+               response.is_new() ? "is recorded" : "was recorded earlier",
+               output->json["file"].get<std::string>());
   return output;
 }
 
@@ -197,6 +215,14 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
                       "give either --last-payout, from the bank's records, or --no-payouts");
   }
   std::vector<fs::path> paths = list_exports(admin);
+  // The treasurer may keep other CSV files there, as for `payout`.
+  static const std::regex kExportName(R"([0-9]{6,}_.*\.csv)");
+  std::erase_if(paths, [](const fs::path& path) {
+    return !std::regex_match(path.filename().string(), kExportName) &&
+           !read_file(path, kMaxCsvSize)
+                .value_or("account,amount,reference")
+                .contains("account,amount,reference");
+  });
   paths.insert(paths.end(), options.files.begin(), options.files.end());
   ASSIGN_OR_RETURN(const auto files, read_payouts(paths, options.last_payout_reference));
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
@@ -212,6 +238,7 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
     ASSIGN_OR_RETURN(const int64_t amount, import_payout(*client, file));
     imported_amount += amount;
   }
+  if (options.ignores_absent_nodes) RETURN_IF_ERROR(client->waive_node_poll());
   wire::FinishRestoreRequest request;
   request.set_last_payout_reference(options.last_payout_reference);
   request.set_discards_missing_payouts(options.discards_missing_payouts);
@@ -283,8 +310,7 @@ void add_payout_commands(CommandLine& command_line) {
                   "Leave smaller amounts than this, such as 'EUR 1', for a later payout")
       ->type_name("AMOUNT");
   command.add_flag("--dry-run", options.is_dry_run, "Only show what a new payout would pay");
-  command.add_flag("--ignore-absent-nodes", options.ignores_absent_nodes,
-                   "Pay although absent nodes may know of changes that this ledger lacks");
+  add_absent_nodes_flag(command, options.ignores_absent_nodes);
   add_reconcile_command(command_line);
 }
 

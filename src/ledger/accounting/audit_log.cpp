@@ -7,14 +7,14 @@ namespace {
 
 constexpr Duration kRepetitionWindow = 1h;
 
-Result<StartedAction> append_entry(Connection& connection, const wire::AuditLogEntry& entry,
-                                   std::string_view outcome, int64_t request_hash) {
+Result<int64_t> append_entry(Connection& connection, const wire::AuditLogEntry& entry,
+                             std::string_view outcome, int64_t request_hash) {
   ASSIGN_OR_RETURN(const int64_t earlier_sequence,
                    connection.query_integer(
                        "SELECT sequence FROM audit_log "
                        "WHERE request_hash = $1 AND unix_time_s > $2 AND outcome = $3",
                        {request_hash, entry.unix_time_s() - kRepetitionWindow / 1s, outcome}));
-  if (earlier_sequence != 0) return StartedAction{earlier_sequence, true};
+  if (earlier_sequence != 0) return earlier_sequence;
   ASSIGN_OR_RETURN(const int64_t last_sequence,
                    connection.query_integer("SELECT MAX(sequence) FROM audit_log"));
   RETURN_IF_ERROR(connection.execute(
@@ -22,14 +22,24 @@ Result<StartedAction> append_entry(Connection& connection, const wire::AuditLogE
       "details, outcome, request_hash) VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
       {last_sequence + 1, entry.unix_time_s(), entry.name(), entry.role(), entry.source_address(),
        entry.action(), entry.details(), outcome, request_hash}));
-  return StartedAction{last_sequence + 1};
+  return last_sequence + 1;
 }
 
 }  // namespace
 
-Result<StartedAction> start_action(Connection& connection, const wire::AuditLogEntry& entry,
-                                   int64_t request_hash) {
-  return append_entry(connection, entry, kUnknownOutcome, request_hash);
+Result<int64_t> start_action(Connection& connection, const wire::AuditLogEntry& entry,
+                             const Command& command) {
+  ASSIGN_OR_RETURN(const auto response, find_command_response(connection, command));
+  if (response) return 0;
+  return append_entry(connection, entry, kUnknownOutcome, command.action_hash);
+}
+
+Result<> confirm_action(Connection& connection, const Command& command) {
+  // An equal request that has changed nothing may have completed the entry that both share.
+  constexpr std::string_view kStatement = R"(
+    UPDATE audit_log SET outcome = 'ok'
+    WHERE sequence = (SELECT MAX(sequence) FROM audit_log WHERE request_hash = $1))";
+  return connection.execute(kStatement, {command.action_hash});
 }
 
 Result<> finish_action(Connection& connection, int64_t sequence, const std::string& outcome) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/accounting/schema.hpp"
+#include "ledger/accounting/commands.hpp"
 #include "wire/access.pb.h"
 
 // The record of who has sent which administrative request. No request removes an entry.
@@ -9,15 +9,13 @@ namespace larkspur::accounting {
 // The outcome of a request that is running, or was interrupted and may have taken effect.
 inline constexpr std::string_view kUnknownOutcome = "unknown";
 
-struct StartedAction {
-  int64_t sequence = 0;
-  bool is_retry = false;
-};
-
-// Appends `entry` with kUnknownOutcome, unless one of the last hour has that outcome and
-// `request_hash`: a retry continues that one.
-Result<StartedAction> start_action(Connection& connection, const wire::AuditLogEntry& entry,
-                                   int64_t request_hash);
+// Appends `entry` with kUnknownOutcome, unless one of the last hour has that outcome and the same
+// action_hash: a retry continues that one. Returns its sequence, or 0 if an earlier attempt of
+// `command` has made the change.
+Result<int64_t> start_action(Connection& connection, const wire::AuditLogEntry& entry,
+                             const Command& command);
+// Gives that entry the outcome "ok", in the transaction that makes the change.
+Result<> confirm_action(Connection& connection, const Command& command);
 Result<> finish_action(Connection& connection, int64_t sequence, const std::string& outcome);
 // Appends `entry` with its outcome, unless one of the last hour has that outcome and
 // `request_hash`.

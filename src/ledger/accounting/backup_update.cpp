@@ -1,6 +1,7 @@
 #include "ledger/accounting/backup_update.hpp"
 
 #include "ledger/accounting/outbox.hpp"
+#include "ledger/accounting/snapshot.hpp"
 #include "ledger_log/log_prefix.hpp"
 
 namespace larkspur::accounting {
@@ -60,11 +61,19 @@ Result<int64_t> update_backup(Connection& source, Connection& backup,
 
   const ledger_log::Index start_index = last.index;
   while (true) {
-    ASSIGN_OR_RETURN(const auto entries, source_log.read_entries(last.index, kTransactionSize));
-    if (entries.empty()) break;
+    ASSIGN_OR_RETURN(const auto batch, source_log.read_entries(last.index, kTransactionSize));
+    const std::vector<ledger_log::LogEntry>& entries = batch.entries;
+    if (batch.get_end_index() == 0) break;
+    if (entries.empty()) {
+      return make_error(ErrorCode::kCorruptData, "log entry {} is damaged in the database",
+                        batch.damaged_index);
+    }
     if (!entries.front().can_follow(last))
       return make_refusal("it has changes that the database lacks");
     RETURN_IF_ERROR(backup_log.append_entries(entries));
+    // Only a running ledger rebuilds the balances. The caller rolls this batch back.
+    ASSIGN_OR_RETURN(const bool has_gap, has_payment_gap(backup));
+    if (has_gap) return make_refusal("the ledger has recovered payments from the nodes");
     last = entries.back();
     RETURN_IF_ERROR(backup_log.set_term(last.term));
     RETURN_IF_ERROR(commit_progress(backup));

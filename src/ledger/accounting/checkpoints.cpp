@@ -145,8 +145,9 @@ Result<> check_holders_read(Connection& connection) {
   return make_error(
       ErrorCode::kUnavailable,
       "release 0.3.0 stored its changes on nodes that have not answered since the upgrade: {}. "
-      "Without them the ledger cannot know whether the upgraded database lacks a payout, reversal "
-      "or freeze. Repeat the command once they run or, if that was no backup, snapshot or old "
+      "Without them the ledger cannot know whether the upgraded database lacks a payout, deposit, "
+      "reversal or freeze. Repeat the command once they run or, if that was no backup, snapshot or "
+      "old "
       "copy, pass --ignore-absent-nodes",
       fmt::join(ids | std::views::transform(&NodeId::to_hex), ", "));
 }

@@ -299,7 +299,7 @@ Result<std::vector<PublicKey>> list_recent_nodes(Connection& connection, int64_t
     WHERE (last_seen_unix_time_s > 0 OR passed_audit_count > 0 OR registration_unix_time_s > $1)
       AND (failure_unix_time_s = 0 OR failure_unix_time_s > $1) AND has_departed = 0
       AND node_id NOT IN (SELECT node_id FROM sanctions WHERE kind = 0)
-    ORDER BY node_id)";
+    ORDER BY registration_unix_time_s, node_id)";
   return connection.query_ids<PublicKey>(kQuery, {min_unix_time_s});
 }
 

@@ -41,6 +41,33 @@ Result<> check_same_log(Connection& connection, ledger_log::Index common_index) 
                     "replicas with `serve --replica`");
 }
 
+// The entries' times never fall, so they hide a clock that is far behind them. A restore and a
+// statement must know of it. Returns true once for each hour that such a clock shows.
+Result<bool> record_slow_clock(Connection& connection, int64_t unix_time_s) {
+  constexpr int64_t kMaxLagS = 12h / 1s;
+  constexpr int64_t kResolutionS = 1h / 1s;
+  constexpr std::string_view kStatement = R"(
+    WITH clock AS (
+      SELECT CASE WHEN unix_time_s > $1 THEN $2 ELSE 0 END AS slow_time FROM log_entries
+      ORDER BY log_index DESC LIMIT 1)
+    UPDATE log_state SET slow_clock_unix_time_s = (SELECT slow_time FROM clock)
+    WHERE slow_clock_unix_time_s <> (SELECT slow_time FROM clock) RETURNING slow_clock_unix_time_s)";
+  ASSIGN_OR_RETURN(
+      const int64_t slow_time,
+      connection.query_integer(kStatement,
+                               {unix_time_s + kMaxLagS,
+                                std::max<int64_t>(unix_time_s / kResolutionS * kResolutionS, 1)}));
+  return slow_time != 0;
+}
+
+// Before the first replica set, the database alone confirms commands and registrations.
+bool undoes_confirmed_change(ledger_log::Term term, const sql::RowChanges& inverse) {
+  const auto removes_rows = [&](const char* table) {
+    return inverse.contains(table) && !inverse.at(table).removed_rows.empty();
+  };
+  return term == 0 && (removes_rows("audit_log") || removes_rows("nodes"));
+}
+
 }  // namespace
 
 Result<ledger_log::LogPosition> get_log_position(Connection& connection) {
@@ -50,6 +77,23 @@ Result<ledger_log::LogPosition> get_log_position(Connection& connection) {
   return ledger_log::LogPosition{static_cast<ledger_log::Index>((*row)[0].get_integer()),
                                  static_cast<ledger_log::Term>((*row)[1].get_integer()),
                                  (*row)[2].get_id<Digest>()};
+}
+
+Result<ledger_log::EntryBatch> read_log_entries(Connection& connection,
+                                                ledger_log::Index after_index, size_t max_size) {
+  constexpr std::string_view kQuery = R"(
+    SELECT log_index, hash, content FROM log_entries WHERE log_index > $1 AND log_index <= (
+      SELECT MAX(log_index) FROM (
+        SELECT log_index, size, SUM(size) OVER (ORDER BY log_index) AS total_size FROM (
+          SELECT log_index, size FROM log_entries WHERE log_index > $1 ORDER BY 1 LIMIT $3) AS page
+      ) AS sizes WHERE total_size <= $2 OR total_size = size)
+    ORDER BY log_index)";
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows(kQuery, {after_index, max_size, kPageSize}));
+  ledger_log::EntryBatch batch;
+  for (const sql::Row& row : rows)
+    batch.add_row(row[0].get_integer(), row[1].get_bytes(), row[2].get_bytes());
+  return batch;
 }
 
 Result<bool> Outbox::begin_write() {
@@ -80,6 +124,11 @@ Result<bool> Outbox::log_changes(EntryKind kind) {
   ASSIGN_OR_RETURN(sql::RowChanges changes, take_changes());
   if (changes.empty()) return false;
   RETURN_IF_ERROR(append_transaction(kind, {.changes = std::move(changes)}));
+  ASSIGN_OR_RETURN(const bool is_clock_slow, record_slow_clock(connection_, unix_time_s_));
+  if (!is_clock_slow) return true;
+  RETURN_IF_ERROR(connection_.execute("UPDATE books SET clock_step_count = clock_step_count + 1"));
+  ASSIGN_OR_RETURN(changes, take_changes());
+  RETURN_IF_ERROR(append_transaction(EntryKind::kPermanent, {.changes = std::move(changes)}));
   return true;
 }
 
@@ -98,12 +147,13 @@ Result<> Outbox::finish_recovery() {
                    connection_.query_integer(
                        "UPDATE log_state SET is_forced = 0 WHERE is_forced = 1 RETURNING 1"));
   if (is_forced != 0) RETURN_IF_ERROR(mark_restored(connection_));
+  RETURN_IF_ERROR(apply_retained_revocations(connection_));
   if (lacks_payments || is_forced != 0) {
     spdlog::error(
         "{}, so the ledger collects the payments from the nodes; payouts are frozen until "
         "`larkspur-ledger reconcile`",
         lacks_payments ? "the database is older than the payments in the log"
-                       : "the log has lost the majority of its replicas");
+                       : "the log may have lost confirmed changes");
   }
   ASSIGN_OR_RETURN(sql::RowChanges changes, take_changes());
   if (changes.empty()) return {};
@@ -135,6 +185,16 @@ Result<> Outbox::set_term(ledger_log::Term term) {
   return connection_.execute("UPDATE log_state SET term = $1", {term});
 }
 
+Result<bool> Outbox::is_incomplete() {
+  ASSIGN_OR_RETURN(const int64_t value,
+                   connection_.query_integer("SELECT is_incomplete FROM log_state"));
+  return value != 0;
+}
+
+Result<> Outbox::set_incomplete(bool is_incomplete) {
+  return connection_.execute("UPDATE log_state SET is_incomplete = $1", {is_incomplete});
+}
+
 Result<LogEntry> Outbox::find_last_entry(Index max_index) {
   return select_last_entry(connection_, "log_index <= $1", {max_index});
 }
@@ -144,21 +204,16 @@ Result<LogEntry> Outbox::find_last_control_entry() {
   return select_last_entry(connection_, "kind = 0", {});
 }
 
-Result<std::vector<LogEntry>> Outbox::read_entries(Index after_index, size_t max_size) {
-  constexpr std::string_view kQuery = R"(
-    SELECT content FROM log_entries WHERE log_index > $1 AND log_index <= (
-      SELECT MAX(log_index) FROM (
-        SELECT log_index, size, SUM(size) OVER (ORDER BY log_index) AS total_size FROM (
-          SELECT log_index, size FROM log_entries WHERE log_index > $1 ORDER BY 1 LIMIT $3) AS page
-      ) AS sizes WHERE total_size <= $2 OR total_size = size)
-    ORDER BY log_index)";
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection_.query_rows(kQuery, {after_index, max_size, kPageSize}));
-  std::vector<LogEntry> entries;
-  for (const sql::Row& row : rows) {
-    ASSIGN_OR_RETURN(entries.emplace_back(), LogEntry::from_bytes(row[0].get_bytes()));
-  }
-  return entries;
+Result<ledger_log::EntryBatch> Outbox::read_entries(Index after_index, size_t max_size) {
+  return read_log_entries(connection_, after_index, max_size);
+}
+
+Result<bool> Outbox::repair_entry(const LogEntry& entry) {
+  ASSIGN_OR_RETURN(const auto row, connection_.find_row(
+                                       "UPDATE log_entries SET hash = $1, content = $2 WHERE "
+                                       "log_index = $3 AND (hash = $1 OR content = $2) RETURNING 1",
+                                       {entry.hash, sql::Blob{entry.to_bytes()}, entry.index}));
+  return row.has_value();
 }
 
 Result<> Outbox::append_entry(const LogEntry& entry) {
@@ -217,6 +272,7 @@ Result<std::vector<sql::RowChanges>> Outbox::decode_leading_changes(
 
 Result<> Outbox::truncate_after(Index index) {
   RETURN_IF_ERROR(check_same_log(connection_, index));
+  RETURN_IF_ERROR(retain_revocations(connection_));
   bool has_gap = false;
   ASSIGN_OR_RETURN(auto last, get_log_position(connection_));
   while (last.index > index) {
@@ -226,6 +282,7 @@ Result<> Outbox::truncate_after(Index index) {
         connection_.query_rows("DELETE FROM log_entries WHERE log_index = $1 RETURNING undo_record",
                                {removed_index}));
     ASSIGN_OR_RETURN(const auto inverse, decode_transaction(schema_, rows.at(0)[0].get_bytes()));
+    if (undoes_confirmed_change(last.term, inverse.changes)) RETURN_IF_ERROR(set_incomplete(true));
     RETURN_IF_ERROR(sql::apply_changes(connection_, schema_, inverse.changes));
     RETURN_IF_ERROR(take_changes());
     ASSIGN_OR_RETURN(last, get_log_position(connection_));
@@ -233,6 +290,8 @@ Result<> Outbox::truncate_after(Index index) {
                inverse.kind == wire::TRANSACTION_KIND_REBUILD;
   }
   if (has_gap) RETURN_IF_ERROR(mark_payment_gap(connection_));
+  RETURN_IF_ERROR(connection_.execute(
+      "DELETE FROM retained_revocations WHERE (SELECT is_incomplete FROM log_state) = 0"));
   ASSIGN_OR_RETURN(const bool is_forced, ends_with_forced_set());
   return connection_.execute("UPDATE log_state SET is_forced = $1", {is_forced});
 }
@@ -284,12 +343,13 @@ Result<> Outbox::append_transaction(EntryKind kind, Transaction transaction) {
   ASSIGN_OR_RETURN(const std::string bytes, encode_transaction(schema_, transaction));
   ASSIGN_OR_RETURN(const std::string undo_record, make_undo_record(std::move(transaction)));
   ASSIGN_OR_RETURN(LogEntry entry, find_last_entry(ledger_log::kMaxIndex));
+  // Under a clock that is behind, the entry would expire early.
+  const int64_t unix_time_s = std::max(unix_time_s_, entry.unix_time_s);
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxPartSize) {
     const bool is_last = offset + kMaxPartSize >= bytes.size();
     const auto flags =
         static_cast<char>((offset == 0 ? kFirstPartFlag : 0) | (is_last ? kLastPartFlag : 0));
-    entry =
-        codec_.seal_entry(entry, kind, unix_time_s_, flags + bytes.substr(offset, kMaxPartSize));
+    entry = codec_.seal_entry(entry, kind, unix_time_s, flags + bytes.substr(offset, kMaxPartSize));
     RETURN_IF_ERROR(insert_entry(entry, is_last ? undo_record : ""));
   }
   return {};

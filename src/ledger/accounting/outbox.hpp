@@ -13,7 +13,7 @@ class Outbox final : public ledger_log::LogTable {
   using Index = ledger_log::Index;
   using LogEntry = ledger_log::LogEntry;
 
-  // `unix_time_s` is the time of new entries.
+  // `unix_time_s` is the time of new entries, unless the last entry's is later.
   Outbox(Connection& connection, const sql::Schema& schema, const ledger_log::EntryCodec& codec,
          int64_t unix_time_s)
       : connection_(connection), schema_(schema), codec_(codec), unix_time_s_(unix_time_s) {}
@@ -34,9 +34,12 @@ class Outbox final : public ledger_log::LogTable {
 
   Result<ledger_log::Term> get_term() override;
   Result<> set_term(ledger_log::Term term) override;
+  Result<bool> is_incomplete() override;
+  Result<> set_incomplete(bool is_incomplete) override;
   Result<LogEntry> find_last_entry(Index max_index) override;
   Result<LogEntry> find_last_control_entry() override;
-  Result<std::vector<LogEntry>> read_entries(Index after_index, size_t max_size) override;
+  Result<ledger_log::EntryBatch> read_entries(Index after_index, size_t max_size) override;
+  Result<bool> repair_entry(const LogEntry& entry) override;
   Result<> append_entry(const LogEntry& entry) override;
   // Replays consecutive payments with one statement per table.
   Result<> append_entries(std::span<const LogEntry> entries) override;
@@ -68,6 +71,9 @@ class Outbox final : public ledger_log::LogTable {
 
 // Returns the position of the outbox's last entry, without reading that entry.
 Result<ledger_log::LogPosition> get_log_position(Connection& connection);
+// Does what Outbox::read_entries does.
+Result<ledger_log::EntryBatch> read_log_entries(Connection& connection,
+                                                ledger_log::Index after_index, size_t max_size);
 // Returns whether Outbox::finish_recovery must precede further writes.
 Result<bool> needs_recovery(Connection& connection);
 

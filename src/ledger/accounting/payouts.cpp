@@ -5,6 +5,7 @@
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/text.hpp"
+#include "ledger/accounting/unfinished_payouts.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -197,7 +198,7 @@ Result<> check_payouts_allowed(Connection& connection) {
                       "payouts are frozen since the database was restored; run `larkspur-ledger "
                       "reconcile`");
   }
-  return {};
+  return check_payouts_exported(connection);
 }
 
 Result<wire::PreviewPayoutResponse> preview_payout(Connection& connection,
@@ -267,6 +268,16 @@ Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
   wire::ImportPayoutResponse response;
   response.set_imported_amount(imported.value);
   return response;
+}
+
+Result<> expect_payout_number(Connection& connection, int64_t number) {
+  ASSIGN_OR_RETURN(const int64_t last_number,
+                   connection.query_integer("SELECT MAX(number) FROM payouts"));
+  if (last_number >= number) return {};
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state == RestoreState::kNone) RETURN_IF_ERROR(mark_restored(connection));
+  return connection.execute("UPDATE books SET min_payout_number = $1 WHERE min_payout_number < $1",
+                            {number});
 }
 
 Result<> expect_payout(Connection& connection, const std::string& reference) {

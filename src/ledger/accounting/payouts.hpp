@@ -8,7 +8,7 @@ namespace larkspur::accounting {
 // Ignores the case of `reference`.
 Result<std::optional<wire::Payout>> find_payout(Connection& connection,
                                                 const std::string& reference);
-// Fails with kPermissionDenied until a restore is finished.
+// Fails with kPermissionDenied until a restore is finished and each payout is exported.
 Result<> check_payouts_allowed(Connection& connection);
 
 // Lists the unpaid earnings of every account that is not frozen and is owed at least min_amount, as
@@ -32,6 +32,9 @@ Result<wire::ListPayoutItemsResponse> list_payout_items(
 Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
                                                  const wire::ImportPayoutRequest& request,
                                                  int64_t unix_time_s);
+
+// Marks the database as restored if it lacks payout `number`, of which the nodes know.
+Result<> expect_payout_number(Connection& connection, int64_t number);
 
 // Freezes payouts if `reference`, which the bank has seen, is not empty and not in the ledger
 // tables.

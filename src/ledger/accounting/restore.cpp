@@ -55,6 +55,21 @@ Result<> clear_destination(Connection& connection) {
   return {};
 }
 
+// Returns what the ledger's clock showed at its last change, or 0.
+Result<int64_t> get_last_change_time(Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  if (version < kLogFormatVersion) {
+    return connection.query_integer(
+        "SELECT unix_time_s FROM checkpoints ORDER BY number DESC LIMIT 1");
+  }
+  if (version > kLogFormatVersion) {
+    const auto slow_time = connection.query_integer("SELECT slow_clock_unix_time_s FROM log_state");
+    if (slow_time != 0) return slow_time;
+  }
+  return connection.query_integer(
+      "SELECT unix_time_s FROM log_entries WHERE kind <> 0 ORDER BY log_index DESC LIMIT 1");
+}
+
 }  // namespace
 
 Result<> copy_tables(Connection& source, Connection& destination) {
@@ -123,13 +138,7 @@ Result<> record_backup_values(Connection& connection) {
   RETURN_IF_ERROR(
       connection.execute("UPDATE accounts SET is_freeze_restored = 0 WHERE is_frozen = 1"));
   RETURN_IF_ERROR(connection.execute("UPDATE books SET min_node_count = 0"));
-  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
-  ASSIGN_OR_RETURN(const int64_t last_change_time,
-                   connection.query_integer(
-                       version < kLogFormatVersion
-                           ? "SELECT unix_time_s FROM checkpoints ORDER BY number DESC LIMIT 1"
-                           : "SELECT unix_time_s FROM log_entries WHERE kind <> 0 ORDER BY "
-                             "log_index DESC LIMIT 1"));
+  ASSIGN_OR_RETURN(const int64_t last_change_time, get_last_change_time(connection));
   // The clock may have been set back since the last journal entry.
   RETURN_IF_ERROR(connection.execute(
       "UPDATE books SET backup_unix_time_s = $1 WHERE $1 BETWEEN 1 AND backup_unix_time_s",
@@ -144,6 +153,25 @@ Result<> record_backup_values(Connection& connection) {
         registration_unix_time_s > (SELECT backup_unix_time_s FROM books) - 86400 THEN 1
       ELSE 0 END)";
   return connection.execute(kStatement, {last_change_time});
+}
+
+Result<> retain_revocations(Connection& connection) {
+  constexpr std::string_view kStatement = R"(
+    INSERT INTO retained_revocations
+    SELECT public_key, '', removal_unix_time_s FROM admin_keys WHERE removal_unix_time_s <> 0
+    UNION ALL SELECT $1, id, 0 FROM invitations WHERE is_revoked = 1)";
+  return connection.execute(kStatement, {sql::Blob()});
+}
+
+Result<> apply_retained_revocations(Connection& connection) {
+  RETURN_IF_ERROR(connection.execute(R"(
+    UPDATE admin_keys SET removal_unix_time_s = retained.unix_time_s
+    FROM retained_revocations AS retained
+    WHERE retained.public_key = admin_keys.public_key AND removal_unix_time_s = 0)"));
+  RETURN_IF_ERROR(connection.execute(R"(
+    UPDATE invitations SET is_revoked = 1
+    WHERE is_revoked = 0 AND id IN (SELECT invitation_id FROM retained_revocations))"));
+  return connection.execute("DELETE FROM retained_revocations");
 }
 
 Result<> freeze_payouts(Connection& connection) {

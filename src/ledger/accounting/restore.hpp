@@ -25,6 +25,10 @@ Result<> mark_restored(Connection& connection);
 // Records the unpaid earnings and the online nodes of ledger tables that have just gone back in
 // time.
 Result<> record_backup_values(Connection& connection);
+// An undo that counts as a restore must revive no administrative key and no invitation. The first
+// saves the revoked ones before it, and the second revokes them again after the replay.
+Result<> retain_revocations(Connection& connection);
+Result<> apply_retained_revocations(Connection& connection);
 // Freezes payouts until finish_restore, for ledger tables that lack a payout.
 Result<> freeze_payouts(Connection& connection);
 

@@ -419,11 +419,35 @@ constexpr std::array kVersion4Statements = {
     "CREATE INDEX journal_credits ON journal (credit_account, id) WHERE kind <> 'payment'",
 };
 
+constexpr std::array kVersion5Tables = {
+    Table{"retained_revocations", R"(
+      public_key BYTEA NOT NULL,
+      invitation_id TEXT NOT NULL,
+      unix_time_s BIGINT NOT NULL)",
+          false},
+    Table{"command_responses", R"(
+      request_hash BYTEA PRIMARY KEY,
+      unix_time_s BIGINT NOT NULL,
+      response BYTEA NOT NULL)",
+          false},
+    Table{"unfinished_payouts", R"(
+      number BIGINT PRIMARY KEY,
+      needs_announcement BIGINT NOT NULL,
+      needs_export BIGINT NOT NULL)"},
+};
+
+// A new column of an existing logged table would also need new capture triggers.
+constexpr std::array kVersion5Statements = {
+    "ALTER TABLE log_state ADD COLUMN is_incomplete BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE log_state ADD COLUMN slow_clock_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    "CREATE INDEX command_responses_times ON command_responses (unix_time_s)",
+};
+
 // The log itself, and observations that each copy of the database makes on its own.
 constexpr auto kUnloggedNames = std::to_array<std::string_view>(
-    {"log_entries", "log_state", "captured_rows", "diverged_changes", "witnesses", "catalog_leases",
-     "books.commit_count", "nodes.state", "nodes.version", "nodes.last_seen_unix_time_s",
-     "nodes.failure_unix_time_s", "nodes.is_upgrading"});
+    {"log_entries", "log_state", "captured_rows", "diverged_changes", "retained_revocations",
+     "witnesses", "catalog_leases", "books.commit_count", "nodes.state", "nodes.version",
+     "nodes.last_seen_unix_time_s", "nodes.failure_unix_time_s", "nodes.is_upgrading"});
 
 bool is_logged(std::string_view name) { return std::ranges::count(kUnloggedNames, name) == 0; }
 
@@ -433,6 +457,7 @@ constexpr std::array kMigrations = {
     Migration{kVersion2Tables, kVersion2Statements, convert_version_1_rows},
     Migration{kVersion3Tables, kVersion3Statements, convert_version_2_rows},
     Migration{kVersion4Tables, kVersion4Statements},
+    Migration{kVersion5Tables, kVersion5Statements},
 };
 static_assert(std::ssize(kMigrations) == kFormatVersion);
 
@@ -500,8 +525,14 @@ Result<int64_t> get_format_version(Connection& connection) {
 
 Result<> upgrade_database(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  sql::Schema captured;
+  if (version >= kLogFormatVersion) {
+    ASSIGN_OR_RETURN(captured, load_logged_schema(connection));
+  }
   RETURN_IF_ERROR(apply_migrations(connection, std::span(kMigrations).subspan(version)));
-  if (version < kLogFormatVersion) RETURN_IF_ERROR(start_change_capture(connection));
+  ASSIGN_OR_RETURN(sql::Schema schema, load_logged_schema(connection));
+  std::erase_if(schema, [&](const auto& table) { return captured.contains(table.first); });
+  RETURN_IF_ERROR(sql::create_capture_triggers(connection, schema));
   return connection.execute("UPDATE books SET format_version = $1", {kFormatVersion});
 }
 

@@ -131,6 +131,14 @@ Result<> mark_payment_gap(Connection& connection) {
     WHERE gap_unix_time_s = 0)");
 }
 
+Result<bool> has_payment_gap(Connection& connection) {
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  if (version < kLogFormatVersion) return false;
+  ASSIGN_OR_RETURN(const int64_t gap_time,
+                   connection.query_integer("SELECT gap_unix_time_s FROM log_state"));
+  return gap_time != 0;
+}
+
 Result<bool> rebuild_balances(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t gap_time,
                    connection.query_integer("SELECT gap_unix_time_s FROM log_state"));
@@ -148,6 +156,9 @@ Result<bool> rebuild_balances(Connection& connection) {
     RETURN_IF_ERROR(mark_restored(connection));
     RETURN_IF_ERROR(connection.execute(
         "UPDATE books SET backup_unix_time_s = $1 WHERE backup_unix_time_s > $1", {gap_time}));
+    // A payment in the gap can have any time if the clock has been far behind.
+    RETURN_IF_ERROR(
+        connection.execute("UPDATE books SET backup_unix_time_s = 1 WHERE clock_step_count > 0"));
   }
   RETURN_IF_ERROR(replay_diverged_changes(connection));
   return is_incomplete;

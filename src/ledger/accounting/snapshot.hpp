@@ -18,6 +18,9 @@ Result<> apply_snapshot(Connection& connection, const sql::Schema& schema,
 // Records that payments since the last journal entry of a payment may be missing or duplicated.
 Result<> mark_payment_gap(Connection& connection);
 
+// Returns whether the balances wait for rebuild_balances.
+Result<bool> has_payment_gap(Connection& connection);
+
 // After mark_payment_gap, derives the payments' journal entries and all balances from the payment
 // rows. If some are missing, it marks the database as restored and returns true. It scans the
 // payments.

@@ -2,12 +2,18 @@
 
 #include <unordered_map>
 
+#include "ledger/accounting/schema.hpp"
 #include "rpc/rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
 using EncodedValues = google::protobuf::RepeatedField<int64_t>;
+
+// books.format_version describes one copy's tables, and no replay may change it. So the log always
+// states kLogFormatVersion there.
+constexpr std::string_view kVersionTable = "books";
+constexpr int kVersionColumnIndex = 1;
 
 // Stores each distinct string once, so that the second row of a payment does not repeat its
 // address.
@@ -73,7 +79,10 @@ Result<std::string> encode_transaction(const sql::Schema& schema, const Transact
       removed_rows[{row.begin(), row.begin() + key_size}] = &row;
     for (const sql::Row& row : changes.added_rows) {
       if (!removed_rows.empty()) removed_rows.erase({row.begin(), row.begin() + key_size});
+      const int offset = table.added_rows_size();
       encoder.append_values(row, *table.mutable_added_rows());
+      if (name == kVersionTable)
+        table.set_added_rows(offset + kVersionColumnIndex, kLogFormatVersion);
     }
     for (const auto& [key, row] : removed_rows)
       encoder.append_values(std::span(*row).first(key_size), *table.mutable_removed_keys());
@@ -102,6 +111,8 @@ Result<Transaction> decode_transaction(const sql::Schema& schema, const std::str
                      decode_rows(message, table.removed_keys(), columns.first(key_size)));
     ASSIGN_OR_RETURN(changes.added_rows,
                      decode_rows(message, table.added_rows(), columns.first(table.column_count())));
+    if (table.name() != kVersionTable || table.column_count() <= kVersionColumnIndex) continue;
+    for (sql::Row& row : changes.added_rows) row[kVersionColumnIndex] = kFormatVersion;
   }
   return transaction;
 }

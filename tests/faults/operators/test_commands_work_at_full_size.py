@@ -1,13 +1,12 @@
 """Every operator's command works on a ledger that knows 30,000 nodes and 3,000 accounts.
 
-Seven nodes run. The others have rows in the database and records in peers.cache, and are off.
+Seven nodes run. The others are off, and the ledger registers them from peers.cache.
 """
 
 import contextlib
 import os
 import shutil
 import sqlite3
-import time
 
 import pytest
 
@@ -24,39 +23,28 @@ ACCOUNT_COUNT = 3_000
 RUNNING_NODE_COUNT = 7
 PRICE = 10**8
 CLIP_SIZE = 2 << 20
+WAIVER = "--ignore-absent-nodes"
 TIMEOUT_ARGUMENTS = ("--timeout", "300s")
 
 
-def add_absent_nodes(network, database_url, accounts):
-    """Registers the nodes, and gives each an equal weight in the current epoch."""
-    blob_format = r"'\x{}'" if database_url else "x'{}'"
-    now = int(time.time())
-    node_rows = []
-    for index in range(NODE_COUNT):
-        node_id, key = (blob_format.format(os.urandom(32).hex()) for _ in range(2))
-        account = accounts[index % ACCOUNT_COUNT]
-        node_rows.append(f"({node_id}, {key}, '{account}', '', {now}, {key}, {now}, '0.4.0', 2)")
-    statements = [
-        "INSERT INTO accounts (account, balance, unpaid_earnings) VALUES "
-        + ", ".join(f"('{account}', 0, 0)" for account in accounts),
-        "INSERT INTO nodes (node_id, public_key, payout_account, invitation_id, "
-        "registration_unix_time_s, installation_id, last_seen_unix_time_s, version, is_reconciled) "
-        "VALUES " + ", ".join(node_rows),
+def add_epoch_weights(network, database_url):
+    """Gives each node a weight in the current epoch, as passed audits would."""
+    statement = (
         "INSERT INTO epoch_weights SELECT (SELECT MAX(number) FROM epochs), node_id, "
-        f"{PRICE} FROM nodes WHERE invitation_id = ''",
-    ]
+        f"{PRICE} FROM nodes WHERE last_seen_unix_time_s = 0 ON CONFLICT DO NOTHING"
+    )
     if database_url:
-        query_database(database_url, ";".join(statements))
+        query_database(database_url, statement)
     else:
         path = network.ledger_directory / "ledger.sqlite"
         with contextlib.closing(sqlite3.connect(path)) as connection:
-            connection.executescript(";".join(statements))
-    append_cached_records(network, NODE_COUNT)
+            connection.executescript(statement)
 
 
 def run_account_commands(run_command, directory, accounts):
     rows = [row for row in run_command("accounts")["accounts"] if row["account"] in set(accounts)]
     assert len(rows) == ACCOUNT_COUNT
+    assert run_command("deposit", accounts[0], 50, "--reference", "cash", WAIVER)["is_new"]
     transactions = (
         format_ofx_transaction("CREDIT", "1.00", f"bank-{index}", row["payment_code"])
         for index, row in enumerate(rows)
@@ -66,7 +54,6 @@ def run_account_commands(run_command, directory, accounts):
     for _ in range(2):
         run_command("deposit", "--statement", statement)
     assert run_command("status")["deposits"] == deposits + ACCOUNT_COUNT * 100
-    assert run_command("deposit", accounts[0], 50, "--reference", "cash")["is_new"]
     assert run_command("reverse", "--reference", "cash")["is_new"]
     assert run_command("transfer", *accounts[:2], 50, "--reference", "gift")["is_new"]
     run_command("label", accounts[0], "Harbour Films")
@@ -118,15 +105,23 @@ def test_commands_work_at_full_size(stack, directory, database):
     cache_file = network.ledger_directory / "peers.cache"
     wait_until(lambda: run_command("status") and cache_file.exists(), 60, "a census ends")
     network.stop_ledgers()
-    accounts = [format_account(os.urandom(32)) for _ in range(ACCOUNT_COUNT)]
-    add_absent_nodes(network, url, accounts)
+    payout_keys = [os.urandom(32) for _ in range(ACCOUNT_COUNT)]
+    accounts = list(map(format_account, payout_keys))
+    append_cached_records(network, NODE_COUNT, payout_keys)
     network.ledgers[0].start()
+    wait_until(
+        lambda: run_command("status")["registered_node_count"] == NODE_COUNT + RUNNING_NODE_COUNT,
+        300,
+        "the ledger has adopted the nodes' certificates",
+    )
     backup = directory / "backup"
-    wait_until(lambda: network.try_command("accounts").exit_status == 0, 300, "the ledger serves")
     run_command("backup", backup)
     assert (backup / "peers.cache").stat().st_size > 200 * NODE_COUNT
 
     run_account_commands(run_command, directory, accounts)
+    network.ledgers[0].stop()
+    add_epoch_weights(network, url)
+    network.ledgers[0].start()
     run_command("publish", "--param", "epoch_s=5")
     network.ledgers[0].stop()
     network.ledgers[0].start()
@@ -136,7 +131,7 @@ def test_commands_work_at_full_size(stack, directory, database):
 
     wait_until(lambda: len(list_payout_items()) >= ACCOUNT_COUNT, 300, "all have earnings", 1)
     run_command("publish", "--param", "epoch_s=86400")
-    payout = run_command("payout", "--reference", "january", "--ignore-absent-nodes")
+    payout = run_command("payout", "--reference", "january", WAIVER)
     assert len(payout["items"]) >= ACCOUNT_COUNT
     run_node_commands(run_command, network, accounts)
     assert run_command("check")["is_balanced"]
@@ -158,7 +153,7 @@ def test_commands_work_at_full_size(stack, directory, database):
         replica.kill()
     force = ("replica", "force", *map(network.get_node_endpoint, range(3)))
     wait_until(lambda: network.try_command(*force).exit_status == 0, 120, "the set is forced")
-    run_command("reconcile", "--last-payout", "january", "--ignore-absent-nodes")
+    run_command("reconcile", "--last-payout", "january", WAIVER)
     assert not run_command("status")["is_restore_pending"]
     assert run_command("check")["is_balanced"]
     assert list_balances() == expected_balances

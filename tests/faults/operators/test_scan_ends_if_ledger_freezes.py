@@ -4,8 +4,6 @@ import signal
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import write_random_file
@@ -18,7 +16,6 @@ COMMANDS = {
 }
 
 
-@pytest.mark.known_bug
 def test_scan_ends_if_ledger_freezes(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

@@ -13,7 +13,7 @@ from harness.footage import write_random_file
 from harness.programs import build_command, run_json_command
 
 
-@pytest.mark.known_bug
+@pytest.mark.slow
 def test_updated_backup_passes_check_after_recovery(stack, directory):
     programs.PROGRAM_DIRECTORY = Path(os.environ["RELEASE_0_3_BIN"])
     network = start_network(stack, directory)

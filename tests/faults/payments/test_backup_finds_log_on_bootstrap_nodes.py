@@ -24,7 +24,6 @@ class BootstrapReplicaNetwork(FaultNetwork):
 
 
 @pytest.mark.parametrize("case", ["replica_option", "new_bootstrap_nodes"])
-@pytest.mark.known_bug
 def test_backup_finds_log_on_bootstrap_nodes(stack, directory, case):
     network = BootstrapReplicaNetwork(directory, stack)
     old_indexes, new_indexes = range(3), range(3, 6)

@@ -7,8 +7,6 @@ import contextlib
 import shutil
 import sqlite3
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.log_faults import get_replica_directory, start_replicas
@@ -26,7 +24,6 @@ def flip_entry_bit(database_path):
     database_path.write_bytes(data.replace(content, damaged_content))
 
 
-@pytest.mark.known_bug
 def test_damaged_outbox_entry_blocks_no_replica(stack, directory):
     network = start_network(stack, directory)
     network.create_client("payer", BALANCE)

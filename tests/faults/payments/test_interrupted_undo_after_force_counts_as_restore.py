@@ -26,8 +26,8 @@ def force_new_set(network):
         network.run_command("invite", "--count", 1000, "--note", "n" * 200)
 
 
-@pytest.mark.known_bug
-def test_interrupted_undo_after_force_counts_as_restore(stack, directory):
+@pytest.mark.parametrize("options", [(), ("--ignore-absent-nodes",)], ids=["plain", "waived"])
+def test_interrupted_undo_after_force_counts_as_restore(stack, directory, options):
     network = start_network(stack, directory)
     payer = network.create_client("payer", BALANCE)
     account = payer.get_account()
@@ -42,8 +42,9 @@ def test_interrupted_undo_after_force_counts_as_restore(stack, directory):
     replace_directory(snapshot, network.ledger_directory)
     start_replicas(network.log_replicas.daemons)
     network.start_ledgers()
-    deposit = network.try_command("deposit", account, 777, "--reference", "bank-2")
+    deposit = network.try_command("deposit", account, 777, "--reference", "bank-2", *options)
     if deposit.exit_status != 0:
+        require_condition(not options, "the waiver permits the deposit")
         log_message("the older database has refused the deposit:", deposit.output)
         return
 

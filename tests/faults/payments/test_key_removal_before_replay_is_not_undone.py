@@ -5,8 +5,6 @@ down. `admin remove` must fail, or the removed key must stay without rights afte
 In the control the backup is made once the replica set exists.
 """
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.programs import build_command, run_json_command
@@ -15,7 +13,6 @@ from harness.store_faults import try_wait_until
 AMOUNT = 10**8
 
 
-@pytest.mark.known_bug
 def test_key_removal_before_replay_is_not_undone(stack, directory):
     network = FaultNetwork(directory, stack)
     network.replica_node_count = 3

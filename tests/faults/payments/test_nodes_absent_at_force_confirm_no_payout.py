@@ -29,7 +29,7 @@ def wait_for_census(network, expected_count):
     )
 
 
-@pytest.mark.known_bug
+@pytest.mark.slow
 def test_nodes_absent_at_force_confirm_no_payout(stack, directory):
     network = start_network(
         stack,

@@ -6,8 +6,6 @@ Replica 2 is intact, but was off during the payout.
 
 import shutil
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -24,7 +22,6 @@ PRICE = 10**6
 DEPOSIT_AMOUNT = 777
 
 
-@pytest.mark.known_bug
 def test_old_and_empty_replicas_repeat_no_payout(stack, directory):
     network = start_network(
         stack,

@@ -9,8 +9,6 @@ import contextlib
 import sqlite3
 from pathlib import Path
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.store_faults import try_wait_until
@@ -29,7 +27,6 @@ def flip_entry_bit(log_path, entry_index):
     log_path.write_bytes(data.replace(content, content[:-1] + bytes([content[-1] ^ 1])))
 
 
-@pytest.mark.known_bug
 def test_replay_survives_damaged_entry_in_each_replica(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client")

@@ -7,8 +7,6 @@ In the control there are three replicas, of which one returns to the snapshot.
 
 import shutil
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -20,7 +18,6 @@ PRICE = 10**6
 DEPOSIT_AMOUNT = 777
 
 
-@pytest.mark.known_bug
 def test_single_replica_repeats_no_payout(stack, directory):
     network = FaultNetwork(directory, stack, price_floor=PRICE, price_ceiling=10 * PRICE, epoch_s=3)
     network.replica_node_count = 3 if IS_CONTROL else 1

@@ -8,8 +8,6 @@ In the control the answer arrives.
 
 import re
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -20,7 +18,6 @@ PRICE = 10**6
 UNKNOWN_OUTCOME_PATTERN = r"unknown|unconfirmed|\bmay\b|\bmight\b|same (--)?reference"
 
 
-@pytest.mark.known_bug
 def test_unexported_payout_is_reported(stack, directory):
     network = FaultNetwork(directory, stack, price_floor=PRICE, price_ceiling=10 * PRICE, epoch_s=3)
     network.start_proxied_ledger("--audit-interval", "0.1s")
