@@ -21,6 +21,26 @@ constexpr Duration kLeasePollInterval = 250ms;
 constexpr Duration kLeaseWaitTimeout = 2min;
 // Covers one window of the ledger's rate limit.
 constexpr Duration kAttestationTimeout = 90s;
+// So many refusals show an outage, in which the ledger would refuse all further claims too.
+constexpr int kMaxRefusedClaimCount = 8;
+
+Task<Result<>> run_check(std::function<Result<>()> check) { co_return check(); }
+
+// A saved chunk has the receipts of a majority, and a node in an outage's minority does not attest.
+Task<Result<>> confirm_chunk_loss(Job& job, ChunkAddress address) {
+  Client& client = job.get_client();
+  CO_RETURN_IF_ERROR(co_await job.get_retry_policy().run_with_retries(
+      [&] { return client.check_group(address); }));
+  const Result<Payload> chunk = co_await client.fetch_chunk(address);
+  if (chunk) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "chunk {} of a project's manifest is not lost; repeat the command",
+                         address.to_hex());
+  }
+  if (!is_missing_chunk(chunk.error().code)) co_return std::unexpected(chunk.error());
+  // An outage may have begun during the fetch.
+  co_return co_await client.check_group(address);
+}
 
 Task<Result<Semaphore::Permit>> acquire_permit(Semaphore& semaphore) {
   co_return co_await semaphore.acquire();
@@ -61,6 +81,7 @@ Task<Result<Semaphore::Permit>> Catalog::acquire_lock(Job& job) {
   if (auto lock = mutex_.try_acquire()) co_return *std::move(lock);
   const Duration timeout = limit_attempt_duration(kLockTimeout, job.get_options().retry_duration);
   co_return co_await job.get_retry_policy().run_with_retries(
+      std::make_shared<RetryPolicy::ProgressScope>(),
       [&] { return try_acquire_lock(job.get_loop(), timeout); });
 }
 
@@ -103,6 +124,7 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
     if (job.get_session().get_team() == nullptr) CO_RETURN_IF_ERROR(co_await update_index(job));
   }
   team_validator_.retry_undecided_records();
+  team_validator_.forget_claims();
   const bool is_retried = needs_ledger || job.get_options().retry_duration;
   const Result<> exchange = co_await exchange_records(
       job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
@@ -149,6 +171,7 @@ Task<Result<>> Catalog::update_index(Job& job) {
 Task<Result<>> Catalog::report_missing_manifests(Job& job) {
   while (true) {
     bool has_attestation = false;
+    int refusal_count = 0;
     for (wire::ChunkAbsence& claim : team_validator_.take_missing_chunks()) {
       wire::AttestAbsenceRequest request;
       *request.mutable_absence() = std::move(claim);
@@ -160,11 +183,12 @@ Task<Result<>> Catalog::report_missing_manifests(Job& job) {
         break;
       }
       has_attestation |= response->is_appended();
+      if (!response->is_appended() && ++refusal_count == kMaxRefusedClaimCount) break;
     }
     if (!has_attestation) co_return {};
     job.log_warning(
         "the network lacks chunks of a writer's version of a project; unless that version can be "
-        "read without them, `ls` lists it as detached, and `team list` counts it as rejected");
+        "read without them, `ls` lists it as detached");
     CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
     CO_RETURN_IF_ERROR(co_await update_index(job));
   }
@@ -175,6 +199,9 @@ Result<> Catalog::add_missing_keys(Job& job) {
     ASSIGN_OR_RETURN(const bool is_added, index_.add_missing_key(secret.derive_catalog_key()));
     if (is_added) unrecorded_secrets_.push_back(secret);
   }
+  const Session& session = job.get_session();
+  if (session.get_team() != nullptr && session.get_role() >= wire::TEAM_ROLE_WRITER)
+    unrecorded_secrets_ = team_validator_.list_unpublished_secrets(*session.get_team());
   log_->set_catalog_keys(index_.get_catalog_keys());
   return {};
 }
@@ -195,6 +222,10 @@ Task<Result<>> Catalog::replicate_backlog(Job& job) {
 }
 
 Task<Result<>> Catalog::append_key_record(Job& job, Secret other_secret) {
+  if (job.get_session().get_team() != nullptr) {
+    co_return co_await append_control_record(
+        job, [&](const Secret& secret) { return encrypt_key_record(secret, other_secret); });
+  }
   const Secret& secret = job.get_secret();
   // A rotation that a restore has lost may be repeated, and no secret may lead to a later one.
   if (other_secret.get_generation() > secret.get_generation()) {
@@ -247,7 +278,11 @@ std::set<ChunkAddress> Catalog::list_blocking_records() const {
 Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) const {
   // An unknown entry has either taken the next revision, or that of an earlier time.
   const uint64_t next_revision = index_.get_last_revision() + unknown_count + 1;
-  if (unknown_count == 0) co_return next_revision;
+  // The ledger may also have lost an entry without a trace, which another home can still return.
+  if (unknown_count == 0) {
+    co_return std::max(next_revision,
+                       static_cast<uint64_t>(log_->get_ledger_unix_time()) * kRevisionsPerSecond);
+  }
   CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(wire::GetBeaconRequest()));
   CO_ASSIGN_OR_RETURN(
       const auto beacon,
@@ -259,9 +294,7 @@ Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) 
 Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "discarding a record"));
-  const std::set<ChunkAddress> undecided = team_validator_.list_undecided_addresses();
-  std::set<ChunkAddress> addresses = list_blocking_records();
-  addresses.insert(undecided.begin(), undecided.end());
+  const std::set<ChunkAddress> addresses = list_blocking_records();
   for (const ChunkAddress& address : list_missing_records()) {
     const auto probe_record = [&] { return job.get_client().probe_chunk(address); };
     CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
@@ -272,17 +305,71 @@ Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
                            address.to_hex(), format_count(probe.holders.size(), "node"));
     }
   }
+  // A team's version that returns must not take the name from those that follow the acceptance.
+  const bool is_final = job.get_session().get_team() != nullptr;
   for (const ChunkAddress& address : addresses) {
-    for (bool is_appended = false; !is_appended;) {
-      const CipherKey catalog_key = job.get_secret().derive_catalog_key();
-      CO_ASSIGN_OR_RETURN(is_appended, co_await log_->append_if_current(
-                                           job, encrypt_loss_record(catalog_key, address,
-                                                                    undecided.contains(address))));
-      CO_RETURN_IF_ERROR(co_await update_index(job));
-    }
+    CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
+      return encrypt_loss_record(secret.derive_catalog_key(), address, is_final);
+    }));
+  }
+  size_t count = addresses.size();
+  // Another home may be unable to validate a version whose result this one has stored.
+  team_validator_.revalidate_accepted_records();
+  while (true) {
+    team_validator_.retry_undecided_records();
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+    if (index_.check_all_decided()) break;
+    CO_ASSIGN_OR_RETURN(const size_t accepted_count, co_await accept_lost_manifests(job));
+    count += accepted_count;
   }
   CO_RETURN_IF_ERROR(co_await log_->replicate_appended_records(job));
-  co_return addresses.size();
+  co_return count;
+}
+
+Task<Result<size_t>> Catalog::accept_lost_manifests(Job& job) {
+  std::map<ChunkAddress, UndecidedRecord> records = team_validator_.get_undecided_records();
+  // The decision of the first record can make its successors readable.
+  std::erase_if(records, [](const auto& item) { return item.second.is_deferred; });
+  std::map<ChunkAddress, bool> losses;  // The value is true for a record, and false for a chunk.
+  for (const auto& [record_address, record] : records) {
+    const bool is_earlier_link_lost = !record.result.missing_earlier_addresses.empty();
+    const std::set<ChunkAddress>& missing_addresses = is_earlier_link_lost
+                                                          ? record.result.missing_earlier_addresses
+                                                          : record.result.missing_addresses;
+    for (const ChunkAddress& address : missing_addresses) {
+      CO_RETURN_IF_ERROR(co_await confirm_chunk_loss(job, address));
+      losses[is_earlier_link_lost ? address : record_address] = !is_earlier_link_lost;
+    }
+  }
+  std::erase_if(losses, [&](const auto& item) {
+    return !item.second && index_.is_loss_accepted(item.first);
+  });
+  if (losses.empty()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the nodes do not answer, so no version of a project is known to be lost; "
+                         "repeat the command when they do");
+  }
+  for (const auto& [address, is_record] : losses) {
+    if (is_record) {
+      job.log_warning("detaching the writer's version in record {}, whose manifest no node has",
+                      address.to_hex());
+    }
+    CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
+      return encrypt_loss_record(secret.derive_catalog_key(), address, is_record);
+    }));
+  }
+  co_return losses.size();
+}
+
+Task<Result<>> Catalog::append_control_record(
+    Job& job, std::function<std::string(const Secret&)> encrypt_record) {
+  for (bool is_appended = false; !is_appended;) {
+    CO_ASSIGN_OR_RETURN(is_appended,
+                        co_await log_->append_if_current(job, encrypt_record(job.get_secret()),
+                                                         team_validator_.get_latest_record()));
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+  }
+  co_return {};
 }
 
 Result<> Catalog::check_listing() const {
@@ -293,6 +380,15 @@ Result<> Catalog::check_listing() const {
         "uploads may be missing: no node supplies {} of the catalog; run `larkspur repair --all` "
         "on the account's other computers, and if this persists, add --accept-lost-records",
         format_count(missing_count, "record"));
+  }
+  if (const size_t unknown_count = index_.count_unknown_team_entries(); unknown_count > 0) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "uploads may be missing: this home lacks the secret of {} of the team, which a restore of "
+        "the ledger has lost; a writer or owner who used the team before that restore must run "
+        "`larkspur ls` for it, and if no such home exists, an owner runs `larkspur repair --all "
+        "--accept-lost-records`",
+        format_count(unknown_count, "record"));
   }
   if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys() ||
       has_all_earlier_generations_) {
@@ -338,6 +434,39 @@ Task<Result<>> Catalog::wait_until_current(Job& job) {
   co_return check_current();
 }
 
+Task<Result<>> Catalog::retry_undecided_records(Job& job, std::function<Task<Result<>>()> attempt,
+                                                Duration default_duration) {
+  const Duration duration = job.get_options().retry_duration.value_or(default_duration);
+  RunningClock clock(job.get_loop());
+  for (Duration delay = 0s;; delay = kRecordRetryDelay) {
+    const Result<> result = co_await attempt();
+    if (result || result.error().code != ErrorCode::kUnavailable || index_.check_all_decided() ||
+        clock.read_elapsed_time() + kRecordRetryDelay >= duration)
+      co_return result;
+    job.get_progress().set_delay_reason(result.error());
+    const ScopeExit clear_reason([&] { job.get_progress().set_delay_reason(std::nullopt); });
+    co_await sleep_for(job.get_loop(), delay);
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
+    team_validator_.retry_undecided_records();
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+    CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
+  }
+}
+
+Task<Result<>> Catalog::wait_until_decided(Job& job, std::function<Result<>()> check,
+                                           Duration default_duration) {
+  CO_RETURN_IF_ERROR(co_await wait_until_current(job));
+  co_return co_await retry_undecided_records(
+      job, [&] { return run_check(check); }, default_duration);
+}
+
+Task<Result<>> Catalog::wait_for_link(Job& job, std::string link, Duration default_duration) {
+  const auto check = [&] { return index_.check_decided(link); };
+  co_return co_await retry_undecided_records(
+      job, [&] { return run_check(check); }, default_duration);
+}
+
 Result<> Catalog::check_complete() const {
   RETURN_IF_ERROR(check_current());
   RETURN_IF_ERROR(index_.check_all_decided());
@@ -359,6 +488,11 @@ Task<Result<>> Catalog::wait_for_lease(Job& job, uint64_t lease_id) {
 }
 
 Task<Result<>> Catalog::apply_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
+  co_return co_await retry_undecided_records(
+      job, [&] { return try_paid_change(job, compute_change); }, RetryPolicy::kDefaultDuration);
+}
+
+Task<Result<>> Catalog::try_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   const uint64_t lease_id = job.get_random()();
   CO_RETURN_IF_ERROR(co_await wait_for_lease(job, lease_id));
@@ -371,12 +505,19 @@ Task<Result<>> Catalog::apply_paid_change(Job& job, std::function<Task<Change>()
 }
 
 Task<Result<>> Catalog::apply_change(Job& job, std::function<Task<Change>()> compute_change) {
+  co_return co_await retry_undecided_records(
+      job, [&] { return try_change(job, compute_change); }, RetryPolicy::kDefaultDuration);
+}
+
+Task<Result<>> Catalog::try_change(Job& job, std::function<Task<Change>()> compute_change) {
   CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
   co_return co_await append_change(job, std::move(compute_change));
 }
 
 Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> compute_change) {
   CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  // A cancelled call may have advanced the cursor, but not the index.
+  CO_RETURN_IF_ERROR(co_await update_index(job));
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
     CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
@@ -400,7 +541,8 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
     CO_ASSIGN_OR_RETURN(
         const bool is_appended,
         co_await log_->append_if_current(
-            job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry))));
+            job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry)),
+            team_validator_.get_latest_record()));
     CO_RETURN_IF_ERROR(co_await update_index(job));
     if (!is_appended) continue;
     if (!unknown_entries.empty()) superseded_records_[link] = unknown_entries;
@@ -412,9 +554,14 @@ Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> co
 
 Task<Result<>> Catalog::apply_replicated_change(Job& job,
                                                 std::function<Task<Change>()> compute_change) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  CO_RETURN_IF_ERROR(co_await append_change(job, std::move(compute_change)));
-  Result<> result = co_await log_->replicate_appended_records(job);
+  CO_RETURN_IF_ERROR(co_await apply_change(job, std::move(compute_change)));
+  const auto lock = co_await acquire_lock(job);
+  Result<> result;
+  if (lock) {
+    result = co_await log_->replicate_appended_records(job);
+  } else {
+    result = std::unexpected(lock.error());
+  }
   if (!result)
     result.error().message.insert(
         0, "the ledger has the change, and a later command stores it on the nodes: ");
@@ -434,11 +581,13 @@ Task<Catalog::Change> Catalog::compute_modification(const std::string& link,
 }
 
 Task<Result<>> Catalog::replicate_link(Job& job, Link link) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  co_return co_await store_link(job, link);
+  co_return co_await retry_undecided_records(
+      job, [&] { return store_link(job, link); }, RetryPolicy::kDefaultDuration);
 }
 
 Task<Result<>> Catalog::store_link(Job& job, Link link) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, get_upload(link.to_text()));
   CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, index_.get_record_address(entry.link())));
   // Another computer may have forgotten the upload since the previous request.
@@ -456,9 +605,11 @@ Task<Result<>> Catalog::store_link(Job& job, Link link) {
 
 Task<Result<>> Catalog::confirm_link(Job& job, Link link) {
   if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
-  CO_RETURN_IF_ERROR(co_await store_link(job, link));
+  if (may_be_overridden(link.to_text())) {
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  }
+  CO_RETURN_IF_ERROR(co_await replicate_link(job, link));
   co_return may_be_overridden(link.to_text()) ? check_current() : Result<>();
 }
 
@@ -470,6 +621,7 @@ bool Catalog::may_be_overridden(const std::string& link) const {
 }
 
 Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {
+  RETURN_IF_ERROR(index_.check_decided(link));
   if (auto entry = index_.find_link(link)) return std::move(*entry);
   return make_error(ErrorCode::kNotFound,
                     "the link is not in this account's catalog, so the recovery key would not "

@@ -42,18 +42,28 @@ class Catalog {
   Task<Result<>> retry_missing_records(Job& job);
   // retry_missing_records, and then check_current.
   Task<Result<>> wait_until_current(Job& job);
+  // Returns the result of `check`, which reads the index, after wait_until_current. While it fails
+  // because of a team's undecided record, that record is validated again, for
+  // JobOptions::retry_duration or else `default_duration`.
+  Task<Result<>> wait_until_decided(Job& job, std::function<Result<>()> check,
+                                    Duration default_duration = RetryPolicy::kDefaultDuration);
+  // Waits as above until CatalogIndex::check_decided accepts `link`, but for no missing record.
+  Task<Result<>> wait_for_link(Job& job, std::string link,
+                               Duration default_duration = RetryPolicy::kDefaultDuration);
+  // Returns whether an unreadable record may be a later entry of `link`.
+  bool may_be_overridden(const std::string& link) const;
   // check_current that also fails if the nodes may lack a record.
   Result<> check_complete() const;
   Result<> check_replicated() const { return replication_; }
-  // Returns how many records of a team's member do not count, or cannot be validated now.
-  size_t count_rejected_records(uint32_t member_number) const {
-    return team_validator_.count_rejected_records(member_number);
+  RecordCounts count_member_records(uint32_t member_number) const {
+    return team_validator_.count_records(member_number);
   }
   // Also true if the owner has accepted their loss, since they may return.
   bool has_unknown_entries() const { return !list_unknown_entries().empty(); }
 
   // Writes the result of `compute_change` by compare-and-swap: if another computer has changed the
-  // catalog meanwhile, it updates the index and calls `compute_change` again.
+  // catalog meanwhile, it updates the index and calls `compute_change` again. It also does so after
+  // waiting for an undecided record, if that call fails with kUnavailable.
   Task<Result<>> apply_change(Job& job, std::function<Task<Change>()> compute_change);
   // The same, and then stores the entry on the nodes.
   Task<Result<>> apply_replicated_change(Job& job, std::function<Task<Change>()> compute_change);
@@ -74,7 +84,7 @@ class Catalog {
   Task<Result<>> replicate_key_records(Job& job);
   // Records for all homes that the blocking records are lost, so that check_current ignores them,
   // and returns their count. Fails unless each member and standby of a missing one answers that it
-  // has no copy.
+  // has no copy. For an undecided one, a majority of the group of each missing chunk must answer.
   Task<Result<size_t>> accept_lost_records(Job& job);
 
  private:
@@ -83,6 +93,12 @@ class Catalog {
   Task<Result<Semaphore::Permit>> try_acquire_lock(EventLoop& loop, Duration timeout);
 
   Task<Result<std::optional<Error>>> load_for_listing(Job& job);
+  // Repeats `attempt` while it fails with kUnavailable and a record is undecided.
+  Task<Result<>> retry_undecided_records(Job& job, std::function<Task<Result<>>()> attempt,
+                                         Duration default_duration);
+  Task<Result<>> store_link(Job& job, Link link);
+  Task<Result<>> try_change(Job& job, std::function<Task<Change>()> compute_change);
+  Task<Result<>> try_paid_change(Job& job, std::function<Task<Change>()> compute_change);
 
   // The following functions require the lock.
   //
@@ -95,9 +111,14 @@ class Catalog {
   Task<Result<>> report_missing_manifests(Job& job);
   Task<Result<>> exchange_records(Job& job, std::optional<Duration> request_timeout);
   Task<Result<>> append_change(Job& job, std::function<Task<Change>()> compute_change);
-  Task<Result<>> store_link(Job& job, Link link);
+  // Appends the result of `encrypt_record` under the current secret, whatever others append.
+  Task<Result<>> append_control_record(Job& job,
+                                       std::function<std::string(const Secret&)> encrypt_record);
+  // Accepts the losses that keep the first record of each project undecided. Returns their count.
+  Task<Result<size_t>> accept_lost_manifests(Job& job);
   size_t count_unreadable_records() const {
-    return list_missing_records().size() + index_.get_undecrypted_count();
+    return list_missing_records().size() + index_.get_undecrypted_count() +
+           index_.count_unknown_team_entries();
   }
   // Reads the records that only the home's other secrets decrypt.
   Result<> add_missing_keys(Job& job);
@@ -111,8 +132,6 @@ class Catalog {
   std::set<ChunkAddress> list_unknown_entries() const;
   // Returns those of them whose loss the owner has not accepted.
   std::set<ChunkAddress> list_blocking_records() const;
-  // Returns whether an unreadable record may be a later entry of `link`.
-  bool may_be_overridden(const std::string& link) const;
   // Returns a revision above that of every earlier entry, also of the `unknown_count` unknown ones.
   Task<Result<uint64_t>> choose_revision(Job& job, size_t unknown_count) const;
   // Requests the missing records again, because their holders may have returned.

@@ -44,7 +44,28 @@ std::unexpected<Error> make_ambiguity_error(std::string_view name,
                     name, matches.size(), fmt::join(suggestions, ", "));
 }
 
+std::unexpected<Error> make_undecided_error(std::string_view name) {
+  return make_error(
+      ErrorCode::kUnavailable,
+      "'{}' depends on a writer's version of a project that no node supplies now; if this persists "
+      "while the nodes answer, an owner runs `larkspur repair --all --accept-lost-records`; links "
+      "still work",
+      name);
+}
+
 }  // namespace
+
+std::string fold_name(std::string_view name) { return fold_case(clean_pasted_text(name)); }
+
+std::string_view remove_name_suffixes(std::string_view name) {
+  while (name.ends_with(')') && name.contains(" (")) name = name.substr(0, name.rfind(" ("));
+  return name;
+}
+
+const wire::CatalogEdit* find_edit(const wire::CatalogEntry& entry) {
+  return entry.has_edit() && entry.edit().upload_id() == compute_upload_id(entry) ? &entry.edit()
+                                                                                  : nullptr;
+}
 
 std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry) {
   entry.set_format_version(kFormatVersion);
@@ -148,13 +169,37 @@ void CatalogIndex::add_decrypted_record(const ChunkAddress& address, wire::Catal
   }
 }
 
+void CatalogIndex::mark_undecided_name(std::string_view name) {
+  undecided_names_.insert(fold_name(name));
+}
+
+size_t CatalogIndex::count_unknown_team_entries() const {
+  return std::ranges::count_if(unknown_team_entries_, [&](const ChunkAddress& address) {
+    return !is_loss_accepted(address);
+  });
+}
+
 Result<> CatalogIndex::check_decided(const std::string& link) const {
-  if (!undecided_links_.contains(link)) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "'{}' has a writer's later version whose nodes do not answer; if this persists, an owner "
-      "detaches that with `larkspur repair --all --accept-lost-records`; links still work",
-      find_entry(link).value_or(wire::CatalogEntry()).name());
+  if (undecided_links_.empty()) return {};
+  const auto item = items_.find(link);
+  if (item == items_.end())
+    return undecided_links_.contains(link) ? make_undecided_error("the link") : Result<>();
+  const wire::CatalogEntry& current = find_current_item(item->second).entry;
+  if (!undecided_links_.contains(link) && !undecided_links_.contains(current.link())) return {};
+  return make_undecided_error(current.name());
+}
+
+Result<> CatalogIndex::check_name_decided(std::string_view name, bool has_match) const {
+  std::string key = fold_name(name);
+  if (!has_match && has_upload_id(key) && !undecided_names_.contains(key))
+    key.resize(key.rfind('@'));
+  // The decision can list a version under the name of its project with a suffix.
+  const auto may_match = [&](const std::string& undecided_name) {
+    return has_match ? undecided_name == key
+                     : remove_name_suffixes(undecided_name) == remove_name_suffixes(key);
+  };
+  if (std::ranges::none_of(undecided_names_, may_match)) return {};
+  return make_undecided_error(name);
 }
 
 Result<> CatalogIndex::check_all_decided() const {
@@ -194,11 +239,15 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   for (const wire::UploadCharge& charge : entry.further_charges()) {
     Amount& amount = counted_charges_[charge.token()];
     amount = std::max(amount, Amount{charge.amount()});
+    const std::pair listing(entry.revision(), entry.link());
+    auto& first_listing = charged_links_.try_emplace(charge.token(), listing).first->second;
+    first_listing = std::min(first_listing, listing);
   }
   entry.clear_charge();
   entry.clear_further_charges();
   entry.clear_edit();
-  if (entry.verdict().result() == "safe_to_erase") {
+  if (const std::string& result = entry.verdict().result();
+      result == "safe_to_erase" || result == "writer_reports_safe_to_erase") {
     verified_links_[entry.verdict().path()].insert(entry.link());
   }
   if (std::pair(entry.revision(), address) > std::pair(item.entry.revision(), item.address)) {
@@ -214,6 +263,30 @@ const wire::CatalogEntry* CatalogIndex::find_replacement(const std::string& link
   return &std::prev(next)->second;
 }
 
+const wire::CatalogEntry* CatalogIndex::find_charged_replacement(int64_t token) const {
+  const auto listing = charged_links_.find(token);
+  if (listing == charged_links_.end()) return nullptr;
+  const auto entry = replacements_.find({listing->second.second, listing->second.first});
+  return entry == replacements_.end() ? nullptr : &entry->second;
+}
+
+std::string CatalogIndex::find_charged_link(int64_t token) const {
+  const auto listing = charged_links_.find(token);
+  return listing == charged_links_.end() ? "" : listing->second.second;
+}
+
+bool CatalogIndex::has_removal_before(const std::string& link, uint64_t revision) const {
+  for (const Item* item = &items_.at(link); const Item* successor = find_successor(*item);
+       item = successor) {
+    const uint64_t replacement_revision = successors_.at(item->entry.link()).first;
+    if (replacement_revision >= revision) break;
+    const wire::CatalogEdit* edit =
+        find_edit(replacements_.at({successor->entry.link(), replacement_revision}));
+    if (edit != nullptr && edit->kind() == wire::CatalogEdit::KIND_REMOVAL) return true;
+  }
+  return false;
+}
+
 const CatalogIndex::Item* CatalogIndex::find_successor(const Item& item) const {
   const auto found = successors_.find(item.entry.link());
   if (found == successors_.end()) return nullptr;
@@ -223,7 +296,12 @@ const CatalogIndex::Item* CatalogIndex::find_successor(const Item& item) const {
 
 const CatalogIndex::Item& CatalogIndex::find_current_item(const Item& item) const {
   std::vector<const Item*> chain{&item};
-  while (const Item* successor = find_successor(*chain.back())) chain.push_back(successor);
+  while (const Item* successor = find_successor(*chain.back())) {
+    // An entry is later than the replacement of its link only if its author did not know that. A
+    // removal must not take the content that such an entry has confirmed.
+    if (has_removal_before(chain.back()->entry.link(), chain.back()->entry.revision())) break;
+    chain.push_back(successor);
+  }
   const Item* current = chain.back();
   // A `forget` does not hide an earlier link that has had a verdict since.
   for (const Item* earlier : chain | std::views::reverse) {
@@ -241,7 +319,7 @@ bool CatalogIndex::is_replaced(const Item& item) const {
 }
 
 std::set<ChunkAddress> CatalogIndex::list_undecrypted_entries() const {
-  std::set<ChunkAddress> addresses;
+  std::set<ChunkAddress> addresses = unknown_team_entries_;
   for (const auto& [address, record] : undecrypted_records_) {
     if (record.size() > kMaxKeyRecordSize) addresses.insert(address);
   }
@@ -296,7 +374,7 @@ bool CatalogIndex::was_safe_to_erase(const std::string& link, const std::string&
 }
 
 Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_view name) const {
-  const std::string folded_name = fold_case(clean_pasted_text(name));
+  const std::string folded_name = fold_name(name);
   std::vector<wire::CatalogEntry> matches = list_uploads();
   const bool has_exact_match =
       std::ranges::find(matches, name, &wire::CatalogEntry::name) != matches.end();
@@ -310,13 +388,14 @@ Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_vi
   }
   std::erase_if(matches, [&](const wire::CatalogEntry& entry) {
     if (has_exact_match) return entry.name() != name;
-    const std::string candidate = fold_case(clean_pasted_text(entry.name()));
+    const std::string candidate = fold_name(entry.name());
     return folded_name != candidate &&
            (folded_name != candidate + "@" + id || !identified_links.contains(entry.link()));
   });
+  for (const wire::CatalogEntry& match : matches) RETURN_IF_ERROR(check_decided(match.link()));
+  RETURN_IF_ERROR(check_name_decided(name, !matches.empty()));
   if (matches.size() > 1) return make_ambiguity_error(name, matches);
   if (matches.empty()) return std::nullopt;
-  RETURN_IF_ERROR(check_decided(matches.front().link()));
   return matches.front();
 }
 

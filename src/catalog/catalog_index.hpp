@@ -25,12 +25,19 @@ bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record);
 std::vector<std::string> list_record_variants(std::span<const CipherKey> catalog_keys,
                                               const std::string& record);
 
+// Returns the form in which names are compared: without letter case and what pasting changes.
+std::string fold_name(std::string_view name);
+// Returns "NAME" for "NAME (2)" and "NAME (detached) (2)".
+std::string_view remove_name_suffixes(std::string_view name);
 // Returns the ID in "NAME@ID", which tells apart uploads of one name and does not reveal the link.
 std::string compute_upload_id(const wire::CatalogEntry& entry);
 // Returns whether `name` has the form "NAME@ID".
 bool has_upload_id(std::string_view name);
 // Returns "NAME" for each of `uploads`, or "NAME@ID" if several have that name.
 std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>& uploads);
+
+// Returns the edit that has produced the link of `entry`, or null.
+const wire::CatalogEdit* find_edit(const wire::CatalogEntry& entry);
 
 // Each link of a catalog is in exactly one state, so that no record can hide a link.
 enum class UploadState { kListed, kForgotten, kReplaced };
@@ -44,16 +51,21 @@ class CatalogIndex {
   // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
   // a record under the current key, so that the holder of a replaced one cannot block the catalog.
   Result<> add_records(std::map<ChunkAddress, std::string> records);
-  // These three are for a team, whose records TeamReplay decrypts and filters.
+  // These five are for a team, whose records TeamReplay decrypts and filters.
   void add_decrypted_record(const ChunkAddress& address, wire::CatalogEntry entry);
   void add_address(const ChunkAddress& address) { decrypted_addresses_.insert(address); }
+  void add_unknown_entry(const ChunkAddress& address) { unknown_team_entries_.insert(address); }
   void mark_undecided(const std::string& link) { undecided_links_.insert(link); }
-  // Both fail if a record that cannot be validated now may have replaced the link.
+  void mark_undecided_name(std::string_view name);
+  // Fails with kUnavailable if a record that cannot be validated now may have replaced, renamed or
+  // forgotten the upload that has `link` or has replaced it.
   Result<> check_decided(const std::string& link) const;
   Result<> check_all_decided() const;
   // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
   Result<bool> add_missing_key(const CipherKey& key);
   size_t get_undecrypted_count() const { return undecrypted_records_.size(); }
+  // Returns how many records of a team are under a lost secret, and not accepted as lost.
+  size_t count_unknown_team_entries() const;
   // Returns the undecrypted records that are too long to hold only a key or an accepted loss.
   std::set<ChunkAddress> list_undecrypted_entries() const;
   const std::vector<CipherKey>& get_catalog_keys() const { return catalog_keys_; }
@@ -79,6 +91,13 @@ class CatalogIndex {
   }
   // Returns the latest entry before `revision` in which `link` has replaced another link, or null.
   const wire::CatalogEntry* find_replacement(const std::string& link, uint64_t revision) const;
+  // Returns the entry that has given a project its next link at the cost of the wire::UploadCharge
+  // with `token`, or null.
+  const wire::CatalogEntry* find_charged_replacement(int64_t token) const;
+  // Returns the link of the first entry whose cost includes the charge with `token`, or "".
+  std::string find_charged_link(int64_t token) const;
+  // Returns whether a replacement of `link` or of its successors before `revision` is a removal.
+  bool has_removal_before(const std::string& link, uint64_t revision) const;
   // Returns the upload that has exactly `link`, in any state.
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
@@ -88,7 +107,7 @@ class CatalogIndex {
   bool was_safe_to_erase(const std::string& link, const std::string& path) const;
   // Finds the listed upload "NAME" or "NAME@ID". Without an exact match, it ignores letter case
   // and what pasting changes. ID may be that of an earlier link. Fails with kInvalidArgument if
-  // several uploads match, and as check_decided does.
+  // several uploads match, and with kUnavailable if an undecided record may change the result.
   Result<std::optional<wire::CatalogEntry>> find_name(std::string_view name) const;
   // Returns the address of the record that counts for the known `link`.
   const ChunkAddress& get_record_address(const std::string& link) const {
@@ -108,6 +127,8 @@ class CatalogIndex {
   // Returns the item that stands for `item` now, which may be itself.
   const Item& find_current_item(const Item& item) const;
   bool is_replaced(const Item& item) const;
+  // `has_match` tells whether a listed upload has `name` now.
+  Result<> check_name_decided(std::string_view name, bool has_match) const;
 
   int generation_;
   std::vector<CipherKey> catalog_keys_;
@@ -123,7 +144,10 @@ class CatalogIndex {
   // By replaced link: the revision and the link of the replacement.
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
+  std::map<int64_t, std::pair<uint64_t, std::string>> charged_links_;  // With the revision.
   std::set<std::string> undecided_links_;
+  std::set<std::string> undecided_names_;  // See fold_name.
+  std::set<ChunkAddress> unknown_team_entries_;
   uint64_t last_revision_ = 0;
 };
 

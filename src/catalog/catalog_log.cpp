@@ -135,29 +135,36 @@ Task<> CatalogLog::fetch_absent_record(Job& job, ChunkAddress address) {
   submit_record(job.get_state(), value, false);
 }
 
-Task<Result<bool>> CatalogLog::append_team_record(Job& job, std::string ciphertext) {
+Task<Result<bool>> CatalogLog::append_team_record(Job& job, std::string ciphertext,
+                                                  std::string latest_record) {
   wire::SyncCatalogRequest request;
   request.set_team_ciphertext(ciphertext);
+  request.set_latest_team_record(std::move(latest_record));
   request.set_roster_version(job.get_session().get_team()->get_roster().version());
   CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
   if (const auto address = ChunkAddress::from_bytes(response.proof_address()))
     unused_proofs_[*address] = response.proof();
   // After a lost answer, the repeated request only lists the record.
-  co_return std::ranges::any_of(new_records_, [&](const auto& item) {
+  const auto appended = std::ranges::find_if(new_records_, [&](const auto& item) {
     const auto record = parse_message<wire::TeamRecord>(item.second);
     return record && record->ciphertext() == ciphertext;
   });
+  if (appended == new_records_.end()) co_return false;
+  appended_addresses_.insert(appended->first);
+  co_return true;
 }
 
-Task<Result<bool>> CatalogLog::append_if_current(Job& job, std::string value) {
+Task<Result<bool>> CatalogLog::append_if_current(Job& job, std::string value,
+                                                 std::string latest_team_record) {
   if (job.get_session().get_team() != nullptr)
-    co_return co_await append_team_record(job, std::move(value));
+    co_return co_await append_team_record(job, std::move(value), std::move(latest_team_record));
   wire::SyncCatalogRequest request;
   request.add_values(value);
   request.set_is_conditional(true);
   CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
   if (!response.has_proof()) co_return false;
   unused_proofs_[compute_chunk_address(value)] = response.proof();
+  appended_addresses_.insert(compute_chunk_address(value));
   co_return true;
 }
 
@@ -177,8 +184,8 @@ Task<Result<>> CatalogLog::replicate_record(Job& job, ChunkAddress address) {
 }
 
 Task<Result<>> CatalogLog::replicate_appended_records(Job& job) {
-  while (!unused_proofs_.empty())
-    CO_RETURN_IF_ERROR(co_await replicate_record(job, unused_proofs_.begin()->first));
+  while (!appended_addresses_.empty())
+    CO_RETURN_IF_ERROR(co_await replicate_record(job, *appended_addresses_.begin()));
   co_return {};
 }
 
@@ -192,6 +199,7 @@ Task<Result<>> CatalogLog::store_record(Job& job, ChunkAddress address, wire::Si
       std::bind_front(&CatalogLog::fetch_proof, this, std::ref(job))));
   replicated_addresses_.insert(address);
   unused_proofs_.erase(address);
+  appended_addresses_.erase(address);
   // If this write is lost, a later command stores the record again.
   job.get_state().submit_mutation([address](Database& database) {
     return database.execute("INSERT OR IGNORE INTO replicated_records VALUES (?)", {address});
@@ -262,6 +270,7 @@ Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
     if (!first_page) first_page = page;
     has_more = page.has_more();
     roster_version_ = page.roster_version();
+    ledger_unix_time_s_ = page.unix_time_s();
     CO_RETURN_IF_ERROR(co_await apply_page(job, std::move(page)));
   }
   co_await fetch_absent_records(job);

@@ -25,6 +25,8 @@ class CatalogLog {
   const std::set<ChunkAddress>& get_absent_addresses() const { return absent_addresses_; }
 
   const std::set<ChunkAddress>& get_replicated_addresses() const { return replicated_addresses_; }
+  // Returns that of its last answer, or 0.
+  int64_t get_ledger_unix_time() const { return ledger_unix_time_s_; }
   // Returns the version of a team's roster, if the ledger has named it since the last call.
   std::optional<int64_t> take_roster_version() { return std::exchange(roster_version_, {}); }
 
@@ -32,8 +34,9 @@ class CatalogLog {
   // `request_timeout`, it does not wait through an outage of the ledger.
   Task<Result<>> synchronize(Job& job, std::optional<Duration> request_timeout = {});
   // Appends `value`, unless the ledger has records that this object had not seen. Returns whether
-  // it did; otherwise those records are now known. A team's `value` is the ciphertext of a record.
-  Task<Result<bool>> append_if_current(Job& job, std::string value);
+  // it did; otherwise those records are now known. A team's `value` is the ciphertext of a record,
+  // whose sequence will exceed that of `latest_team_record`.
+  Task<Result<bool>> append_if_current(Job& job, std::string value, std::string latest_team_record);
   // Appends `value` unless the ledger has it.
   Task<Result<>> append_record(Job& job, std::string value);
   // Returns once the ledger has the known record `address` intact, and a majority of its group has
@@ -60,7 +63,8 @@ class CatalogLog {
   // Sends `request` and reads all pages. Returns the first one.
   Task<Result<wire::SyncCatalogResponse>> exchange_records(
       Job& job, wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
-  Task<Result<bool>> append_team_record(Job& job, std::string ciphertext);
+  Task<Result<bool>> append_team_record(Job& job, std::string ciphertext,
+                                        std::string latest_record);
   Task<Result<>> apply_page(Job& job, wire::SyncCatalogResponse page);
   Task<Result<>> store_record(Job& job, ChunkAddress address, wire::Signed proof);
   Task<Result<wire::Signed>> fetch_proof(Job& job, std::string value);
@@ -79,6 +83,8 @@ class CatalogLog {
   std::set<ChunkAddress> addresses_at_ledger_;   // Of the records that the ledger has intact.
   std::set<ChunkAddress> replicated_addresses_;  // For which this home has seen receipts.
   std::map<ChunkAddress, wire::Signed> unused_proofs_;
+  std::set<ChunkAddress> appended_addresses_;  // Until the nodes have them.
+  int64_t ledger_unix_time_s_ = 0;
 };
 
 }  // namespace larkspur

@@ -37,7 +37,7 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
     const wire::CatalogEntry& entry = *found;
     revision = entry.revision();
     link = entry.replaced_link();
-    if (!entry.has_edit() || entry.edit().upload_id() != compute_upload_id(entry)) continue;
+    if (find_edit(entry) == nullptr) continue;
     if (!entry.edit().is_undo() && !edits.empty() && edits.back().edit().is_undo() &&
         (earliest_link.empty() || !has_numbered_entry(edits.back().edit()))) {
       edits.pop_back();

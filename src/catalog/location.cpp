@@ -45,7 +45,12 @@ Task<Result<LinkPath>> resolve_in_catalog(Job& job, Catalog& catalog, std::strin
   const auto match = catalog.get_index().find_name(name);
   if (match && !match->has_value() && resembles_link(text)) co_return location;
   // A missing record can be the cause of an ambiguous name, so its error takes precedence.
-  CO_RETURN_IF_ERROR(co_await catalog.wait_until_current(job));
+  const auto check_name = [&]() -> Result<> {
+    RETURN_IF_ERROR(catalog.get_index().find_name(name));
+    return {};
+  };
+  // A server resolves names without JobOptions::retry_duration, and must answer at once.
+  CO_RETURN_IF_ERROR(co_await catalog.wait_until_decided(job, check_name, 0s));
   CO_ASSIGN_OR_RETURN(const auto upload, catalog.get_index().find_name(name));
   if (upload) co_return LinkPath::from_text(upload->link() + text.substr(name.size()));
   co_return make_error(ErrorCode::kInvalidLink,

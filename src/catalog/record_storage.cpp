@@ -11,9 +11,11 @@ constexpr Duration kCheckTimeout = 8s;
 
 Task<Result<>> store_value(Job& job, std::string value, wire::Signed proof) {
   const Payload chunk = Payload::copy_from(value);
-  CO_RETURN_IF_ERROR(co_await job.get_retry_policy().run_with_retries([&] {
-    return job.get_client().save_paid_chunk(compute_chunk_address(value), chunk, proof);
-  }));
+  RetryPolicy& policy = job.get_retry_policy();
+  CO_RETURN_IF_ERROR(
+      co_await policy.run_with_retries(policy.get_scope(RetryPolicy::Operation::kSave), [&] {
+        return job.get_client().save_paid_chunk(compute_chunk_address(value), chunk, proof);
+      }));
   co_return {};
 }
 

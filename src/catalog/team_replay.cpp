@@ -1,7 +1,6 @@
 #include "catalog/team_replay.hpp"
 
 #include "archive/link.hpp"
-#include "core/unicode.hpp"
 
 namespace larkspur {
 namespace {
@@ -10,8 +9,6 @@ namespace {
 constexpr size_t kMaxVerdictSize = 600;
 constexpr int64_t kMaxTotal = int64_t{1} << 60;
 constexpr int64_t kMaxUnixTime = int64_t{1} << 34;
-
-std::string fold_name(std::string_view name) { return fold_case(clean_pasted_text(name)); }
 
 bool is_link(const std::string& text) {
   const auto link = Link::from_text(text);
@@ -60,15 +57,13 @@ Result<> refuse_action(std::string_view action) {
   return check_role(wire::TEAM_ROLE_WRITER, wire::TEAM_ROLE_OWNER, action);
 }
 
+std::string get_name_stem(std::string_view name) { return fold_name(remove_name_suffixes(name)); }
+
 }  // namespace
 
-Result<wire::CatalogEntry> decrypt_team_entry(const Team& team, const wire::TeamRecord& record) {
-  const RecoveryKit& secrets = team.get_secrets();
-  const Secret& secret = record.generation() < secrets.other_secrets.size()
-                             ? secrets.other_secrets[record.generation()]
-                             : secrets.secret;
-  ASSIGN_OR_RETURN(auto entry,
-                   decrypt_catalog_entry(secret.derive_catalog_key(), record.ciphertext()));
+Result<wire::CatalogEntry> decrypt_team_entry(const CipherKey& catalog_key,
+                                              const wire::TeamRecord& record) {
+  ASSIGN_OR_RETURN(auto entry, decrypt_catalog_entry(catalog_key, record.ciphertext()));
   const auto revision = static_cast<uint64_t>(record.sequence());
   entry.set_amendment_revision(entry.amendment_revision() == entry.revision() ? revision : 0);
   entry.set_marked_revision(revision);
@@ -80,25 +75,53 @@ TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
                        const ExtensionResults& results)
     : index(secret), results_(results) {
   collect_objections(entries);
-  for (const auto& [sequence, item] : entries) {
+  for (const auto& [key, item] : entries) {
+    const int64_t sequence = key.first;
     for (const ChunkAddress& address : item.addresses) index.add_address(address);
-    if (auto detached = detached_entries_.extract(sequence))
+    while (auto detached = detached_entries_.extract(sequence))
       list_detached_entry(detached.mapped().first, std::move(detached.mapped().second), sequence);
     if (item.role == wire::TEAM_ROLE_NONE) continue;
     const ChunkAddress& address = *item.addresses.begin();
-    if (item.entry && item.role == wire::TEAM_ROLE_OWNER) {
-      if (!defer_entry(*item.entry)) accept_entry(address, *item.entry);
-    } else if (!item.entry || !add_writer_entry(address, *item.entry) ||
-               undecided_records.contains(address)) {
-      rejected_authors.insert(item.member_number);
+    RecordCounts& counts = record_counts[item.member_number];
+    if (!item.entry) {
+      ++(item.is_unknown ? counts.undecided_count : counts.rejected_count);
+      if (item.is_unknown) index.add_unknown_entry(address);
+      continue;
     }
+    wire::CatalogEntry entry = *item.entry;
+    if (!bypass_detached_version(entry, item.role)) continue;
+    if (item.role == wire::TEAM_ROLE_OWNER) {
+      if (!defer_entry(entry, item.role)) accept_entry(address, std::move(entry));
+    } else if (!add_writer_entry(address, std::move(entry))) {
+      ++counts.rejected_count;
+    }
+    counts.undecided_count += undecided_records.count(address);
+    counts.detached_count += detached_addresses_.count(address);
   }
+}
+
+// The entries between a version and its objection were written while that version counted.
+bool TeamReplay::bypass_detached_version(wire::CatalogEntry& entry, wire::TeamRole role) const {
+  if (const auto base = bypassed_links_.find(entry.replaced_link()); base != bypassed_links_.end())
+    entry.set_replaced_link(base->second);
+  const auto base = bypassed_links_.find(entry.link());
+  if (base == bypassed_links_.end() || !entry.replaced_link().empty()) return true;
+  // A verdict is about the detached version, but a name or a `forget` is about the project.
+  std::optional<wire::CatalogEntry> project = find_listed(base->second);
+  if (role != wire::TEAM_ROLE_OWNER || !project) return false;
+  project->set_name(entry.name());
+  project->set_is_forgotten(entry.is_forgotten());
+  project->set_revision(entry.revision());
+  project->set_marked_revision(entry.revision());
+  entry = *std::move(project);
+  return true;
 }
 
 // An objection also holds if the manifest returns, so a writer gains nothing by withholding it.
 void TeamReplay::collect_objections(const TeamEntries& entries) {
   std::map<std::string, int64_t> sequences;  // By address.
-  for (const auto& [sequence, item] : entries) {
+  for (const auto& [key, item] : entries) {
+    const int64_t sequence = key.first;
     const auto get_objection = [&](int64_t record_sequence) -> Objection& {
       return objections_.try_emplace(record_sequence, sequence).first->second;
     };
@@ -128,13 +151,15 @@ std::optional<bool> TeamReplay::evaluate_replacement(const ChunkAddress& address
     assumptions.push_back(std::move(replacement));
     return true;
   }
-  if (result->second.missing_addresses.empty()) return result->second.is_extension;
-  undecided_records[address] = {sequence, result->second.missing_addresses};
+  if (!result->second.is_undecided) return result->second.is_extension;
+  undecided_records[address] = {sequence, result->second,
+                                !index.check_decided(entry.replaced_link())};
   return std::nullopt;
 }
 
 void TeamReplay::list_detached_entry(const ChunkAddress& address, wire::CatalogEntry entry,
                                      int64_t sequence) {
+  bypassed_links_.erase(entry.link());
   if (index.find_entry(entry.link())) return;
   entry.set_name(choose_free_name(entry.name() + " (detached)"));
   entry.set_revision(sequence);
@@ -146,10 +171,11 @@ void TeamReplay::list_detached_entry(const ChunkAddress& address, wire::CatalogE
   accept_entry(address, std::move(entry));
 }
 
-bool TeamReplay::defer_entry(const wire::CatalogEntry& entry) {
+bool TeamReplay::defer_entry(const wire::CatalogEntry& entry, wire::TeamRole role) {
   if (index.check_decided(entry.link()) && index.check_decided(entry.replaced_link())) return false;
-  // A writer must not block a second project by naming its link.
+  // A writer must not block a second project by naming its link or its name.
   if (!find_listed(entry.link())) index.mark_undecided(entry.link());
+  if (role == wire::TEAM_ROLE_OWNER) index.mark_undecided_name(entry.name());
   return true;
 }
 
@@ -157,41 +183,66 @@ void TeamReplay::accept_entry(const ChunkAddress& address, wire::CatalogEntry en
   std::set<std::string>& links = links_[fold_name(entry.name())];
   links.erase(entry.replaced_link());
   links.insert(entry.link());
+  used_names_.insert(get_name_stem(entry.name()));
   index.add_decrypted_record(address, std::move(entry));
+}
+
+std::optional<wire::CatalogEntry> TeamReplay::find_base(const wire::CatalogEntry& entry) const {
+  return find_listed(entry.replaced_link().empty() ? entry.link() : entry.replaced_link());
+}
+
+Result<> TeamReplay::check_unlisted(const wire::CatalogEntry& entry) const {
+  const auto successor = index.find_link(entry.link());
+  const auto base = find_base(entry);
+  if (!successor || (base && successor->link() == base->link())) return {};
+  return make_error(ErrorCode::kPermissionDenied,
+                    "the source is a version of '{}', which only an owner can list again; `put "
+                    "--update` adds its missing files",
+                    successor->name());
+}
+
+Result<> TeamReplay::add_new_writer_entry(const wire::CatalogEntry& entry) {
+  RETURN_IF_ERROR(check_unlisted(entry));
+  // A repeated `put --name` asks again for the name to which its first run added a number.
+  if (const auto base = find_base(entry);
+      base && base->name() != entry.name() && !base->name().starts_with(entry.name() + " ("))
+    return refuse_action("renaming an upload");
+  return add_writer_entry({}, entry);
 }
 
 Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
   if (entry.is_forgotten()) return refuse_action("forgetting an upload");
-  if (!entry.previous_catalog_key().empty() || !entry.lost_record_address().empty())
-    return refuse_action("discarding a record");
+  if (!entry.lost_record_address().empty()) return refuse_action("discarding a record");
+  // TeamValidator has used the key.
+  if (!entry.previous_catalog_key().empty()) return {};
   if (!is_link(entry.link()) || !is_valid_name(entry.name(), kMaxNameSize))
     return make_error(ErrorCode::kInvalidArgument, "the catalog entry has an invalid link or name");
+  const bool has_base = entry.amendment_revision() != 0 || !entry.replaced_link().empty();
   entry = sanitize_entry(entry);
-  if (defer_entry(entry)) {
+  if (defer_entry(entry, wire::TEAM_ROLE_WRITER)) {
     // Otherwise a series of withheld manifests would cost one timeout after the other.
     if (!entry.replaced_link().empty()) evaluate_replacement(address, entry);
     return {};
   }
 
-  const auto successor = index.find_link(entry.link());
-  const auto base =
-      find_listed(entry.replaced_link().empty() ? entry.link() : entry.replaced_link());
-  if (successor && (!base || successor->link() != base->link())) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the source is a version of '{}', which only an owner can list again; `put "
-                      "--update` adds its missing files",
-                      successor->name());
+  std::optional<wire::CatalogEntry> base = find_base(entry);
+  if (const Result<> unlisted = check_unlisted(entry); !unlisted) {
+    // A record that has returned after a restore has listed or replaced the link. If the content
+    // is still there, this entry adds nothing.
+    if (!index.has_removal_before(entry.link(), entry.revision()))
+      return has_base ? Result<>() : unlisted;
+    base.reset();
   }
-  // A repeated `put --name` asks again for the name to which its first run added a number.
-  if (base && base->name().starts_with(entry.name() + " (")) entry.set_name(base->name());
-  if (base && base->name() != entry.name()) return refuse_action("renaming an upload");
-  attribute_verdict(entry, base);
   const bool is_amendment = base && base->link() == entry.link();
+  // Such a record may also have changed the name of the base.
+  if (is_amendment && !used_names_.contains(get_name_stem(entry.name())))
+    return refuse_action("renaming an upload");
+  attribute_verdict(entry, base);
   entry.set_amendment_revision(is_amendment ? entry.revision() : 0);
   if (!base || is_amendment) entry.clear_replaced_link();
   // An addition to a version whose record is lost becomes an upload of its own. A repeated name
   // would make that of the earlier upload ambiguous.
-  if (!base) entry.set_name(choose_free_name(entry.name()));
+  entry.set_name(base ? base->name() : choose_free_name(entry.name()));
 
   if (!entry.replaced_link().empty()) return add_writer_version(address, std::move(entry));
   accept_entry(address, std::move(entry));
@@ -203,17 +254,21 @@ Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::Catal
   if (!is_extension) {
     index.mark_undecided(entry.replaced_link());
     index.mark_undecided(entry.link());
+    index.mark_undecided_name(entry.name());
     return {};
   }
   if (*is_extension) {
     accept_entry(address, std::move(entry));
     return {};
   }
-  // An honest writer's chunks may return.
   const auto objection = objections_.find(static_cast<int64_t>(entry.revision()));
-  if (objection != objections_.end())
-    detached_entries_[objection->second.first_sequence] = {address, std::move(entry)};
-  return refuse_action("moving, changing or removing an entry of a project");
+  if (objection == objections_.end())
+    return refuse_action("moving, changing or removing an entry of a project");
+  // An honest writer's chunks may return.
+  detached_addresses_.insert(address);
+  if (!index.find_entry(entry.link())) bypassed_links_[entry.link()] = entry.replaced_link();
+  detached_entries_.emplace(objection->second.first_sequence, std::pair(address, std::move(entry)));
+  return {};
 }
 
 std::optional<wire::CatalogEntry> TeamReplay::find_listed(const std::string& link) const {

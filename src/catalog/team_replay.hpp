@@ -11,7 +11,7 @@ namespace larkspur {
 struct Replacement {
   std::string earlier_link;
   std::string link;
-  // The ledger has attested their absence, so the comparison never reads these chunks.
+  // The ledger has attested their absence, so the comparison never reads these chunks of `link`.
   std::set<ChunkAddress> absent_addresses{};
 
   bool operator<(const Replacement& other) const {
@@ -22,8 +22,10 @@ struct Replacement {
 
 struct ExtensionResult {
   bool is_extension = false;
-  // The chunks that cannot be read now. If there are any, the replacement is undecided.
+  bool is_undecided = false;  // A manifest cannot be read now.
+  // The chunks of the later and of the earlier link that the nodes were asked for in vain.
   std::set<ChunkAddress> missing_addresses{};
+  std::set<ChunkAddress> missing_earlier_addresses{};
 };
 using ExtensionResults = std::map<Replacement, ExtensionResult>;
 
@@ -33,30 +35,42 @@ struct TeamEntry {
   uint32_t member_number = 0;
   Result<wire::CatalogEntry> entry;
   wire::ChunkAbsence absence{};
+  bool is_unknown = false;  // It may be under the secret of a roster that a restore has lost.
 };
-using TeamEntries = std::map<int64_t, TeamEntry>;  // By sequence.
+// By sequence and signature. After a restore, two records can have one sequence.
+using TeamEntries = std::map<std::pair<int64_t, std::string>, TeamEntry>;
 
 // A writer's record whose manifest cannot be read now.
 struct UndecidedRecord {
   int64_t sequence = 0;
-  std::set<ChunkAddress> missing_addresses;
+  ExtensionResult result;
+  bool is_deferred = false;  // It follows another undecided record of its project.
+};
+
+// The records of one member that do not count for their project.
+struct RecordCounts {
+  size_t rejected_count = 0;   // No unchanged client writes these.
+  size_t detached_count = 0;   // The network has lost their manifests, or never had them.
+  size_t undecided_count = 0;  // They cannot be validated or decrypted now.
 };
 
 // Fails if the record has no valid entry. The entry's revision becomes the record's sequence.
-Result<wire::CatalogEntry> decrypt_team_entry(const Team& team, const wire::TeamRecord& record);
+Result<wire::CatalogEntry> decrypt_team_entry(const CipherKey& catalog_key,
+                                              const wire::TeamRecord& record);
 
 class TeamReplay {
  public:
   // Assumes that each replacement without a result is an extension. `results` must outlive it.
   TeamReplay(const Secret& secret, const TeamEntries& entries, const ExtensionResults& results);
 
-  // Adds a later entry of a writer, or returns why no member would.
-  Result<> add_writer_entry(const ChunkAddress& address, wire::CatalogEntry entry);
+  // Adds a new entry of a writer who knows all records, or returns why that writer may not write
+  // it.
+  Result<> add_new_writer_entry(const wire::CatalogEntry& entry);
 
   CatalogIndex index;
   std::vector<Replacement> assumptions;
   std::map<ChunkAddress, UndecidedRecord> undecided_records;
-  std::multiset<uint32_t> rejected_authors;  // A member number for each rejected or undecided one.
+  std::map<uint32_t, RecordCounts> record_counts;  // By member number.
 
  private:
   // What later records say about a writer's record.
@@ -67,6 +81,15 @@ class TeamReplay {
   };
 
   void collect_objections(const TeamEntries& entries);
+  // Gives an entry that builds on a detached version the link from which the project continues.
+  // Returns false if nothing remains of it.
+  bool bypass_detached_version(wire::CatalogEntry& entry, wire::TeamRole role) const;
+  // Returns why no member accepts the entry. Its author may not have known all earlier records.
+  Result<> add_writer_entry(const ChunkAddress& address, wire::CatalogEntry entry);
+  // Returns the listed upload that `entry` amends or replaces.
+  std::optional<wire::CatalogEntry> find_base(const wire::CatalogEntry& entry) const;
+  // Fails if the link of `entry` is one of another upload than its base.
+  Result<> check_unlisted(const wire::CatalogEntry& entry) const;
   Result<> add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns nullopt while the replacement in `entry` is undecided.
   std::optional<bool> evaluate_replacement(const ChunkAddress& address,
@@ -75,7 +98,7 @@ class TeamReplay {
   void list_detached_entry(const ChunkAddress& address, wire::CatalogEntry entry, int64_t sequence);
   void accept_entry(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns whether `entry` must wait for an undecided record, and then marks its links too.
-  bool defer_entry(const wire::CatalogEntry& entry);
+  bool defer_entry(const wire::CatalogEntry& entry, wire::TeamRole role);
   std::optional<wire::CatalogEntry> find_listed(const std::string& link) const;
   bool is_name_taken(std::string_view name);
   std::string choose_free_name(const std::string& name);
@@ -83,7 +106,11 @@ class TeamReplay {
   const ExtensionResults& results_;
   std::map<int64_t, Objection> objections_;  // By the sequence of the writer's record.
   // By Objection::first_sequence, so that no record before it changes its meaning.
-  std::map<int64_t, std::pair<ChunkAddress, wire::CatalogEntry>> detached_entries_;
+  std::multimap<int64_t, std::pair<ChunkAddress, wire::CatalogEntry>> detached_entries_;
+  // By the link of each of those: the link that it was to replace.
+  std::map<std::string, std::string> bypassed_links_;
+  std::set<ChunkAddress> detached_addresses_;
+  std::set<std::string> used_names_;                    // Folded, and without suffixes.
   std::map<std::string, std::set<std::string>> links_;  // By folded name; also unlisted ones.
   std::map<std::string, int> last_numbers_;             // By name.
 };

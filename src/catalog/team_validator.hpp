@@ -1,7 +1,7 @@
 #pragma once
 
 #include "archive/result_cache.hpp"
-#include "catalog/team_replay.hpp"
+#include "catalog/team_decryption.hpp"
 #include "session/job.hpp"
 
 namespace larkspur {
@@ -19,32 +19,41 @@ class TeamValidator {
   Task<Result<>> update_index(Job& job, CatalogIndex& index);
   // Makes update_index request the manifests again that it could not read.
   void retry_undecided_records();
+  // Makes update_index also read those of the accepted versions again, as a new home does.
+  void revalidate_accepted_records();
   // Fails if the other members would reject `entry` from a writer.
   Task<Result<>> check_writer_entry(Job& job, wire::CatalogEntry entry);
 
-  // Returns the missing chunks of the undecided records, except those that it has returned since
-  // the last retry_undecided_records.
+  // Returns the missing chunks of the undecided records' own links, except those that it has
+  // returned since the last forget_claims. The first record of each project precedes the others.
   std::vector<wire::ChunkAbsence> take_missing_chunks();
+  void forget_claims() { taken_chunks_.clear(); }
 
-  std::set<ChunkAddress> list_undecided_addresses() const;
-  size_t count_rejected_records(uint32_t member_number) const {
-    return rejected_authors_.count(member_number);
+  const std::map<ChunkAddress, UndecidedRecord>& get_undecided_records() const {
+    return undecided_records_;
   }
+  RecordCounts count_records(uint32_t member_number) const;
+  std::vector<Secret> list_unpublished_secrets(const Team& team) const {
+    return decryption_.list_unpublished_secrets(team);
+  }
+  // Returns the signed record with the highest sequence, or no bytes.
+  const std::string& get_latest_record() const { return latest_record_.second; }
 
  private:
-  using ChunkCache = ResultCache<ChunkAddress, Payload>;
+  // What the comparisons of one update of the index share.
+  struct Round;
 
-  Result<> decrypt_records(const Team& team);
-  Task<Result<>> add_results(Job& job, std::vector<Replacement> replacements);
-  Task<> compare_manifests(Job& job, ChunkCache& cache, Replacement replacement);
+  Task<Result<>> add_results(Round& round, std::vector<Replacement> replacements);
+  Task<> compare_manifests(Round& round, Replacement replacement);
 
-  std::map<ChunkAddress, wire::TeamRecord> encrypted_records_;
-  TeamEntries entries_;
+  TeamDecryption decryption_;
+  std::pair<int64_t, std::string> latest_record_;  // With its sequence.
   ExtensionResults results_;
   bool is_index_current_ = false;
+  bool trusts_stored_extensions_ = true;
   std::map<ChunkAddress, UndecidedRecord> undecided_records_;
   std::set<std::pair<int64_t, ChunkAddress>> taken_chunks_;  // With the sequence of their record.
-  std::multiset<uint32_t> rejected_authors_;
+  std::map<uint32_t, RecordCounts> record_counts_;
 };
 
 }  // namespace larkspur

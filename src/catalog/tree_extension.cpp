@@ -52,24 +52,38 @@ void erase_shared_blocks(std::vector<Span>& earlier, std::vector<Span>& later) {
 // Each method returns kInvalidManifest for a difference.
 class ExtensionCheck {
  public:
-  explicit ExtensionCheck(ArchiveReader& reader) : reader_(reader) {}
+  ExtensionCheck(ArchiveReader& earlier_reader, ArchiveReader& reader)
+      : earlier_reader_(earlier_reader), reader_(reader) {}
 
   Task<Result<>> check_links(Link earlier_link, Link link) {
-    CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader_.open_entry({earlier_link, ""}));
+    const Result<Entry> earlier = co_await earlier_reader_.open_entry({earlier_link, ""});
+    if (!is_lost(earlier)) CO_RETURN_IF_ERROR(earlier);
     CO_ASSIGN_OR_RETURN(const Entry later, co_await reader_.open_entry({link, ""}));
     // Without a mirror, the loss of one chunk would hide all earlier entries.
     CO_RETURN_IF_ERROR(require_condition(link.record.mirror.has_value()));
-    co_return co_await check_entry(earlier, later, "", 0);
+    if (!earlier) co_return {};
+    co_return co_await check_entry(*earlier, later, "", 0);
+  }
+
+  Task<Result<>> check_entry(const Entry& earlier, const Entry& later, std::string path,
+                             size_t depth) {
+    const Result<> result = co_await compare_entries(earlier, later, std::move(path), depth);
+    co_return is_lost(result) ? Result<>() : result;
   }
 
  private:
+  template <typename T>
+  static bool is_lost(const Result<T>& result) {
+    return !result && result.error().code == ErrorCode::kNotFound;
+  }
+
   static Result<> require_condition(bool condition) {
     if (condition) return {};
     return make_manifest_error("it lacks or changes an earlier entry");
   }
 
-  Task<Result<>> check_entry(const Entry& earlier, const Entry& later, std::string path,
-                             size_t depth) {
+  Task<Result<>> compare_entries(const Entry& earlier, const Entry& later, std::string path,
+                                 size_t depth) {
     const bool is_directory = earlier.metadata.type == EntryType::kDirectory;
     const bool is_same = has_same_spans(earlier, later);
     if (!is_same && !is_directory) co_return co_await check_chain(earlier, later, path);
@@ -82,15 +96,16 @@ class ExtensionCheck {
     if (is_same) co_return {};
     Entry earlier_part{.metadata = earlier.metadata};
     Entry later_part{.metadata = later.metadata};
-    CO_RETURN_IF_ERROR(co_await list_blocks(earlier.spans, earlier.height, earlier_part.spans));
-    CO_RETURN_IF_ERROR(co_await list_blocks(later.spans, later.height, later_part.spans));
+    CO_RETURN_IF_ERROR(
+        co_await list_blocks(earlier_reader_, earlier.spans, earlier.height, earlier_part.spans));
+    CO_RETURN_IF_ERROR(co_await list_blocks(reader_, later.spans, later.height, later_part.spans));
     erase_shared_blocks(earlier_part.spans, later_part.spans);
     CO_RETURN_IF_ERROR(co_await check_children(earlier_part, later_part, path, depth));
     co_return co_await check_lookups(later, later_part.spans);
   }
 
   // Appends the entry blocks below the `spans` of a directory to `blocks`.
-  Task<Result<>> list_blocks(const std::vector<Span>& spans, uint32_t height,
+  Task<Result<>> list_blocks(ArchiveReader& reader, const std::vector<Span>& spans, uint32_t height,
                              std::vector<Span>& blocks) {
     for (const Span& span : spans) {
       CO_RETURN_IF_ERROR(require_condition(++span_count_ <= kMaxComparedSpanCount));
@@ -99,17 +114,17 @@ class ExtensionCheck {
         continue;
       }
       CO_ASSIGN_OR_RETURN(const auto children,
-                          co_await reader_.read_index_block(span, EntryType::kDirectory));
+                          co_await reader.read_index_block(span, EntryType::kDirectory));
       CO_RETURN_IF_ERROR(
           require_condition(!children.empty() && children.front().first_name == span.first_name));
-      CO_RETURN_IF_ERROR(co_await list_blocks(children, height - 1, blocks));
+      CO_RETURN_IF_ERROR(co_await list_blocks(reader, children, height - 1, blocks));
     }
     co_return {};
   }
 
   Task<Result<>> check_children(const Entry& earlier, const Entry& later, const std::string& path,
                                 size_t depth) {
-    DirectoryCursor earlier_cursor(reader_, earlier);
+    DirectoryCursor earlier_cursor(earlier_reader_, earlier);
     CO_ASSIGN_OR_RETURN(auto expected, co_await earlier_cursor.read_next());
     for (DirectoryCursor cursor(reader_, later);;) {
       CO_ASSIGN_OR_RETURN(const auto child, co_await cursor.read_next());
@@ -146,23 +161,33 @@ class ExtensionCheck {
     CO_RETURN_IF_ERROR(require_condition(mhl::is_chain_path(path) && is_small_file(earlier) &&
                                          is_small_file(later)));
     CO_ASSIGN_OR_RETURN(const std::string earlier_chain,
-                        co_await read_stored_file(reader_, earlier));
+                        co_await read_stored_file(earlier_reader_, earlier));
     CO_ASSIGN_OR_RETURN(const std::string chain, co_await read_stored_file(reader_, later));
     co_return require_condition(mhl::extends_chain(chain, earlier_chain));
   }
 
+  ArchiveReader& earlier_reader_;
   ArchiveReader& reader_;
   uint64_t entry_count_ = 0;
   uint64_t span_count_ = 0;
 };
 
+Result<bool> evaluate_check(const Result<>& result) {
+  if (result || result.error().code == ErrorCode::kInvalidManifest) return result.has_value();
+  return std::unexpected(result.error());
+}
+
 }  // namespace
 
-Task<Result<bool>> is_tree_extension(ArchiveReader& reader, Link earlier_link, Link link) {
-  ExtensionCheck check(reader);
-  const Result<> result = co_await check.check_links(std::move(earlier_link), std::move(link));
-  if (result || result.error().code == ErrorCode::kInvalidManifest) co_return result.has_value();
-  co_return std::unexpected(result.error());
+Task<Result<bool>> is_tree_extension(ArchiveReader& earlier_reader, Link earlier_link,
+                                     ArchiveReader& reader, Link link) {
+  ExtensionCheck check(earlier_reader, reader);
+  co_return evaluate_check(co_await check.check_links(std::move(earlier_link), std::move(link)));
+}
+
+Task<Result<bool>> is_directory_extension(ArchiveReader& reader, Entry earlier, Entry later) {
+  ExtensionCheck check(reader, reader);
+  co_return evaluate_check(co_await check.check_entry(earlier, later, "", 0));
 }
 
 }  // namespace larkspur

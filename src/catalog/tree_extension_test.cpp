@@ -36,7 +36,7 @@ class TreeExtensionTest : public ArchiveTest {
 
   Result<bool> compare_links(const Link& earlier_link, const Link& link) {
     ArchiveReader reader(loop, network);
-    return loop.run_task(is_tree_extension(reader, earlier_link, link));
+    return loop.run_task(is_tree_extension(reader, earlier_link, reader, link));
   }
 
   // The earlier project has the first two files.

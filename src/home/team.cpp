@@ -67,6 +67,20 @@ Result<Team> Team::from_roster(const wire::Signed& envelope, const Secret& membe
   return team;
 }
 
+std::vector<Secret> Team::list_absent_secrets(const Team& other) const {
+  const std::vector<Secret> own_secrets = secrets_.list_secrets();
+  std::vector<Secret> secrets = other.secrets_.list_secrets();
+  std::erase_if(secrets,
+                [&](const Secret& secret) { return std::ranges::count(own_secrets, secret) > 0; });
+  return secrets;
+}
+
+void Team::add_retired_secrets(const Team& other) {
+  for (const Secret& secret : list_absent_secrets(other)) {
+    if (std::ranges::count(retired_secrets_, secret) == 0) retired_secrets_.push_back(secret);
+  }
+}
+
 std::string Team::compute_admission_tag(const AccountId& account) const {
   return derive_key(derive_current_key("admission"), account.key.get_view()).to_bytes();
 }

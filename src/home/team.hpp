@@ -24,6 +24,13 @@ class Team {
   // Returns the secrets in the form of an account's. That of generation i is other_secrets[i].
   const RecoveryKit& get_secrets() const { return secrets_; }
 
+  // Returns the catalog secrets that only other rosters of this home have had, because a restore of
+  // the ledger has lost those.
+  const std::vector<Secret>& get_retired_secrets() const { return retired_secrets_; }
+  // Returns the catalog secrets of the roster of `other` that this roster lacks.
+  std::vector<Secret> list_absent_secrets(const Team& other) const;
+  void add_retired_secrets(const Team& other);
+
   // Adds `account`, or changes its role and budget.
   Result<> set_member(const AccountId& account, wire::TeamRole role, std::optional<Amount> budget);
   void remove_member(const AccountId& account);
@@ -46,6 +53,7 @@ class Team {
   wire::Signed envelope_;
   wire::TeamRoster roster_;
   RecoveryKit secrets_;
+  std::vector<Secret> retired_secrets_;
 };
 
 }  // namespace larkspur

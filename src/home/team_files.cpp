@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/file.hpp"
+#include "core/hash.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -12,6 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxRosterFileSize = 256 * kKiB;
 constexpr const char* kRosterExtension = ".roster";
+constexpr const char* kRetiredExtension = ".retired";
 
 fs::path get_teams_directory(const Home& home) { return home.get_directory() / "teams"; }
 
@@ -25,19 +27,57 @@ Result<Team> read_team(const fs::path& path, const Secret& secret) {
   return Team::from_roster(envelope, secret);
 }
 
+Result<std::vector<fs::path>> list_team_files(const Home& home, std::string_view extension) {
+  const fs::path directory = get_teams_directory(home);
+  std::vector<fs::path> paths;
+  if (is_absent(directory)) return paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    if (entry->path().extension() == extension) paths.push_back(entry->path());
+  }
+  if (error) return make_file_error(error, "list", directory);
+  return paths;
+}
+
+// Copies the roster file, if it has readable bytes, to a name that depends on them.
+Result<> retire_roster(const Home& home, const AccountId& team) {
+  const auto bytes = read_file(get_team_path(home, team, kRosterExtension), kMaxRosterFileSize);
+  if (!bytes) return {};
+  const std::string suffix =
+      fmt::format("-{:.16}{}", compute_sha256({*bytes}).to_hex(), kRetiredExtension);
+  return write_file(get_team_path(home, team, suffix), *bytes, Overwrite::kYes);
+}
+
+Result<> add_retired_secrets(const Home& home, const Secret& secret, Team& team) {
+  ASSIGN_OR_RETURN(const auto paths, list_team_files(home, kRetiredExtension));
+  for (const fs::path& path : paths) {
+    if (const Result<Team> retired = read_team(path, secret);
+        retired && retired->get_id() == team.get_id())
+      team.add_retired_secrets(*retired);
+  }
+  return {};
+}
+
 }  // namespace
 
 fs::path get_team_state_path(const Home& home, const AccountId& team) {
   return get_team_path(home, team, ".sqlite");
 }
 
-Result<> write_team(const Home& home, const Team& team) {
+Result<Team> write_team(const Home& home, Team team, const Secret& member_secret) {
   RETURN_IF_ERROR(ensure_directory(get_teams_directory(home)));
-  return write_file(get_team_path(home, team.get_id(), kRosterExtension),
-                    team.get_envelope().SerializeAsString(), Overwrite::kYes);
+  const fs::path path = get_team_path(home, team.get_id(), kRosterExtension);
+  if (const Result<Team> previous = read_team(path, member_secret);
+      !previous || !team.list_absent_secrets(*previous).empty())
+    RETURN_IF_ERROR(retire_roster(home, team.get_id()));
+  RETURN_IF_ERROR(write_file(path, team.get_envelope().SerializeAsString(), Overwrite::kYes));
+  RETURN_IF_ERROR(add_retired_secrets(home, member_secret, team));
+  return team;
 }
 
 Result<> remove_team(const Home& home, const AccountId& team) {
+  RETURN_IF_ERROR(retire_roster(home, team));
   const fs::path path = get_team_path(home, team, kRosterExtension);
   std::error_code error;
   fs::remove(path, error);
@@ -47,20 +87,15 @@ Result<> remove_team(const Home& home, const AccountId& team) {
 
 Result<std::vector<Team>> read_teams(const Home& home) {
   ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
-  const fs::path directory = get_teams_directory(home);
+  ASSIGN_OR_RETURN(const auto paths, list_team_files(home, kRosterExtension));
   std::vector<Team> teams;
-  if (is_absent(directory)) return teams;
-  std::error_code error;
-  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
-    if (entry->path().extension() != kRosterExtension) continue;
-    if (Result<Team> team = read_team(entry->path(), secret)) {
-      teams.push_back(*std::move(team));
+  for (const fs::path& path : paths) {
+    if (Result<Team> team = read_team(path, secret)) {
+      RETURN_IF_ERROR(add_retired_secrets(home, secret, teams.emplace_back(*std::move(team))));
     } else {
-      spdlog::warn("ignoring '{}': {}", entry->path().string(), team.error().message);
+      spdlog::warn("ignoring '{}': {}", path.string(), team.error().message);
     }
   }
-  if (error) return make_file_error(error, "list", directory);
   std::ranges::sort(teams, {},
                     [](const Team& team) { return std::tie(team.get_name(), team.get_id()); });
   return teams;

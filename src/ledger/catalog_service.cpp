@@ -29,6 +29,7 @@ wire::Signed sign_proof(const Context& context, const OwnedRecord& record) {
   owner.set_public_key(record.owner.public_key.to_bytes());
   owner.set_generation(record.owner.generation);
   owner.set_roster_version(record.roster_version);
+  owner.set_record_sequence(record.sequence);
   const std::string nonce = context.random.generate_bytes(kNonceSize);
   wire::PaymentProof proof;
   proof.set_address(record.address.to_bytes());
@@ -46,7 +47,8 @@ Result<OwnedRecord> verify_proof(const Context& context, const wire::Signed& env
                    parse_message<wire::AccountKey>(apply_key_stream(
                        context, nonce, proof.sealed_catalog_owner().substr(nonce.size()))));
   OwnedRecord record{.owner = {.generation = owner.generation()},
-                     .roster_version = owner.roster_version()};
+                     .roster_version = owner.roster_version(),
+                     .sequence = owner.record_sequence()};
   ASSIGN_OR_RETURN(record.owner.account.key, parse_id<PublicKey>(owner.account(), "account"));
   ASSIGN_OR_RETURN(record.owner.public_key, parse_id<PublicKey>(owner.public_key(), "public_key"));
   ASSIGN_OR_RETURN(record.address, parse_id<ChunkAddress>(proof.address(), "address"));

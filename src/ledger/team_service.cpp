@@ -57,6 +57,8 @@ Task<Result<wire::AttestAbsenceResponse>> TeamService::attest_absence(
       const std::chrono::seconds age,
       co_await context_.read_database(accounting::get_record_age, credential, claim.sequence(),
                                       context_.get_unix_seconds()));
+  // After a step of the clock, the census cannot tell which nodes were online at the record.
+  if (age < 0s) co_return wire::AttestAbsenceResponse();
   std::vector<Task<bool>> checks;
   for (const std::string& bytes : claim.addresses()) {
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));

@@ -165,8 +165,27 @@ TEST_F(TeamServiceTest, UnfreezeAcceptsRosterWhoseSuccessorNoHomeHas) {
   EXPECT_THAT(call_team(writer, make_batch(1)), fails_with(kUnavailable));
   EXPECT_THAT(send_roster(payer, envelope), fails_with(kNotFound));
   set_frozen(team_key.public_key, false);
+  // The lost roster may have removed the writer.
+  EXPECT_THAT(call_team(writer, make_batch(1)), fails_with(kUnavailable));
   remove_writer();
   EXPECT_EQ(call(payer, wire::ListTeamsRequest()).value().teams_size(), 1);
+}
+
+TEST_F(TeamServiceTest, RepeatedFreezeAndUnfreezeAcceptNoOutdatedRoster) {
+  change_database(accounting::require_roster_version, AccountId{team_key.public_key},
+                  roster.version() + 1);
+  set_frozen(team_key.public_key, true);
+  set_frozen(team_key.public_key, false);
+  EXPECT_THAT(call_team(payer, make_batch(1)), fails_with(kUnavailable));
+}
+
+TEST_F(TeamServiceTest, RestrictionInFrozenTeamHasRecord) {
+  set_frozen(team_key.public_key, true);
+  roster.mutable_members(1)->set_budget(999);
+  EXPECT_EQ(update_roster(), true);
+  roster.mutable_members(1)->set_role(wire::TEAM_ROLE_READER);
+  EXPECT_EQ(update_roster(), true);
+  EXPECT_EQ(call_team(payer, wire::SyncCatalogRequest()).value().records_size(), 2);
 }
 
 }  // namespace

@@ -46,21 +46,59 @@ class RecordDroppingTransport final : public ForwardingTransport {
   const bool& drops_payment_answers_;
 };
 
+// The faults of one computer's connections.
+struct ConnectionFaults {
+  bool is_cut_from_nodes = false;
+  // The ledger's answers to this many further appends of a catalog record are lost.
+  int lost_append_answer_count = 0;
+};
+
+class FaultyTransport final : public ForwardingTransport {
+ public:
+  FaultyTransport(std::unique_ptr<Transport> transport, bool is_for_nodes, ConnectionFaults& faults)
+      : ForwardingTransport(*transport),
+        owned_transport_(std::move(transport)),
+        is_for_nodes_(is_for_nodes),
+        faults_(faults) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (is_for_nodes_ && faults_.is_cut_from_nodes)
+      destination.endpoint.port = 1;  // No host listens there.
+    const auto sync = parse_message<wire::SyncCatalogRequest>(request.body);
+    const bool is_append = method == Rpc<wire::SyncCatalogRequest>::kMethod && sync &&
+                           (sync->is_conditional() || !sync->team_ciphertext().empty());
+    auto result =
+        co_await ForwardingTransport::call(destination, method, std::move(request), options);
+    if (!is_append || faults_.lost_append_answer_count == 0) co_return result;
+    --faults_.lost_append_answer_count;
+    co_return make_error(ErrorCode::kTimeout, "the answer is lost");
+  }
+
+ private:
+  std::unique_ptr<Transport> owned_transport_;
+  bool is_for_nodes_;
+  ConnectionFaults& faults_;
+};
+
 class SimulatedTransports final : public TransportFactory {
  public:
   SimulatedTransports(sim::World& world, sim::Host& host) : world_(world), host_(host) {}
 
-  Result<std::unique_ptr<Transport>> create_transport(Target /*target*/, const KeyPair& key_pair,
+  Result<std::unique_ptr<Transport>> create_transport(Target target, const KeyPair& key_pair,
                                                       const NetworkConfig& /*network*/) override {
     return std::make_unique<RecordDroppingTransport>(
-        std::make_unique<sim::SimulatedTransport>(world_.get_network(), host_, key_pair.public_key,
-                                                  std::nullopt),
+        std::make_unique<FaultyTransport>(
+            std::make_unique<sim::SimulatedTransport>(world_.get_network(), host_,
+                                                      key_pair.public_key, std::nullopt),
+            target == Target::kNodes, faults),
         absent_records, drops_payment_answers);
   }
   ClientOptions make_client_options() const override { return {}; }
 
   std::set<ChunkAddress> absent_records;
   bool drops_payment_answers = false;
+  ConnectionFaults faults;
 
  private:
   sim::World& world_;

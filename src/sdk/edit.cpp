@@ -20,6 +20,7 @@ struct ProjectPath {
 Task<Result<ProjectPath>> resolve_project_path(Job& job, Catalog& catalog, std::string text) {
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_in_catalog(job, catalog, text));
+  CO_RETURN_IF_ERROR(co_await catalog.wait_for_link(job, location.link.to_text(), 0s));
   const auto project = catalog.get_index().find_link(location.link.to_text());
   if (!project)
     co_return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");

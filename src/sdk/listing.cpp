@@ -20,6 +20,7 @@ void inherit_verdicts(const CatalogIndex& index, std::map<std::string, wire::Ver
 
 // Returns the listed upload that `link` leads to, or else the unlisted one that has it.
 Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::string& link) {
+  RETURN_IF_ERROR(index.check_decided(link));
   if (auto upload = index.find_link(link)) return std::move(*upload);
   if (auto upload = index.find_entry(link)) return std::move(*upload);
   return make_error(ErrorCode::kNotFound, "the link is not in this account's catalog");
@@ -36,6 +37,7 @@ Task<Result<wire::CatalogEntry>> resolve_upload(Job& job, Catalog& catalog, std:
                          "the catalog lists whole uploads, so their path '{}' cannot be changed",
                          location.path);
   }
+  CO_RETURN_IF_ERROR(co_await catalog.wait_for_link(job, location.link.to_text(), 0s));
   co_return find_upload(catalog.get_index(), location.link.to_text());
 }
 
@@ -43,6 +45,8 @@ Task<Catalog::Change> compute_renamed_entry(const CatalogIndex& index, const std
                                             const std::string& new_name) {
   CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, find_upload(index, link));
   const auto other = index.find_name(new_name);
+  if (!other && other.error().code == ErrorCode::kUnavailable)
+    co_return std::unexpected(other.error());
   if (!other || (*other && (*other)->link() != entry.link())) {
     co_return make_error(ErrorCode::kAlreadyExists, "another upload has the name '{}'", new_name);
   }

@@ -96,6 +96,30 @@ TEST_F(LostRecordsTest, MissingForgetDeniesVerdictOnEntryOfEarlierJob) {
   EXPECT_EQ(get_outcome_name(outcome.result), "unavailable");
 }
 
+TEST_F(LostRecordsTest, MissingForgetFailsRepeatedPut) {
+  ASSERT_TRUE(run_job(editor, &Account::forget_upload, "D"));
+  lose_records(editor, laptop);
+  EXPECT_EQ(get_outcome_name(put_sources(laptop, {.paths = {card_d}}).result), "unavailable");
+  accept_loss(laptop);
+  ASSERT_TRUE(is_success(put_sources(laptop, {.paths = {card_d}}).result));
+  EXPECT_THAT(list_names(editor), ElementsAre("D", "Film"));
+}
+
+TEST_F(LostRecordsTest, ReturningRemovalKeepsCardThatWasSavedAgain) {
+  ASSERT_TRUE(run_job(laptop, &Account::remove_entry, "Film/A"));
+  lose_records(laptop, editor);
+  accept_loss(editor);
+  ASSERT_TRUE(is_success(put_sources(editor, {.paths = {card_a}, .project_path = "Film"}).result));
+  EXPECT_THAT(run_job(laptop, &Account::find_files, "clip.mov")->matches, testing::SizeIs(2));
+}
+
+TEST_F(LostRecordsTest, EntryFollowsSeveralThatLedgerHasLostWithoutTrace) {
+  const uint64_t revision = list_uploads(laptop).uploads.at(0).revision();
+  world.run_for(1min);
+  ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "D", "E"));
+  EXPECT_GT(laptop.account->get_catalog().get_index().get_last_revision(), revision + 1000);
+}
+
 TEST_F(LostRecordsTest, MissingRecordIsRequestedForTheRetryDurationOnly) {
   ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "D", "E"));
   lose_records(laptop, editor);

@@ -38,6 +38,7 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
                  "add, and only to the whole upload as its `larkspur ls` lists it");
   if (catalog == nullptr || !split_path(location.path).empty()) co_return refusal;
   CO_RETURN_IF_ERROR(co_await catalog->synchronize(job));
+  CO_RETURN_IF_ERROR(co_await catalog->wait_for_link(job, location.link.to_text(), 0s));
   const auto upload = catalog->get_index().find_link(location.link.to_text());
   if (!upload) co_return refusal;
   if (upload->link() != location.link.to_text()) {
@@ -77,6 +78,7 @@ Task<Result<>> repair_references(Job& job, Catalog& catalog, const wire::Catalog
   CO_ASSIGN_OR_RETURN(const SliceMap missing,
                       co_await probe_earlier_links(job, catalog.get_index(), upload));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, missing));
+  CO_RETURN_IF_ERROR(catalog.get_index().check_decided(link.to_text()));
   CO_RETURN_IF_ERROR(co_await catalog.replicate_link(job, link));
   if (restored.size() == missing.size()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "{} of its earlier links cannot be rebuilt now",

@@ -22,6 +22,7 @@ struct Member {
 
   AccountId get_id() const { return kit.secret.derive_account_id(); }
   Account& get_account() { return *computer->account; }
+  ConnectionFaults& get_faults() { return computer->transports.faults; }
   Account& get_team() { return *get_account().open_team("Production").value(); }
 
   RecoveryKit kit;
@@ -82,6 +83,19 @@ class TeamTest : public AccountTest {
         paths.insert(match.unique_name + "/" + file.path());
     }
     return paths;
+  }
+
+  // Returns "NAME/CARD" for each card of put_card.
+  std::set<std::string> list_cards(Member& member) {
+    std::set<std::string> cards;
+    for (const std::string& path : list_files(member))
+      cards.insert(path.substr(0, path.rfind("/CLIPS/")));
+    return cards;
+  }
+
+  CatalogRepair accept_losses(Member& member) {
+    return run_as(member.get_team(), &Account::repair_all_uploads, true,
+                  UploadObserver<UploadRepair>());
   }
 
   // Returns that of the oldest upload.

@@ -141,7 +141,7 @@ TEST_F(TeamForgeryTest, WithheldManifestStopsNeitherReadersNorWriters) {
         ElementsAre("Film (detached)/A001/CLIPS/clip.mov", "Film (detached)/B001/CLIPS/clip.mov",
                     "Film/A001/CLIPS/clip.mov", "Film/A002/CLIPS/clip.mov"));
     EXPECT_EQ(
-        run_as(member->get_team(), describe_members).value()["members"][1]["rejected_record_count"],
+        run_as(member->get_team(), describe_members).value()["members"][1]["detached_record_count"],
         1);
   }
 }
@@ -231,15 +231,22 @@ TEST_F(TeamForgeryTest, NodesThatJoinAfterRecordAttestNothingAboutIt) {
   EXPECT_EQ(request_attestation(later_sequence, {address}), true);
 }
 
+TEST_F(TeamForgeryTest, LedgerAttestsNothingAfterItsClockHasGoneBack) {
+  const auto advance_sequence = [](sql::Connection& connection) {
+    return connection.execute(
+        "UPDATE team_counters SET last_sequence = last_sequence + 1000000000");
+  };
+  cluster.get_database().run_transaction(sql::Access::kWrite, advance_sequence).value();
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
+  EXPECT_EQ(request_attestation(sequence, {compute_chunk_address("absent")}), false);
+}
+
 TEST_F(TeamForgeryTest, VersionThatOwnerDetachesInOutageStaysListed) {
   const wire::CatalogEntry earlier = fetch_entry(owner.get_team());
   start_outage();
-  const auto detach_version = [&](Member& member) {
-    return run_as(member.get_team(), &Account::repair_all_uploads, true,
-                  UploadObserver<UploadRepair>());
-  };
-  EXPECT_EQ(get_outcome_name(detach_version(writer).result), "permission_denied");
-  EXPECT_EQ(detach_version(owner).lost_record_count, 1);
+  EXPECT_EQ(get_outcome_name(accept_losses(writer).result), "permission_denied");
+  EXPECT_EQ(accept_losses(owner).lost_record_count, 1);
   EXPECT_EQ(fetch_entry(reader.get_team()).link(), earlier.link());
   cluster.start_nodes();
   EXPECT_EQ(read_file("Film (detached)/A002/CLIPS/clip.mov"), SeededRandom(2).generate_bytes(1000));

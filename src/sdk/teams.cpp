@@ -138,12 +138,18 @@ Task<Result<Json>> describe_members(Account& team, Job& job) {
   Json description = format_team(status.team);
   for (const wire::TeamMember& member : status.team.get_roster().members()) {
     CO_ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(member.account(), "account"));
+    const wire::TeamState::Spending spending = status.get_spending(member);
+    const RecordCounts counts = team.get_catalog().count_member_records(member.number());
     description["members"].push_back(
         {{"account", AccountId{key}.to_text()},
          {"role", get_role_name(member.role())},
          {"budget", member.has_budget() ? Json(member.budget()) : Json()},
-         {"spent", status.get_spending(member).value},
-         {"rejected_record_count", team.get_catalog().count_rejected_records(member.number())}});
+         {"spent", spending.amount()},
+         {"rejected_record_count", counts.rejected_count}});
+    Json& item = description["members"].back();
+    if (spending.recovered_amount() != 0) item["recovered_amount"] = spending.recovered_amount();
+    if (counts.detached_count > 0) item["detached_record_count"] = counts.detached_count;
+    if (counts.undecided_count > 0) item["undecided_record_count"] = counts.undecided_count;
   }
   co_return description;
 }

@@ -30,7 +30,7 @@ Job::Job(Session& session, JobOptions options)
           .max_price = options_.max_price, .max_total = options_.max_total, .rank = job_count++})),
       cancellation_changed_(get_loop()),
       progress_(get_loop()),
-      retry_policy_(get_loop(), get_random(), options_.retry_duration),
+      retry_policy_(get_loop(), get_random(), options_.retry_duration, options_.is_server),
       reader_(get_loop(), *this) {}
 
 ProgressSnapshot Job::sample_progress() {

@@ -18,7 +18,7 @@ struct JobOptions {
   std::optional<Amount> max_price{};
   std::optional<Amount> max_total{};
   std::optional<Duration> retry_duration{};  // See RetryPolicy.
-  // A server's reads are independent, so `retry_duration` applies to each by itself.
+  // A server's requests are independent, so `retry_duration` applies to each by itself.
   bool is_server = false;
   // If not empty, the home durably sums the payments of all jobs with it; see read_job_charge.
   std::string charge_key{};
@@ -122,8 +122,9 @@ class Job final : public ChunkSource {
       request.set_is_rotated_key(is_rotated_key);
     const auto delay = get_client().record_ledger_wait();
     const Duration timeout = limit_attempt_duration(kLedgerTimeout, options_.retry_duration);
-    auto response =
-        co_await retry_policy_.run_with_retries([&] { return ledger.call(request, timeout); });
+    auto response = co_await retry_policy_.run_with_retries(
+        retry_policy_.get_scope(RetryPolicy::Operation::kLedgerCall),
+        [&] { return ledger.call(request, timeout); });
     has_ledger_answered_ |= response.has_value();
     co_return response;
   }

@@ -24,10 +24,25 @@ std::optional<Error> RetryPolicy::get_offline_reason() const {
                            format_duration(retry_duration_.value_or(kMaxOfflineDuration)))};
 }
 
+RetryPolicy::SharedScope RetryPolicy::get_scope(Operation operation) {
+  SharedScope& scope = scopes_[operation];
+  if (!scope || has_independent_requests_) scope = std::make_shared<ProgressScope>();
+  return scope;
+}
+
+bool RetryPolicy::is_exhausted() const {
+  const Duration limit = 2 * std::max(retry_duration_.value_or(kDefaultDuration), kRetryDelay);
+  return std::ranges::any_of(std::array{Operation::kSave, Operation::kQuery}, [&](Operation kind) {
+    const auto scope = scopes_.find(kind);
+    return scope != scopes_.end() && scope->second->failure_duration >= limit;
+  });
+}
+
 Task<Result<Payload>> RetryPolicy::run_fetch(
     std::function<Task<Result<Payload>>(RetryFilter)> fetch_chunk, FetchLimits limits) {
   std::optional<Duration> first_failure_time;
   bool has_expired = false;
+  const SharedScope scope = get_scope(Operation::kFetch);
   const auto may_retry = [&](const Error& error) {
     const Duration now = clock_.read_elapsed_time();
     if (!first_failure_time) first_failure_time = now;
@@ -37,13 +52,15 @@ Task<Result<Payload>> RetryPolicy::run_fetch(
          age >= kOverloadDelayFactor * limits.overdue_delay)) {
       limits.on_overdue();
     }
-    has_expired = limits.timeout && age >= *limits.timeout;
+    // After the timeout of earlier fetches, this one asks each holder once.
+    has_expired = (limits.timeout && age >= *limits.timeout) ||
+                  (scope->failure_duration > Duration() && !has_remaining_time(*scope));
     return !has_expired;
   };
   // By default, one unavailable chunk does not hold up the report of the files that were restored.
   const auto final_code = retry_duration_ ? std::nullopt : std::optional(ErrorCode::kUnavailable);
-  co_return co_await run_with_retries([&] { return fetch_chunk(may_retry); }, final_code,
-                                      [&] { return has_expired; });
+  co_return co_await run_with_retries(
+      scope, [&] { return fetch_chunk(may_retry); }, final_code, [&] { return has_expired; });
 }
 
 void RetryPolicy::record_success() {
@@ -52,12 +69,22 @@ void RetryPolicy::record_success() {
   is_offline_ = false;
 }
 
-bool RetryPolicy::should_retry(const Error& error, Duration start_time) {
-  if (!is_temporary(error.code) || !(retry_duration_ || last_success_time_)) return false;
-  Duration since = std::max(start_time, last_success_time_.value_or(start_time));
+void RetryPolicy::record_failure(ProgressScope& scope, Duration start_time) {
+  const Duration now = clock_.read_elapsed_time();
+  scope.failure_duration += now - std::max(start_time, scope.update_time);
+  scope.update_time = now;
+}
+
+bool RetryPolicy::has_remaining_time(const ProgressScope& scope) {
+  const Duration now = clock_.read_elapsed_time();
+  Duration since = now - scope.failure_duration;
   if (!retry_duration_) since = std::clamp(last_offline_time_, since, since + kMaxOfflineDuration);
-  return clock_.read_elapsed_time() + kRetryDelay <
-         since + retry_duration_.value_or(kDefaultDuration);
+  return now + kRetryDelay < since + retry_duration_.value_or(kDefaultDuration);
+}
+
+bool RetryPolicy::should_retry(const Error& error, const ProgressScope& scope) {
+  return is_temporary(error.code) && (retry_duration_ || last_success_time_) &&
+         has_remaining_time(scope);
 }
 
 Task<> RetryPolicy::monitor_connectivity(OfflineProbe is_offline) {

@@ -95,6 +95,50 @@ TEST_F(RetryPolicyTest, OtherSuccessesDoNotExtendTheTimeoutOfAFetch) {
   EXPECT_EQ(loop.get_time() - start_time, 1min + 20s);
 }
 
+class ProgressScopeTest : public RetryPolicyTest {
+ protected:
+  using Operation = RetryPolicy::Operation;
+
+  Task<> repeat_success(RetryPolicy& policy, Operation operation) {
+    while (true) {
+      std::ignore = co_await policy.run_with_retries(policy.get_scope(operation), [&] {
+        return fail_until(loop.get_time(), ErrorCode::kUnavailable);
+      });
+      co_await sleep_for(loop, 1s);
+    }
+  }
+
+  // Returns whether a query survives an outage of ten timeouts while `operation` succeeds.
+  bool survives_beside(Operation operation, bool has_independent_requests) {
+    RetryPolicy policy(loop, random, 1min, has_independent_requests);
+    TaskScope others(loop);
+    others.spawn(repeat_success(policy, operation));
+    return run_through_outage(policy, 10min).has_value();
+  }
+};
+
+TEST_F(ProgressScopeTest, OnlyWorkOfTheSameKindAndRequestIsProgress) {
+  EXPECT_TRUE(survives_beside(Operation::kQuery, false));
+  EXPECT_FALSE(survives_beside(Operation::kLedgerCall, false));
+  EXPECT_FALSE(survives_beside(Operation::kQuery, true));
+}
+
+TEST_F(ProgressScopeTest, LaterCallsGetNoNewTimeoutUntilOneSucceeds) {
+  RetryPolicy policy(loop, random, 1min);
+  EXPECT_FALSE(run_through_outage(policy, 1h));
+  EXPECT_FALSE(run_through_outage(policy, 1h));
+  EXPECT_LT(elapsed, 5s);
+  EXPECT_TRUE(run_through_outage(policy, 0s));
+  EXPECT_TRUE(run_through_outage(policy, 50s));
+}
+
+TEST_F(ProgressScopeTest, TimeWithoutFailingCallIsNoPartOfTheTimeout) {
+  RetryPolicy policy(loop, random, 1min);
+  EXPECT_FALSE(run_through_outage(policy, 1h, ErrorCode::kNoAgreement));
+  loop.run_for(1h);
+  EXPECT_TRUE(run_through_outage(policy, 50s));
+}
+
 TEST_F(RetryPolicyTest, ReturnsPermanentAndFinalErrorsAtOnce) {
   RetryPolicy policy(loop, random, 1h);
   for (const ErrorCode code : {ErrorCode::kInsufficientFunds, ErrorCode::kNoAgreement}) {

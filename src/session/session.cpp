@@ -56,7 +56,9 @@ Result<> Session::connect(ClientOptions options) {
 }
 
 void Session::update_team(const Team& team) {
-  if (team.get_roster().version() > files_.team->get_roster().version()) *files_.team = team;
+  if (team.get_roster().version() > files_.team->get_roster().version() ||
+      !is_roster_intact(*files_.team))
+    *files_.team = team;
 }
 
 uint64_t Session::get_sent_bytes() const {

@@ -60,7 +60,11 @@ class Session {
 
   // Returns null for the home's own account.
   const Team* get_team() const { return files_.team ? &*files_.team : nullptr; }
-  // Has no effect unless `team` is a later version.
+  // Returns whether the roster of `team` is as the ledger has signed it.
+  bool is_roster_intact(const Team& team) const {
+    return get_codec().verify_from_ledger<wire::TeamRoster>(team.get_envelope()).has_value();
+  }
+  // Has no effect unless `team` is a later version, or the session's roster is damaged.
   void update_team(const Team& team);
   // These two use the last known roster. The ledger and the other members enforce it.
   wire::TeamRole get_role() const {

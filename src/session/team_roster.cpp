@@ -9,18 +9,20 @@ namespace {
 // Each conflict is the success of another owner.
 constexpr int kMaxConflictCount = 20;
 
+// `known` is the home's roster of team `id`, or null.
 Task<Result<TeamStatus>> accept_state(Job& job, AccountId id, wire::TeamState state,
-                                      int64_t known_version = 0) {
+                                      const Team* known = nullptr) {
   const Session& session = job.get_session();
-  CO_ASSIGN_OR_RETURN(Team team,
-                      Team::from_roster(state.roster(), session.get_own_secrets().secret));
+  const Secret& secret = session.get_own_secrets().secret;
+  CO_ASSIGN_OR_RETURN(Team team, Team::from_roster(state.roster(), secret));
+  const int64_t known_version = known == nullptr ? 0 : known->get_roster().version();
   if (team.get_id() != id || team.get_roster().version() < known_version)
     co_return make_error(ErrorCode::kNotFound, "the ledger lacks the team's current roster");
-  if (team.get_roster().version() > known_version) {
-    CO_RETURN_IF_ERROR(
-        co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
-                               std::bind_front(write_team, session.get_home(), team)));
-  }
+  if (known != nullptr && team.get_roster().version() == known_version)
+    co_return TeamStatus{*known, std::move(state)};
+  CO_ASSIGN_OR_RETURN(
+      team, co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
+                                   std::bind_front(write_team, session.get_home(), team, secret)));
   co_return TeamStatus{std::move(team), std::move(state)};
 }
 
@@ -33,8 +35,7 @@ Task<Result<TeamStatus>> accept_successor(Job& job, const Team& known, wire::Tea
                          "confirms its members, run `larkspur team join {}`",
                          known.get_id().to_text());
   }
-  co_return co_await accept_state(job, known.get_id(), std::move(state),
-                                  known.get_roster().version());
+  co_return co_await accept_state(job, known.get_id(), std::move(state), &known);
 }
 
 Task<Result<TeamStatus>> fetch_successor(Job& job, const Team& known, bool sends_roster) {
@@ -54,7 +55,15 @@ Task<Result<bool>> apply_edit(Job& job, TeamStatus& status, RosterEdit edit) {
     if (!is_changed) co_return true;
     wire::UpdateTeamRequest request;
     *request.mutable_roster() = team.get_roster();
-    CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(request));
+    const auto answer = co_await job.call_ledger(request);
+    // If the answer to this owner's departure was lost, the repeated request is refused.
+    const AccountId own_id = job.get_session().get_own_secrets().secret.derive_account_id();
+    if (!answer && answer.error().code == ErrorCode::kPermissionDenied &&
+        find_member(team.get_roster(), own_id) == nullptr) {
+      CO_ASSIGN_OR_RETURN(const auto joined, co_await job.call_ledger(wire::ListTeamsRequest()));
+      if (std::ranges::count(joined.teams(), team.get_roster().team()) == 0) co_return false;
+    }
+    CO_ASSIGN_OR_RETURN(const wire::UpdateTeamResponse response, answer);
     if (!response.has_state()) co_return false;
     CO_ASSIGN_OR_RETURN(status, co_await accept_successor(job, status.team, response.state()));
     if (response.is_updated()) co_return true;
@@ -65,10 +74,10 @@ Task<Result<bool>> apply_edit(Job& job, TeamStatus& status, RosterEdit edit) {
 
 }  // namespace
 
-Amount TeamStatus::get_spending(const wire::TeamMember& member) const {
+wire::TeamState::Spending TeamStatus::get_spending(const wire::TeamMember& member) const {
   const auto spending =
       std::ranges::find(state.spending(), member.account(), &wire::TeamState::Spending::account);
-  return {spending == state.spending().end() ? 0 : spending->amount()};
+  return spending == state.spending().end() ? wire::TeamState::Spending() : *spending;
 }
 
 Task<Result<TeamStatus>> register_team(Job& job, Team team) {
@@ -98,9 +107,17 @@ Result<> rotate_team_secret(Job& job, Team& team) {
 }
 
 Task<Result<TeamStatus>> synchronize_team(Job& job, Team known) {
+  if (!job.get_session().is_roster_intact(known)) {
+    job.log_warning("the home's roster of team '{}' is damaged; fetching it again",
+                    known.get_name());
+    CO_ASSIGN_OR_RETURN(TeamStatus fetched, co_await join_team(job, known.get_id()));
+    known = std::move(fetched.team);
+  }
   Result<TeamStatus> result = co_await fetch_successor(job, known, false);
-  if (!result && (result.error().code == ErrorCode::kNotFound ||
-                  result.error().code == ErrorCode::kPermissionDenied))
+  // A restore can lose the roster, or only that this account has joined.
+  if (result ? result->state.needs_join()
+             : result.error().code == ErrorCode::kNotFound ||
+                   result.error().code == ErrorCode::kPermissionDenied)
     result = co_await fetch_successor(job, known, true);
   CO_ASSIGN_OR_RETURN(TeamStatus status, std::move(result));
   const auto rotate_exposed_secret = [&](Team& team) -> Result<bool> {
@@ -108,7 +125,11 @@ Task<Result<TeamStatus>> synchronize_team(Job& job, Team known) {
     RETURN_IF_ERROR(rotate_team_secret(job, team));
     return true;
   };
-  CO_RETURN_IF_ERROR(co_await apply_edit(job, status, rotate_exposed_secret));
+  // The roster of a team without money can outgrow its limit, and a removal must stay possible.
+  if (const auto rotated = co_await apply_edit(job, status, rotate_exposed_secret); !rotated) {
+    if (rotated.error().code != ErrorCode::kInsufficientFunds) CO_RETURN_IF_ERROR(rotated);
+    job.log_warning("the team's catalog secret was not replaced: {}", rotated.error().message);
+  }
   co_return status;
 }
 

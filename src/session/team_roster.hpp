@@ -9,7 +9,7 @@ struct TeamStatus {
   Team team;
   wire::TeamState state;
 
-  Amount get_spending(const wire::TeamMember& member) const;
+  wire::TeamState::Spending get_spending(const wire::TeamMember& member) const;
 };
 
 // Both add the team to the home, and to those that a recovery of the account finds.

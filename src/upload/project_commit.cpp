@@ -40,6 +40,7 @@ class Committer {
       ASSIGN_OR_RETURN(const auto existing, index.find_name(commit_.project.name()));
       return existing.value_or(commit_.project);
     }
+    RETURN_IF_ERROR(index.check_decided(commit_.project.link()));
     if (auto project = index.find_link(commit_.project.link())) return *std::move(project);
     return make_error(ErrorCode::kNotFound, "'{}' is no longer in the catalog",
                       commit_.project.name());

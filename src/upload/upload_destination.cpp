@@ -2,6 +2,7 @@
 
 #include "archive/same_content.hpp"
 #include "catalog/edit_history.hpp"
+#include "catalog/tree_extension.hpp"
 #include "core/unicode.hpp"
 #include "mhl/history.hpp"
 
@@ -54,7 +55,7 @@ Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
     }
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
     // An upload of release 0.1.0 has no parity.
-    if (!link.record.mirror) continue;
+    if (!link.record.mirror || !index.check_decided(upload.link())) continue;
     const Result<bool> is_same = co_await is_same_directory(reader, link, *source.link);
     if (!is_same && !is_unreadable_entry(is_same.error().code))
       co_return std::unexpected(is_same.error());
@@ -98,9 +99,14 @@ UploadDestination UploadDestination::select_update_directory(const std::string& 
 
 Task<Result<std::optional<GraftPoint>>> UploadDestination::open_directory() {
   if (!project_name_) co_return std::nullopt;
-  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
-  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry project, find_project());
-  co_return co_await open_project(job_, project, directory_path_);
+  wire::CatalogEntry project;
+  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_decided(job_, [&]() -> Result<> {
+    ASSIGN_OR_RETURN(project, find_project());
+    return {};
+  }));
+  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
+  if (is_update() && !compared_directory_) compared_directory_ = point.get_stored_directory();
+  co_return point;
 }
 
 Result<wire::CatalogEntry> UploadDestination::find_project() {
@@ -110,6 +116,7 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
   // Once found, the project is followed by its link: its name or its ID may change during the run.
   const auto link = Link::from_text(*project_name_);
   if (link) project_link_ = link->to_text();
+  RETURN_IF_ERROR(index.check_decided(project_link_));
   std::optional<wire::CatalogEntry> project = index.find_link(project_link_);
   if (!project && link)
     return make_error(ErrorCode::kNotFound, "the link of --into is not in this account's catalog");
@@ -156,16 +163,24 @@ Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
   return amount;
 }
 
+std::optional<wire::CatalogEntry> UploadDestination::reconfirm_upload(
+    const wire::CatalogEntry& upload) const {
+  return catalog_.has_unknown_entries() ? std::optional(upload) : std::nullopt;
+}
+
 Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
                                                               const wire::UploadCharge& charge) {
   const std::string link = source.link->to_text();
+  CO_RETURN_IF_ERROR(catalog_.get_index().check_decided(link));
   std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
   if (!check_not_removed(catalog_.get_index(), {*source.link, ""})) entry.reset();
   // An unreadable record may have given the upload another name.
   const bool needs_name =
       !entry || (renames_upload_ && (entry->name() != source.name ||
                                      (entry->link() == link && catalog_.has_unknown_entries())));
-  if (!needs_name && entry->link() != link) co_return std::nullopt;
+  // Such a record may also have forgotten the upload, or removed a part of it.
+  if (!needs_name && catalog_.may_be_overridden(link)) CO_RETURN_IF_ERROR(catalog_.check_current());
+  if (!needs_name && entry->link() != link) co_return reconfirm_upload(*entry);
   if (!entry || entry->link() != link) {
     entry.emplace().set_link(link);
     entry->set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
@@ -175,7 +190,7 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
   if (needs_name) entry->set_name(source.name);
   // Two homes that save one source at the same time may both count a chunk that one has paid for.
   const int64_t max_cost = std::max({source.total_price.value, entry->cost(), charge.amount()});
-  if (add_charge(*entry, charge) == Amount() && !needs_name) co_return std::nullopt;
+  if (add_charge(*entry, charge) == Amount() && !needs_name) co_return reconfirm_upload(*entry);
   entry->set_cost(std::min(entry->cost(), max_cost));
   co_return entry;
 }
@@ -189,7 +204,9 @@ Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) 
       add_charge(entry, charge);
       return {};
     };
-    if (charge.amount() > 0)
+    if (catalog_.may_be_overridden(equal_link->to_text()))
+      CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
+    if (charge.amount() > 0 || catalog_.has_unknown_entries())
       CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, equal_link->to_text(), add_cost));
     co_return LinkPath{*equal_link, ""};
   }
@@ -223,18 +240,29 @@ Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& sour
   co_return LinkPath{*source.link, ""};
 }
 
+Task<Result<>> UploadDestination::check_omitted_files(const GraftPoint& point,
+                                                      const SavedSource& source) {
+  if (!source.is_partial) co_return {};
+  const std::optional<Entry>& directory = point.get_stored_directory();
+  if (directory && compared_directory_) {
+    CO_ASSIGN_OR_RETURN(
+        const bool has_all_files,
+        co_await is_directory_extension(job_.get_reader(), *compared_directory_, *directory));
+    if (has_all_files) co_return {};
+  }
+  co_return make_error(
+      ErrorCode::kBusy,
+      "another command has just removed, moved or replaced files of '{}'; the same command resumes",
+      source.name);
+}
+
 Task<Result<LinkPath>> UploadDestination::write_addition(const GraftPoint& point,
                                                          const SavedSource& source,
                                                          const Entry& root, uint64_t& added_size) {
   if (source.is_verified)
     co_return co_await point.label_entry(source.context, root, *source.is_verified);
   if (!is_update()) co_return co_await point.add_entry(source.context, root);
-  // The files that the update has omitted must still be there.
-  if (source.is_partial && !point.get_stored_directory()) {
-    co_return make_error(ErrorCode::kBusy,
-                         "another command has just removed '{}'; the same command resumes",
-                         source.name);
-  }
+  CO_RETURN_IF_ERROR(co_await check_omitted_files(point, source));
   CO_ASSIGN_OR_RETURN(
       const auto merge,
       co_await point.merge_entries(
@@ -268,7 +296,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
   CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
   const Amount paid_amount = add_charge(project, charge);
   if (location.link.to_text() == project.link()) {
-    co_return paid_amount == Amount() ? std::nullopt : std::optional(project);
+    co_return paid_amount == Amount() ? reconfirm_upload(project) : project;
   }
   project.set_replaced_link(project.link());
   project.set_link(location.link.to_text());

@@ -59,6 +59,11 @@ class UploadDestination {
   Task<Result<wire::UploadCharge>> collect_charge(const SavedSource& source) const;
   // Adds to the cost of `entry` the part of `charge` that no entry has yet, and returns that part.
   Amount add_charge(wire::CatalogEntry& entry, const wire::UploadCharge& charge) const;
+  // Returns the entry to write for an upload that already lists the source. It is needed only
+  // against a lost record that may return with a removal or a `forget`.
+  std::optional<wire::CatalogEntry> reconfirm_upload(const wire::CatalogEntry& upload) const;
+  // Fails unless the directory still has all that it had when the update compared it.
+  Task<Result<>> check_omitted_files(const GraftPoint& point, const SavedSource& source);
   // An update sets `added_size`.
   Task<Result<LinkPath>> write_addition(const GraftPoint& point, const SavedSource& source,
                                         const Entry& root, uint64_t& added_size);
@@ -73,6 +78,7 @@ class UploadDestination {
   std::string directory_path_;
   bool renames_upload_;
   std::optional<StoredNames> stored_names_;
+  std::optional<Entry> compared_directory_;  // What open_directory has first found for an update.
 };
 
 }  // namespace larkspur

@@ -73,6 +73,8 @@ class SavingSink final : public ChunkSink {
   Semaphore::Permit input_;
   uint64_t remaining_chunk_count_ = 0;
   std::function<void()> on_input_ended_;
+  RetryPolicy::SharedScope retry_scope_ =
+      job_.get_retry_policy().get_scope(RetryPolicy::Operation::kSave);
   Semaphore query_slots_{job_.get_loop(), 4};
   // These two are keyed by the address of variant 0.
   std::map<ChunkAddress, ChunkReference> saved_references_;

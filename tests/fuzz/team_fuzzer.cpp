@@ -22,7 +22,7 @@ wire::CatalogEntry make_entry(uint32_t number) {
 
 void check_writer_entries(std::string_view input) {
   const wire::CatalogEntry project = make_entry(1);
-  TeamEntries entries{{1, {{ChunkAddress()}, wire::TEAM_ROLE_OWNER, 1, project}}};
+  TeamEntries entries{{{1, ""}, {{ChunkAddress()}, wire::TEAM_ROLE_OWNER, 1, project}}};
   ExtensionResults results;
   for (const auto part : std::views::split(input, kSeparator)) {
     auto entry = parse_message<wire::CatalogEntry>(std::string_view(part));
@@ -30,7 +30,7 @@ void check_writer_entries(std::string_view input) {
     const int64_t sequence = std::ssize(entries) + 1;
     entry->set_revision(sequence);
     results[{entry->replaced_link(), entry->link()}] = {entry->replaced_link() != project.link()};
-    entries[sequence] = {
+    entries[{sequence, ""}] = {
         {compute_chunk_address(std::to_string(sequence))}, wire::TEAM_ROLE_WRITER, 2, entry};
   }
   for (int64_t sequence = 2, end = std::ssize(entries) + 1; sequence < end; sequence += 2) {
@@ -38,8 +38,8 @@ void check_writer_entries(std::string_view input) {
     wire::CatalogEntry discard;
     discard.set_is_forgotten(true);
     discard.set_previous_catalog_key(CipherKey().to_bytes());
-    discard.set_lost_record_address(entries[sequence].addresses.begin()->to_bytes());
-    entries[end + sequence] = {{ChunkAddress()}, wire::TEAM_ROLE_OWNER, 1, discard};
+    discard.set_lost_record_address(entries[{sequence, ""}].addresses.begin()->to_bytes());
+    entries[{end + sequence, ""}] = {{ChunkAddress()}, wire::TEAM_ROLE_OWNER, 1, discard};
   }
   const auto found = TeamReplay({}, entries, results).index.find_name("film");
   check_invariant(found && found->has_value() && (*found)->link() == project.link(),

@@ -61,9 +61,17 @@ Task<Result<>> run_list_members(CommandContext& context) {
   for (const Json& member : output.json["members"]) {
     output.text += fmt::format("{}  {:6}  spent {}", member["account"].get<std::string>(),
                                member["role"].get<std::string>(), format_value(member["spent"]));
+    if (member.contains("recovered_amount")) {
+      output.text += fmt::format(" (with {} that any member may have paid before a restore)",
+                                 format_value(member["recovered_amount"]));
+    }
     if (member["role"] != "reader") output.text += ", budget " + format_value(member["budget"]);
-    if (const auto count = member["rejected_record_count"].get<uint64_t>(); count > 0)
-      output.text += "; REJECTED: " + format_count(count, "catalog record");
+    for (const auto& [key, label] : {std::pair("rejected_record_count", "REJECTED"),
+                                     std::pair("detached_record_count", "detached"),
+                                     std::pair("undecided_record_count", "not checked")}) {
+      if (const auto count = member.value(key, uint64_t{0}); count > 0)
+        output.text += fmt::format("; {}: {}", label, format_count(count, "catalog record"));
+    }
     output.text += "\n";
   }
   co_return {};

@@ -1,6 +1,7 @@
 #include "ledger/accounting/accounts.hpp"
 
 #include "ledger/accounting/account_keys.hpp"
+#include "ledger/accounting/team_access.hpp"
 #include "ledger/accounting/text.hpp"
 #include "protocol/payment_code.hpp"
 #include "rpc/transport.hpp"
@@ -118,11 +119,11 @@ Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
                                                    const wire::FreezeAccountRequest& request) {
   ASSIGN_OR_RETURN(const std::string name, resolve_account(connection, request.account()));
   if (!request.is_frozen()) RETURN_IF_ERROR(check_unfreeze_allowed(connection, name));
-  // This is the last resort for a team whose lost roster no home has either.
-  if (!request.is_frozen()) {
-    RETURN_IF_ERROR(
-        connection.execute("UPDATE team_counters SET min_version = 0 WHERE account = $1", {name}));
-  }
+  // This is the last resort for a team whose lost roster no home has either. An unfreeze that ends
+  // a freeze, as one that is repeated after a restore, does not mean that.
+  ASSIGN_OR_RETURN(const auto previous, find_account(connection, name));
+  if (!request.is_frozen() && previous && !previous->is_frozen)
+    RETURN_IF_ERROR(admit_owners(connection, name));
   if (request.has_new_key()) {
     ASSIGN_OR_RETURN(const AccountId account, AccountId::from_text(name));
     ASSIGN_OR_RETURN(const AccountId new_key, AccountId::from_text(request.new_key()));

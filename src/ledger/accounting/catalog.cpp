@@ -118,6 +118,9 @@ Result<std::optional<std::string>> store_team_values(Connection& connection, con
   if (!request.team_ciphertext().empty()) {
     RETURN_IF_ERROR(actor.check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
     if (!is_current || request.roster_version() != actor.roster_version) return std::nullopt;
+    if (const auto latest =
+            verify_team_record(signer.codec, actor.account, request.latest_team_record()))
+      RETURN_IF_ERROR(raise_sequence(connection, actor.account, latest->sequence()));
     wire::TeamRecord record;
     record.set_ciphertext(request.team_ciphertext());
     record.set_generation(actor.generation);
@@ -127,10 +130,13 @@ Result<std::optional<std::string>> store_team_values(Connection& connection, con
   // Any member may restore a signed record, or add one of its few variants. Its author has used the
   // quota for all of them, so that no member can use that of another.
   for (const std::string& value : request.values()) {
-    if (!verify_team_record(signer.codec, actor.account, value)) {
+    const auto record = verify_team_record(signer.codec, actor.account, value);
+    if (!record) {
       return make_error(ErrorCode::kPermissionDenied,
                         "a team's catalog takes only records that the ledger has signed for it");
     }
+    RETURN_IF_ERROR(raise_sequence(connection, actor.account, record->sequence()));
+    RETURN_IF_ERROR(restore_author(connection, actor.account, record->member_number()));
     ASSIGN_OR_RETURN(const bool is_known, restore_value(connection, actor.account, value));
     if (is_known) continue;
     RETURN_IF_ERROR(
@@ -188,8 +194,13 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
   CatalogSync sync;
   if (first_value)
     sync.first_record = {owner, compute_chunk_address(*first_value), actor.roster_version};
+  if (first_value && actor.is_team()) {
+    ASSIGN_OR_RETURN(const auto record, parse_message<wire::TeamRecord>(*first_value));
+    sync.first_record->sequence = record.sequence();
+  }
   ASSIGN_OR_RETURN(sync.response, list_records(connection, account, request.after()));
   sync.response.set_roster_version(actor.roster_version);
+  sync.response.set_unix_time_s(signer.unix_time_s);
   return sync;
 }
 
@@ -204,9 +215,11 @@ Result<> append_absence_record(Connection& connection, const Credential& credent
 }
 
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records) {
-  for (const auto& [owner, address, roster_version] : records) {
-    if (roster_version > 0)
+  for (const auto& [owner, address, roster_version, sequence] : records) {
+    if (roster_version > 0) {
       RETURN_IF_ERROR(require_roster_version(connection, owner.account, roster_version));
+      RETURN_IF_ERROR(raise_sequence(connection, owner.account, sequence));
+    }
     RETURN_IF_ERROR(create_account(connection, owner.account.to_text()));
     RETURN_IF_ERROR(record_key(connection, owner));
     RETURN_IF_ERROR(append_record(connection, owner.account.to_text(), address, ""));

@@ -12,6 +12,7 @@ struct OwnedRecord {
   AccountKey owner;
   ChunkAddress address;
   int64_t roster_version = 0;  // Of a team, when the proof was signed.
+  int64_t sequence = 0;        // Of a team's record.
 };
 
 struct CatalogSync {

@@ -24,8 +24,16 @@ Result<StoredRoster> read_roster(Connection& connection, const AccountId& team) 
   if (!row) return stored;
   ASSIGN_OR_RETURN(stored.envelope, parse_message<wire::Signed>((*row)[0].get_bytes()));
   ASSIGN_OR_RETURN(stored.roster, parse_message<wire::TeamRoster>(stored.envelope.body()));
-  stored.is_outdated = stored.roster.version() < (*row)[1].get_integer();
+  const int64_t min_version = (*row)[1].get_integer();
+  stored.is_outdated = stored.roster.version() < std::abs(min_version);
+  stored.admits_owners = min_version < 0;
   return stored;
+}
+
+// The sign of `min_version` stores it, so that a further lost roster resets it.
+Result<> admit_owners(Connection& connection, const std::string& account) {
+  return connection.execute(
+      "UPDATE team_counters SET min_version = -ABS(min_version) WHERE account = $1", {account});
 }
 
 Result<Actor> resolve_actor(Connection& connection, const Credential& credential) {
@@ -35,12 +43,14 @@ Result<Actor> resolve_actor(Connection& connection, const Credential& credential
   ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(credential.team, "team"));
   const AccountId team{team_key};
   ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, team));
-  if (stored.is_outdated) {
+  const wire::TeamMember* member = find_member(stored.roster, key.account);
+  if (stored.is_outdated &&
+      !(stored.admits_owners && member != nullptr && member->role() == wire::TEAM_ROLE_OWNER)) {
     return make_error(ErrorCode::kUnavailable,
                       "a restore has lost the last change of the team's members; a member who "
-                      "has used the team since must run `larkspur team list` in that home");
+                      "has used the team since must run `larkspur team list` in that home{}",
+                      stored.admits_owners ? ", or an owner must repeat that change" : "");
   }
-  const wire::TeamMember* member = find_member(stored.roster, key.account);
   if (member == nullptr) {
     return make_error(ErrorCode::kPermissionDenied,
                       "account {} is no member of team {}; an owner has removed it, or must first "
@@ -59,21 +69,24 @@ Result<Actor> resolve_actor(Connection& connection, const Credential& credential
                stored.roster.version()};
 }
 
-Result<Amount> get_spending(Connection& connection, const AccountId& team,
-                            const AccountId& member) {
+Result<wire::TeamState::Spending> get_spending(Connection& connection, const AccountId& team,
+                                               const AccountId& member) {
   constexpr std::string_view kQuery = R"(
-    SELECT spent_amount + recovered_amount - exempt_amount FROM team_members, team_counters
+    SELECT spent_amount, recovered_amount - exempt_amount FROM team_members, team_counters
     WHERE member = $1 AND team = $2 AND account = $2)";
-  ASSIGN_OR_RETURN(const int64_t amount,
-                   connection.query_integer(kQuery, {member.to_text(), team.to_text()}));
-  return Amount{amount};
+  ASSIGN_OR_RETURN(const auto row, connection.find_row(kQuery, {member.to_text(), team.to_text()}));
+  wire::TeamState::Spending spending;
+  spending.set_account(member.key.to_bytes());
+  if (!row) return spending;
+  spending.set_recovered_amount((*row)[1].get_integer());
+  spending.set_amount((*row)[0].get_integer() + spending.recovered_amount());
+  return spending;
 }
 
 Result<std::optional<Amount>> get_remaining_budget(Connection& connection, const Actor& actor) {
   if (!actor.budget) return std::nullopt;
-  ASSIGN_OR_RETURN(const Amount spending,
-                   get_spending(connection, actor.account, actor.key.account));
-  return std::max(*actor.budget - spending, Amount());
+  ASSIGN_OR_RETURN(const auto spending, get_spending(connection, actor.account, actor.key.account));
+  return std::max(*actor.budget - Amount{spending.amount()}, Amount());
 }
 
 Result<> charge_budget(Connection& connection, const Actor& actor, Amount amount) {

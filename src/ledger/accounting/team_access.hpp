@@ -41,17 +41,25 @@ struct StoredRoster {
   wire::Signed envelope;
   wire::TeamRoster roster;   // Of version 0 if the ledger tables have none.
   bool is_outdated = false;  // A proof on the nodes shows that a later version was lost.
+  // The administrator lets the owners replace the outdated roster. The lost one may have removed or
+  // restricted any other member.
+  bool admits_owners = false;
 };
 
 Result<StoredRoster> read_roster(Connection& connection, const AccountId& team);
+
+// Sets StoredRoster::admits_owners. It has no effect unless `account` is a team with an outdated
+// roster.
+Result<> admit_owners(Connection& connection, const std::string& account);
 
 // Returns kPermissionDenied for a team of which the caller is no member, and kUnavailable while its
 // roster is outdated.
 Result<Actor> resolve_actor(Connection& connection, const Credential& credential);
 
 // Returns what counts against the budget of `member`. That includes the payments that a restore has
-// recovered from the nodes since the budget was set, because their proofs name no member.
-Result<Amount> get_spending(Connection& connection, const AccountId& team, const AccountId& member);
+// recovered from the nodes since the member was added, because their proofs name no member.
+Result<wire::TeamState::Spending> get_spending(Connection& connection, const AccountId& team,
+                                               const AccountId& member);
 // Returns nullopt without a budget.
 Result<std::optional<Amount>> get_remaining_budget(Connection& connection, const Actor& actor);
 // Adds `amount` to the spending of a team's member, or fails with kSpendingLimit.

@@ -132,29 +132,45 @@ Result<> store_roster(Connection& connection, const std::string& team,
                             {sql::Blob{envelope.SerializeAsString()}, team});
 }
 
-// See get_spending.
-Result<> exempt_new_budgets(Connection& connection, const std::string& team,
+// See get_spending. It must precede store_roster, which adds the rows of the new members.
+Result<> exempt_new_members(Connection& connection, const std::string& team,
                             const wire::TeamRoster& previous, const wire::TeamRoster& roster) {
   constexpr std::string_view kStatement = R"(
-    UPDATE team_members
-    SET exempt_amount = (SELECT recovered_amount FROM team_counters WHERE account = $1)
-    WHERE team = $1 AND member = $2)";
+    INSERT INTO team_members (team, member, exempt_amount)
+    VALUES ($1, $2, (SELECT recovered_amount FROM team_counters WHERE account = $1))
+    ON CONFLICT DO NOTHING)";
   for (const wire::TeamMember& member : roster.members()) {
     const AccountId account = get_member_account(member);
-    const wire::TeamMember* known = find_member(previous, account);
-    if (known == nullptr || known->budget() != member.budget())
+    if (find_member(previous, account) == nullptr)
       RETURN_IF_ERROR(connection.execute(kStatement, {team, account.to_text()}));
   }
   return {};
 }
 
-// A rotation gets its record beyond the quota, so that a writer cannot prevent that of a removal.
+Result<> mark_joined(Connection& connection, const AccountId& team, const AccountId& member) {
+  return connection.execute(
+      "UPDATE team_members SET has_joined = 1 WHERE member = $1 AND team = $2 AND has_joined = 0",
+      {member.to_text(), team.to_text()});
+}
+
+// Returns whether a return to `previous` would give anybody a secret, a role or a budget back.
+bool is_restriction(const wire::TeamRoster& previous, const wire::TeamRoster& roster) {
+  return get_generation(roster) != get_generation(previous) ||
+         std::ranges::any_of(previous.members(), [&](const wire::TeamMember& earlier) {
+           const wire::TeamMember* member = find_member(roster, get_member_account(earlier));
+           return member == nullptr || member->role() < earlier.role() ||
+                  (member->has_budget() &&
+                   (!earlier.has_budget() || member->budget() < earlier.budget()));
+         });
+}
+
+// A restriction gets its record beyond the quota and in a frozen team, so that nothing prevents it.
 Result<> append_marker(Connection& connection, const AccountId& team, int64_t version,
-                       bool is_rotation, const TeamSigner& signer, Amount price_floor) {
+                       bool is_required, const TeamSigner& signer, Amount price_floor) {
   wire::TeamRecord record;
   record.set_sequence(version);
   const std::string value = sign_team_record(signer.codec, signer.key_pair, team, record);
-  if (!is_rotation) {
+  if (!is_required) {
     const Result<> charge = charge_entry(connection, team.to_text(), value.size(), price_floor);
     if (!charge) return is_temporary(charge.error().code) ? charge : Result<>();
   }
@@ -169,6 +185,20 @@ Result<int64_t> take_sequence(Connection& connection, const AccountId& team, int
     SET last_sequence = CASE WHEN last_sequence < $1 THEN $1 ELSE last_sequence + 1 END
     WHERE account = $2 RETURNING last_sequence)";
   return connection.query_integer(kStatement, {unix_time_s * kSequencesPerSecond, team.to_text()});
+}
+
+Result<> raise_sequence(Connection& connection, const AccountId& team, int64_t sequence) {
+  return connection.execute(
+      "UPDATE team_counters SET last_sequence = $1 WHERE account = $2 AND last_sequence < $1",
+      {sequence, team.to_text()});
+}
+
+Result<> restore_author(Connection& connection, const AccountId& team, uint32_t member_number) {
+  ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, team));
+  const auto& members = stored.roster.members();
+  const auto author = std::ranges::find(members, member_number, &wire::TeamMember::number);
+  if (author == members.end()) return {};
+  return mark_joined(connection, team, get_member_account(*author));
 }
 
 Result<std::chrono::seconds> get_record_age(Connection& connection, const Credential& credential,
@@ -196,24 +226,26 @@ Result<wire::TeamState> get_team_state(Connection& connection, const Credential&
   *state.mutable_roster() = stored.envelope;
   bool is_exposed = stored.roster.has_departed_author();
   for (const wire::TeamMember& member : stored.roster.members()) {
-    ASSIGN_OR_RETURN(const Amount amount,
+    ASSIGN_OR_RETURN(*state.add_spending(),
                      get_spending(connection, actor->account, get_member_account(member)));
-    wire::TeamState::Spending& spending = *state.add_spending();
-    spending.set_account(member.account());
-    spending.set_amount(amount.value);
     ASSIGN_OR_RETURN(const int64_t generation, get_key_generation(connection, member));
     is_exposed |= generation > member.key_generation();
   }
-  state.set_needs_rotation(is_exposed && get_generation(stored.roster) < kMaxTeamGeneration);
+  // An automatic change would confirm the members of an outdated roster.
+  state.set_needs_rotation(is_exposed && !stored.is_outdated &&
+                           get_generation(stored.roster) < kMaxTeamGeneration);
+  ASSIGN_OR_RETURN(const int64_t has_joined,
+                   connection.query_integer(
+                       "SELECT has_joined FROM team_members WHERE member = $1 AND team = $2",
+                       {actor->key.account.to_text(), actor->account.to_text()}));
+  state.set_needs_join(has_joined == 0);
   return state;
 }
 
 Result<> join_team(Connection& connection, const Credential& credential) {
   ASSIGN_OR_RETURN(const Actor actor, resolve_actor(connection, credential));
   const std::string member = actor.key.account.to_text();
-  RETURN_IF_ERROR(connection.execute(
-      "UPDATE team_members SET has_joined = 1 WHERE member = $1 AND team = $2 AND has_joined = 0",
-      {member, actor.account.to_text()}));
+  RETURN_IF_ERROR(mark_joined(connection, actor.account, actor.key.account));
   ASSIGN_OR_RETURN(
       const int64_t team_count,
       connection.query_integer(
@@ -267,21 +299,22 @@ Result<wire::UpdateTeamResponse> update_team(Connection& connection, const Publi
   }
   RETURN_IF_ERROR(complete_roster(connection, previous, author.account, roster));
   ASSIGN_OR_RETURN(const bool is_funded, has_had_credit(connection, team.to_text()));
-  if (!is_funded && roster.ByteSizeLong() > kMaxUnfundedRosterSize) {
+  if (!is_funded &&
+      roster.ByteSizeLong() > std::max(kMaxUnfundedRosterSize, previous.ByteSizeLong())) {
     return make_error(ErrorCode::kInsufficientFunds,
                       "a team of this size first needs a deposit or transfer to account {}",
                       team.to_text());
   }
 
+  RETURN_IF_ERROR(raise_sequence(connection, team, previous.version()));
   ASSIGN_OR_RETURN(const int64_t sequence, take_sequence(connection, team, signer.unix_time_s));
-  roster.set_version(std::max(sequence, previous.version() + 1));
+  roster.set_version(sequence);
+  RETURN_IF_ERROR(exempt_new_members(connection, team.to_text(), previous, roster));
   RETURN_IF_ERROR(
       store_roster(connection, team.to_text(), roster, signer.codec.sign(signer.key_pair, roster)));
-  RETURN_IF_ERROR(exempt_new_budgets(connection, team.to_text(), previous, roster));
   if (is_funded) {
     RETURN_IF_ERROR(append_marker(connection, team, roster.version(),
-                                  get_generation(roster) != get_generation(previous), signer,
-                                  price_floor));
+                                  is_restriction(previous, roster), signer, price_floor));
   }
   if (previous.version() == 0) RETURN_IF_ERROR(join_team(connection, credential));
   response.set_is_updated(true);
@@ -299,13 +332,15 @@ Result<> adopt_roster(Connection& connection, const StatementCodec& codec,
   ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, team));
   if (roster.version() <= stored.roster.version()) return {};
   RETURN_IF_ERROR(create_team_rows(connection, team.to_text()));
+  RETURN_IF_ERROR(raise_sequence(connection, team, roster.version()));
   return store_roster(connection, team.to_text(), roster, envelope);
 }
 
 Result<> require_roster_version(Connection& connection, const AccountId& team, int64_t version) {
   RETURN_IF_ERROR(create_team_rows(connection, team.to_text()));
+  RETURN_IF_ERROR(raise_sequence(connection, team, version));
   return connection.execute(
-      "UPDATE team_counters SET min_version = $1 WHERE account = $2 AND min_version < $1",
+      "UPDATE team_counters SET min_version = $1 WHERE account = $2 AND ABS(min_version) < $1",
       {version, team.to_text()});
 }
 

@@ -14,7 +14,12 @@ struct TeamSigner {
 
 // Returns a number above all earlier ones of `team`, also above those that a restore has lost.
 Result<int64_t> take_sequence(Connection& connection, const AccountId& team, int64_t unix_time_s);
-// Returns how long ago the caller's team has used `sequence`. Fails if a later record may get it.
+// Makes take_sequence exceed `sequence`, which the ledger has signed before a restore.
+Result<> raise_sequence(Connection& connection, const AccountId& team, int64_t sequence);
+// Records that the author of a returned record has joined the team.
+Result<> restore_author(Connection& connection, const AccountId& team, uint32_t member_number);
+// Returns how long ago the caller's team has used `sequence`, which is negative if the clock has
+// gone back since. Fails if a later record may get it.
 Result<std::chrono::seconds> get_record_age(Connection& connection, const Credential& credential,
                                             int64_t sequence, int64_t unix_time_s);
 

@@ -4,13 +4,10 @@ every writer's version that this home had not validated, in all projects and for
 In the control, the nodes answer.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import TEAM, Production, list_clip_paths, list_upload_names
 
 
-@pytest.mark.known_bug
 def test_accepted_loss_detaches_nothing_without_nodes(stack, directory):
     production = Production(stack, directory)
     writer = production.add_member("writer", "writer")

@@ -23,7 +23,6 @@ TIMEOUT_S = 70
 
 
 @pytest.mark.parametrize("operation", ["put_object", "rm"])
-@pytest.mark.known_bug
 def test_commit_ends_after_retry_for(stack, directory, operation):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

@@ -4,8 +4,6 @@ of a member vanish without an error, and the ledger's intact roster never replac
 In the control, the file is intact.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import TEAM, TEAM_NAME, Production, list_upload_names
 
@@ -13,7 +11,6 @@ from harness.team_network import TEAM, TEAM_NAME, Production, list_upload_names
 FLIPPED_OFFSET = -85
 
 
-@pytest.mark.known_bug
 def test_corrupt_roster_file_hides_no_upload(stack, directory):
     production = Production(stack, directory)
     writer, former_member = (production.add_member(name, "writer") for name in ("writer", "former"))

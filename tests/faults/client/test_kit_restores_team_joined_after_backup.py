@@ -4,13 +4,10 @@ it. So the kit leads to no team, also for cards that are saved long after the re
 In the control, the backup follows the join.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.team_network import TEAM, Production
 
 
-@pytest.mark.known_bug
 def test_kit_restores_team_joined_after_backup(stack, directory):
     production = Production(stack, directory)
     network = production.network

@@ -7,8 +7,6 @@ In the control, no chunk is lost.
 import base64
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.formats import corrupt_all_copies
 from harness.team_network import TEAM, Production, list_upload_names
@@ -23,7 +21,6 @@ def list_root_addresses(link):
     return [value[:32], value[71:103]]
 
 
-@pytest.mark.known_bug
 def test_lost_earlier_manifest_detaches_no_intact_version(stack, directory):
     production = Production(stack, directory)
     owner, writer = production.owner, production.add_member("writer", "writer")

@@ -4,13 +4,10 @@ as REJECTED, for which the guide tells the owner to remove that member.
 In the control, the nodes answer.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import TEAM_NAME, Production
 
 
-@pytest.mark.known_bug
 def test_outage_shows_no_writer_as_rejected(stack, directory):
     production = Production(stack, directory)
     writer = production.add_member("writer", "writer")

@@ -4,14 +4,11 @@ clock alone. If that was ever ahead since the backup, they precede the records t
 In the control, the ledger's clock is right.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.ledger_clock import set_clock_offset, start_ledger_with_clock
 from harness.team_network import TEAM, Production, list_upload_names
 
 
-@pytest.mark.known_bug
 def test_restored_team_orders_records_after_clock_step(stack, directory):
     production = Production(stack, directory)
     network, owner = production.network, production.owner

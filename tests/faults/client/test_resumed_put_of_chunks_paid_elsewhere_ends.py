@@ -8,8 +8,6 @@ import os
 import subprocess
 import time
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB
@@ -35,7 +33,6 @@ def interrupt_put_during_payment(network, client, content):
     network.start_ledgers()
 
 
-@pytest.mark.known_bug
 def test_resumed_put_of_chunks_paid_elsewhere_ends(stack, directory):
     network = start_network(stack, directory)
     first = network.create_client("first", BALANCE)

@@ -4,8 +4,6 @@ been saved again and called safe to erase.
 In the control, the nodes supply the record.
 """
 
-import pytest
-
 from harness.administration import erase_log, restore_in_place
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -18,7 +16,6 @@ def list_record_addresses(client):
     return {address for (address,) in rows}
 
 
-@pytest.mark.known_bug
 def test_returned_removal_keeps_later_verified_card(stack, directory):
     network = start_network(stack, directory, 5)
     laptop = network.create_client("laptop", BALANCE)

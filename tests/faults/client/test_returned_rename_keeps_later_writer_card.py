@@ -4,13 +4,10 @@ addition, which then is in no listing.
 In the control, the nodes have the record of the `rename`. That sometimes loses the card too.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.team_network import TEAM, Production, list_clip_paths
 
 
-@pytest.mark.known_bug
 def test_returned_rename_keeps_later_writer_card(stack, directory):
     production = Production(stack, directory)
     network, owner = production.network, production.owner

@@ -6,8 +6,6 @@ In the control, the home has validated the additions before the same outage.
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import TEAM, Production
 
@@ -15,7 +13,6 @@ ADDITION_COUNT = 160
 MAX_DURATION_S = 25
 
 
-@pytest.mark.known_bug
 def test_team_listing_ends_soon_during_outage(stack, directory):
     production = Production(stack, directory)
     writer = production.add_member("writer", "writer")

@@ -6,13 +6,10 @@ In the control, this home has validated that addition before the same outage.
 
 import time
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import OUTAGE_DURATION_S, TEAM, Production
 
 
-@pytest.mark.known_bug
 def test_team_put_waits_for_undecided_version(stack, directory):
     production = Production(stack, directory)
     network, owner = production.network, production.owner

@@ -6,8 +6,6 @@ In the control, the answer arrives.
 
 import time
 
-import pytest
-
 from harness.administration import erase_log
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -16,7 +14,6 @@ from harness.programs import wait_until
 from harness.team_network import TEAM, TEAM_NAME, list_upload_names
 
 
-@pytest.mark.known_bug
 def test_team_rename_with_lost_answer_survives_restore(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()

@@ -11,7 +11,6 @@ from harness.team_network import TEAM, Production, list_clip_paths
 
 
 @pytest.mark.parametrize("edit", ["rm", "forget"])
-@pytest.mark.known_bug
 def test_undecided_version_denies_verdict(stack, directory, edit):
     production = Production(stack, directory)
     first_writer, second_writer = (production.add_member(name, "writer") for name in "12")

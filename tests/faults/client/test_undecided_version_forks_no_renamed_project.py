@@ -11,7 +11,6 @@ from harness.team_network import TEAM, Production, list_upload_names
 
 
 @pytest.mark.parametrize("role", ["writer", "owner"])
-@pytest.mark.known_bug
 def test_undecided_version_forks_no_renamed_project(stack, directory, role):
     production = Production(stack, directory)
     writer, member = production.add_member("writer", "writer"), production.add_member("other", role)

@@ -4,13 +4,10 @@ removal leaves the catalog without an error. A home that still has their secret 
 In the control, that home returns the roster before the remedy.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.team_network import TEAM, TEAM_NAME, Production
 
 
-@pytest.mark.known_bug
 def test_unfrozen_team_keeps_cards_of_lost_roster(stack, directory):
     production = Production(stack, directory)
     writer, former_member = (production.add_member(name, "writer") for name in ("writer", "former"))

@@ -7,15 +7,12 @@ In the control nothing is removed.
 
 import signal
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_update_link_has_file_removed_meanwhile(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)

@@ -7,8 +7,6 @@ import os
 import time
 from concurrent.futures import wait
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
@@ -23,7 +21,6 @@ from harness.s3_requests import (
 TIMEOUT_S = 70
 
 
-@pytest.mark.known_bug
 def test_s3_write_ends_despite_other_requests(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

@@ -4,13 +4,10 @@ so a restore without the log undoes it, and the reader spends the team's money.
 In the control, the team is not frozen.
 """
 
-import pytest
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import TEAM, TEAM_NAME, Production
 
 
-@pytest.mark.known_bug
 def test_demotion_in_frozen_team_survives_restore(stack, directory):
     production = Production(stack, directory)
     network = production.network

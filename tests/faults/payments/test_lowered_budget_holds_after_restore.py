@@ -4,14 +4,11 @@ spent since the backup, so the lower budget allows more than the higher one did.
 In the control, the restore has the log.
 """
 
-import pytest
-
 from harness.administration import restore_in_place
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.team_network import TEAM, TEAM_NAME, Production
 
 
-@pytest.mark.known_bug
 def test_lowered_budget_holds_after_restore(stack, directory):
     production = Production(stack, directory)
     writer = production.add_member("writer", "writer", "--budget", 10_000)

@@ -1,0 +1,160 @@
+// Teams after a restore of the ledger without its log.
+
+#include "core/file.hpp"
+#include "ledger/accounting/accounts.hpp"
+#include "sdk/changed_client_fixture.hpp"
+
+namespace larkspur {
+namespace {
+
+using testing::ElementsAre;
+
+class TeamRecoveryTest : public ChangedClientTest {
+ protected:
+  TeamRecoveryTest() { admit_member(colleague, wire::TEAM_ROLE_OWNER); }
+
+  void create_backup() { backup = ledger::copy_database(cluster.get_database()); }
+
+  // After `change`, only the home of `author` has its record.
+  void hide_record(Member& author, const std::function<void()>& change) {
+    const auto list_addresses = [&] {
+      return author.get_team().get_catalog().get_index().get_decrypted_addresses();
+    };
+    list_files(author);
+    const std::set<ChunkAddress> known_addresses = list_addresses();
+    create_backup();
+    change();
+    world.run_for(1min);
+    for (const ChunkAddress& address : list_addresses()) {
+      if (known_addresses.contains(address)) continue;
+      for (sim::NodeHost& node : cluster.nodes) node.get_replicas().erase(address);
+    }
+    restore_ledger(*backup, true);
+  }
+
+  void unfreeze_team() {
+    wire::FreezeAccountRequest request;
+    request.set_account(team_id.to_text());
+    const auto unfreeze = [&](sql::Connection& connection) -> Result<> {
+      RETURN_IF_ERROR(accounting::freeze_account(connection, request));
+      return {};
+    };
+    ASSERT_TRUE(is_success(cluster.get_database().run_transaction(sql::Access::kWrite, unfreeze)));
+  }
+
+  // The restore loses the reader's removal and its secret, under which the writer has added B001.
+  // `colleague` then repeats the removal.
+  void replace_lost_roster() {
+    create_backup();
+    ASSERT_EQ(run_as(owner.get_team(), remove_member, reader.get_id()), true);
+    ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+    restore_ledger(*backup, true);
+    ASSERT_FALSE(run_as(colleague.get_team(), remove_member, reader.get_id()));
+    unfreeze_team();
+    ASSERT_EQ(run_as(colleague.get_team(), remove_member, reader.get_id()), true);
+  }
+
+  Member colleague{world};
+  std::shared_ptr<Database> backup;
+};
+
+TEST_F(TeamRecoveryTest, ReturnedRenameKeepsLaterCard) {
+  hide_record(owner,
+              [&] { run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie").value(); });
+  ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+  EXPECT_THAT(list_cards(owner), ElementsAre("Movie/A001", "Movie/B001"));
+}
+
+TEST_F(TeamRecoveryTest, ReturnedRemovalKeepsCardThatWasVerifiedSince) {
+  ASSERT_TRUE(is_success(put_card(owner, write_card("B001", 2))));
+  hide_record(owner,
+              [&] { run_as(owner.get_team(), &Account::remove_entry, "Film/A001").value(); });
+  ASSERT_TRUE(is_success(run_as(writer.get_team(), &Account::put_sources,
+                                PutOptions{.paths = {drive.get_path() / "A001"},
+                                           .project_path = "Film",
+                                           .should_verify = true,
+                                           .trusts_cache = true})
+                             .result));
+  EXPECT_THAT(list_cards(owner), ElementsAre("Film (2)/A001", "Film (2)/B001", "Film/B001"));
+}
+
+TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {
+  replace_lost_roster();
+  EXPECT_EQ(get_outcome_name(run_as(colleague.get_team(), &Account::resolve_location, "Film")),
+            "unavailable");
+  // The first command replaces the roster file, and the next process still has the secret.
+  ASSERT_TRUE(is_success(run_as(writer.get_account(), synchronize_teams).result));
+  writer.computer->open_account();
+  for (Member* member : {&writer, &colleague})
+    EXPECT_THAT(list_cards(*member), ElementsAre("Film/A001", "Film/B001"));
+}
+
+TEST_F(TeamRecoveryTest, VersionThatReturnsAfterAcceptedLossTakesNoName) {
+  replace_lost_roster();
+  ASSERT_TRUE(is_success(accept_losses(colleague).result));
+  admit_member(reader, wire::TEAM_ROLE_WRITER);
+  ASSERT_TRUE(is_success(put_card(reader, write_card("C001", 3))));
+  EXPECT_THAT(list_cards(writer), ElementsAre("Film (detached)/A001", "Film (detached)/B001",
+                                              "Film/A001", "Film/C001"));
+}
+
+TEST_F(TeamRecoveryTest, RecordFollowsThoseOfAClockThatWasAhead) {
+  create_backup();
+  const auto advance_sequence = [](sql::Connection& connection) {
+    return connection.execute(
+        "UPDATE team_counters SET last_sequence = last_sequence + 1000000000");
+  };
+  cluster.get_database().run_transaction(sql::Access::kWrite, advance_sequence).value();
+  ASSERT_TRUE(run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie"));
+  restore_ledger(*backup, true);
+  ASSERT_TRUE(run_as(colleague.get_team(), &Account::rename_upload, "Movie", "Final"));
+  EXPECT_THAT(list_cards(owner), ElementsAre("Final/A001"));
+}
+
+TEST_F(TeamRecoveryTest, RenameWithLostAnswerReachesNodes) {
+  create_backup();
+  owner.get_faults().lost_append_answer_count = 1;
+  ASSERT_TRUE(run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie"));
+  restore_ledger(*backup, true);
+  EXPECT_THAT(list_cards(reader), ElementsAre("Movie/A001"));
+}
+
+TEST_F(TeamRecoveryTest, KitOfLostComputerFindsTeamOfItsCards) {
+  Member newcomer(world);
+  create_backup();
+  admit_member(newcomer, wire::TEAM_ROLE_WRITER);
+  ASSERT_TRUE(is_success(put_card(newcomer, write_card("B001", 2))));
+  restore_ledger(*backup, true);
+  list_files(owner);
+  newcomer.recover_home(world);
+  EXPECT_THAT(run_as(newcomer.get_account(), synchronize_teams).teams, testing::SizeIs(1));
+}
+
+TEST_F(TeamRecoveryTest, ChangeOfBudgetKeepsRecoveredSpending) {
+  create_backup();
+  ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+  const Amount remainder{run_as(writer.get_team(), Account::fetch_balance)->remaining_budget()};
+  restore_ledger(*backup, true);
+  admit_member(writer, wire::TEAM_ROLE_WRITER, kBudget + Amount{1});
+  EXPECT_EQ(run_as(writer.get_team(), Account::fetch_balance)->remaining_budget(),
+            remainder.value + 1);
+}
+
+TEST_F(TeamRecoveryTest, LedgerReplacesRosterFileWithAnyFlippedBit) {
+  ASSERT_EQ(run_as(owner.get_team(), remove_member, reader.get_id()), true);
+  list_files(writer);
+  const std::filesystem::path path =
+      writer.computer->home.get_path() / "teams" / fmt::format("{:.32}.roster", team_id.to_text());
+  const std::string intact_bytes = read_file(path, kMiB).value();
+  for (size_t offset = 0; offset < intact_bytes.size(); offset += 13) {
+    std::string bytes = intact_bytes;
+    bytes[offset] ^= 1;
+    write_file(path, bytes, Overwrite::kYes).value();
+    writer.computer->open_account();
+    EXPECT_TRUE(is_success(run_as(writer.get_account(), synchronize_teams).result)) << offset;
+    EXPECT_TRUE(read_file(path, kMiB).value() == intact_bytes) << offset;
+  }
+}
+
+}  // namespace
+}  // namespace larkspur
