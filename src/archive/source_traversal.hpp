@@ -15,6 +15,8 @@ namespace larkspur {
 
 enum class WalkMode {
   kList,
+  // Skips each entry below the root that has vanished or cannot be saved; see get_skipped_error.
+  kListReadable,
   // Also calls platform::track_mapped_writes, after it has taken a file's fingerprint.
   kTrackWrites,
   // As kTrackWrites; also checks that each file is readable, and collects the omissions.
@@ -62,9 +64,11 @@ class SourceTraversal {
 
   // Returns no entries at the end.
   Result<std::vector<SourceEntry>> read_batch();
-  // These two are for a traversal that has ended.
+  // These three are for a traversal that has ended.
   const std::filesystem::path& get_resolved_root() const { return *canonical_root_; }
   SourceFindings take_findings();
+  // Returns the error of the first entry that kListReadable has skipped although it exists.
+  const Result<>& get_skipped_error() const { return skipped_error_; }
 
  private:
   // A depth in the tree, and the id of a file system.
@@ -120,6 +124,7 @@ class SourceTraversal {
   uint64_t omitted_entry_count_ = 0;
   uint64_t unreadable_count_ = 0;
   std::string unreadable_list_;
+  Result<> skipped_error_;
 };
 
 }  // namespace larkspur
