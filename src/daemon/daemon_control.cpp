@@ -26,8 +26,19 @@ std::invoke_result_t<Attempt> retry_until_timeout(Duration timeout, Attempt atte
 }
 
 platform::CommandLine make_command_line(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), platform::get_executable_path().string());
+  arguments.insert(arguments.begin(), platform::get_invocation_path().string());
   return arguments;
+}
+
+// An inherited working directory could be on a card, which could then not be ejected.
+Result<> start_detached(const platform::CommandLine& command_line, const Home& home) {
+  const std::filesystem::path directory = platform::get_user_directory();
+  RETURN_IF_ERROR(describe_failure(
+      platform::start_daemon(
+          command_line, home.get_directory() / "daemon.log",
+          File::open(directory, FileAccess::kDirectory) ? directory : home.get_directory()),
+      "start", command_line.front()));
+  return {};
 }
 
 Result<> remove_file(const std::filesystem::path& path) {
@@ -85,9 +96,7 @@ Result<DaemonAddress> ensure_daemon(const Home& home, const std::vector<std::str
   if (lock) {
     RETURN_IF_ERROR(remove_file(log_path));
     RETURN_IF_ERROR(lock->close());
-    const platform::CommandLine command_line = make_command_line(arguments);
-    RETURN_IF_ERROR(describe_failure(platform::start_daemon(command_line, log_path), "start",
-                                     command_line.front()));
+    RETURN_IF_ERROR(start_detached(make_command_line(arguments), home));
   }
   auto address =
       retry_until_timeout(kTransitionTimeout, [&] { return DaemonAddress::find_running(home); });
@@ -113,16 +122,17 @@ Result<> open_browser(const Home& home, const DaemonAddress& address) {
       R"(<!doctype html><meta http-equiv="refresh" content="0;url={0}"><a href="{0}">Larkspur</a>)",
       http::escape_html(address.get_page_url()));
   RETURN_IF_ERROR(write_file(path, page, Overwrite::kYes));
-  const platform::CommandLine command = platform::make_open_command(path);
-  RETURN_IF_ERROR(
-      describe_failure(platform::start_daemon(command, home.get_directory() / "daemon.log"), "run",
-                       command.front()));
-  return {};
+  return start_detached(platform::make_open_command(path), home);
 }
 
 Result<std::filesystem::path> enable_service(const Home& home,
                                              const std::vector<std::string>& arguments) {
   ASSIGN_OR_RETURN(const platform::UserService service, describe_service(home, arguments));
+  if (const std::filesystem::path program = platform::get_invocation_path(); is_absent(program)) {
+    return make_error(ErrorCode::kNotFound,
+                      "the program '{}' no longer exists; run `larkspur daemon install`",
+                      program.string());
+  }
   if (!service.path.empty()) {
     RETURN_IF_ERROR(ensure_directory(service.path.parent_path()));
     RETURN_IF_ERROR(write_file(service.path, service.definition, Overwrite::kYes));

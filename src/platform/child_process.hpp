@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ class ChildProcess {
   ~ChildProcess();
 
   SystemResult<ExitStatus> wait_for_exit() const;
+  // Returns nothing while the process runs. It does not block.
+  std::optional<ExitStatus> poll_exit_status() const;
   // Sends SIGTERM, or on Windows ends the process. Has no effect after its exit.
   void request_exit() const;
 
@@ -44,17 +47,17 @@ SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line);
 // The same, but the program has no stdin, and its stdout is the stderr of this process.
 SystemResult<std::unique_ptr<ChildProcess>> start_process(const CommandLine& command_line);
 
-// The same for a command of the system's shell. Each of `variables` is NAME=VALUE, and is added to
-// its environment.
-SystemResult<std::unique_ptr<ChildProcess>> start_shell_command(
-    const std::string& command, const std::vector<std::string>& variables);
-
 using ProcessId = int;
 
-// Starts a program in a session of its own, which appends its stdout and stderr to `log_path`.
+// Starts a program in a session of its own, which appends its stdout and stderr to `log_path`. With
+// an empty `working_directory` it inherits that of this process.
 SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
-                                     const std::filesystem::path& log_path);
+                                     const std::filesystem::path& log_path,
+                                     const std::filesystem::path& working_directory = {});
 
 std::filesystem::path get_executable_path();
+// Returns the absolute path by which this program was started, with its symbolic links. Unlike
+// get_executable_path, it names the new program after an upgrade.
+std::filesystem::path get_invocation_path();
 
 }  // namespace larkspur::platform

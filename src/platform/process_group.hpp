@@ -1,28 +1,27 @@
 #pragma once
 
-#include <optional>
-
 #include "platform/child_process.hpp"
 
 namespace larkspur::platform {
 
-// A program and its descendants. It exists on Linux alone.
+// A command of the system's shell, and its descendants.
 class ProcessGroup {
  public:
-  // Starts the leader as start_process does. Each of `variables` is NAME=VALUE.
+  // Starts the shell, which is the leader, as start_process does. Each of `variables` is
+  // NAME=VALUE, and is added to its environment.
   static SystemResult<std::unique_ptr<ProcessGroup>> start(
-      const CommandLine& command_line, const std::vector<std::string>& variables);
+      const std::string& command, const std::vector<std::string>& variables);
 
-  explicit ProcessGroup(ProcessId leader_id) : leader_id_(leader_id), leader_(leader_id) {}
+  ProcessGroup(intptr_t native_group, intptr_t native_leader)
+      : native_group_(native_group), leader_(native_leader) {}
   // Kills the whole group, unless its leader has exited.
   ~ProcessGroup();
 
-  // Returns nothing while the leader runs. It does not block.
-  std::optional<ExitStatus> poll_exit_status() const;
+  std::optional<ExitStatus> poll_exit_status() const { return leader_.poll_exit_status(); }
 
  private:
-  ProcessId leader_id_;
-  ChildProcess leader_;  // Reaps the leader.
+  intptr_t native_group_;  // The id of a process group, or the handle of a job object.
+  ChildProcess leader_;
 };
 
 }  // namespace larkspur::platform

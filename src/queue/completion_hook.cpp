@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "platform/child_process.hpp"
+#include <regex>
+
+#include "core/shell_command.hpp"
+#include "platform/desktop.hpp"
 #include "upload/copy_target.hpp"
 
 namespace larkspur {
@@ -22,17 +25,11 @@ Task<Result<>> run_command(EventLoop& loop, const std::string& command, const Qu
       fmt::format("LARKSPUR_JOB_SAFE_TO_ERASE={}", job.is_safe_to_erase()),
       "LARKSPUR_JOB_ERROR=" + job.error().message(),
       "LARKSPUR_JOB=" + format_json(format_job(job))};
-  auto started = platform::start_shell_command(command, variables);
-  if (!started) co_return make_system_error(started.error(), "cannot start the shell");
-  const std::shared_ptr<const platform::ChildProcess> process = *std::move(started);
-  Timer timeout(loop);
-  timeout.schedule(kCommandTimeout, [process] { process->request_exit(); });
-  const auto status = co_await run_offloaded(loop, WorkKind::kBlockingIo,
-                                             [process] { return process->wait_for_exit(); });
-  if (!status) co_return make_system_error(status.error(), "cannot wait for the shell");
-  if (status->number == 0) co_return {};
-  co_return make_error(ErrorCode::kIoError, "it ended with {} {}",
-                       status->is_signal ? "signal" : "status", status->number);
+  return run_with_timeout(
+      loop, kCommandTimeout,
+      run_shell_command(loop, "the command",
+                        platform::has_posix_shell() ? command : delay_variable_expansion(command),
+                        variables));
 }
 
 Task<> discard_partial_copies(EventLoop& loop, const QueuedJob& job) {
@@ -47,6 +44,10 @@ Task<> discard_partial_copies(EventLoop& loop, const QueuedJob& job) {
 }
 
 }  // namespace
+
+std::string delay_variable_expansion(const std::string& command) {
+  return std::regex_replace(command, std::regex("%(LARKSPUR_[^%]*)%", std::regex::icase), "!$1!");
+}
 
 Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command) {
   while (true) {

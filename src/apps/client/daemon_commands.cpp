@@ -117,8 +117,11 @@ void add_daemon_commands(CommandBuilder& builder) {
              });
   add_action(daemon, "stop", "Stop the daemon; its jobs resume at its next start", "",
              [](const Home& home) -> Result<CommandOutput> {
+               const bool was_running =
+                   !is_absent(home.get_directory()) && !user_daemon::lock_daemon(home, 0s);
                RETURN_IF_ERROR(user_daemon::stop_daemon(home));
-               return CommandOutput{.text = "No daemon is running."};
+               return CommandOutput{.text = was_running ? "The daemon has stopped."
+                                                        : "No daemon is running."};
              });
 }
 

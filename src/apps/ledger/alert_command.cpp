@@ -1,10 +1,7 @@
 #include "apps/ledger/alert_command.hpp"
 
 #include "apps/ledger/formatting.hpp"
-#include "core/backoff.hpp"
-#include "core/condition.hpp"
-#include "core/file.hpp"
-#include "platform/process_group.hpp"
+#include "core/shell_command.hpp"
 
 namespace larkspur::ledger_app {
 namespace {
@@ -52,17 +49,8 @@ std::vector<std::string> make_variables(const ledger::NodeAlert& alert,
 
 Task<Result<>> run_alert_command(EventLoop& loop, std::string command,
                                  ledger::ReleaseNumber min_release, ledger::NodeAlert alert) {
-  constexpr const char* kShell = "/bin/sh";
-  CO_ASSIGN_OR_RETURN(const auto group, describe_failure(platform::ProcessGroup::start(
-                                                             {kShell, "-c", command},
-                                                             make_variables(alert, min_release)),
-                                                         "run", kShell));
-  std::optional<platform::ExitStatus> status;
-  for (Backoff backoff(2ms, 200ms); !status; status = group->poll_exit_status())
-    co_await sleep_for(loop, backoff.take_delay());
-  if (status->number == 0) co_return {};
-  co_return make_error(ErrorCode::kIoError, "--alert-command has ended with {} {}",
-                       status->is_signal ? "signal" : "exit status", status->number);
+  return run_shell_command(loop, "--alert-command", std::move(command),
+                           make_variables(alert, min_release));
 }
 
 }  // namespace larkspur::ledger_app

@@ -1,7 +1,9 @@
 #include "platform/process.hpp"
 
 #include <sched.h>
+#include <sys/auxv.h>
 
+#include <bit>
 #include <csignal>
 #include <cstdlib>
 #include <fstream>
@@ -47,6 +49,11 @@ std::shared_ptr<void> prevent_idle_sleep() { return nullptr; }
 
 std::filesystem::path get_executable_path() {
   return std::filesystem::read_symlink("/proc/self/exe");
+}
+
+std::filesystem::path get_invocation_path() {
+  std::error_code error;
+  return std::filesystem::absolute(std::bit_cast<const char*>(getauxval(AT_EXECFN)), error);
 }
 
 }  // namespace larkspur::platform

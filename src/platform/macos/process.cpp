@@ -51,4 +51,6 @@ std::filesystem::path get_executable_path() {
   return std::filesystem::absolute(path.c_str());
 }
 
+std::filesystem::path get_invocation_path() { return get_executable_path(); }
+
 }  // namespace larkspur::platform

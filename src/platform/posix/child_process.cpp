@@ -9,17 +9,6 @@
 #include "system_call.hpp"
 
 namespace larkspur::platform {
-namespace {
-
-SystemResult<std::unique_ptr<ChildProcess>> spawn_child(const CommandLine& command_line,
-                                                        const std::vector<std::string>& variables) {
-  const auto id = spawn_program(command_line, {kNullDevice, STDERR_FILENO, STDERR_FILENO},
-                                Session::kShared, variables);
-  if (!id) return std::unexpected(id.error());
-  return std::make_unique<ChildProcess>(*id);
-}
-
-}  // namespace
 
 ChildProcess::~ChildProcess() {
   const auto id = static_cast<pid_t>(native_value_);
@@ -40,6 +29,13 @@ SystemResult<ExitStatus> ChildProcess::wait_for_exit() const {
                     information.si_code != CLD_EXITED};
 }
 
+std::optional<ExitStatus> ChildProcess::poll_exit_status() const {
+  siginfo_t information{};
+  waitid(P_PID, static_cast<id_t>(native_value_), &information, WEXITED | WNOHANG | WNOWAIT);
+  if (information.si_pid == 0) return std::nullopt;
+  return wait_for_exit().value_or(ExitStatus{1});
+}
+
 void ChildProcess::request_exit() const { kill(static_cast<pid_t>(native_value_), SIGTERM); }
 
 SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) {
@@ -54,20 +50,20 @@ SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) 
 }
 
 SystemResult<std::unique_ptr<ChildProcess>> start_process(const CommandLine& command_line) {
-  return spawn_child(command_line, {});
-}
-
-SystemResult<std::unique_ptr<ChildProcess>> start_shell_command(
-    const std::string& command, const std::vector<std::string>& variables) {
-  return spawn_child({"/bin/sh", "-c", command}, variables);
+  const auto id =
+      spawn_program(command_line, {kNullDevice, STDERR_FILENO, STDERR_FILENO}, Session::kShared);
+  if (!id) return std::unexpected(id.error());
+  return std::make_unique<ChildProcess>(*id);
 }
 
 SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
-                                     const std::filesystem::path& log_path) {
+                                     const std::filesystem::path& log_path,
+                                     const std::filesystem::path& working_directory) {
   const auto log = open_at(AT_FDCWD, log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600);
   if (!log) return std::unexpected(log.error());
   const int descriptor = get_descriptor(*log);
-  return spawn_program(command_line, {kNullDevice, descriptor, descriptor}, Session::kNew);
+  return spawn_program(command_line, {kNullDevice, descriptor, descriptor}, Session::kNew, {},
+                       working_directory);
 }
 
 }  // namespace larkspur::platform

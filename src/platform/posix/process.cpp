@@ -45,7 +45,8 @@ size_t get_descriptor_limit() {
 
 SystemResult<int> spawn_program(std::vector<std::string> command_line,
                                 const StandardDescriptors& descriptors, Session session,
-                                std::vector<std::string> variables) {
+                                std::vector<std::string> variables,
+                                const std::filesystem::path& working_directory) {
   // While this signal is ignored, as a parent may have left it, the system discards exit statuses.
   std::signal(SIGCHLD, SIG_DFL);
   // Of two definitions of a name, a shell takes the last.
@@ -65,6 +66,8 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
       posix_spawn_file_actions_adddup2(&actions, descriptor, stream++);
     }
   }
+  if (!working_directory.empty())
+    posix_spawn_file_actions_addchdir_np(&actions, working_directory.c_str());
   const int flags = close_other_descriptors(actions) | POSIX_SPAWN_SETSIGDEF |
                     (session == Session::kNew ? POSIX_SPAWN_SETSID : 0);
   posix_spawnattr_t attributes;

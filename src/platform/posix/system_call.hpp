@@ -52,10 +52,11 @@ inline constexpr int kNullDevice = -1;
 enum class Session { kShared, kNew };
 
 // Searches PATH for a program name without '/'. Returns the process id. For `variables`, see
-// start_shell_command.
+// ProcessGroup::start.
 SystemResult<int> spawn_program(std::vector<std::string> command_line,
                                 const StandardDescriptors& descriptors, Session session,
-                                std::vector<std::string> variables = {});
+                                std::vector<std::string> variables = {},
+                                const std::filesystem::path& working_directory = {});
 
 // linux/ and macos/ each define the following.
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "platform/process_group.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -43,9 +44,16 @@ FileHandle duplicate_for_child(HANDLE handle) {
   return FileHandle(reinterpret_cast<intptr_t>(copy));
 }
 
+struct ProcessOptions {
+  DWORD flags = 0;
+  std::filesystem::path working_directory{};
+  HANDLE job = nullptr;  // The process joins it before its first instruction.
+};
+
 // The child inherits only `streams`. A socket or another child's pipe would stay open in it.
 SystemResult<HANDLE> create_process(std::wstring command_text, std::array<HANDLE, 3> streams,
-                                    DWORD flags = 0, std::wstring environment = {}) {
+                                    const ProcessOptions& options = {},
+                                    std::wstring environment = {}) {
   SIZE_T size = 0;
   InitializeProcThreadAttributeList(nullptr, 1, 0, &size);
   std::vector<char> buffer(size);
@@ -61,14 +69,24 @@ SystemResult<HANDLE> create_process(std::wstring command_text, std::array<HANDLE
   PROCESS_INFORMATION information{};
   if (!UpdateProcThreadAttribute(list, 0, PROC_THREAD_ATTRIBUTE_HANDLE_LIST, streams.data(),
                                  sizeof(streams), nullptr, nullptr) ||
-      !CreateProcessW(nullptr, command_text.data(), nullptr, nullptr, TRUE,
-                      flags | EXTENDED_STARTUPINFO_PRESENT | CREATE_UNICODE_ENVIRONMENT,
-                      environment.empty() ? nullptr : environment.data(), nullptr,
-                      &startup.StartupInfo, &information)) {
+      !CreateProcessW(
+          nullptr, command_text.data(), nullptr, nullptr, TRUE,
+          options.flags | CREATE_SUSPENDED | EXTENDED_STARTUPINFO_PRESENT |
+              CREATE_UNICODE_ENVIRONMENT,
+          environment.empty() ? nullptr : environment.data(),
+          options.working_directory.empty() ? nullptr : options.working_directory.c_str(),
+          &startup.StartupInfo, &information)) {
     return get_last_error();
   }
-  CloseHandle(information.hThread);
-  return information.hProcess;
+  const std::shared_ptr<void> thread(information.hThread, CloseHandle);
+  if ((options.job == nullptr || AssignProcessToJobObject(options.job, information.hProcess)) &&
+      ResumeThread(thread.get()) != static_cast<DWORD>(-1)) {
+    return information.hProcess;
+  }
+  const auto error = get_last_error();
+  TerminateProcess(information.hProcess, 1);
+  CloseHandle(information.hProcess);
+  return error;
 }
 
 // Of two definitions of a name, the system takes the first.
@@ -86,20 +104,14 @@ std::wstring make_environment_block(const std::vector<std::string>& variables) {
 }
 
 // The program has no stdin, and `output` as its stdout and stderr.
-SystemResult<HANDLE> create_with_output(const std::string& text, HANDLE output, DWORD flags,
+SystemResult<HANDLE> create_with_output(const std::string& text, HANDLE output,
+                                        const ProcessOptions& options,
                                         const std::vector<std::string>& variables) {
   const std::array streams = {duplicate_for_child(INVALID_HANDLE_VALUE),
                               duplicate_for_child(output), duplicate_for_child(output)};
   return create_process(std::filesystem::path(text).native(),
                         {get_handle(streams[0]), get_handle(streams[1]), get_handle(streams[2])},
-                        flags, make_environment_block(variables));
-}
-
-SystemResult<std::unique_ptr<ChildProcess>> create_child(
-    const std::string& text, const std::vector<std::string>& variables) {
-  const auto process = create_with_output(text, GetStdHandle(STD_ERROR_HANDLE), 0, variables);
-  if (!process) return std::unexpected(process.error());
-  return std::make_unique<ChildProcess>(reinterpret_cast<intptr_t>(*process));
+                        options, make_environment_block(variables));
 }
 
 }  // namespace
@@ -119,6 +131,12 @@ SystemResult<ExitStatus> ChildProcess::wait_for_exit() const {
   if (WaitForSingleObject(handle, INFINITE) != WAIT_OBJECT_0 || !GetExitCodeProcess(handle, &code))
     return get_last_error();
   return ExitStatus{code};
+}
+
+std::optional<ExitStatus> ChildProcess::poll_exit_status() const {
+  if (WaitForSingleObject(reinterpret_cast<HANDLE>(native_value_), 0) == WAIT_TIMEOUT)
+    return std::nullopt;
+  return wait_for_exit().value_or(ExitStatus{1});
 }
 
 void ChildProcess::request_exit() const {
@@ -146,23 +164,43 @@ SystemResult<PipedProcess> start_piped_process(const CommandLine& command_line) 
 
 SystemResult<std::unique_ptr<ChildProcess>> start_process(const CommandLine& command_line) {
   if (is_batch_file(command_line.front())) return make_failure(std::errc::not_supported);
-  return create_child(join_arguments(command_line), {});
+  const auto process =
+      create_with_output(join_arguments(command_line), GetStdHandle(STD_ERROR_HANDLE), {}, {});
+  if (!process) return std::unexpected(process.error());
+  return std::make_unique<ChildProcess>(reinterpret_cast<intptr_t>(*process));
 }
 
 // cmd.exe parses the value of %NAME% as part of the command, but with /v:on not that of !NAME!.
-SystemResult<std::unique_ptr<ChildProcess>> start_shell_command(
+SystemResult<std::unique_ptr<ProcessGroup>> ProcessGroup::start(
     const std::string& command, const std::vector<std::string>& variables) {
-  return create_child("cmd.exe /d /v:on /s /c \"" + command + '"', variables);
+  const HANDLE job = CreateJobObjectW(nullptr, nullptr);
+  if (job == nullptr) return get_last_error();
+  const auto process = create_with_output("cmd.exe /d /v:on /s /c \"" + command + '"',
+                                          GetStdHandle(STD_ERROR_HANDLE), {.job = job}, variables);
+  if (process) {
+    return std::make_unique<ProcessGroup>(reinterpret_cast<intptr_t>(job),
+                                          reinterpret_cast<intptr_t>(*process));
+  }
+  CloseHandle(job);
+  return std::unexpected(process.error());
+}
+
+ProcessGroup::~ProcessGroup() {
+  const auto job = reinterpret_cast<HANDLE>(native_group_);
+  if (!poll_exit_status()) TerminateJobObject(job, 1);
+  CloseHandle(job);
 }
 
 SystemResult<ProcessId> start_daemon(const CommandLine& command_line,
-                                     const std::filesystem::path& log_path) {
+                                     const std::filesystem::path& log_path,
+                                     const std::filesystem::path& working_directory) {
   const HANDLE output = CreateFileW(make_verbatim_path(log_path).c_str(), FILE_APPEND_DATA,
                                     kShareAll, nullptr, OPEN_ALWAYS, 0, nullptr);
   if (output == INVALID_HANDLE_VALUE) return get_last_error();
   const FileHandle log(reinterpret_cast<intptr_t>(output));
-  const auto process = create_with_output(join_arguments(command_line), output,
-                                          CREATE_NO_WINDOW | CREATE_NEW_PROCESS_GROUP, {});
+  const auto process =
+      create_with_output(join_arguments(command_line), output,
+                         {CREATE_NO_WINDOW | CREATE_NEW_PROCESS_GROUP, working_directory}, {});
   if (!process) return std::unexpected(process.error());
   const ChildProcess child(reinterpret_cast<intptr_t>(*process));
   return GetProcessId(*process);
@@ -173,5 +211,7 @@ std::filesystem::path get_executable_path() {
   path.resize(GetModuleFileNameW(nullptr, path.data(), path.size()));
   return path;
 }
+
+std::filesystem::path get_invocation_path() { return get_executable_path(); }
 
 }  // namespace larkspur::platform

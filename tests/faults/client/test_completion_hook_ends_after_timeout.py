@@ -27,7 +27,7 @@ def is_sleep_running(argument):
     return any(process.info["cmdline"] == ["sleep", argument] for process in processes)
 
 
-@pytest.mark.known_bug
+@pytest.mark.slow
 def test_completion_hook_ends_after_timeout(stack, directory):
     network = start_network(stack, directory)
     for argument, blocked_command in BLOCKED_COMMANDS.items():

@@ -9,15 +9,12 @@ import shlex
 import shutil
 from pathlib import Path
 
-import pytest
-
 from harness import programs
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message
 from harness.upload_queue import DaemonApi, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_login_service_survives_upgrade_of_running_daemon(stack, directory, monkeypatch):
     client = start_network(stack, directory, 0).create_client("client")
     program_directory = directory / "bin"
