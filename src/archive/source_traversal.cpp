@@ -83,9 +83,9 @@ Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
     const std::string name = std::move(directory.remaining_names.back());
     directory.remaining_names.pop_back();
     const Result<> result = visit_entry({.path = (directory.path / name).string(),
-                                 .relative_path = directory.relative_prefix + name,
-                                 .depth = stack_.size(),
-                                 .metadata = {.name = name}});
+                                         .relative_path = directory.relative_prefix + name,
+                                         .depth = stack_.size(),
+                                         .metadata = {.name = name}});
     if (mode_ != WalkMode::kListReadable || entry_count_ > kMaxEntryCount) RETURN_IF_ERROR(result);
     if (skipped_error_) skipped_error_ = result;
   }
@@ -309,7 +309,8 @@ Result<> SourceTraversal::handle_unreadable(const SourceEntry& entry, std::error
     add_omission(entry, OmissionReason::kSystemDirectory);
     return {};
   }
-  if (mode_ == WalkMode::kListReadable && entry.depth > 0 && error == std::errc::no_such_file_or_directory)
+  if (mode_ == WalkMode::kListReadable && entry.depth > 0 &&
+      error == std::errc::no_such_file_or_directory)
     return {};
   auto failure = make_unreadable_error(entry.path, error);
   if (mode_ != WalkMode::kInspect || entry.depth == 0) return failure;

@@ -48,10 +48,10 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) {
+Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location) {
   const std::string link = location.link.to_text();
   const auto project = index.find_link(link);
-  if (!project) return {};
+  if (!project) return location.path;
   // All of the content stays at or below this path.
   std::string path = normalize_unicode(join_path(split_path(location.path)));
   const std::vector<wire::CatalogEntry> entries = list_edits(index, project->link(), link);
@@ -71,6 +71,11 @@ Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) 
                ? edit.new_path() + path.substr(find_common_path(path, edit.path()).size())
                : find_common_path(path, edit.new_path());
   }
+  return path;
+}
+
+Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) {
+  RETURN_IF_ERROR(find_present_path(index, location));
   return {};
 }
 

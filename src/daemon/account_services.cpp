@@ -2,6 +2,8 @@
 
 #include "home/pasted_text.hpp"
 #include "platform/process.hpp"
+#include "queue/directory_watcher.hpp"
+#include "queue/verdict_review.hpp"
 #include "session/connectivity_monitor.hpp"
 
 namespace larkspur::user_daemon {
@@ -37,6 +39,7 @@ Result<std::shared_ptr<AccountServices>> AccountServices::open(AsioLoop& loop, R
 AccountServices::AccountServices(EventLoop& loop, SocketTransports& transports, QueueStore& store,
                                  std::unique_ptr<Account> account)
     : loop_(loop),
+      store_(store),
       account_(std::move(account)),
       gateway_job_(
           account_->create_job({.retry_duration = kGatewayRetryDuration, .is_server = true})),
@@ -49,8 +52,14 @@ Task<> AccountServices::run_services(std::function<bool()> should_stop) {
   background.spawn(sample_activity());
   TaskScope jobs(loop_);
   jobs.spawn(queue_.run_jobs());
-  while (!should_stop() && !account_->is_secret_outdated())
-    co_await sleep_for(loop_, kStopCheckInterval);
+  {
+    DirectoryWatcher watcher(loop_, *account_, store_);
+    TaskScope observers(loop_);
+    observers.spawn(watcher.run_watches());
+    observers.spawn(run_verdict_reviews(loop_, *account_, store_));
+    while (!should_stop() && !account_->is_secret_outdated())
+      co_await sleep_for(loop_, kStopCheckInterval);
+  }
   queue_.request_stop();
   std::ignore = co_await run_with_timeout(loop_, kStopTimeout, wait_for_tasks(jobs));
   co_await account_->report_saved_chunks();

@@ -34,6 +34,7 @@ class AccountServices {
   Task<> sample_activity();
 
   EventLoop& loop_;
+  QueueStore& store_;
   std::unique_ptr<Account> account_;
   std::unique_ptr<Job> gateway_job_;
   gateway::RequestHandler gateway_handler_;

@@ -1,6 +1,8 @@
 // Browsing, searching, sharing and fetching. An "encoded_location" is LINK[/PATH], with each name
 // percent-encoded.
 
+#include "archive/tree_edits.hpp"
+#include "catalog/edit_history.hpp"
 #include "daemon/api.hpp"
 #include "home/pasted_text.hpp"
 
@@ -48,16 +50,54 @@ Json format_entry(const Entry& entry, std::string encoded_location) {
           {"unix_time_s", time ? Json(time->seconds) : Json()}};
 }
 
+struct OpenedLocation {
+  LinkPath location;
+  Entry entry;
+  Json warnings = Json::array();
+};
+
+// With the argument "is_in_project", it opens the same path in the project's present link.
+Task<Result<OpenedLocation>> open_location(const RequestJob& request,
+                                           const ApiArguments& arguments) {
+  OpenedLocation opened;
+  CO_ASSIGN_OR_RETURN(opened.location, LinkPath::from_text(arguments.get_text("location")));
+  if (arguments.get_text("is_in_project") == "true") {
+    Catalog& catalog = request.account.get_catalog();
+    CO_ASSIGN_OR_RETURN(const CatalogStatus status,
+                        co_await catalog.synchronize_for_listing(*request.job));
+    opened.warnings = format_warnings(status);
+    const auto project = catalog.get_index().find_link(opened.location.link.to_text());
+    if (!project) co_return make_error(ErrorCode::kNotFound, "this upload is no longer listed");
+    CO_ASSIGN_OR_RETURN(opened.location.link, Link::from_text(project->link()));
+  }
+  CO_ASSIGN_OR_RETURN(opened.entry, co_await request.job->get_reader().open_entry(opened.location));
+  co_return opened;
+}
+
+// Names the edit that an undo of the project at `link` would revert. Null if there is none.
+Json describe_last_edit(const CatalogIndex& index, const std::string& link) {
+  const std::vector<wire::CatalogEntry> entries = list_edits(index, link);
+  if (entries.empty()) return {};
+  const wire::CatalogEdit& edit = entries.front().edit();
+  const bool is_move = edit.kind() == wire::CatalogEdit::KIND_MOVE;
+  return {{"link", entries.front().link()},
+          {"text", is_move ? fmt::format("the move of '{}' to '{}'", edit.path(), edit.new_path())
+                           : fmt::format("the removal of '{}'", edit.path())}};
+}
+
 // Returns one page of a directory from the name `first_name` on, or a file itself.
 Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
-  CO_ASSIGN_OR_RETURN(const auto location, LinkPath::from_text(arguments.get_text("location")));
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
+  CO_ASSIGN_OR_RETURN(const OpenedLocation opened, co_await open_location(request, arguments));
+  const auto& [location, root, warnings] = opened;
   ArchiveReader& reader = request.job->get_reader();
-  CO_ASSIGN_OR_RETURN(const Entry root, co_await reader.open_entry(location));
   const std::string prefix = encode_location(location.link.to_text(), location.path);
   if (root.metadata.type != EntryType::kDirectory)
     co_return Json{{"entries", Json::array({format_entry(root, prefix)})}};
-  Json page = {{"entries", Json::array()}};
+  Json page = {{"entries", Json::array()},
+               {"warnings", warnings},
+               {"last_edit", describe_last_edit(request.account.get_catalog().get_index(),
+                                                location.link.to_text())}};
   DirectoryCursor cursor(reader, root, arguments.get_text("first_name"));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await cursor.read_next());
@@ -70,7 +110,17 @@ Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& argumen
   }
 }
 
-// The text is a link, a glob, or a part of a name.
+// Only * is special, because names have the other characters of a glob.
+std::string make_search_pattern(std::string_view text) {
+  std::string pattern;
+  for (const char character : text) {
+    if (std::string_view("[]\\?").contains(character)) pattern += '\\';
+    pattern += character;
+  }
+  return text.contains('*') ? pattern : "*" + pattern + "*";
+}
+
+// The text is a link, a name with *, or a part of a name.
 Task<Result<Json>> find_files(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const std::string text, arguments.require_text("text"));
@@ -79,9 +129,8 @@ Task<Result<Json>> find_files(ApiContext& context, const ApiArguments& arguments
     CO_ASSIGN_OR_RETURN(const Entry entry, co_await request.job->get_reader().open_entry(location));
     co_return Json{{"entries", Json::array({format_entry(entry, Link{entry.record}.to_text())})}};
   }
-  const std::string pattern = text.contains('*') ? text : "*" + text + "*";
   CO_ASSIGN_OR_RETURN(const auto search,
-                      co_await request.account.find_files(*request.job, pattern));
+                      co_await request.account.find_files(*request.job, make_search_pattern(text)));
   Json warnings = format_warnings(search.status);
   for (const auto& [name, error] : search.failures.listed)
     warnings.push_back(fmt::format("'{}' was not searched: {}", name, error.message));
@@ -102,10 +151,11 @@ Task<Result<Json>> find_files(ApiContext& context, const ApiArguments& arguments
 }
 
 Task<Result<Json>> share_entry(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context));
-  CO_ASSIGN_OR_RETURN(const auto location, LinkPath::from_text(arguments.get_text("location")));
-  CO_ASSIGN_OR_RETURN(const Entry entry, co_await request.job->get_reader().open_entry(location));
-  co_return Json{{"link", Link{entry.record}.to_text()}, {"name", entry.metadata.name}};
+  CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
+  CO_ASSIGN_OR_RETURN(const OpenedLocation opened, co_await open_location(request, arguments));
+  co_return Json{{"link", Link{opened.entry.record}.to_text()},
+                 {"name", opened.entry.metadata.name},
+                 {"warnings", opened.warnings}};
 }
 
 Task<Result<Json>> start_download(ApiContext& context, const ApiArguments& arguments) {
@@ -114,8 +164,8 @@ Task<Result<Json>> start_download(ApiContext& context, const ApiArguments& argum
   CO_ASSIGN_OR_RETURN(const auto services, context.services);
   // On Windows, a stored name can have a separator or a drive.
   const auto name = std::filesystem::path(shared["name"].get<std::string>()).filename();
-  CO_RETURN_IF_ERROR(
-      services->get_downloads().start_download(shared["link"], (directory / name).string()));
+  CO_RETURN_IF_ERROR(services->get_downloads().start_download(
+      shared["link"], (directory / name).string(), shared["warnings"]));
   co_return Json::object();
 }
 
@@ -130,22 +180,57 @@ Task<Result<Json>> format_edit(Task<Result<EditOutcome>> edit) {
   co_return Json{{"link", outcome.project.link()}};
 }
 
+// Fails unless the project has the entry at "location" as the page has shown it.
+Task<Result<LinkPath>> check_shown_entry(const RequestJob& request, const ApiArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const auto shown, LinkPath::from_text(arguments.get_text("location")));
+  CO_ASSIGN_OR_RETURN(const Entry entry, co_await request.job->get_reader().open_entry(shown));
+  CO_RETURN_IF_ERROR(co_await request.account.get_catalog().synchronize(*request.job));
+  CO_ASSIGN_OR_RETURN(const OpenedLocation present, co_await open_location(request, arguments));
+  if (is_same_entry(entry, present.entry)) co_return present.location;
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "nothing was done, because '{}' has changed since this page showed it; "
+                       "look at it again",
+                       shown.path);
+}
+
 Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
+  CO_ASSIGN_OR_RETURN(const LinkPath source, co_await check_shown_entry(request, arguments));
+  const std::string path = arguments.get_text("path");
+  if (!path.ends_with('/')) {
+    const auto existing = co_await request.job->get_reader().open_entry({source.link, path});
+    if (!existing && is_temporary(existing.error().code))
+      co_return std::unexpected(existing.error());
+    if (existing && existing->metadata.type == EntryType::kDirectory) {
+      co_return make_error(ErrorCode::kAlreadyExists,
+                           "the folder '{0}' exists; to move this into it, type '{0}/'", path);
+    }
+  }
   co_return co_await format_edit(request.account.move_entry(
-      *request.job, arguments.get_text("location"), arguments.get_text("destination")));
+      *request.job, arguments.get_text("location"), source.link.to_text() + "/" + path));
 }
 
 Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
+  CO_RETURN_IF_ERROR(co_await check_shown_entry(request, arguments));
   co_return co_await format_edit(
       request.account.remove_entry(*request.job, arguments.get_text("location")));
 }
 
+// The argument "link" is that of the edit to revert, so a repeated request reverts no other.
 Task<Result<Json>> undo_edit(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
-  co_return co_await format_edit(
-      request.account.undo_edit(*request.job, arguments.get_text("link")));
+  CO_ASSIGN_OR_RETURN(const std::string link, arguments.require_text("link"));
+  Catalog& catalog = request.account.get_catalog();
+  CO_RETURN_IF_ERROR(co_await catalog.synchronize(*request.job));
+  const auto project = catalog.get_index().find_link(link);
+  const Json edit = project ? describe_last_edit(catalog.get_index(), project->link()) : Json();
+  if (edit.is_null() || edit["link"] != link) {
+    co_return make_error(
+        ErrorCode::kSourceChanged,
+        "nothing was done now, because that edit is already undone, or is no longer the last");
+  }
+  co_return co_await format_edit(request.account.undo_edit(*request.job, link));
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "daemon/api_handler.hpp"
 #include "daemon/daemon_control.hpp"
 #include "queue/completion_hook.hpp"
-#include "queue/directory_watcher.hpp"
 #include "transport/socket.hpp"
 
 namespace larkspur::user_daemon {
@@ -57,9 +56,6 @@ Task<Result<>> run_daemon(AsioLoop& loop, Home home, SocketOptions sockets, Daem
 
   TaskScope tasks(loop);
   tasks.spawn(server->run_accept_loop());
-  DirectoryWatcher watcher(loop, *store);
-  Task<> watches = watcher.run_watches();
-  watches.start();
   tasks.spawn(run_completion_hook(loop, *store, options.completion_command));
   const auto should_stop = [&] { return has_signal || is_absent(DaemonAddress::get_path(home)); };
   while (!should_stop()) {

@@ -24,7 +24,8 @@ size_t DownloadList::count_running() const {
   return std::ranges::count_if(downloads_, [](const auto& item) { return !item.second.result; });
 }
 
-Result<> DownloadList::start_download(std::string upload, const std::string& output_path) {
+Result<> DownloadList::start_download(std::string upload, const std::string& output_path,
+                                      std::vector<std::string> warnings) {
   std::erase_if(downloads_, [&](const auto& item) {
     return item.second.result &&
            (item.first == output_path || downloads_.size() >= kMaxListedCount);
@@ -34,6 +35,7 @@ Result<> DownloadList::start_download(std::string upload, const std::string& out
   if (count_running() >= kMaxRunningCount)
     return make_error(ErrorCode::kBusy, "{} downloads are already running", kMaxRunningCount);
   Item& item = downloads_[output_path];
+  item.warnings = std::move(warnings);
   const auto on_message = [&item](spdlog::level::level_enum level, const std::string& text) {
     if (level >= spdlog::level::warn && item.warnings.size() < kMaxWarningCount)
       item.warnings.push_back(text);

@@ -10,7 +10,8 @@ class DownloadList {
  public:
   explicit DownloadList(Account& account) : account_(account) {}
 
-  Result<> start_download(std::string upload, const std::string& output_path);
+  Result<> start_download(std::string upload, const std::string& output_path,
+                          std::vector<std::string> warnings);
   // Cancels the download if it runs, and removes it from the list.
   void remove_download(const std::string& output_path) { downloads_.erase(output_path); }
   bool is_busy() const { return count_running() > 0; }

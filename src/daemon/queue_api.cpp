@@ -4,6 +4,7 @@
 #include "daemon/api.hpp"
 #include "protocol/payment_code.hpp"
 #include "queue/queue_requests.hpp"
+#include "queue/verdict_review.hpp"
 
 namespace larkspur::user_daemon {
 namespace {
@@ -15,6 +16,23 @@ Json format_records(const std::vector<Record>& records, Json (*format_record)(co
   Json items = Json::array();
   std::ranges::transform(records, std::back_inserter(items), format_record);
   return items;
+}
+
+Json format_page_job(const QueuedJob& job) {
+  Json item = format_job(job);
+  const QueuedJob::Review& review = job.review();
+  const bool is_listed = !review.project_name().empty() && !review.has_withdrawal();
+  set_name_member(
+      item, "present_path",
+      is_listed ? join_path(split_path(review.project_name() + "/" + review.path())) : "");
+  item.update(
+      {{"has_verdict", has_verdict(job)},
+       {"is_withdrawn", review.has_withdrawal()},
+       {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
+       {"omissions", job.omissions()},
+       {"card_id",
+        job.fingerprint().empty() ? Json() : Json(job.volume_id() + " " + job.fingerprint())}});
+  return item;
 }
 
 Json format_account(AccountServices& services) {
@@ -34,7 +52,7 @@ Result<Json> read_queue_state(const std::shared_ptr<QueueStore>& store) {
   ASSIGN_OR_RETURN(const auto jobs, store->list_jobs(kShownEndedJobCount));
   ASSIGN_OR_RETURN(const auto watches, store->list_watches());
   ASSIGN_OR_RETURN(const std::string needs_kit_copy, store->read_setting(kNeedsKitCopy));
-  return Json{{"jobs", format_records(jobs, format_job)},
+  return Json{{"jobs", format_records(jobs, format_page_job)},
               {"watches", format_records(watches, format_watch)},
               {"needs_kit_copy", !needs_kit_copy.empty()}};
 }
@@ -73,6 +91,8 @@ Task<Result<Json>> estimate_job(ApiContext& context, const ApiArguments& argumen
   Job& job = *request.job;
   CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
                       co_await scan_source_tree(job, path, arguments.get_list("exclude")));
+  CO_RETURN_IF_ERROR(
+      co_await examine_copied_cards(context.loop, context.home, source.get_resolved_root()));
   Json warnings = Json::array();
   for (const Result<>& check : {job.get_session().check_role(wire::TEAM_ROLE_WRITER, "an upload"),
                                 check_self_contained(source), check_uncached(source)}) {
@@ -113,21 +133,55 @@ Task<Result<Json>> control_job(ApiContext& context, const ApiArguments& argument
   co_return format_job(job);
 }
 
-Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments) {
-  CO_ASSIGN_OR_RETURN(const int64_t id, arguments.require_integer("job_id"));
-  CO_ASSIGN_OR_RETURN(const QueuedJob job, co_await context.store.call_offloaded(
-                                               context.loop, &QueueStore::read_job, id));
-  CO_RETURN_IF_ERROR(co_await check_same_card(context.loop, context.home, job));
+Task<Result<>> review_jobs(ApiContext& context, std::span<QueuedJob> jobs) {
+  CO_ASSIGN_OR_RETURN(const auto services, context.services);
+  Result<> result = co_await review_verdicts(services->get_account(), context.store, jobs);
+  if (!result)
+    result.error().message.insert(
+        0, "it cannot be checked now that the projects still have the cards: ");
+  co_return result;
+}
+
+Task<Result<Json>> review_shown_jobs(ApiContext& context, const ApiArguments& /*arguments*/) {
+  CO_ASSIGN_OR_RETURN(auto jobs, co_await context.store.call_offloaded(
+                                     context.loop, &QueueStore::list_jobs, kShownEndedJobCount));
+  CO_RETURN_IF_ERROR(co_await review_jobs(context, jobs));
   co_return Json::object();
 }
 
+Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments) {
+  CO_ASSIGN_OR_RETURN(const int64_t id, arguments.require_integer("job_id"));
+  CO_ASSIGN_OR_RETURN(QueuedJob job, co_await context.store.call_offloaded(
+                                         context.loop, &QueueStore::read_job, id));
+  const Result<> reviewed = co_await review_jobs(context, std::span(&job, 1));
+  if (!has_verdict(job))
+    co_return make_error(ErrorCode::kNotChecked, "job {} has no verdict: DO NOT ERASE its card",
+                         id);
+  CO_ASSIGN_OR_RETURN(const bool is_same, co_await is_same_card(context.loop, context.home, job));
+  CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(
+      context.loop, &QueueStore::modify_job, id,
+      [is_same](QueuedJob& stored) { stored.set_has_other_card(!is_same); }));
+  if (!is_same) {
+    co_return make_error(ErrorCode::kSourceChanged,
+                         "'{}' has another card, or its files have changed: DO NOT ERASE it",
+                         job.source());
+  }
+  CO_RETURN_IF_ERROR(reviewed);
+  co_return Json::object();
+}
+
+// Returns only the jobs of the selected account.
 Task<Result<Json>> list_added_jobs(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const int64_t since, arguments.require_integer("since_unix_time_s"));
   CO_ASSIGN_OR_RETURN(const int64_t until, arguments.require_integer("until_unix_time_s"));
-  CO_ASSIGN_OR_RETURN(const auto jobs,
-                      co_await context.store.call_offloaded(
-                          context.loop, &QueueStore::list_added_jobs, since, until));
-  co_return Json{{"jobs", format_records(jobs, format_job)}};
+  CO_ASSIGN_OR_RETURN(auto jobs, co_await context.store.call_offloaded(
+                                     context.loop, &QueueStore::list_added_jobs, since, until));
+  std::erase_if(jobs, [team = arguments.get_text("team")](const QueuedJob& job) {
+    return job.options().team() != team;
+  });
+  const Result<> reviewed = co_await review_jobs(context, jobs);
+  co_return Json{{"jobs", format_records(jobs, format_page_job)},
+                 {"review_error", reviewed ? Json() : format_error(reviewed.error())}};
 }
 
 Task<Result<Json>> add_watch(ApiContext& context, const ApiArguments& arguments) {
@@ -167,6 +221,7 @@ ApiMethods list_queue_methods() {
           {"pause-job", control_job<JobCommand::kPause>},
           {"resume-job", control_job<JobCommand::kResume>},
           {"cancel-job", control_job<JobCommand::kCancel>},
+          {"review-jobs", review_shown_jobs},
           {"check-card", check_card},
           {"list-jobs", list_added_jobs},
           {"add-watch", add_watch},

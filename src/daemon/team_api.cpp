@@ -40,13 +40,26 @@ Task<Result<Json>> list_members(ApiContext& context, const ApiArguments& argumen
   co_return co_await describe_members(request.account, *request.job);
 }
 
+// An empty role or budget stays as it is. A new member is a reader by default.
 Task<Result<Json>> change_member(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, create_team_job(context, arguments));
-  CO_ASSIGN_OR_RETURN(
-      const auto change,
-      MemberChange::from_text(arguments.get_text("account"), arguments.get_text("role"),
-                              arguments.get_text("budget"),
-                              request.account.get_network().parameters.currency));
+  CO_ASSIGN_OR_RETURN(const auto account, AccountId::from_text(arguments.get_text("account")));
+  CO_ASSIGN_OR_RETURN(const Json team, co_await describe_members(request.account, *request.job));
+  Json previous = {{"role", "reader"}, {"budget", nullptr}};
+  for (const Json& member : team["members"]) {
+    if (member["account"] == account.to_text()) previous = member;
+  }
+  std::string role = arguments.get_text("role");
+  if (role.empty()) role = previous["role"];
+  CO_ASSIGN_OR_RETURN(const auto change,
+                      MemberChange::from_text(account.to_text(), role, arguments.get_text("budget"),
+                                              request.account.get_network().parameters.currency));
+  if (role != "reader" && previous["role"] == "reader" && previous["budget"].is_null() &&
+      change.keeps_budget) {
+    co_return make_error(
+        ErrorCode::kInvalidArgument,
+        "a new {} can spend the team's balance; type a budget, or \"none\" for no limit", role);
+  }
   CO_RETURN_IF_ERROR(co_await set_member(request.account, *request.job, change));
   co_return Json::object();
 }

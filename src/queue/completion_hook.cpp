@@ -22,7 +22,7 @@ Task<Result<>> run_command(EventLoop& loop, const std::string& command, const Qu
       fmt::format("LARKSPUR_JOB_STATE={}", get_state_name(job.state())),
       "LARKSPUR_JOB_SOURCE=" + job.source(),
       "LARKSPUR_JOB_LINK=" + job.link(),
-      fmt::format("LARKSPUR_JOB_SAFE_TO_ERASE={}", job.is_safe_to_erase()),
+      fmt::format("LARKSPUR_JOB_SAFE_TO_ERASE={}", is_source_safe_to_erase(job)),
       "LARKSPUR_JOB_ERROR=" + job.error().message(),
       "LARKSPUR_JOB=" + format_json(format_job(job))};
   return run_with_timeout(

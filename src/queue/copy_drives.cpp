@@ -50,6 +50,16 @@ void mark_drive(const fs::path& directory, QueuedJob::Drive& drive) {
     *drive.mutable_marker() = *std::move(marker);
 }
 
+bool is_drive_present(const QueuedJob& job, int index) {
+  const QueuedJob::Drive& expected = job.copy_drives(index);
+  const QueuedJob::Drive drive = find_drive(job.options().copy_directories(index));
+  // A longer mount point is that of a drive which was absent when the job was added.
+  return drive.mount_point().size() > expected.mount_point().size() ||
+         (drive.mount_point() == expected.mount_point() &&
+          drive.volume_id() == expected.volume_id() &&
+          (!expected.has_marker() || matches_sample(expected.marker())));
+}
+
 }  // namespace
 
 QueuedJob add_copy_drives(const Home& home, QueuedJob job) {
@@ -69,21 +79,26 @@ Result<> check_copy_drives(const QueuedJob& job) {
   for (int index = 0; index < job.copy_drives_size(); ++index) {
     const std::string& directory = job.options().copy_directories(index);
     const QueuedJob::Drive& expected = job.copy_drives(index);
-    const QueuedJob::Drive drive = find_drive(directory);
-    // A longer mount point is that of a drive which was absent when the job was added.
-    if (drive.mount_point().size() > expected.mount_point().size() ||
-        (drive.mount_point() == expected.mount_point() &&
-         drive.volume_id() == expected.volume_id() &&
-         (!expected.has_marker() || matches_sample(expected.marker())))) {
-      continue;
-    }
-    return make_error(
-        ErrorCode::kNotFound, "the drive of '{}' is not mounted on '{}', or another is there{}",
-        directory, expected.mount_point(),
-        expected.has_marker() ? fmt::format("; it has the file '{}'", expected.marker().path())
-                              : "");
+    if (is_drive_present(job, index)) continue;
+    return make_error(ErrorCode::kNotFound,
+                      "the drive of '{}' is not mounted on '{}', or another is there{}. Connect "
+                      "it, or add the card again for the present drive",
+                      directory, expected.mount_point(),
+                      expected.has_marker()
+                          ? fmt::format("; it has the file '{}'", expected.marker().path())
+                          : "");
   }
   return {};
+}
+
+bool is_copy_deleted(const QueuedJob& job, int index) {
+  const fs::path path = job.copies(index).path();
+  const auto has_drive = [&] {
+    return index < job.copy_drives_size() && is_drive_present(job, index) &&
+           (job.copy_drives(index).has_marker() || !is_absent(path.parent_path()));
+  };
+  // The drive may be removed or connected between two of these calls.
+  return is_absent(path) && has_drive() && is_absent(path) && has_drive();
 }
 
 bool shares_copy_drive(const QueuedJob& left, const QueuedJob& right) {

@@ -10,6 +10,10 @@ namespace larkspur {
 QueuedJob add_copy_drives(const Home& home, QueuedJob job);
 Result<> check_copy_drives(const QueuedJob& job);
 
+// Returns whether the copy at `index` of the record is absent although its drive is present.
+// Blocks.
+bool is_copy_deleted(const QueuedJob& job, int index);
+
 bool shares_copy_drive(const QueuedJob& left, const QueuedJob& right);
 
 }  // namespace larkspur

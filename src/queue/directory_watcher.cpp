@@ -1,6 +1,6 @@
 #include "queue/directory_watcher.hpp"
 
-#include "archive/source_traversal.hpp"
+#include "queue/watch_listing.hpp"
 #include "queue/watched_samples.hpp"
 
 namespace larkspur {
@@ -13,9 +13,11 @@ constexpr int kPauseToScanRatio = 20;
 constexpr uint64_t kMinLargeJobSize = 256 * kMiB;
 constexpr Duration kSmallJobInterval = 5min;
 constexpr double kSmallJobBurstCount = 8;
+constexpr Duration kAuditInterval = 5s;
+constexpr Duration kAuditRetryDelay = 1min;
 
 struct ReadableFiles {
-  std::vector<uint64_t> fingerprints;
+  std::vector<AuditCandidate> files;
   Result<> result;  // Names one of the others.
 };
 
@@ -25,7 +27,7 @@ ReadableFiles find_readable_files(const std::filesystem::path& directory,
   for (const WatchedFile& file : files) {
     const Result<File> opened = File::open(directory / file.path, FileAccess::kReadRegular);
     if (opened || file.size == 0) {
-      readable.fingerprints.push_back(file.fingerprint);
+      readable.files.push_back({file, file.size > 0 && has_coarse_times(*opened)});
     } else if (opened.error().code != ErrorCode::kNotFound) {
       readable.result = std::unexpected(opened.error());
     }
@@ -33,30 +35,18 @@ ReadableFiles find_readable_files(const std::filesystem::path& directory,
   return readable;
 }
 
-}  // namespace
-
-Task<Result<std::vector<WatchedFile>>> list_watched_files(EventLoop& loop, std::string directory,
-                                                          const wire::UploadOptions& options) {
-  const PathPatterns excluded({options.excluded().begin(), options.excluded().end()});
-  return run_offloaded(
-      loop, WorkKind::kBlockingIo,
-      [directory = std::move(directory), excluded]() -> Result<std::vector<WatchedFile>> {
-        SourceTraversal traversal(directory, excluded, nullptr, MetadataPolicy::kOmit,
-                                  WalkMode::kList, MountPointLog());
-        // Where volumes have ids, this spares the wait for a sample that differs.
-        const uint64_t volume_hash = std::hash<std::string>()(platform::get_volume_id(directory));
-        std::vector<WatchedFile> files;
-        while (true) {
-          ASSIGN_OR_RETURN(std::vector<SourceEntry> batch, traversal.read_batch());
-          if (batch.empty()) return files;
-          for (SourceEntry& entry : batch) {
-            if (entry.metadata.type != EntryType::kDirectory)
-              files.push_back(
-                  {entry.fingerprint ^ volume_hash, std::move(entry.relative_path), entry.size});
-          }
-        }
-      });
+Result<> describe_stopped_job(const QueuedJob& job) {
+  if (job.state() == QueuedJob::PAUSED)
+    return make_error(ErrorCode::kInterrupted, "no file is saved while job {} is paused", job.id());
+  const Error error = decode_error(job.error());
+  if (job.state() == QueuedJob::WAITING)
+    return make_error(error.code, "job {} is waiting: {}", job.id(), error.message);
+  return make_error(error.code,
+                    "the files of job {} are not saved; resume it, or add the watch again: {}",
+                    job.id(), error.message);
 }
+
+}  // namespace
 
 Task<> DirectoryWatcher::run_watches() {
   while (true) {
@@ -70,7 +60,9 @@ Task<> DirectoryWatcher::run_watches() {
             TokenBucket(1 / to_seconds(kSmallJobInterval), kSmallJobBurstCount, loop_.get_time()));
         WatchState& state = item->second;
         state.watch = watch;
-        if (is_new) (state.task = run_watch(state)).start();
+        if (!is_new) continue;
+        (state.task = run_watch(state)).start();
+        (state.audit_task = run_audits(state)).start();
       }
     }
     co_await sleep_for(loop_, kMinScanInterval);
@@ -90,34 +82,66 @@ Task<> DirectoryWatcher::run_watch(WatchState& state) {
   }
 }
 
+// An audit may read for hours, so it delays no scan.
+Task<> DirectoryWatcher::run_audits(WatchState& state) {
+  while (true) {
+    co_await sleep_for(loop_, state.audit_result ? kAuditInterval : kAuditRetryDelay);
+    if (state.audit_candidates.empty()) {
+      state.audit_result = {};
+      continue;
+    }
+    const TimePoint start_time = loop_.get_time();
+    const AuditOutcome outcome = co_await audit_watched_files(
+        loop_, account_, store_, state.watch, std::exchange(state.audit_candidates, {}));
+    for (const uint64_t fingerprint : outcome.saved_fingerprints) {
+      const auto seen = state.seen_files.find(fingerprint);
+      if (seen != state.seen_files.end() && seen->second.file_id_time <= start_time)
+        seen->second.is_audited = true;
+    }
+    state.audit_candidates.clear();
+    state.release_count += outcome.has_released_files ? 1 : 0;
+    state.audit_result = outcome.result;
+  }
+}
+
 Task<Result<>> DirectoryWatcher::scan_directory(WatchState& state) {
   // A file was first seen by the end of one scan, and is seen again after the start of this one.
   const TimePoint latest_stable_time =
       loop_.get_time() - std::chrono::milliseconds(state.watch.settle_duration_ms());
-  CO_ASSIGN_OR_RETURN(
-      std::vector<WatchedFile> files,
-      co_await list_watched_files(loop_, state.watch.directory(), state.watch.options()));
+  Result<WatchListing> listing =
+      co_await list_watched_files(loop_, state.watch.directory(), state.watch.options());
   const TimePoint end_time = loop_.get_time();
-  const auto previous_times = std::exchange(state.first_seen_times, {});
+  const auto previous_files = std::exchange(state.seen_files, {});
+  state.audit_candidates.clear();
+  CO_RETURN_IF_ERROR(listing);
   std::vector<WatchedFile> new_files;
   std::vector<WatchedFile> stable_files;
-  for (WatchedFile& file : files) {
-    const auto previous = previous_times.find(file.fingerprint);
-    if (previous == previous_times.end()) {
+  for (WatchedFile& file : listing->files) {
+    const auto previous = previous_files.find(file.fingerprint);
+    if (previous == previous_files.end()) {
       new_files.push_back(std::move(file));
       continue;
     }
-    state.first_seen_times.insert(*previous);
-    if (previous->second <= latest_stable_time) stable_files.push_back(std::move(file));
+    SeenFile& seen = state.seen_files[file.fingerprint] = previous->second;
+    // The card may have been exchanged between two scans.
+    if (std::exchange(seen.file_id, file.file_id) != file.file_id) {
+      seen.file_id_time = end_time;
+      seen.is_audited = false;
+    }
+    if (seen.first_seen_time > latest_stable_time) continue;
+    if (!seen.is_audited) state.audit_candidates.push_back({file, seen.has_coarse_times});
+    stable_files.push_back(std::move(file));
   }
   // An unreadable file would fail the job of the others.
   const ReadableFiles readable = co_await run_offloaded(
       loop_, WorkKind::kBlockingIo,
       std::bind_front(find_readable_files, state.watch.directory(), std::move(new_files)));
-  for (const uint64_t fingerprint : readable.fingerprints)
-    state.first_seen_times[fingerprint] = end_time;
+  for (const auto& [file, is_coarse] : readable.files)
+    state.seen_files[file.fingerprint] = {end_time, is_coarse, file.file_id, end_time};
   CO_RETURN_IF_ERROR(co_await offer_files(state, std::move(stable_files)));
-  co_return readable.result;
+  CO_RETURN_IF_ERROR(listing->skipped_error);
+  CO_RETURN_IF_ERROR(readable.result);
+  co_return state.audit_result;
 }
 
 Task<Result<std::vector<WatchedFile>>> DirectoryWatcher::add_sample_hashes(
@@ -140,7 +164,7 @@ Task<Result<std::vector<WatchedFile>>> DirectoryWatcher::add_sample_hashes(
 }
 
 Task<Result<>> DirectoryWatcher::offer_files(WatchState& state, std::vector<WatchedFile> files) {
-  uint64_t sum = state.watch.revision();
+  uint64_t sum = state.watch.revision() + state.release_count;
   for (const WatchedFile& file : files) sum += file.fingerprint;
   if (sum != state.settled_sum) state.known_versions.reset();
   CO_ASSIGN_OR_RETURN(files, co_await add_sample_hashes(state, std::move(files)));
@@ -151,13 +175,10 @@ Task<Result<>> DirectoryWatcher::offer_files(WatchState& state, std::vector<Watc
       co_await store_.call_offloaded(loop_, &QueueStore::offer_files, state.watch.id(),
                                      std::move(files), has_token ? 0 : kMinLargeJobSize,
                                      to_unix_seconds(loop_.get_unix_time())));
-  if (result.has_added_job && has_token) state.small_job_tokens.remove_tokens(1, loop_.get_time());
+  if (result.has_taken_files && has_token)
+    state.small_job_tokens.remove_tokens(1, loop_.get_time());
   state.settled_sum = result.is_settled ? sum : 0;
-  if (!result.failed_job) co_return {};
-  const Error error = decode_error(result.failed_job->error());
-  co_return make_error(error.code,
-                       "the files of job {} are not saved; resume it, or add the watch again: {}",
-                       result.failed_job->id(), error.message);
+  co_return result.stopped_job ? describe_stopped_job(*result.stopped_job) : Result<>();
 }
 
 }  // namespace larkspur

@@ -1,16 +1,31 @@
 #include "queue/job_run.hpp"
 
+#include "archive/writer.hpp"
 #include "queue/copy_drives.hpp"
-#include "queue/directory_watcher.hpp"
 #include "queue/source_samples.hpp"
-#include "queue/watched_samples.hpp"
+#include "upload/job_charges.hpp"
 #include "upload/source_identity.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr int kMaxWarningCount = 10;
+constexpr std::string_view kChangedCardAdvice =
+    ". The job waits for the card as it was added; if you have changed that card, cancel the job "
+    "and add the card again";
 constexpr Duration kSettlementTimeout = 15s;
+constexpr Duration kMonitorInterval = 5s;
+// Bounds the share of the time in which the copies of a large tree are being examined.
+constexpr int kPauseToCheckRatio = 20;
+constexpr Duration kMinReportedOutage = 15s;
+
+bool has_verified_copy(const QueuedJob& job) {
+  return std::ranges::any_of(job.copies(), &QueuedJob::Copy::is_verified);
+}
+
+bool is_lack_of_funds(const PutOutcome& outcome) {
+  return !outcome.result && outcome.result.error().code == ErrorCode::kInsufficientFunds;
+}
 
 bool is_probing(const ProgressSnapshot& snapshot) {
   return snapshot.phase == "scanning" || snapshot.phase == "connecting";
@@ -18,8 +33,8 @@ bool is_probing(const ProgressSnapshot& snapshot) {
 
 }  // namespace
 
-JobRun::JobRun(const Context& context, QueuedJob record, std::optional<Amount> insufficient_balance)
-    : context_(context), record_(std::move(record)), insufficient_balance_(insufficient_balance) {
+JobRun::JobRun(const Context& context, QueuedJob record, JobFunds& funds)
+    : context_(context), record_(std::move(record)), funds_(funds) {
   if (needs_copies(record_)) stage_ = Stage::kCopying;
   earlier_warnings_.Swap(record_.mutable_warnings());
   tasks_.spawn(run_attempt());
@@ -34,7 +49,8 @@ JobOptions JobRun::make_job_options() {
   options.on_message = [this](spdlog::level::level_enum level, const std::string& text) {
     if (std::ranges::count(earlier_warnings_, text) == 0)
       spdlog::log(level, "job {}: {}", record_.id(), text);
-    if (level >= spdlog::level::warn && record_.warnings_size() < kMaxWarningCount)
+    if (level >= spdlog::level::warn && record_.warnings_size() < kMaxWarningCount &&
+        std::ranges::count(record_.warnings(), text) == 0)
       record_.add_warnings(text);
   };
   return options;
@@ -49,10 +65,13 @@ void JobRun::set_stage(Stage stage) {
 
 void JobRun::grant_turn() {
   set_stage(Stage::kSending);
+  turn_time_ = job_->get_loop().get_time();
   turn_granted_.notify_all();
 }
 
 Task<std::shared_ptr<void>> JobRun::acquire_turn() {
+  // A watch's run may need several turns.
+  stage_ = std::min(stage_, Stage::kPreparing);
   set_stage(Stage::kReady);
   while (stage_ == Stage::kReady) co_await turn_granted_.wait();
   // A run that could not connect keeps the turn until its end, so that no later job overtakes it.
@@ -66,11 +85,29 @@ void JobRun::request_stop() {
     tasks_.spawn(job_->cancel({ErrorCode::kInterrupted, "the job was stopped"}));
 }
 
+// A resumed upload passes its saved chunks at once, which says nothing about its remaining time.
+ProgressSnapshot JobRun::sample_progress() {
+  ProgressSnapshot snapshot = job_->sample_progress();
+  if (snapshot.phase != "saving") sent_progress_.start_phase("sending");
+  const uint64_t sent_size = context_.account.get_sent_bytes();
+  sent_progress_.add_completed(sent_size -
+                               std::min(sent_size, std::exchange(sent_size_, sent_size)));
+  if (snapshot.phase == "saving")
+    snapshot.rate_per_s =
+        std::min(snapshot.rate_per_s, sent_progress_.take_snapshot({}).rate_per_s);
+  return snapshot;
+}
+
 const QueuedJob& JobRun::update_record() {
   record_.clear_progress();
   if (stage_ == Stage::kEnded) return record_;
   record_.set_paid_amount((earlier_paid_amount_ + job_->get_budget()->paid_amount).value);
-  const ProgressSnapshot snapshot = job_->sample_progress();
+  const ProgressSnapshot snapshot = sample_progress();
+  if (outage_) {
+    record_.set_state(QueuedJob::WAITING);
+    *record_.mutable_error() = encode_error(*outage_);
+    return record_;
+  }
   // A job keeps waiting while it only finds out whether the cause persists.
   if (record_.state() == QueuedJob::WAITING && is_probing(snapshot) &&
       (stage_ != Stage::kReady || is_outage(decode_error(record_.error()).code))) {
@@ -86,9 +123,8 @@ Task<> JobRun::run_attempt() {
   const Result<> result = co_await context_.decorate(*job_, save_source());
   if (result)
     std::ignore =
-        co_await run_with_timeout(job_->get_loop(), kSettlementTimeout, settle_payments());
-  if (const auto charge = co_await read_charge())
-    record_.set_paid_amount(charge->paid_amount.value);
+        co_await run_with_timeout(job_->get_loop(), kSettlementTimeout, settle_own_payments(*job_));
+  if (const auto charge = co_await read_charge()) record_.set_paid_amount(charge->value);
   record_.set_state(result ? QueuedJob::SAVED : classify_failure(result.error().code));
   if (result || record_.error().message() != result.error().message) {
     spdlog::info("job {} is {}{}", record_.id(), get_state_name(record_.state()),
@@ -96,7 +132,6 @@ Task<> JobRun::run_attempt() {
   }
   record_.clear_error();
   if (!result && !job_->is_cancelled()) *record_.mutable_error() = encode_error(result.error());
-  if (result || result.error().code != ErrorCode::kInsufficientFunds) insufficient_balance_.reset();
   if (has_ended(record_.state()))
     record_.set_end_unix_time_s(to_unix_seconds(job_->get_loop().get_unix_time()));
   set_stage(Stage::kEnded);
@@ -118,113 +153,194 @@ QueuedJob::State JobRun::classify_failure(ErrorCode code) {
   return may_end || record_.has_device_error() ? QueuedJob::WAITING : QueuedJob::FAILED;
 }
 
-Task<Result<JobCharge>> JobRun::read_charge() {
+Task<Result<Amount>> JobRun::read_charge() {
   return read_job_charge(job_->get_state(), job_->get_options().charge_key);
-}
-
-Task<Result<>> JobRun::settle_payments() {
-  CO_ASSIGN_OR_RETURN(auto payments, co_await list_job_payments(job_->get_state()));
-  std::erase_if(payments, [&](const JobPayment& payment) {
-    return payment.charge_key != job_->get_options().charge_key;
-  });
-  co_return co_await settle_job_payments(*job_, std::move(payments));
 }
 
 Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(account_);
-  CO_ASSIGN_OR_RETURN(const JobCharge charge, co_await read_charge());
-  earlier_paid_amount_ = charge.paid_amount;
-  if (charge.remaining_limit) job_->get_budget()->max_total = charge.remaining_limit;
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.apply_limit(*job_, record_)));
+  CO_ASSIGN_OR_RETURN(earlier_paid_amount_, co_await read_charge());
   PutOptions options = decode_put_options(record_.options());
   options.paths = {record_.source()};
+  options.on_copy_started = [this] {
+    record_.set_is_copied(false);
+    for (QueuedJob::Copy& copy : *record_.mutable_copies()) copy.set_is_verified(false);
+    copied_source_.reset();
+  };
   options.on_copied = std::bind_front(&JobRun::record_copies, this);
   options.acquire_upload_turn = std::bind_front(&JobRun::acquire_turn, this);
-  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(check_balance()));
-  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(
-      record_.watch_id() == 0 ? select_card(options) : select_files(options)));
-  const PutOutcome outcome = co_await (*account_)->put_sources(*job_, std::move(options));
-  record_remaining_limit(job_->get_state(), job_->get_options().charge_key, *job_->get_budget());
-  if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
-  // The run may have read another card than the one that it has selected its files on.
-  if (outcome.result && record_.watch_id() != 0)
-    CO_RETURN_IF_ERROR(co_await release_replaced_files());
-  co_return outcome.result;
+  if (record_.watch_id() == 0) co_return co_await save_card(std::move(options));
+  co_return co_await save_watched_files(std::move(options));
 }
 
-// Only a read of the source shows whether a balance suffices, so each balance is tried once.
-Task<Result<>> JobRun::check_balance() {
-  const Error previous_error = decode_error(record_.error());
-  if (previous_error.code != ErrorCode::kInsufficientFunds) co_return {};
-  CO_ASSIGN_OR_RETURN(const auto state, co_await Account::fetch_balance(*job_));
-  const Amount balance{state.balance()};
-  if (std::exchange(insufficient_balance_, balance) != balance) co_return {};
-  co_return std::unexpected(previous_error);
+Task<PutOutcome> JobRun::put_source(PutOptions options) {
+  TaskScope monitors(job_->get_loop());
+  monitors.spawn(monitor_network());
+  if (!options.copy_directories.empty()) monitors.spawn(monitor_copies());
+  PutOutcome outcome = co_await (*account_)->put_sources(*job_, std::move(options));
+  outage_.reset();
+  if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
+  co_return outcome;
+}
+
+Task<Result<>> JobRun::save_card(PutOptions options) {
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(select_card(options)));
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.check_balance(*job_, record_, 0)));
+  const PutOutcome outcome = co_await put_source(std::move(options));
+  if (!job_->is_cancelled()) co_await examine_copies();
+  co_return co_await explain_outcome(outcome);
+}
+
+Task<Result<>> JobRun::save_watched_files(PutOptions options) {
+  WatchUpload upload(*job_, context_.store, record_);
+  std::optional<PutOutcome> first_outcome;
+  while (true) {
+    const Result<> selected = co_await job_->run_cancellable(upload.select_files(options));
+    is_device_absent_ = upload.is_directory_absent();
+    CO_RETURN_IF_ERROR(selected);
+    if (!first_outcome) {
+      CO_RETURN_IF_ERROR(co_await job_->run_cancellable(
+          funds_.check_balance(*job_, record_, upload.get_selection_id())));
+    }
+    const PutOutcome outcome = co_await put_source(options);
+    if (!first_outcome) first_outcome = outcome;
+    if (!outcome.result && !is_device_absent_ &&
+        co_await upload.narrow_selection(outcome.result.error()))
+      continue;
+    CO_RETURN_IF_ERROR(co_await upload.record_outcome(outcome));
+    // The deposit should cover all of the job's files.
+    const bool lacks_funds = is_lack_of_funds(outcome) && is_lack_of_funds(*first_outcome);
+    co_return co_await explain_outcome(lacks_funds ? *first_outcome : outcome);
+  }
+}
+
+Task<Result<>> JobRun::explain_outcome(const PutOutcome& outcome) {
+  if (outcome.result || outcome.sources.empty()) co_return outcome.result;
+  const Source& source = outcome.sources.front().source;
+  if (is_lack_of_funds(outcome) && source.snapshot) {
+    const TimePoint time = job_->get_loop().get_time();
+    funds_.record_refusal(time, time - turn_time_);
+    co_return std::unexpected(co_await describe_missing_funds(
+        *job_, estimate_max_chunk_count(source.additions ? *source.additions : *source.snapshot)));
+  }
+  Error error = outcome.result.error();
+  if (error.code == ErrorCode::kSourceChanged && is_device_absent_ && record_.watch_id() == 0)
+    error.message += kChangedCardAdvice;
+  co_return std::unexpected(error);
 }
 
 Task<Result<>> JobRun::select_card(PutOptions& options) {
-  const Result<> checked = co_await run_offloaded(
-      job_->get_loop(), WorkKind::kBlockingIo, [record = record_]() -> Result<> {
-        RETURN_IF_ERROR(check_copy_drives(record));
-        return record.is_copied() ? Result<>() : check_samples(record);
-      });
+  co_await examine_copies();
+  const auto check_record = [this](Result<> (*check)(const QueuedJob&)) {
+    return run_offloaded(job_->get_loop(), WorkKind::kBlockingIo, std::bind_front(check, record_));
+  };
+  Result<> checked = co_await check_record(check_copy_drives);
   options.is_copy_drive_absent = !checked;
-  is_device_absent_ = !checked && !record_.is_copied();
+  if (checked && !record_.is_copied()) {
+    checked = co_await check_record(check_samples);
+    if (!checked) checked.error().message += kChangedCardAdvice;
+  }
+  // One copy or the card suffices.
+  is_device_absent_ = !checked && !has_verified_copy(record_);
   if (is_device_absent_) co_return checked;
   // The runs after the copy need the identity of what was copied.
-  if (options.is_update && needs_copies(record_)) {
+  if (checked && options.is_update && needs_copies(record_)) {
     CO_ASSIGN_OR_RETURN(const SourceSnapshot source,
                         co_await scan_source_tree(*job_, record_.source(), options.excluded));
     CO_ASSIGN_OR_RETURN(const auto identity, co_await identify_source(job_->get_loop(), source));
     record_.set_fingerprint(identity.fingerprint);
   }
   options.expected_identity = {record_.volume_id(), record_.fingerprint()};
+  // The card may be exchanged before the scan.
+  if (!has_verified_copy(record_))
+    options.on_scanned = [check_record](const SourceOutcome&) {
+      return check_record(check_samples);
+    };
   co_return {};
 }
 
-Task<Result<>> JobRun::select_files(PutOptions& options) {
+// A run retries for minutes before it fails, and the user should learn the cause sooner.
+Task<> JobRun::monitor_network() {
   EventLoop& loop = job_->get_loop();
-  auto present = co_await list_watched_files(loop, record_.source(), record_.options());
-  is_device_absent_ = !present;
-  CO_RETURN_IF_ERROR(present);
-  CO_ASSIGN_OR_RETURN(watched_files_,
-                      co_await context_.store.call_offloaded(loop, &QueueStore::retain_files,
-                                                             record_.id(), *std::move(present)));
-  CO_RETURN_IF_ERROR(co_await release_replaced_files());
-  const std::vector<WatchedFile>& files = watched_files_;
-  const auto selection = std::make_shared<PathSelection>();
-  record_.set_file_count(files.size());
-  record_.clear_size();
-  for (const WatchedFile& file : files) {
-    selection->add_path(file.path);
-    record_.set_size(record_.size() + file.size);
+  const Progress& progress = job_->get_progress();
+  uint64_t step_count = 0;
+  TimePoint step_time;
+  while (true) {
+    co_await sleep_for(loop, 1s);
+    if (std::exchange(step_count, progress.get_step_count()) != step_count ||
+        stage_ < Stage::kSending) {
+      step_time = loop.get_time();
+      outage_.reset();
+    }
+    if (loop.get_time() - step_time < kMinReportedOutage) continue;
+    const std::optional<Error> reason = job_->sample_progress().delay_reason;
+    if (reason && is_outage(reason->code)) {
+      outage_ = reason;
+    } else if (co_await job_->get_client().connect_to_nodes()) {
+      outage_.reset();
+      step_time = loop.get_time();
+    } else {
+      outage_ = {ErrorCode::kNetworkUnreachable,
+                 "no node answers; the upload continues once they do"};
+    }
   }
-  options.selection = selection;
-  if (!files.empty()) co_return {};
-  co_return make_error(ErrorCode::kSourceChanged,
-                       "the job's files in '{}' were changed or removed before their upload",
-                       record_.source());
 }
 
-Task<Result<>> JobRun::release_replaced_files() {
+Task<> JobRun::monitor_copies() {
   EventLoop& loop = job_->get_loop();
-  auto remaining = co_await run_offloaded(
-      loop, WorkKind::kBlockingIo,
-      std::bind_front(omit_replaced_files, record_.source(), std::move(watched_files_)));
-  CO_ASSIGN_OR_RETURN(watched_files_,
-                      co_await context_.store.call_offloaded(loop, &QueueStore::retain_files,
-                                                             record_.id(), std::move(remaining)));
-  co_return {};
+  for (Duration duration{};;) {
+    co_await sleep_for(loop, std::max(kMonitorInterval, kPauseToCheckRatio * duration));
+    const TimePoint start_time = loop.get_time();
+    if (copied_source_) co_await examine_copies();
+    duration = loop.get_time() - start_time;
+  }
+}
+
+Task<> JobRun::examine_copies() {
+  if (!has_verified_copy(record_)) co_return;
+  auto examine = [record = record_, copied = copied_source_] {
+    // Another drive could have another card's copy at the same path.
+    if (copied && check_copy_drives(record)) copied->examine_copies();
+    std::vector<LocalCopy> copies;
+    for (int index = 0; index < record.copies_size(); ++index) {
+      LocalCopy& copy = copies.emplace_back(record.copies(index).path());
+      if (copied) copied->update_status(copy);
+      if (!copy.error && is_copy_deleted(record, index))
+        copy.error = {ErrorCode::kNotFound, "it was moved or deleted"};
+    }
+    return copies;
+  };
+  const std::vector<LocalCopy> copies =
+      co_await run_offloaded(job_->get_loop(), WorkKind::kBlockingIo, std::move(examine));
+  for (int index = 0; index < record_.copies_size() && std::cmp_less(index, copies.size());
+       ++index) {
+    if (copies[index].error) record_copy_failure(index, copies[index].error->message);
+  }
+}
+
+void JobRun::record_copy_failure(int index, const std::string& reason) {
+  QueuedJob::Copy& copy = *record_.mutable_copies(index);
+  if (!copy.is_verified()) return;
+  copy.set_is_verified(false);
+  record_.set_is_copied(false);
+  job_->log_warning("the copy '{}' is incomplete or damaged, so keep the card: {}", copy.path(),
+                    reason);
 }
 
 void JobRun::record_copies(const SourceOutcome& outcome) {
-  record_.clear_copies();
+  copied_source_ = outcome.copied_source;
+  // The job's record outlasts the connection of a drive.
+  if (!outcome.copied_source && outcome.is_device_absent && has_verified_copy(record_)) return;
+  const auto earlier_copies = std::exchange(*record_.mutable_copies(), {});
   for (const LocalCopy& copy : outcome.copies) {
     QueuedJob::Copy& item = *record_.add_copies();
     item.set_path(copy.path.string());
-    // The job's record outlasts the connection of a drive.
-    item.set_is_verified(outcome.copied_source && !copy.error);
+    const auto earlier = std::ranges::find(earlier_copies, item.path(), &QueuedJob::Copy::path);
+    const bool was_lost = earlier != earlier_copies.end() && !earlier->is_verified();
+    item.set_is_verified(outcome.copied_source && !copy.error && (copy.is_verified || !was_lost));
   }
-  record_.set_is_copied(outcome.is_copied());
+  record_.set_is_copied(std::ranges::all_of(record_.copies(), &QueuedJob::Copy::is_verified));
 }
 
 void JobRun::record_outcome(const SourceOutcome& outcome) {
@@ -235,18 +351,14 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
     record_.set_path(outcome.location->path);
   }
   if (const auto& snapshot = outcome.source.snapshot;
-      snapshot && outcome.is_finished && record_.options().is_update()) {
+      snapshot && outcome.is_finished && record_.options().is_update() && record_.watch_id() == 0) {
     record_.set_size(snapshot->get_size());
     record_.set_file_count(snapshot->get_file_count());
-    if (record_.watch_id() == 0) record_.set_skipped_count(snapshot->get_omissions().size());
+    record_omissions(record_, snapshot->get_omissions());
   }
   record_.set_is_safe_to_erase(outcome.is_finished && outcome.erase_check == CheckResult::kPassed);
   if (record_.is_safe_to_erase()) {
     record_.set_has_other_card(outcome.has_other_card);
-    if (outcome.has_other_card)
-      record_.add_warnings(
-          fmt::format("ANOTHER card was at '{}' when this job ended; the verdict does not cover it",
-                      record_.source()));
     record_.set_read_unix_time_s(
         outcome.read_unix_time_s.value_or(to_unix_seconds(job_->get_loop().get_unix_time())));
   }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "queue/queue_store.hpp"
+#include "queue/job_funds.hpp"
+#include "queue/watch_upload.hpp"
 #include "sdk/account.hpp"
-#include "upload/job_charges.hpp"
 
 namespace larkspur {
 
@@ -28,8 +28,7 @@ class JobRun {
     std::function<void()> on_stage_changed;
   };
 
-  // The run ends at once if the balance still equals `insufficient_balance`.
-  JobRun(const Context& context, QueuedJob record, std::optional<Amount> insufficient_balance);
+  JobRun(const Context& context, QueuedJob record, JobFunds& funds);
 
   Stage get_stage() const { return stage_; }
   const QueuedJob& get_record() const { return record_; }
@@ -39,24 +38,28 @@ class JobRun {
 
   // Returns the job's record with the present progress.
   const QueuedJob& update_record();
-  // Is set if the run has ended for lack of funds.
-  std::optional<Amount> get_insufficient_balance() const { return insufficient_balance_; }
 
  private:
   JobOptions make_job_options();
   void set_stage(Stage stage);
+  ProgressSnapshot sample_progress();
   Task<> run_attempt();
-  Task<Result<JobCharge>> read_charge();
-  Task<Result<>> settle_payments();
+  Task<Result<Amount>> read_charge();
   Task<Result<>> save_source();
-  Task<Result<>> check_balance();
-  // These two make `options` accept only what the user or a watch has queued.
+  // Makes `options` accept only the card that the user has queued.
   Task<Result<>> select_card(PutOptions& options);
-  Task<Result<>> select_files(PutOptions& options);
-  // Removes the files from the job whose paths have other content now.
-  Task<Result<>> release_replaced_files();
+  Task<PutOutcome> put_source(PutOptions options);
+  Task<Result<>> save_card(PutOptions options);
+  Task<Result<>> save_watched_files(PutOptions options);
+  // Adds to the failure of `outcome` what the user can do.
+  Task<Result<>> explain_outcome(const PutOutcome& outcome);
   Task<std::shared_ptr<void>> acquire_turn();
+  // These two keep the record current while put_sources runs.
+  Task<> monitor_copies();
+  Task<> monitor_network();
+  Task<> examine_copies();
   void record_copies(const SourceOutcome& outcome);
+  void record_copy_failure(int index, const std::string& reason);
   void record_outcome(const SourceOutcome& outcome);
   QueuedJob::State classify_failure(ErrorCode code);
 
@@ -64,12 +67,16 @@ class JobRun {
   QueuedJob record_;
   google::protobuf::RepeatedPtrField<std::string> earlier_warnings_;
   Amount earlier_paid_amount_{record_.paid_amount()};
-  std::optional<Amount> insufficient_balance_;
-  std::vector<WatchedFile> watched_files_;
+  JobFunds& funds_;
+  std::shared_ptr<CopiedSource> copied_source_;
+  std::optional<Error> outage_;  // Is set while the upload stands still for it.
+  TimePoint turn_time_{};
   Stage stage_ = Stage::kPreparing;
   bool is_device_absent_ = false;
   Result<Account*> account_ = context_.account.open_team(record_.options().team());
   std::unique_ptr<Job> job_ = account_.value_or(&context_.account)->create_job(make_job_options());
+  Progress sent_progress_{job_->get_loop()};
+  uint64_t sent_size_ = context_.account.get_sent_bytes();  // At the last sample.
   Condition turn_granted_{job_->get_loop()};
   TaskScope tasks_{job_->get_loop()};
 };

@@ -40,12 +40,16 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
   const PathPatterns excluded({options.excluded().begin(), options.excluded().end()});
   CO_ASSIGN_OR_RETURN(const auto snapshot, co_await SourceSnapshot::scan_tree(
                                                loop, path, excluded, home.get_directory()));
-  if (options.should_verify() && !snapshot.has_user_data())
+  if ((options.should_verify() || !options.copy_directories().empty()) && !snapshot.has_user_data())
     CO_RETURN_IF_ERROR(check_self_contained(snapshot));
   CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
   CO_RETURN_IF_ERROR(co_await examine_copied_cards(loop, home, snapshot.get_resolved_root()));
-  for (const std::string& directory : options.copy_directories())
-    record_mount_points(home, resolve_existing_prefix(directory));
+  CopyOptions copy_options{{}, options.name().empty() ? snapshot.get_name() : options.name()};
+  for (std::string& directory : *options.mutable_copy_directories())
+    directory = copy_options.directories.emplace_back(resolve_existing_prefix(directory)).string();
+  if (!copy_options.directories.empty())
+    CO_RETURN_IF_ERROR(check_copy_paths(snapshot.get_resolved_root(), copy_options));
+  for (const auto& directory : copy_options.directories) record_mount_points(home, directory);
   QueuedJob job;
   job.set_source(snapshot.get_resolved_root().string());
   job.set_volume_id(identity.volume_id);
@@ -62,23 +66,21 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
   job.set_add_unix_time_s(to_unix_seconds(loop.get_unix_time()));
   job.set_size(snapshot.get_size());
   job.set_file_count(snapshot.get_file_count());
-  job.set_skipped_count(snapshot.get_omissions().size());
+  record_omissions(job, snapshot.get_omissions());
   co_return job;
 }
 
-Task<Result<>> check_same_card(EventLoop& loop, Home home, QueuedJob job) {
+Task<Result<bool>> is_same_card(EventLoop& loop, Home home, QueuedJob job) {
   const auto& excluded = job.options().excluded();
   CO_ASSIGN_OR_RETURN(const auto snapshot,
                       co_await SourceSnapshot::scan_tree(
                           loop, job.source(), PathPatterns({excluded.begin(), excluded.end()}),
                           home.get_directory()));
   CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
-  if (identity.fingerprint == job.fingerprint() &&
-      identity.matches({job.volume_id(), job.fingerprint()}))
-    co_return {};
-  co_return make_error(ErrorCode::kSourceChanged,
-                       "'{}' has another card, or its files have changed: DO NOT ERASE it",
-                       job.source());
+  CO_RETURN_IF_ERROR(co_await examine_copied_cards(loop, home, snapshot.get_resolved_root()));
+  if (identity == SourceIdentity{job.volume_id(), job.fingerprint()}) co_return true;
+  if (snapshot.has_user_data()) co_return false;
+  co_return make_error(ErrorCode::kSourceUnreadable, "no card is mounted on '{}'", job.source());
 }
 
 Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory,

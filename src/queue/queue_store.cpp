@@ -1,5 +1,7 @@
 #include "queue/queue_store.hpp"
 
+#include <ranges>
+
 #include "home/home_locks.hpp"
 #include "platform/process.hpp"
 
@@ -22,6 +24,12 @@ constexpr std::string_view kVersion1 = R"(
   CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID;
 )";
 
+// A job of version 1 could end as saved without its files, so none of those is confirmed.
+constexpr std::string_view kVersion2 = R"(
+  ALTER TABLE watched_files ADD COLUMN is_confirmed INTEGER NOT NULL DEFAULT 0;
+  ALTER TABLE jobs ADD COLUMN end_unix_time_s INTEGER NOT NULL DEFAULT 0;
+)";
+
 constexpr std::string_view kSelectJobsBelowState =
     "SELECT record FROM jobs INDEXED BY jobs_by_state WHERE state < ? ORDER BY id";
 constexpr std::string_view kSelectWatch = "SELECT record FROM watches WHERE id = ?";
@@ -34,12 +42,6 @@ constexpr int kFirstEndedState = QueuedJob::SAVED;
 bool is_in_range(const QueuedJob& job) { return QueuedJob::State_IsValid(job.state()); }
 bool is_in_range(const wire::Watch& watch) {
   return watch.settle_duration_ms() >= 0 && watch.settle_duration_ms() <= Duration::max() / 1ms;
-}
-
-bool is_same_request(const QueuedJob& left, const QueuedJob& right) {
-  return left.source() == right.source() && left.volume_id() == right.volume_id() &&
-         left.fingerprint() == right.fingerprint() && left.watch_id() == right.watch_id() &&
-         left.options().SerializeAsString() == right.options().SerializeAsString();
 }
 
 }  // namespace
@@ -56,7 +58,7 @@ Result<std::shared_ptr<QueueStore>> QueueStore::open(const Home& home) {
   const std::filesystem::path path = home.get_directory() / "queue.sqlite";
   ASSIGN_OR_RETURN(File registration, register_computer(path, platform::get_system_id()));
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2}));
   return std::make_shared<QueueStore>(std::move(database), std::move(registration));
 }
 
@@ -86,6 +88,20 @@ Result<FileVersions> QueueStore::read_versions(std::string_view sql, int64_t id)
 Result<FileVersions> QueueStore::list_file_versions(int64_t watch_id) {
   return read_versions("SELECT fingerprint, sample_hash FROM watched_files WHERE watch_id = ?",
                        watch_id);
+}
+
+Result<SavedVersions> QueueStore::list_saved_versions(int64_t watch_id) {
+  const std::scoped_lock lock(mutex_);
+  SavedVersions versions;
+  RETURN_IF_ERROR(database_.for_each_row(
+      "SELECT fingerprint, sample_hash, job_id, is_confirmed FROM watched_files "
+      "JOIN jobs ON jobs.id = job_id WHERE watch_id = ? AND state = ?",
+      {watch_id, int{QueuedJob::SAVED}}, [&](const sqlite::Row& row) {
+        versions.emplace(row.get_integer(0),
+                         SavedVersion{static_cast<uint64_t>(row.get_integer(1)), row.get_integer(2),
+                                      row.get_integer(3) != 0});
+      }));
+  return versions;
 }
 
 Result<std::vector<QueuedJob>> QueueStore::read_open_jobs(int64_t watch_id) {
@@ -124,17 +140,20 @@ Result<QueuedJob> QueueStore::insert_job(QueuedJob job) {
 Result<> QueueStore::write_job(const QueuedJob& job) {
   return database_.execute(
       "UPDATE jobs SET is_unannounced = ?1 AND (is_unannounced OR state != ?2), state = ?2, "
-      "record = ?3 WHERE id = ?4",
-      {has_ended(job.state()), int{job.state()}, sqlite::Blob{job.SerializeAsString()}, job.id()});
+      "record = ?3, end_unix_time_s = ?5 WHERE id = ?4",
+      {has_ended(job.state()), int{job.state()}, sqlite::Blob{job.SerializeAsString()}, job.id(),
+       job.end_unix_time_s()});
 }
 
 Result<QueuedJob> QueueStore::add_job(const QueuedJob& job) {
   return run_transaction([&]() -> Result<QueuedJob> {
-    ASSIGN_OR_RETURN(const auto unfinished,
+    ASSIGN_OR_RETURN(auto unfinished,
                      read_records<QueuedJob>(kSelectJobsBelowState, {kFirstEndedState}));
-    for (const QueuedJob& other : unfinished) {
+    for (QueuedJob& other : unfinished) {
+      if (!apply_repeated_request(other, job)) continue;
+      RETURN_IF_ERROR(write_job(other));
       // An earlier update may have scanned its source already.
-      if (!job.options().is_update() && is_same_request(job, other)) return other;
+      if (!job.options().is_update()) return other;
     }
     if (std::ssize(unfinished) < kMaxUnfinishedJobCount) return insert_job(job);
     return make_error(ErrorCode::kResourceExhausted, "the queue already has {} unfinished jobs",
@@ -148,6 +167,14 @@ Result<QueuedJob> QueueStore::control_job(int64_t id, JobCommand command, int64_
     RETURN_IF_ERROR(apply_command(job, command, unix_time_s));
     RETURN_IF_ERROR(write_job(job));
     return job;
+  });
+}
+
+Result<> QueueStore::modify_job(int64_t id, const std::function<void(QueuedJob&)>& modify) {
+  return run_transaction([&]() -> Result<> {
+    ASSIGN_OR_RETURN(QueuedJob job, read_job(id));
+    modify(job);
+    return write_job(job);
   });
 }
 
@@ -178,10 +205,10 @@ Result<> QueueStore::raise_paid_amounts(const std::map<std::string, Amount>& amo
 
 Result<std::vector<QueuedJob>> QueueStore::list_jobs(int64_t max_ended_count) {
   return read_records<QueuedJob>(
-      "SELECT record FROM jobs WHERE id IN (SELECT id FROM jobs WHERE state < ?1 UNION "
-      "SELECT id FROM (SELECT id FROM jobs WHERE state >= ?1 ORDER BY id DESC LIMIT ?2)) "
-      "ORDER BY id",
-      {kFirstEndedState, max_ended_count});
+      "SELECT record FROM jobs WHERE id IN (SELECT id FROM jobs WHERE state < ?1 OR state = ?3 "
+      "UNION SELECT id FROM (SELECT id FROM jobs WHERE state >= ?1 "
+      "ORDER BY end_unix_time_s DESC, id DESC LIMIT ?2)) ORDER BY id",
+      {kFirstEndedState, max_ended_count, int{QueuedJob::FAILED}});
 }
 
 Result<std::vector<QueuedJob>> QueueStore::list_added_jobs(int64_t since_unix_time_s,
@@ -195,11 +222,13 @@ Result<std::vector<QueuedJob>> QueueStore::list_unannounced_jobs() {
   return read_records<QueuedJob>("SELECT record FROM jobs WHERE is_unannounced ORDER BY id");
 }
 
-// A job that has ended once more meanwhile has another record.
+// The job may have ended once more meanwhile.
 Result<> QueueStore::mark_announced(const QueuedJob& job) {
-  return run_transaction([&] {
-    return database_.execute("UPDATE jobs SET is_unannounced = 0 WHERE id = ? AND record = ?",
-                             {job.id(), sqlite::Blob{job.SerializeAsString()}});
+  return run_transaction([&]() -> Result<> {
+    ASSIGN_OR_RETURN(const QueuedJob stored, read_job(job.id()));
+    if (stored.state() != job.state() || stored.end_unix_time_s() != job.end_unix_time_s())
+      return {};
+    return database_.execute("UPDATE jobs SET is_unannounced = 0 WHERE id = ?", {job.id()});
   });
 }
 
@@ -264,6 +293,18 @@ Result<> QueueStore::record_scan(int64_t watch_id, const Result<>& result) {
   });
 }
 
+Result<std::optional<QueuedJob>> QueueStore::find_stopped_job(
+    const std::vector<QueuedJob>& open_jobs, const std::vector<WatchedFile>& files) {
+  for (const QueuedJob& job : open_jobs | std::views::reverse) {
+    if (job.state() == QueuedJob::WAITING || job.state() == QueuedJob::PAUSED) return job;
+    if (job.state() != QueuedJob::FAILED) return std::nullopt;
+    ASSIGN_OR_RETURN(const auto failed, read_versions(kSelectJobFiles, job.id()));
+    if (std::ranges::any_of(files, [&](const auto& file) { return failed.contains(file); }))
+      return job;
+  }
+  return std::nullopt;
+}
+
 Result<OfferResult> QueueStore::offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
                                             uint64_t min_size, int64_t unix_time_s) {
   return run_transaction([&]() -> Result<OfferResult> {
@@ -271,12 +312,11 @@ Result<OfferResult> QueueStore::offer_files(int64_t watch_id, const std::vector<
     ASSIGN_OR_RETURN(const auto open_jobs, read_open_jobs(watch_id));
     OfferResult result;
     if (watches.empty()) return result;
-    for (const QueuedJob& job : open_jobs) {
-      if (job.state() != QueuedJob::FAILED) return result;
-      ASSIGN_OR_RETURN(const auto failed, read_versions(kSelectJobFiles, job.id()));
-      if (std::ranges::any_of(files, [&](const auto& file) { return failed.contains(file); }))
-        result.failed_job = job;
-    }
+    const auto unfinished = std::ranges::find_if_not(open_jobs, has_ended, &QueuedJob::state);
+    const bool has_job = unfinished != open_jobs.end();
+    ASSIGN_OR_RETURN(result.stopped_job, find_stopped_job(open_jobs, files));
+    if (has_job && decode_error(unfinished->error()).code != ErrorCode::kInsufficientFunds)
+      return result;
     ASSIGN_OR_RETURN(FileVersions known, list_file_versions(watch_id));
     QueuedJob job;
     std::map<uint64_t, uint64_t> sample_hashes;  // By fingerprint.
@@ -284,17 +324,17 @@ Result<OfferResult> QueueStore::offer_files(int64_t watch_id, const std::vector<
       if (!known.contains(file) && sample_hashes.emplace(file.fingerprint, file.sample_hash).second)
         job.set_size(job.size() + file.size);
     }
-    result.is_settled = sample_hashes.empty() && !result.failed_job;
-    result.has_added_job = !sample_hashes.empty() && job.size() >= min_size;
-    if (!result.has_added_job) return result;
+    result.is_settled = sample_hashes.empty() && !result.stopped_job;
+    result.has_taken_files = !sample_hashes.empty() && job.size() >= min_size;
+    if (!result.has_taken_files) return result;
     job.set_source(watches.front().directory());
     *job.mutable_options() = watches.front().options();
     job.set_watch_id(watch_id);
     job.set_add_unix_time_s(unix_time_s);
     job.set_file_count(sample_hashes.size());
-    ASSIGN_OR_RETURN(job, insert_job(job));
+    ASSIGN_OR_RETURN(job, has_job ? *unfinished : insert_job(job));
     for (const auto& [fingerprint, sample_hash] : sample_hashes) {
-      RETURN_IF_ERROR(database_.execute("INSERT INTO watched_files VALUES (?, ?, ?, ?)",
+      RETURN_IF_ERROR(database_.execute("INSERT INTO watched_files VALUES (?, ?, ?, ?, 0)",
                                         {watch_id, fingerprint, sample_hash, job.id()}));
     }
     return result;
@@ -310,11 +350,27 @@ Result<std::vector<WatchedFile>> QueueStore::retain_files(int64_t job_id,
       if (const auto version = absent.sample_hashes.extract(file.fingerprint))
         retained.emplace_back(std::move(file)).sample_hash = version.mapped();
     }
-    for (const auto& [fingerprint, sample_hash] : absent.sample_hashes) {
-      RETURN_IF_ERROR(database_.execute(
-          "DELETE FROM watched_files WHERE job_id = ? AND fingerprint = ?", {job_id, fingerprint}));
-    }
+    for (const auto& [fingerprint, sample_hash] : absent.sample_hashes)
+      RETURN_IF_ERROR(release_file(job_id, fingerprint));
     return retained;
+  });
+}
+
+Result<> QueueStore::release_file(int64_t job_id, uint64_t fingerprint) {
+  return database_.execute("DELETE FROM watched_files WHERE job_id = ? AND fingerprint = ?",
+                           {job_id, fingerprint});
+}
+
+Result<> QueueStore::confirm_files(int64_t job_id, const std::vector<WatchedFile>& saved,
+                                   const std::vector<WatchedFile>& unsaved) {
+  return run_transaction([&]() -> Result<> {
+    for (const WatchedFile& file : saved) {
+      RETURN_IF_ERROR(database_.execute(
+          "UPDATE watched_files SET is_confirmed = 1 WHERE job_id = ? AND fingerprint = ?",
+          {job_id, file.fingerprint}));
+    }
+    for (const WatchedFile& file : unsaved) RETURN_IF_ERROR(release_file(job_id, file.fingerprint));
+    return {};
   });
 }
 

@@ -12,6 +12,8 @@
 
 namespace larkspur {
 
+inline constexpr int64_t kListedEndedJobCount = 100;
+
 // One version of a file below a watched directory.
 struct WatchedFile {
   uint64_t fingerprint = 0;  // See SourceEntry.
@@ -19,6 +21,7 @@ struct WatchedFile {
   uint64_t size = 0;
   // Tells apart the versions with one fingerprint; see watched_samples.hpp. Zero matches any.
   uint64_t sample_hash = 0;
+  uint64_t file_id = 0;  // See SourceEntry.
 };
 
 // The sample hashes of a watch's files, by their fingerprints.
@@ -28,10 +31,19 @@ struct FileVersions {
   std::unordered_multimap<uint64_t, uint64_t> sample_hashes;
 };
 
+// A version of a file that belongs to a saved job.
+struct SavedVersion {
+  uint64_t sample_hash = 0;
+  int64_t job_id = 0;
+  bool is_confirmed = false;  // The job's upload is known to have it.
+};
+using SavedVersions = std::unordered_multimap<uint64_t, SavedVersion>;  // By fingerprint.
+
 struct OfferResult {
-  bool has_added_job = false;
-  bool is_settled = false;                // Each file belongs to a saved or cancelled job.
-  std::optional<QueuedJob> failed_job{};  // One that has an offered file.
+  bool has_taken_files = false;
+  bool is_settled = false;  // Each file belongs to a saved or cancelled job.
+  // One that is waiting or paused, or else one that has failed and has an offered file.
+  std::optional<QueuedJob> stopped_job{};
 };
 
 // The jobs and watches of a home, in queue.sqlite. Commands and the daemon communicate only through
@@ -53,15 +65,19 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
                          std::bind_front(method, shared_from_this(), std::move(arguments)...));
   }
 
-  // Returns `job` with its id, or an unfinished job with the same source and options.
+  // An unfinished job with the same source and options takes the limits and the drives of `job`,
+  // and is no longer paused. Returns that job unless it is an update, and else `job` with its id.
   Result<QueuedJob> add_job(const QueuedJob& job);
   Result<QueuedJob> read_job(int64_t id);
   Result<QueuedJob> control_job(int64_t id, JobCommand command, int64_t unix_time_s);
+  // For a saved job, which no run writes any more.
+  Result<> modify_job(int64_t id, const std::function<void(QueuedJob&)>& modify);
   // Applies merge_report to each of `reports`, and returns the runnable jobs in their order.
   Result<std::vector<QueuedJob>> exchange_reports(const std::vector<QueuedJob>& reports);
   // `amounts` are by format_charge_key.
   Result<> raise_paid_amounts(const std::map<std::string, Amount>& amounts);
-  // Returns all unfinished jobs and the last `max_ended_count` others, in their order.
+  // Returns all unfinished and failed jobs, and the `max_ended_count` that have ended last, in
+  // their order.
   Result<std::vector<QueuedJob>> list_jobs(int64_t max_ended_count);
   // Returns the jobs that were added in the half-open interval.
   Result<std::vector<QueuedJob>> list_added_jobs(int64_t since_unix_time_s,
@@ -78,12 +94,16 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   Result<std::vector<wire::Watch>> list_watches();
   Result<> record_scan(int64_t watch_id, const Result<>& result);
   Result<FileVersions> list_file_versions(int64_t watch_id);
-  // Adds a job for those of `files` that no job of the watch has, unless it has an unfinished job
-  // or their total size is below `min_size`.
+  Result<SavedVersions> list_saved_versions(int64_t watch_id);
+  // Takes those of `files` that no job of the watch has, unless their total size is below
+  // `min_size`: into a job that waits for funds, or into a new one if none is unfinished.
   Result<OfferResult> offer_files(int64_t watch_id, const std::vector<WatchedFile>& files,
                                   uint64_t min_size, int64_t unix_time_s);
   // Returns those of `files` that belong to the job, with its sample hashes. It loses all others.
   Result<std::vector<WatchedFile>> retain_files(int64_t job_id, std::vector<WatchedFile> files);
+  // Marks `saved` as present in the job's upload, and removes `unsaved` from the job.
+  Result<> confirm_files(int64_t job_id, const std::vector<WatchedFile>& saved,
+                         const std::vector<WatchedFile>& unsaved);
 
   // An empty value stands for an absent setting.
   Result<std::string> read_setting(const std::string& name);
@@ -100,9 +120,12 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
                                            const sqlite::Parameters& parameters = {});
   // Returns the unfinished and the failed ones.
   Result<std::vector<QueuedJob>> read_open_jobs(int64_t watch_id);
+  Result<std::optional<QueuedJob>> find_stopped_job(const std::vector<QueuedJob>& open_jobs,
+                                                    const std::vector<WatchedFile>& files);
   Result<> cancel_open_jobs(int64_t watch_id, int64_t unix_time_s);
   Result<QueuedJob> insert_job(QueuedJob job);
   Result<> write_job(const QueuedJob& job);
+  Result<> release_file(int64_t job_id, uint64_t fingerprint);
   Result<> write_watch(const wire::Watch& watch);
   Result<FileVersions> read_versions(std::string_view sql, int64_t id);
 

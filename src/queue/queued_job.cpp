@@ -13,12 +13,47 @@ Json format_team_name(const wire::UploadOptions& options) {
   return options.team().empty() ? Json() : Json(options.team_name());
 }
 
+// Covers what the user has asked for, apart from the limits.
+std::string serialize_request(const QueuedJob& job) {
+  QueuedJob request;
+  request.set_source(job.source());
+  request.set_volume_id(job.volume_id());
+  request.set_watch_id(job.watch_id());
+  if (!job.options().is_update()) request.set_fingerprint(job.fingerprint());
+  *request.mutable_samples() = job.samples();
+  wire::UploadOptions& options = *request.mutable_options() = job.options();
+  options.clear_max_price();
+  options.clear_max_total();
+  return request.SerializeAsString();
+}
+
 }  // namespace
 
 std::string_view get_state_name(QueuedJob::State state) {
   constexpr std::array kNames = {"queued", "running", "waiting",  "paused",
                                  "saved",  "failed",  "cancelled"};
   return kNames.at(state);
+}
+
+std::vector<std::string> list_warnings(const QueuedJob& job) {
+  std::vector<std::string> warnings(job.warnings().begin(), job.warnings().end());
+  if (job.has_other_card()) {
+    warnings.push_back(fmt::format(
+        "ANOTHER card, or other files, were later at '{}'; the verdict does not cover those",
+        job.source()));
+  }
+  if (job.review().has_withdrawal())
+    warnings.push_back("the verdict is withdrawn: " + job.review().withdrawal().message());
+  return warnings;
+}
+
+void record_omissions(QueuedJob& job, std::vector<Omission> omissions) {
+  constexpr size_t kMaxDescribedCount = 10;
+  job.set_skipped_count(omissions.size());
+  std::ranges::sort(omissions, std::greater(), &Omission::size);
+  omissions.resize(std::min(omissions.size(), kMaxDescribedCount));
+  job.clear_omissions();
+  for (const Omission& omission : omissions) job.add_omissions(describe_omission(omission));
 }
 
 Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) {
@@ -37,12 +72,27 @@ Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) 
   return {};
 }
 
+bool apply_repeated_request(QueuedJob& job, const QueuedJob& request) {
+  if (serialize_request(job) != serialize_request(request)) return false;
+  *job.mutable_options() = request.options();
+  for (int index = 0; index < std::min(job.copy_drives_size(), request.copy_drives_size());
+       ++index) {
+    // A shorter mount point is that of the disk below an absent drive.
+    const QueuedJob::Drive& drive = request.copy_drives(index);
+    if (drive.mount_point().size() >= job.copy_drives(index).mount_point().size())
+      *job.mutable_copy_drives(index) = drive;
+  }
+  return apply_command(job, JobCommand::kResume, 0).has_value();
+}
+
 std::string format_charge_key(const QueuedJob& job) {
   return fmt::format("queue {} {}", job.id(), job.add_unix_time_s());
 }
 
 QueuedJob merge_report(const QueuedJob& stored, QueuedJob reported) {
   reported.set_paid_amount(std::max(stored.paid_amount(), reported.paid_amount()));
+  *reported.mutable_options() = stored.options();
+  *reported.mutable_copy_drives() = stored.copy_drives();
   if (is_runnable(stored.state()) || reported.state() == QueuedJob::SAVED) return reported;
   reported.set_state(stored.state());
   reported.set_end_unix_time_s(stored.end_unix_time_s());
@@ -91,14 +141,14 @@ Json format_job(const QueuedJob& job) {
   set_name_member(item, "path", job.path());
   const bool has_progress = job.state() == QueuedJob::RUNNING && job.has_progress();
   item.update({{"link", job.link().empty() ? Json() : Json(job.link())},
-               {"safe_to_erase", job.is_safe_to_erase()},
+               {"safe_to_erase", is_source_safe_to_erase(job)},
                {"has_other_card", job.has_other_card()},
                {"clip_range", job.clip_range()},
                {"is_update", job.options().is_update()},
                {"is_copied", job.is_copied()},
                {"copies", Json::array()},
                {"error", format_optional_error(job.has_error(), job.error())},
-               {"warnings", job.warnings()},
+               {"warnings", list_warnings(job)},
                {"progress", has_progress ? format_progress(job.progress()) : Json()},
                {"bytes", job.size()},
                {"file_count", job.file_count()},

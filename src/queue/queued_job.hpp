@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/omission.hpp"
 #include "core/json.hpp"
 #include "session/progress.hpp"
 #include "wire/queue.pb.h"
@@ -17,10 +18,24 @@ inline bool has_ended(QueuedJob::State state) { return state >= QueuedJob::SAVED
 inline bool needs_copies(const QueuedJob& job) {
   return !job.options().copy_directories().empty() && !job.is_copied();
 }
+// Returns whether the card that the job has read is verified, and its files are still listed.
+inline bool has_verdict(const QueuedJob& job) {
+  return job.is_safe_to_erase() && !job.review().has_withdrawal();
+}
+// Returns whether that verdict also holds for what was last seen at the job's path.
+inline bool is_source_safe_to_erase(const QueuedJob& job) {
+  return has_verdict(job) && !job.has_other_card();
+}
+// Returns the warnings of its last run, and those that limit its verdict.
+std::vector<std::string> list_warnings(const QueuedJob& job);
+void record_omissions(QueuedJob& job, std::vector<Omission> omissions);
 std::string_view get_state_name(QueuedJob::State state);
 
 // Fails, and changes nothing, if `command` does not apply to the job's state. It is idempotent.
 Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s);
+// Returns whether `request` is for the same card and options as `job`, apart from the limits. `job`
+// then takes its limits and its drives, and is no longer paused.
+bool apply_repeated_request(QueuedJob& job, const QueuedJob& request);
 // Returns the record that follows `stored` once a run has reported `reported`. A command that
 // preceded the report keeps its effect, unless the run has saved the source.
 QueuedJob merge_report(const QueuedJob& stored, QueuedJob reported);

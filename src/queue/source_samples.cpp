@@ -21,6 +21,23 @@ Result<std::string> hash_prefix(const std::string& path, uint64_t size) {
   return compute_sha256({std::string_view(bytes).substr(0, read_size)}).to_bytes();
 }
 
+// By the mount point below the source, and by size.
+using PathsByDrive = std::map<std::string, std::multimap<uint64_t, std::string>>;
+
+Task<Result<>> sample_drives(EventLoop& loop, const PathsByDrive& drives, QueuedJob& job) {
+  for (const auto& [mount_point, paths] : drives) {
+    for (const auto& [size, path] : paths) {
+      // A camera writes the same small files to each card.
+      if (size < paths.rbegin()->first / 4) continue;
+      const auto take = std::bind_front(take_sample, path, std::min(size, kMaxSampleSize));
+      QueuedJob::FileSample& sample = *job.add_samples();
+      CO_ASSIGN_OR_RETURN(sample, co_await run_offloaded(loop, WorkKind::kBlockingIo, take));
+      sample.set_mount_point(mount_point);
+    }
+  }
+  co_return {};
+}
+
 }  // namespace
 
 Result<QueuedJob::FileSample> take_sample(const std::string& path, uint64_t size) {
@@ -36,8 +53,11 @@ bool matches_sample(const QueuedJob::FileSample& sample) {
 }
 
 Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, QueuedJob& job) {
-  std::multimap<uint64_t, std::string> paths;  // By size.
-  std::vector<SourceEntry> clips;              // The first and the last.
+  PathsByDrive drives;
+  std::set<std::filesystem::path> mount_points;
+  std::ranges::copy(platform::list_mount_points(), std::inserter(mount_points, mount_points.end()));
+  std::vector<std::string> drive_by_depth{""};
+  std::vector<SourceEntry> clips;  // The first and the last.
   for (SourceWalker walker(loop, source);;) {
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) break;
@@ -45,9 +65,13 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
       if (clips.size() == 2) clips.pop_back();
       clips.push_back(*entry);
     }
-    if (entry->size > 0 && job.options().is_update())
-      paths.emplace(entry->size,
-                    job.source() + (entry->depth > 0 ? "/" : "") + entry->relative_path);
+    const std::string path = job.source() + (entry->depth > 0 ? "/" : "") + entry->relative_path;
+    drive_by_depth.resize(entry->depth + 1);
+    drive_by_depth.push_back(
+        entry->depth > 0 && mount_points.contains(path) ? path : drive_by_depth.back());
+    if (entry->size == 0 || !job.options().is_update()) continue;
+    auto& paths = drives[drive_by_depth.back()];
+    paths.emplace(entry->size, path);
     if (paths.size() > kMaxSampleCount) paths.erase(paths.begin());
   }
   for (const SourceEntry& clip : clips) {
@@ -55,22 +79,22 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
         fmt::format("{}{} ({})", job.clip_range().empty() ? "" : " to ", clip.metadata.name,
                     format_local_time(clip.metadata.modification_time->seconds));
   }
-  for (const auto& [size, path] : paths) {
-    // A camera writes the same small files to each card.
-    if (size < paths.rbegin()->first / 4) continue;
-    const auto take = std::bind_front(take_sample, path, std::min(size, kMaxSampleSize));
-    CO_ASSIGN_OR_RETURN(*job.add_samples(),
-                        co_await run_offloaded(loop, WorkKind::kBlockingIo, take));
-  }
-  co_return {};
+  co_return co_await sample_drives(loop, drives, job);
 }
 
 Result<> check_samples(const QueuedJob& job) {
-  if (job.samples().empty() || std::ranges::any_of(job.samples(), matches_sample)) return {};
-  return make_error(ErrorCode::kSourceChanged,
-                    "'{}' has none of the largest files that it had when the job was added, so its "
-                    "card is absent or another is there",
-                    job.source());
+  std::map<std::string, bool> has_match;  // By mount point.
+  for (const QueuedJob::FileSample& sample : job.samples())
+    has_match[sample.mount_point()] = has_match[sample.mount_point()] || matches_sample(sample);
+  for (const auto& [mount_point, is_present] : has_match) {
+    if (is_present) continue;
+    return make_error(
+        ErrorCode::kSourceChanged,
+        "'{}' has none of the largest files that it had when the job was added, so its "
+        "card is absent or another is there",
+        mount_point.empty() ? job.source() : mount_point);
+  }
+  return {};
 }
 
 }  // namespace larkspur

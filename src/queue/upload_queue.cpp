@@ -101,11 +101,13 @@ void UploadQueue::finish_run(int64_t id) {
   if (const QueuedJob& record = run.update_record(); record.state() == QueuedJob::WAITING) {
     Retry& retry = retries_[id];
     retry.time = loop_.get_time() + retry.backoff.take_delay();
-    retry.insufficient_balance = run.get_insufficient_balance();
   } else {
     retries_.erase(id);
   }
   runs_.erase(id);
+  std::erase_if(funds_, [&](const auto& item) {
+    return !runs_.contains(item.first) && item.second.is_idle(loop_.get_time());
+  });
   if (is_stopping_) request_step();
 }
 
@@ -126,13 +128,16 @@ bool UploadQueue::can_copy(const QueuedJob& job) const {
 
 void UploadQueue::start_run_if_due(const QueuedJob& job) {
   const Retry retry = job.state() == QueuedJob::WAITING ? retries_[job.id()] : Retry();
-  if (loop_.get_time() >= retry.time)
-    runs_.try_emplace(job.id(), context_, job, retry.insufficient_balance);
+  if (loop_.get_time() >= retry.time) runs_.try_emplace(job.id(), context_, job, funds_[job.id()]);
 }
 
 void UploadQueue::schedule_runs() {
   for (auto& [id, run] : runs_) {
-    if (std::ranges::count(runnable_jobs_, id, &QueuedJob::id) == 0) run.request_stop();
+    // A repeated `queue add` may have changed the limits.
+    const auto job = std::ranges::find(runnable_jobs_, id, &QueuedJob::id);
+    if (job == runnable_jobs_.end() ||
+        job->options().SerializeAsString() != run.get_record().options().SerializeAsString())
+      run.request_stop();
   }
   bool has_next_job = false;  // An earlier job is to get the next turn.
   for (const QueuedJob& job : runnable_jobs_) {

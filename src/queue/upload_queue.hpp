@@ -2,6 +2,7 @@
 
 #include "core/backoff.hpp"
 #include "queue/job_run.hpp"
+#include "upload/job_charges.hpp"
 
 namespace larkspur {
 
@@ -25,7 +26,6 @@ class UploadQueue {
   struct Retry {
     Backoff backoff{1s, 10s};
     TimePoint time{};
-    std::optional<Amount> insufficient_balance{};
   };
 
   // Writes the runs' records, and returns the runnable jobs.
@@ -45,6 +45,7 @@ class UploadQueue {
   JobRun::Context context_;
   std::vector<QueuedJob> runnable_jobs_;  // As last read from the store.
   std::map<int64_t, Retry> retries_;
+  std::map<int64_t, JobFunds> funds_;
   bool is_busy_ = false;
   bool is_stopping_ = false;
   bool is_step_requested_ = false;

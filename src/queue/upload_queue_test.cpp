@@ -1,48 +1,14 @@
 #include "queue/upload_queue.hpp"
 
-#include "queue/directory_watcher.hpp"
-#include "queue/queue_requests.hpp"
+#include "queue/queue_fixture.hpp"
+#include "queue/watch_listing.hpp"
 #include "queue/watched_samples.hpp"
-#include "sdk/account_fixture.hpp"
 
 namespace larkspur {
 namespace {
 
 using testing::Each;
 using testing::ElementsAre;
-
-class UploadQueueTest : public AccountTest {
- protected:
-  UploadQueueTest() { start_queue(); }
-
-  void start_queue() { tasks.spawn(queue.emplace(loop, *laptop.account, *store).run_jobs()); }
-
-  void crash_daemon() {
-    tasks.cancel_all();
-    queue.reset();
-    laptop.open_account();
-  }
-
-  int64_t add_job(const std::string& path, const wire::UploadOptions& options = {}) {
-    return store->add_job(world.run_task(prepare_job(loop, home, path, options)).value())
-        .value()
-        .id();
-  }
-
-  std::vector<QueuedJob::State> list_states() {
-    const std::vector<QueuedJob> jobs = store->list_jobs(100).value();
-    std::vector<QueuedJob::State> states;
-    std::ranges::transform(jobs, std::back_inserter(states), &QueuedJob::state);
-    return states;
-  }
-
-  EventLoop& loop = laptop.host.loop;
-  Home home = laptop.account->get_home();
-  std::shared_ptr<QueueStore> store = QueueStore::open(home).value();
-  std::optional<UploadQueue> queue;
-  DirectoryWatcher watcher{loop, *store};
-  TaskScope tasks{loop};
-};
 
 TEST_F(UploadQueueTest, SavesJobsInTheirOrderAfterAnOutage) {
   laptop.host.is_online = false;
@@ -65,10 +31,10 @@ TEST_F(UploadQueueTest, WatchTakesAFileAgainThatHasChangedSinceItsJobWasAdded) {
   options.set_project_path("Film");
   const int64_t id =
       store->add_watch(prepare_watch(home, directory, options, 15s).value(), 0).value().id();
-  store->offer_files(id, world.run_task(list_watched_files(loop, directory, {})).value(), 0, 0)
+  store->offer_files(id, world.run_task(list_watched_files(loop, directory, {}))->files, 0, 0)
       .value();
   write_card("Day03", 2, 2000);
-  tasks.spawn(watcher.run_watches());
+  start_watcher();
   world.run_for(14s);
   EXPECT_THAT(list_states(), ElementsAre(QueuedJob::CANCELLED));
   world.run_for(10min);
@@ -79,7 +45,7 @@ TEST_F(UploadQueueTest, WatchTakesAFileAgainThatHasChangedSinceItsJobWasAdded) {
 TEST_F(UploadQueueTest, WatchRationsSmallJobs) {
   const std::string directory = write_card("Render", 1);
   store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0).value();
-  tasks.spawn(watcher.run_watches());
+  start_watcher();
   for (int index = 0; index < 30; ++index) {
     std::ofstream(fmt::format("{}/{}.exr", directory, index)) << 'x';
     world.run_for(8s);
@@ -94,7 +60,7 @@ TEST_F(UploadQueueTest, WatchReportsAFailedJobAndRetriesItWithNewOptions) {
   wire::UploadOptions options;
   options.set_max_total(1);
   store->add_watch(prepare_watch(home, directory, options, 1s).value(), 0).value();
-  tasks.spawn(watcher.run_watches());
+  start_watcher();
   world.run_for(1min);
   EXPECT_EQ(decode_error(store->list_watches()->at(0).error()).code, ErrorCode::kSpendingLimit);
   store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0).value();
@@ -122,14 +88,15 @@ TEST_F(UploadQueueTest, WatchTakesOtherContentWithAKnownFingerprint) {
   for (int index = 0; index < 300; ++index)
     std::ofstream(fmt::format("{}/{}.xml", directory, index)) << 'x';
   const int64_t id = store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0)->id();
-  auto files = world.run_task(list_watched_files(loop, directory, {})).value();
+  auto files = world.run_task(list_watched_files(loop, directory, {}))->files;
   sample_files(directory, {}, 0, files);
   ++files.at(1).sample_hash;
   ASSERT_TRUE(store->offer_files(id, files, 0, 0));
   QueuedJob job = store->read_job(1).value();
   job.set_state(QueuedJob::SAVED);
   ASSERT_TRUE(store->exchange_reports({job}));
-  tasks.spawn(watcher.run_watches());
+  ASSERT_TRUE(store->confirm_files(1, files, {}));
+  start_watcher();
   world.run_for(1min);
   ASSERT_THAT(list_states(), ElementsAre(QueuedJob::SAVED, QueuedJob::SAVED));
   EXPECT_EQ(store->read_job(2)->file_count(), 1);
@@ -138,7 +105,7 @@ TEST_F(UploadQueueTest, WatchTakesOtherContentWithAKnownFingerprint) {
 TEST_F(UploadQueueTest, WatchJobReleasesTheFilesOfAnExchangedCard) {
   const std::string directory = write_card("CARD", 1);
   const int64_t id = store->add_watch(prepare_watch(home, directory, {}, 1s).value(), 0)->id();
-  auto files = world.run_task(list_watched_files(loop, directory, {})).value();
+  auto files = world.run_task(list_watched_files(loop, directory, {}))->files;
   files.at(0).sample_hash = 1;
   ASSERT_TRUE(store->offer_files(id, files, 0, 0));
   world.run_for(1min);

@@ -7,8 +7,10 @@ namespace {
 
 constexpr uint64_t kBlockSize = 4 * kKiB;
 constexpr size_t kMaxRecheckedFileCount = 256;
+constexpr int64_t kExfatTimeUnitNs = 10'000'000;
 
-// Covers the first, the middle and the last block. Returns 0 for an empty or unreadable file.
+}  // namespace
+
 uint64_t compute_sample_hash(const std::filesystem::path& directory, const WatchedFile& watched) {
   if (watched.size == 0) return 0;
   const Result<File> file = File::open(directory / watched.path, FileAccess::kReadRegular);
@@ -23,7 +25,10 @@ uint64_t compute_sample_hash(const std::filesystem::path& directory, const Watch
   return digest.get_prefix();
 }
 
-}  // namespace
+bool has_coarse_times(const File& file) {
+  const auto status = file.get_status();
+  return !status || status->change_time.nanoseconds % kExfatTimeUnitNs == 0;
+}
 
 bool sample_files(const std::string& directory, const FileVersions& known, uint64_t scan_index,
                   std::vector<WatchedFile>& files) {

@@ -54,7 +54,6 @@ void add_payment_hooks(StateDatabase& state, const std::shared_ptr<JobBudgets>& 
     std::vector<JobPayment> payments;
     for (const auto& [key, pointer] : *budgets) {
       const auto budget = pointer.lock();
-      record_remaining_limit(state, key, *budget);
       for (const ChunkAddress& address : addresses) {
         if (budget->unconfirmed_addresses.contains(address))
           payments.push_back({address, batch_id, key});

@@ -55,27 +55,22 @@ Task<Result<Value>> read_rows(StateDatabase& state, std::string_view sql,
 
 }  // namespace
 
-Task<Result<JobCharge>> read_job_charge(StateDatabase& state, std::string charge_key) {
-  const auto charge = std::make_shared<JobCharge>();
+Task<Result<Amount>> read_job_charge(StateDatabase& state, std::string charge_key) {
+  const auto amount = std::make_shared<Amount>();
   // As a mutation, it follows the records of the payments.
-  auto select = [key = std::move(charge_key), charge](Database& database) {
-    return database.for_each_row("SELECT amount, remaining_limit FROM job_charges WHERE key = ?",
-                                 {key}, [&](const Row& row) {
-                                   charge->paid_amount = {row.get_integer(0)};
-                                   if (!row.is_null(1))
-                                     charge->remaining_limit = Amount{row.get_integer(1)};
-                                 });
+  auto select = [key = std::move(charge_key), amount](Database& database) {
+    return database.for_each_row("SELECT amount FROM job_charges WHERE key = ?", {key},
+                                 [&](const Row& row) { *amount = {row.get_integer(0)}; });
   };
   CO_RETURN_IF_ERROR(co_await state.submit_mutation(std::move(select)).wait_for_result());
-  co_return *charge;
+  co_return *amount;
 }
 
-void record_remaining_limit(StateDatabase& state, std::string charge_key, const Budget& budget) {
-  if (!budget.max_total) return;
-  const Amount amount = *budget.max_total - budget.paid_amount - budget.unconfirmed_amount;
+void raise_job_charge(StateDatabase& state, std::string charge_key, Amount amount) {
   state.submit_mutation([key = std::move(charge_key), amount](Database& database) {
     return database.execute(
-        "INSERT INTO job_charges VALUES (?1, 0, ?2) ON CONFLICT DO UPDATE SET remaining_limit = ?2",
+        "INSERT INTO job_charges VALUES (?1, ?2, NULL)"
+        " ON CONFLICT DO UPDATE SET amount = max(amount, ?2)",
         {key, amount.value});
   });
 }

@@ -7,13 +7,6 @@
 // The home's sums of what the jobs with one JobOptions::charge_key have paid.
 namespace larkspur {
 
-struct JobCharge {
-  // A payment whose answer was lost counts after settle_job_payments.
-  Amount paid_amount;
-  // What is left of Budget::max_total if the ledger has made every payment that was sent.
-  std::optional<Amount> remaining_limit;
-};
-
 // A payment that a job has sent, and whose outcome the home does not know.
 struct JobPayment {
   ChunkAddress address;
@@ -21,11 +14,12 @@ struct JobPayment {
   std::string charge_key;
 };
 
-Task<Result<JobCharge>> read_job_charge(StateDatabase& state, std::string charge_key);
-// Returns each JobCharge::paid_amount by its key.
+// A payment whose answer was lost counts after settle_job_payments.
+Task<Result<Amount>> read_job_charge(StateDatabase& state, std::string charge_key);
+// Returns each charge by its key.
 Task<Result<std::map<std::string, Amount>>> list_job_charges(StateDatabase& state);
-// Has no effect without `budget.max_total`.
-void record_remaining_limit(StateDatabase& state, std::string charge_key, const Budget& budget);
+// Has no effect if the charge is at least `amount`.
+void raise_job_charge(StateDatabase& state, std::string charge_key, Amount amount);
 // Has no effect for an empty `charge_key`.
 Result<> add_job_charge(sqlite::Database& database, const std::string& charge_key,
                         const ChunkAddress& address, Amount price);

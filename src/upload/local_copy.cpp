@@ -64,7 +64,7 @@ class SourceCopier {
     copies.clear();
     for (const fs::path& directory : options_.directories)
       copies.push_back({directory / options_.name});
-    CO_RETURN_IF_ERROR(check_paths(copies));
+    CO_RETURN_IF_ERROR(check_copy_paths(record_->root, options_));
     CO_RETURN_IF_ERROR(co_await list_entries());
     CO_ASSIGN_OR_RETURN(std::vector<RunningCopy> running, co_await select_targets());
     for (size_t index = 0; index < copies.size(); ++index)
@@ -94,23 +94,6 @@ class SourceCopier {
 
  private:
   bool is_directory() const { return record_->entries[0].metadata.type == EntryType::kDirectory; }
-
-  Result<> check_paths(const std::vector<LocalCopy>& copies) const {
-    if (!is_valid_name(options_.name, kMaxNameSize) || fs::path(options_.name).has_parent_path())
-      return make_error(ErrorCode::kInvalidArgument, "a copy cannot have the name '{}'",
-                        options_.name);
-    std::vector<fs::path> paths{record_->root};
-    for (const LocalCopy& copy : copies) {
-      for (const fs::path& path : paths) {
-        if (!contains_path(path, copy.path) && !contains_path(copy.path, path)) continue;
-        return make_error(ErrorCode::kInvalidArgument, "the copy '{}' would overlap the {} '{}'",
-                          copy.path.string(), path == record_->root ? "source" : "copy",
-                          path.string());
-      }
-      paths.push_back(copy.path);
-    }
-    return {};
-  }
 
   Task<Result<>> list_entries() {
     record_->findings = source_.get_findings();
@@ -295,6 +278,23 @@ void record_mount_points(const Home& home, const fs::path& directory) {
   for (const fs::path& path : platform::list_mount_points()) {
     if (contains_path(path, directory)) mount_points.add_path(path);
   }
+}
+
+Result<> check_copy_paths(const fs::path& root, const CopyOptions& options) {
+  if (!is_valid_name(options.name, kMaxNameSize) || fs::path(options.name).has_parent_path())
+    return make_error(ErrorCode::kInvalidArgument, "a copy cannot have the name '{}'",
+                      options.name);
+  std::vector<fs::path> paths{root};
+  for (const fs::path& directory : options.directories) {
+    const fs::path copy_path = directory / options.name;
+    for (const fs::path& path : paths) {
+      if (!contains_path(path, copy_path) && !contains_path(copy_path, path)) continue;
+      return make_error(ErrorCode::kInvalidArgument, "the copy '{}' would overlap the {} '{}'",
+                        copy_path.string(), path == root ? "source" : "copy", path.string());
+    }
+    paths.push_back(copy_path);
+  }
+  return {};
 }
 
 Task<Result<SourceRecord>> copy_source(Job& job, const SourceSnapshot& source,

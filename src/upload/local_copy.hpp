@@ -29,6 +29,9 @@ std::filesystem::path resolve_existing_prefix(const std::filesystem::path& path)
 // Makes later copies to the resolved `directory` wait for the drive that it is on now. Blocks.
 void record_mount_points(const Home& home, const std::filesystem::path& directory);
 
+// Fails for an invalid name, and if a copy would overlap another or the resolved source `root`.
+Result<> check_copy_paths(const std::filesystem::path& root, const CopyOptions& options);
+
 // Copies `source`, and gives each copy of a directory an
 // ASC MHL generation. Keeps `copies` current. Writes no file unless every copy can start, and then
 // succeeds if one does. Returns kNotFound if the drive of a directory is absent.

@@ -4,8 +4,10 @@ import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from harness.devnet import run_devnet
+from harness.devnet import Client, run_devnet
 from harness.node_process import prepare_extra_node
+from harness.pages import Pages
+from harness.upload_queue import DaemonApi
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +34,27 @@ def browser():
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*")
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
         yield driver
+
+
+@pytest.fixture
+def open_pages(browser):
+    """Returns a function that opens the pages of an empty home at a phone's width."""
+    clients = []
+    size = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
+
+    def open_home(home):
+        clients.append(Client(home))
+        url = clients[-1].run_command("ui", "--no-browser")["url"]
+        browser.get(url)
+        return Pages(browser, clients[-1], DaemonApi(url))
+
+    yield open_home
+    errors = [item for item in browser.get_log("browser") if item["source"] != "network"]
+    browser.get("about:blank")
+    for client in clients:
+        client.run_command("daemon", "stop")
+    assert errors == []
 
 
 @pytest.fixture(autouse=True)

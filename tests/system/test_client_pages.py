@@ -1,21 +1,14 @@
 """The daemon's pages in a browser."""
 
-import json
 import os
 import subprocess
-from dataclasses import dataclass
 
 import pytest
-from selenium.common import StaleElementReferenceException
-from selenium.webdriver import Chrome, Keys
-from selenium.webdriver.common.by import By
+from selenium.webdriver import Keys
 from selenium.webdriver.support import expected_conditions
-from selenium.webdriver.support.ui import WebDriverWait
 
-from harness.devnet import Client
 from harness.footage import MIB, describe_tree, write_clips
 from harness.programs import IS_WINDOWS_CLIENT
-from harness.upload_queue import DaemonApi
 
 MARKUP_NAME = "<img src=x onerror=alert(1)> 100%+.txt"
 # No file on Windows can have the other two names.
@@ -24,77 +17,6 @@ FILE_NAMES = (
     if IS_WINDOWS_CLIENT
     else (MARKUP_NAME, os.fsdecode(b"caf\xe9.xml"))
 )
-
-
-@dataclass
-class Pages:
-    """Operates the pages by keyboard only."""
-
-    browser: Chrome
-    client: Client
-    api: DaemonApi
-
-    def wait_until(self, condition):
-        wait = WebDriverWait(self.browser, 60, 0.1, [StaleElementReferenceException])
-        try:
-            return wait.until(condition)
-        except Exception as error:
-            raise AssertionError(self.browser.find_element(By.TAG_NAME, "body").text) from error
-
-    def find_visible(self, path):
-        def find_element(browser):
-            elements = browser.find_elements(By.XPATH, path)
-            return next(
-                (item for item in elements if item.is_displayed() and item.is_enabled()), None
-            )
-
-        return self.wait_until(find_element)
-
-    def wait_for_text(self, text):
-        return self.find_visible(f"//*[text()[contains(., {json.dumps(text)})]]")
-
-    def press_button(self, label, row=""):
-        scope = f"//li[contains(., {json.dumps(row)})]" if row else ""
-        path = f"{scope}//*[self::button or self::a][. = {json.dumps(label)}]"
-        self.find_visible(path).send_keys(Keys.ENTER)
-
-    def type_text(self, name, text, container="main"):
-        field = self.find_visible(f"//{container}//*[@name = '{name}']")
-        field.clear()
-        field.send_keys(text)
-
-    def choose_path(self, label, path, row=""):
-        self.press_button(label, row)
-        # The typed path replaces the selected one.
-        self.find_visible("//*[@id = 'picker']//input").send_keys(f"{path}{Keys.ENTER}")
-        self.wait_until(expected_conditions.invisibility_of_element_located((By.ID, "picker")))
-
-    def check_width(self):
-        script = "const root = document.documentElement; return root.scrollWidth - root.clientWidth"
-        assert self.browser.execute_script(script) == 0
-        for table in self.browser.find_elements(By.XPATH, "//*[table]"):
-            assert table.get_property("scrollWidth") == table.get_property("clientWidth")
-
-
-@pytest.fixture
-def open_pages(browser):
-    """Returns a function that opens the pages of an empty home at a phone's width."""
-    clients = []
-    size = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False}
-    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
-
-    def open_home(home):
-        clients.append(Client(home))
-        url = clients[-1].run_command("ui", "--no-browser")["url"]
-        browser.get(url)
-        return Pages(browser, clients[-1], DaemonApi(url))
-
-    yield open_home
-    errors = [item for item in browser.get_log("browser") if item["source"] != "network"]
-    browser.get("about:blank")
-    for client in clients:
-        client.run_command("daemon", "stop")
-    assert errors == []
 
 
 def set_up_account(pages, devnet, kit_directory):
@@ -166,6 +88,7 @@ def edit_project(pages):
     pages.press_button("Remove")
     pages.wait_for_text("Nothing here")
     pages.press_button("Undo the last move or removal")
+    pages.accept_alert()
     pages.press_button("Day04", "Day04")
     pages.press_button("CARD A", "CARD A")
 

@@ -68,7 +68,7 @@ def test_card_is_copied_while_an_earlier_one_is_uploading(client, tmp_path):
         assert not wait_for_state(client, card_id, "queued")["safe_to_erase"]
         client.run_command("queue", "pause", slow_id)
         job = wait_for_state(client, card_id, "saved")
-        assert (job["safe_to_erase"], job["has_other_card"]) == (True, True)
+        assert (job["safe_to_erase"], job["has_other_card"]) == (False, True)
         assert list_jobs(client)[slow_id]["state"] == "paused"
         client.run_command("queue", "resume", slow_id)
         wait_for_state(client, slow_id, "running")
@@ -172,6 +172,36 @@ def test_install_defines_a_user_service(client, tmp_path):
     subprocess.run(client.build_command("daemon", "uninstall"), env=environment, check=True)
     assert calls.read_text().split() == ["enable", "start", "stop", "disable"]
     assert not unit.exists()
+
+
+def test_stop_says_whether_a_daemon_was_running(client):
+    def stop_daemon():
+        command = [word for word in client.build_command("daemon", "stop") if word != "--json"]
+        return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+    with run_client_daemon(client):
+        assert "has stopped" in stop_daemon()
+    assert "No daemon is running" in stop_daemon()
+
+
+def test_resumed_job_shows_no_rate_above_that_of_its_link(client, tmp_path):
+    clip = write_random_file(tmp_path / "clip.mov", 40 * MIB)
+    client.run_command("put", clip)
+    with clip.open("ab") as file:
+        file.write(os.urandom(40 * MIB))
+    job_id = add_job(client, clip)
+    rates = []
+
+    def has_passed_saved_part():
+        progress = list_jobs(client)[job_id]["progress"]
+        if progress and progress["phase"] == "saving":
+            rates.append(progress["rate_per_s"])
+            return progress["completed"] > 40 * MIB
+        return False
+
+    with run_client_daemon(client, "--bwlimit", "1M"):
+        wait_until(has_passed_saved_part, 120, "the job has passed the saved part", 0.1)
+    assert max(rates) < 3 * MIB
 
 
 def test_standard_input_is_refused_by_name(client):

@@ -109,13 +109,19 @@ def inject_fault(generator, client, daemon, reader, drive):
     time.sleep(generator.choice([0.01, 0.03, 0.1, 0.8]) * generator.random())
 
 
+def is_verified(job):
+    """With another card in the reader, the verdict covers the job's card, but not its path."""
+    assert not (job["safe_to_erase"] and job["has_other_card"]), job
+    return job["safe_to_erase"] or job["has_other_card"]
+
+
 def check_claims(client, drive, job, expected_clips, output_directory):
     paths = [copy["path"] for copy in job["copies"] if copy["is_verified"]]
     assert job["is_copied"] == (len(paths) == 2), job
     for path in paths:
         device_path = Path(path.replace(str(drive.path), str(drive.device)))
         assert describe_tree(device_path / "CLIPS") == expected_clips
-    if job["safe_to_erase"] and not output_directory.exists():
+    if is_verified(job) and not output_directory.exists():
         client.run_command("get", job["link"], output_directory)
         assert describe_tree(output_directory / "CLIPS") == expected_clips
         assert not list(output_directory.rglob("*.private"))
@@ -151,7 +157,7 @@ def test_each_job_is_saved_and_paid_once(client, drive, tmp_path, seed):
         drive.set_mounted(True)
         for index, job_id in enumerate(expected_clips):
             reader.insert_card(index)
-            assert wait_for_state(client, job_id, "saved")["safe_to_erase"]
+            assert is_verified(wait_for_state(client, job_id, "saved"))
     check_jobs()
 
     jobs = list_jobs(client).values()

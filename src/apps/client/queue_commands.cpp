@@ -9,8 +9,6 @@
 namespace larkspur::client_app {
 namespace {
 
-constexpr int64_t kDefaultEndedJobCount = 100;
-
 struct Arguments {
   PutOptions put;
   int64_t id = 0;
@@ -71,18 +69,21 @@ std::string describe_job(const QueuedJob& job) {
       line += fmt::format(", {} left", format_duration(progress.remaining_s() * 1s));
     if (progress.has_delay()) line += "; waiting: " + progress.delay().message();
   }
-  if (job.is_safe_to_erase()) {
-    lines.push_back(fmt::format("SAFE TO ERASE: the {} that it had at {}",
-                                format_count(job.file_count(), "file"),
-                                format_local_time(job.read_unix_time_s())));
-  } else if (job.is_copied()) {
+  if (has_verdict(job)) {
+    lines.push_back(fmt::format(
+        "{}: the {} that it had at {}",
+        job.has_other_card() ? "Verified, but DO NOT ERASE what is at that path now"
+                             : "SAFE TO ERASE",
+        format_count(job.file_count(), "file"), format_local_time(job.read_unix_time_s())));
+  } else if (job.is_copied() && job.state() <= QueuedJob::SAVED) {
     lines.emplace_back("Copied: the card can be removed, but is NOT SAFE TO ERASE");
   } else if (job.options().should_verify() && has_ended(job.state())) {
     lines.emplace_back("NOT SAFE TO ERASE");
   }
   if (job.skipped_count() > 0)
     lines.push_back("WITHOUT " + format_count(job.skipped_count(), "skipped path"));
-  lines.insert(lines.end(), job.warnings().begin(), job.warnings().end());
+  lines.insert(lines.end(), job.omissions().begin(), job.omissions().end());
+  std::ranges::copy(list_warnings(job), std::back_inserter(lines));
   if (job.has_error()) lines.push_back(job.error().message());
   if (!job.link().empty())
     lines.push_back(job.link() + (job.path().empty() ? "" : "/") + job.path());
@@ -95,6 +96,12 @@ std::string describe_job(const QueuedJob& job) {
 // Adds none of the sources unless it can scan all.
 Result<CommandOutput> add_jobs(const QueueContext& context) {
   ASSIGN_OR_RETURN(const wire::UploadOptions options, encode_options(context));
+  if (options.has_max_total() && context.arguments.put.paths.size() > 1) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "--max-total limits one job, but there are {} PATHs; add each with its own limit",
+        context.arguments.put.paths.size());
+  }
   AsioLoop loop;
   std::vector<QueuedJob> jobs;
   for (const std::string& path : context.arguments.put.paths) {
@@ -116,7 +123,7 @@ Result<CommandOutput> add_jobs(const QueueContext& context) {
 Result<CommandOutput> list_jobs(const QueueContext& context) {
   ASSIGN_OR_RETURN(auto jobs, context.store.list_jobs(context.arguments.lists_all
                                                           ? std::numeric_limits<int64_t>::max()
-                                                          : kDefaultEndedJobCount));
+                                                          : kListedEndedJobCount));
   CommandOutput output{.json = {{"jobs", Json::array()}}, .text = jobs.empty() ? "No jobs.\n" : ""};
   for (QueuedJob& job : jobs) {
     if (!context.has_daemon && job.state() == QueuedJob::RUNNING) job.set_state(QueuedJob::QUEUED);
@@ -191,7 +198,8 @@ void add_queue_commands(CommandBuilder& builder) {
   add.add_option("PATH", arguments->put.paths, "What to save")->required();
   add_put_options(add, arguments->put);
   builder.add_spending_options(add);
-  add_action(queue, "list", "List the unfinished jobs and the last 100 others", "", list_jobs)
+  add_action(queue, "list", "List the unfinished and failed jobs, and the last 100 others", "",
+             list_jobs)
       .add_flag("--all", arguments->lists_all, "List every job");
   for (const auto& [name, description, command] :
        {std::tuple("pause", "Stop a job, and let the others run", JobCommand::kPause),

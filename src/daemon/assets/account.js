@@ -1,5 +1,5 @@
 // The first set-up, the recovery kit, the balance and the settings.
-import { callApi, formatAmount, getElement, refreshState, setAction, state, stateChanges, team } from "./common.js";
+import { callApi, formatAmount, formatMessage, getElement, refreshState, setAction, state, stateChanges, team } from "./common.js";
 import { pickPath } from "./picker.js";
 
 const limitInput = getElement("limit-form").elements.bwlimit;
@@ -18,7 +18,12 @@ export async function refreshBalance() {
 
 async function setUpHome(title, argumentName) {
   const file = await pickPath(title, true);
-  if (file) await callApi("set-up", { [argumentName]: file.encoded_path });
+  if (!file) return;
+  getElement("setup-error").textContent = "";
+  // The next page can appear before this call ends, so its error is shown above all pages.
+  await callApi("set-up", { [argumentName]: file.encoded_path }).catch((error) => {
+    getElement("setup-error").textContent = `The set-up did not finish. ${formatMessage(error.message)}`;
+  });
 }
 
 async function saveKit() {
@@ -48,6 +53,7 @@ setAction(getElement("install-service"), async () => {
 });
 
 stateChanges.addEventListener("change", () => {
+  if (state.connection_error) return;
   limitInput.defaultValue = state.bwlimit;
   limitInput.disabled = state.is_bwlimit_fixed;
   const limitStatus = state.bwlimit && `All transfers share the limit ${state.bwlimit}.`;

@@ -1,14 +1,14 @@
 // Chooses the page, and polls the daemon.
 import { refreshBalance } from "./account.js";
-import { getElement, refreshState, state, stateChanges } from "./common.js";
+import { formatMessage, getElement, refreshState, state, stateChanges } from "./common.js";
 import { refreshDrives } from "./offload.js";
 import { showProjects } from "./projects.js";
-import "./queue.js";
+import { refreshVerdicts, showCards } from "./queue.js";
 import { showReport } from "./report.js";
 import { showStatement } from "./statement.js";
 import { refreshTeams, showTeams } from "./teams.js";
 
-const PAGES = new Map([["cards", refreshDrives], ["projects", showProjects], ["report", showReport],
+const PAGES = new Map([["cards", showCards], ["projects", showProjects], ["report", showReport],
   ["statement", showStatement], ["teams", showTeams], ["account", refreshBalance]]);
 let shownPage = null;
 
@@ -24,8 +24,8 @@ function showPage() {
     history.replaceState(null, "", "#cards");
   }
   if (!state) return;
-  const page = choosePage();
-  getElement("connection-error").textContent = page ? "" : state.account_error.message;
+  const page = state.connection_error ? shownPage : choosePage();
+  getElement("connection-error").textContent = formatMessage(state.connection_error ?? (page ? "" : state.account_error.message));
   if (page === shownPage) return;
   if (PAGES.has(page) && !PAGES.has(shownPage)) refreshTeams();
   shownPage = page;
@@ -38,7 +38,7 @@ function showPage() {
 
 async function repeatRefresh(intervalMs, refresh) {
   for (;;) {
-    await refresh().catch((error) => { getElement("connection-error").textContent = error.message; });
+    await refresh().catch(() => {});  // refreshState reports a lost connection.
     await new Promise((resolve) => { setTimeout(resolve, intervalMs); });
   }
 }
@@ -50,3 +50,5 @@ showPage();
 repeatRefresh(1000, refreshState);
 repeatRefresh(2000, refreshDrives);
 repeatRefresh(10_000, async () => document.hidden || refreshBalance());
+repeatRefresh(10_000, async () => document.hidden || shownPage !== "cards" || refreshVerdicts());
+repeatRefresh(30_000, async () => document.hidden || shownPage !== "teams" || refreshTeams());

@@ -8,7 +8,7 @@ export function createElement(tag, properties = {}, ...children) {
   return element;
 }
 
-// The last response of get-state.
+// The last response of get-state, with `connection_error` if a later request has failed.
 export let state = null;
 export const stateChanges = new EventTarget();
 
@@ -23,6 +23,27 @@ function encodeArgument([name, value]) {
 // The team for which the pages act, or null for the own account.
 export const team = JSON.parse(sessionStorage.getItem("team"));
 
+const EXCLUSION_FIELD = "“Files to leave out” under More options";
+// The library words its advice for the command line.
+const ADVICE_FOR_PAGES = [
+  [/; the output path names the new .* an existing one$/s, "; choose another folder"],
+  [/--exclude leaves a path out/g, `${EXCLUSION_FIELD} leaves a path out`],
+  [/(and|or|then) --exclude (it|the \w+)/g, `$1 add $2 to ${EXCLUSION_FIELD}`],
+  [/with --trust-cache/g, "with “Trust the cache of a file server” under More options"],
+  [/^--kit-copy '/, "the kit's location '"],
+  [/; name a new file$/, "; choose another folder"],
+  [/not JSON in UTF-8: \[json\.exception.*/s, "this is not a network file; choose the network.json of your collective"],
+  [/`larkspur undo` or `larkspur put` of the source lists them again/g, "undo that under Projects, or save the card again"],
+];
+
+// Only a first word of plain letters gets a capital, because a path must not change.
+export const formatMessage = (text) => ADVICE_FOR_PAGES
+  .reduce((result, [pattern, advice]) => result.replace(pattern, advice), text ?? "")
+  .replace(/^[a-z](?=[a-z]* )/gm, (letter) => letter.toUpperCase());
+
+export const describeError = (error) => error && (["unavailable", "network_unreachable"].includes(error.code)
+  ? `The nodes do not answer, so try again later. Details: ${error.message}` : error.message);
+
 export async function callApi(method, parameters = {}, signal = undefined) {
   const response = await fetch(`/api/${method}`, {
     method: "POST",
@@ -35,12 +56,13 @@ export async function callApi(method, parameters = {}, signal = undefined) {
       "Open Larkspur again, or run `larkspur ui`.");
   }
   const result = await response.json();
-  if (!response.ok) throw new Error(result.error.message);
+  if (!response.ok) throw new Error(describeError(result.error));
   return result;
 }
 
 export async function refreshState() {
-  state = await callApi("get-state", {}, AbortSignal.timeout(15_000));
+  state = await callApi("get-state", {}, AbortSignal.timeout(15_000))
+    .catch((error) => ({ ...state, connection_error: error.message }));
   stateChanges.dispatchEvent(new Event("change"));
 }
 
@@ -52,17 +74,19 @@ export async function runAction(element, action) {
   try {
     await action();
   } catch (error) {
-    container.append(createElement("p", { className: "notice bad action-error", role: "alert" }, error.message));
+    const notice = Object.assign(createNotice(error.message, "bad action-error"), { role: "alert" });
+    container.append(notice);
+    notice.scrollIntoView({ block: "nearest" });
   } finally {
     element.ariaBusy = null;
   }
 }
 
-// Sets the action of a button or form. It does not run twice at once.
+// Sets the action of a button or form. It does not run twice at once, or for a double click.
 export function setAction(element, action) {
   element[element.tagName === "FORM" ? "onsubmit" : "onclick"] = (event) => {
     event.preventDefault();
-    if (!element.ariaBusy) runAction(element, action);
+    if (!element.ariaBusy && !(event.detail > 1)) runAction(element, action);
   };
   return element;
 }
@@ -105,7 +129,7 @@ export function replaceRows(tableBody, rows) {
   }
 }
 
-export const createNotice = (text, className = "") => createElement("p", { className: `notice ${className}` }, text);
+export const createNotice = (text, className = "") => createElement("p", { className: `notice ${className}` }, formatMessage(text));
 
 export function createHeading(title, [badge, className]) {
   return createElement("div", { className: "row spread" },

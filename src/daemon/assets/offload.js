@@ -1,12 +1,14 @@
 // Adds a card to the queue, after showing its cost.
-import { callApi, createButton, createElement, formatAmount, formatCount, formatSize, getElement, readProjectPath,
+import { callApi, createButton, createElement, formatAmount, formatCount, formatMessage, formatSize, getElement, readProjectPath,
   refreshState, renderChanges, runAction, setAction, team } from "./common.js";
 import { pickPath } from "./picker.js";
 
 const MAX_COPY_COUNT = 3;
+const ESTIMATE_DELAY_MS = 400;
 const form = getElement("offload-form");
 let source = null;
 let estimateCount = 0;
+let estimateTimer = null;
 // The next card usually goes to the same drives.
 let copyDirectories = [];
 
@@ -32,14 +34,12 @@ function renderCopies() {
 
 async function showEstimate() {
   const number = ++estimateCount;
-  getElement("start-job").disabled = true;
-  getElement("estimate").textContent = "Estimating the cost…";
-  getElement("estimate-warnings").textContent = "";
   const [estimate, { remaining_budget: budget }] = await Promise.all([
     callApi("estimate-job", getSourceArguments()).catch((error) => error),
     team ? callApi("get-balance").catch(() => ({})) : {}]);
   if (number !== estimateCount) return;
   getElement("estimate").textContent = "";
+  getElement("estimate-warnings").textContent = "";
   if (estimate instanceof Error) throw estimate;
   const { warnings, cost, balance } = estimate;
   if (estimate.skipped_count) warnings.push(`${formatCount(estimate.skipped_count, "path")} will NOT be saved.`);
@@ -52,7 +52,7 @@ async function showEstimate() {
   getElement("estimate").textContent = `${formatCount(estimate.file_count, "file")}, ${formatSize(estimate.bytes)}.` +
     (cost === null ? "" : ` Saving them costs about ${formatAmount(cost)}, once. ` +
       `${team ? "The team's" : "Your own"} balance is ${formatAmount(balance)}.`);
-  getElement("estimate-warnings").textContent = warnings.join("\n");
+  getElement("estimate-warnings").textContent = formatMessage(warnings.join("\n"));
   getElement("start-job").disabled = false;
 }
 
@@ -63,11 +63,18 @@ function openDialog(directory) {
   form.elements.trusts_cache.checked = false;
   getElement("offload-title").textContent = `Save ${directory.name || directory.path}` +
     (team ? ` for team ${team.name}` : "");
+  getElement("start-job").disabled = true;
+  getElement("estimate").textContent = "Estimating the cost…";
+  getElement("estimate-warnings").textContent = "";
   getElement("offload-dialog").showModal();
   runAction(getElement("estimate"), showEstimate);
 }
 
-form.elements.exclude.onchange = () => runAction(getElement("estimate"), showEstimate);
+// A change event would come with the click on Start, and must not disable or move that button.
+form.elements.exclude.oninput = () => {
+  clearTimeout(estimateTimer);
+  estimateTimer = setTimeout(() => runAction(getElement("estimate"), showEstimate), ESTIMATE_DELAY_MS);
+};
 setAction(getElement("choose-source"), async () => {
   const directory = await pickPath("Choose the folder to save");
   if (directory) openDialog(directory);
@@ -78,6 +85,7 @@ setAction(getElement("add-copy"), async () => {
   renderCopies();
 });
 setAction(form, async () => {
+  clearTimeout(estimateTimer);
   await callApi("add-job", {
     ...getSourceArguments(),
     into: readProjectPath(form),

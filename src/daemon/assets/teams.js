@@ -1,5 +1,5 @@
 // The choice between the own account and a team, and a team's members.
-import { addCurrency, callApi, createButton, createElement, formatAmount, formatCount, getElement, runAction,
+import { addCurrency, callApi, createButton, createElement, formatAmount, formatCount, formatMessage, getElement, runAction,
   setAction, state, team } from "./common.js";
 
 const selector = getElement("team-selector");
@@ -24,10 +24,11 @@ function renderSelector(teams) {
 
 export async function refreshTeams() {
   const { teams, warning } = await callApi("list-teams").catch((error) => ({ teams: [], warning: error.message }));
-  getElement("team-warning").textContent = warning;
+  getElement("team-warning").textContent = formatMessage(warning);
   const isRemoved = team && !warning && !teams.some(({ account }) => account === team.account);
   getElement("removal-notice").textContent = isRemoved
     ? `You are no longer a member of team ${team.name}. Choose another account above.` : "";
+  if (isRemoved) getElement("members-section").hidden = true;
   renderSelector(teams);
 }
 
@@ -60,6 +61,7 @@ async function refreshMembers() {
 
 export function showTeams() {
   getElement("members-section").hidden = !team;
+  getElement("members").replaceChildren();
   if (team) runAction(getElement("members"), refreshMembers);
   refreshTeams();
 }

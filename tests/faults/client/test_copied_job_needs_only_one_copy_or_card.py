@@ -29,7 +29,6 @@ CASES = {
 
 
 @pytest.mark.parametrize("case", CASES)
-@pytest.mark.known_bug
 def test_copied_job_needs_only_one_copy_or_card(
     stack: ExitStack, directory: Path, case: str
 ) -> None:

@@ -5,8 +5,6 @@ The copy's clip is deleted during the upload. In the control, it stays.
 
 import time
 
-import pytest
-
 from harness.cards import describe_job, start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -14,7 +12,6 @@ from harness.programs import wait_until
 from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_job_is_not_copied_while_it_needs_its_card(stack, directory):
     client = start_devnet(stack, directory).client
     card = write_random_file(directory / "A001/clip.mov", 300 * MIB).parent

@@ -3,15 +3,12 @@
 In the control, `put` gets the same arguments.
 """
 
-import pytest
-
 from harness.cards import ENDED_STATES, start_devnet, wait_for_job
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
 from harness.upload_queue import list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_max_total_bounds_all_sources_of_queue_add(stack, directory):
     client = start_devnet(stack, directory).client
     cards = [write_random_file(directory / name / "clip.mov", 5 * MIB).parent for name in "ABC"]

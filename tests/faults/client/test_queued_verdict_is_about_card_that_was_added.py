@@ -5,8 +5,6 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness.cards import (
     BANDWIDTH_LIMIT,
     ENDED_STATES,
@@ -25,7 +23,6 @@ from harness.footage import MIB, write_random_file
 from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_queued_verdict_is_about_card_that_was_added(stack: ExitStack, directory: Path) -> None:
     client = start_devnet(stack, directory).client
     cards = [stack.enter_context(mount_image(directory / name, "exfat")) for name in ("A", "B")]

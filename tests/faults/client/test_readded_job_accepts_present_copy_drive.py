@@ -19,7 +19,6 @@ from harness.upload_queue import add_job, run_client_daemon
 
 
 @pytest.mark.parametrize("fault", ["deleted_marker", "replaced_drive"])
-@pytest.mark.known_bug
 def test_readded_job_accepts_present_copy_drive(
     stack: ExitStack, directory: Path, fault: str
 ) -> None:

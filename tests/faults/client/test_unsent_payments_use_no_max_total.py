@@ -5,8 +5,6 @@ In the control, the daemon is restarted while the ledger answers.
 
 import time
 
-import pytest
-
 from harness.cards import ENDED_STATES, describe_job, wait_for_job
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -15,7 +13,6 @@ from harness.programs import wait_until
 from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_unsent_payments_use_no_max_total(stack, directory):
     network = start_network(stack, directory, 3, group_size=3, standby_count=0)
     client = network.create_client("client", BALANCE)

@@ -7,8 +7,6 @@ hard disk. In the control, no other job pays meanwhile.
 
 import time
 
-import pytest
-
 from harness.cards import ENDED_STATES, start_devnet, wait_for_job
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
@@ -37,7 +35,6 @@ class SlowDiskClient(Client):
         return [*tracer, *super().build_command(*arguments)]
 
 
-@pytest.mark.known_bug
 def test_waiting_job_keeps_rest_of_max_total(stack, directory):
     client = start_devnet(stack, directory).client
     cards = [directory / f"CARD_{index}" for index in range(JOB_COUNT)]

@@ -4,8 +4,6 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness.cards import (
     BANDWIDTH_LIMIT,
     ENDED_STATES,
@@ -20,7 +18,6 @@ from harness.programs import wait_until
 from harness.upload_queue import list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_watch_continues_after_job_of_empty_file(stack: ExitStack, directory: Path) -> None:
     client = start_devnet(stack, directory).client
     ingest = directory / "Ingest"

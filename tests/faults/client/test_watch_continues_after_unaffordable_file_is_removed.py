@@ -4,8 +4,6 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness.cards import describe_job, fetch_contents, start_devnet, wait_for_job
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -13,7 +11,6 @@ from harness.programs import wait_until
 from harness.upload_queue import list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_watch_continues_after_unaffordable_file_is_removed(
     stack: ExitStack, directory: Path
 ) -> None:

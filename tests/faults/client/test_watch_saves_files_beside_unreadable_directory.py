@@ -6,8 +6,6 @@ Another user's directory of mode 0700 appears in the watched one. In the control
 import os
 import time
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -28,7 +26,6 @@ def count_saved_files(client):
     return sum(job["file_count"] for job in list_jobs(client).values() if job["state"] == "saved")
 
 
-@pytest.mark.known_bug
 def test_watch_saves_files_beside_unreadable_directory(stack, directory):
     home = start_network(stack, directory, 5).create_client("client", 10**9).home
     client = UnprivilegedClient(home)

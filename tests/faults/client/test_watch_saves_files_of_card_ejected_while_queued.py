@@ -4,8 +4,6 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness.cards import (
     BANDWIDTH_LIMIT,
     ENDED_STATES,
@@ -23,7 +21,6 @@ from harness.footage import write_random_file
 from harness.upload_queue import list_jobs, run_client_daemon
 
 
-@pytest.mark.known_bug
 def test_watch_saves_files_of_card_ejected_while_queued(stack: ExitStack, directory: Path) -> None:
     client = start_devnet(stack, directory).client
     card, reader = directory / "card", directory / "Ingest/A001"

@@ -8,8 +8,6 @@ import itertools
 import threading
 import time
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_clips
@@ -34,7 +32,6 @@ def has_saved_job(client):
     return any(job["state"] == "saved" for job in list_jobs(client).values())
 
 
-@pytest.mark.known_bug
 def test_watch_saves_files_while_others_are_renamed(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", 10**9)
     watched = write_clips(directory / "Ingest", "finished.mov")

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "queue/queue_store.hpp"
+#include "sdk/account.hpp"
+
+// A verdict holds only while a name in the catalog leads to the card's files.
+namespace larkspur {
+
+// Updates the review of each of `jobs` that has had a verdict, there and in `store`. Returns the
+// first error that has left one unchecked.
+Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<QueuedJob> jobs);
+
+// Reviews the jobs that `queue list` shows, until it is cancelled.
+Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store);
+
+}  // namespace larkspur
