@@ -32,11 +32,11 @@ def save_profile(network: LedgerNetwork, sample: Path, *arguments: object) -> No
     network.run_command("deposit", "--csv", sample, "--save-profile", "bank", *arguments)
 
 
-def import_later(network: LedgerNetwork, export: Path) -> Outcome:
-    """Imports the CSV file `export` in the year 2100, so that none of its rows is in the future."""
+def import_later(network: LedgerNetwork, export: Path, date: str = "2100-01-01") -> Outcome:
+    """Imports the CSV file `export` on `date`, by default so late that no row is in the future."""
     environment = {
         "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME": "@2100-01-01 00:00:00",
+        "FAKETIME": f"@{date} 12:00:00",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }
     with mock.patch.dict(os.environ, environment):

@@ -6,7 +6,11 @@
 
 **Cause:** No rule compared a date with today or looked at free text, and the date column was sought only among unused columns.
 
-**Fix:** A row that is booked after today is held back, in every format. A label, as in `Hold:` or `[Hold]`, holds its row back until a saved profile has seen it, and one that says "pending" is never learned. `bank-profiles.json` has version 2 for the labels; a profile of version 1 knows none.
+**Fix:** A row that is booked after today is held back, in every format. A label, as in `Hold:` or `[Hold]`, holds its row back until a saved profile has seen it, and one that says "pending" is never learned. `bank-profiles.json` has version 2 for the labels.
 Five tests had dates in the future. They keep them, and import with a clock in the year 2100.
 
 **Tests:** `test_csv_import_reads_dates_and_pending_text`, `ImportTest.RowAfterTodayIsHeldBack`, `CsvExportTest.HoldsBackANewLabel`.
+
+**A second tester (a model) broke the first fix.** With DD/MM/YYYY and no day above 12, it took the earliest reading, and gave the file no period. The reader now chooses one reading for the file, and a profile remembers which its files have excluded.
+Payers' names before a colon counted as labels, so four labels now end the check. A profile of version 1 held back all its labels; it now holds only "pending" until it is saved again, and finds a date among its reference columns.
+Tests: `test_ambiguous_dates_keep_import_checks`, `test_ordinary_text_holds_back_no_deposit`, `test_earlier_profile_works_after_upgrade`.

@@ -10,3 +10,6 @@
 Importing an old file again names the rows whose deposits need `reverse`.
 
 **Tests:** `test_mt940_credits_no_returned_transfer`, `CsvExportTest.UnmarkedReturnHoldsBackItsTransfer`, `Mt940Test.FindsReturnCodeWithAnySeparatorAndLineBreak`.
+
+**A second tester (a model) broke the first fix.** It took `109/2027`, an invoice number, for the code 109; a subfield marker must now follow. It paired only debits with a payment code, and only exact amounts of later credits,
+so a payout that bounced on its own day or with a fee was credited, and so was a returned deposit that quoted the account. All debits are now paired. Tests: `test_return_pairs_by_account_in_any_form`, `test_ordinary_text_holds_back_no_deposit`.

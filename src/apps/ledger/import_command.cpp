@@ -18,10 +18,14 @@ Result<T> add_path_to_error(Result<T> result, const std::filesystem::path& path)
   return make_error(result.error().code, "'{}': {}", path.string(), result.error().message);
 }
 
+bank::Date get_local_date() {
+  const std::tm now = fmt::localtime(std::time(nullptr));
+  return bank::make_date(now.tm_year + 1900, now.tm_mon + 1, now.tm_mday).value();
+}
+
 Result<CommandOutput> import_export(AdminClient& client, const bank::BankExport& bank_export,
                                     bank::ImportOptions options) {
-  const std::tm now = fmt::localtime(std::time(nullptr));
-  options.today = bank::make_date(now.tm_year + 1900, now.tm_mon + 1, now.tm_mday).value();
+  options.today = get_local_date();
   ASSIGN_OR_RETURN(const auto outcomes,
                    bank::import_rows(bank_export.rows, options,
                                      [&](const auto& request) { return client.call(request); }));
@@ -44,8 +48,9 @@ Result<CommandOutput> import_csv(AdminClient& client, const LedgerDirectory& dir
   if (file->profile && !saves_profile) {
     ASSIGN_OR_RETURN(
         CommandOutput output,
-        import_export(client, bank::read_csv_export(file->table, *file->profile, currency),
-                      options.import));
+        import_export(
+            client, bank::read_csv_export(file->table, *file->profile, currency, get_local_date()),
+            options.import));
     output.json["profile"] = file->profile->name;
     return output;
   }
@@ -61,8 +66,9 @@ Result<CommandOutput> import_csv(AdminClient& client, const LedgerDirectory& dir
   preview.is_dry_run = true;
   ASSIGN_OR_RETURN(
       CommandOutput output,
-      import_export(client, bank::read_csv_export(file->table, proposal.profile, currency),
-                    preview));
+      import_export(
+          client, bank::read_csv_export(file->table, proposal.profile, currency, get_local_date()),
+          preview));
   if (!options.import.is_dry_run) {
     RETURN_IF_ERROR(directory.check_owner());
     RETURN_IF_ERROR(bank::save_profile(directory.get_bank_profile_file(), proposal.profile));

@@ -52,8 +52,10 @@ std::string describe_assumptions(const bank::CsvProfile& profile, const bank::Cs
     });
     add_column(index, quoted);
   }
-  for (const std::string& label : profile.known_labels)
+  for (const std::string& label : profile.known_labels) {
+    if (!profile.checks_labels || !profile.accepts_label(label)) continue;
     text += fmt::format("The profile credits rows with the label {}\n", bank::quote_excerpt(label));
+  }
   for (const bank::CsvRow& row : table.preamble) {
     const std::string line = bank::join_cells(row);
     const std::string pattern = bank::make_line_pattern(line);

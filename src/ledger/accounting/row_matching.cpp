@@ -68,8 +68,9 @@ bool may_be_same_row(const RowOrigin& row, const wire::DepositRequest& request,
                      const RowOrigin& earlier) {
   if (!is_dated(row) || !is_dated(earlier))
     return request.may_change_reference() || (is_dated(row) && earlier.may_repeat_reference());
-  const bool is_in_period = earlier.unix_days(0) >= request.first_listed_unix_day() &&
-                            earlier.unix_days(0) <= request.last_listed_unix_day();
+  const bool is_in_period = std::ranges::any_of(earlier.unix_days(), [&](int32_t day) {
+    return day >= request.first_listed_unix_day() && day <= request.last_listed_unix_day();
+  });
   if (is_in_period) return are_dates_within(row, earlier, kMaxDateDifferenceDays);
   return (request.may_change_reference() || earlier.may_repeat_reference()) &&
          are_dates_within(row, earlier, 0);

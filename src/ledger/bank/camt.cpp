@@ -76,7 +76,9 @@ void add_details(xml_node details, StatementEntry& entry) {
   entry.is_reversal |= is_return(details);
   entry.end_to_end_id = get_text(details, "Refs/EndToEndId").substr(0, kMaxIdSize);
   const xml_node instructed = details.first_element_by_path("AmtDtls/InstdAmt/Amt");
-  if (const auto amount = parse_signed_amount(instructed, "CRDT")) entry.original_amount = *amount;
+  const auto amount = parse_signed_amount(instructed, "CRDT");
+  if (amount && instructed.attribute("Ccy").value() == entry.currency)
+    entry.other_amounts.push_back(*amount);
 }
 
 // Returns the transfers of a batch booking, or nothing if their amounts do not add up to it.

@@ -271,6 +271,10 @@ TEST(CsvExportTest, OutgoingValueOverridesTheSign) {
   for (const std::string rows : {"Type\nA1,@,5.00,D\n", "Details\nA1,@,5.00,DEBIT\n"})
     EXPECT_THAT(read_rows("id,text,amount," + rows), ElementsAre(HasSubstr("pass --outgoing")))
         << rows;
+  EXPECT_THAT(read_rows("id,text,amount,Details\nA1,@,5.00,DEBIT\nA2,@,6.00,CREDIT\n"),
+              ElementsAre(HasSubstr("counts as outgoing"), "3 A2 600"));
+  EXPECT_THAT(read_rows("id,text,amount,Type\nA1,@,5.00,D\nA2,@,6.00,C\n"),
+              ElementsAre(HasSubstr("counts as outgoing"), "3 A2 600"));
   EXPECT_THAT(read_rows("id,text,Debit/credit,amount\nA1,@,Debit,5.00\nA2,@,Credit,6.00\n"),
               ElementsAre(HasSubstr("counts as outgoing"), "3 A2 600"));
   EXPECT_THAT(read_rows("id,text,Laji,amount\nA1,@,Otto,5.00\nA2,@,Pano,6.00\n",
@@ -379,6 +383,20 @@ TEST(CsvExportTest, UnmarkedReturnHoldsBackItsTransfer) {
   EXPECT_THAT(read_pair("50.00", "-53.00"), ElementsAre(HasSubstr("back in row 3"), is_named));
   EXPECT_THAT(read_pair("50.00", "-20.00"), ElementsAre("2 A1 5000", is_named));
   EXPECT_THAT(read_pair("-50.00", "50.00"), ElementsAre(is_named, HasSubstr("transfer in row 2")));
+}
+
+TEST(CsvExportTest, ReturnIsFoundBesideABalanceColumn) {
+  EXPECT_THAT(read_rows("Date,text,Balance,Paid out,Paid in\n2027-01-04,@,57.00,,50.00\n"
+                        "2027-01-05,@,7.00,50.00,\n"),
+              ElementsAre(HasSubstr("back in row 3"), HasSubstr("counts as outgoing")));
+}
+
+TEST(CsvExportTest, ProfileRemembersTheOrderOfDayAndMonth) {
+  std::vector<CsvProfile> profiles;
+  const std::string header = "Date,id,text,amount\n";
+  ASSERT_TRUE(confirm_profile(profiles, insert_code(header + "01/13/2026,A1,@,5.00\n")));
+  const auto file = read_csv(profiles, insert_code(header + "02/03/2027,A2,@,5.00\n"));
+  EXPECT_EQ(file.value().rows.at(0).booking_date, make_date(2027, 2, 3));
 }
 
 }  // namespace

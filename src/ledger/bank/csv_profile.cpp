@@ -18,7 +18,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvProfile, name, columns, has_header, amount
                                    notes, settled_headings, known_values, known_patterns,
                                    text_indexes, titles, last_titles, min_decimal_place_count,
                                    max_decimal_place_count, min_cell_count, max_cell_count,
-                                   has_rows_without_id, known_labels)
+                                   has_rows_without_id, known_labels, checks_labels,
+                                   excluded_date_orders)
 
 namespace {
 
@@ -47,6 +48,11 @@ bool CsvProfile::checks_patterns(size_t index) const {
   }
   return known_patterns.contains(index) ||
          (index >= columns.size() && !text_indexes.contains(index));
+}
+
+bool CsvProfile::accepts_label(const std::string& label) const {
+  return std::ranges::count(split_words(label), "pending") == 0 &&
+         (!checks_labels || known_labels.contains(label));
 }
 
 std::string normalize_cell(std::string_view cell) {
@@ -84,7 +90,10 @@ std::string make_line_pattern(std::string_view line) {
 Result<std::vector<CsvProfile>> parse_profiles(std::string_view text) try {
   auto document = nlohmann::json::parse(text);
   if (document.at("format_version") == 1) {
-    for (auto& profile : document.at("profiles")) profile["known_labels"] = nlohmann::json::array();
+    for (auto& profile : document.at("profiles")) {
+      profile["known_labels"] = profile["excluded_date_orders"] = nlohmann::json::array();
+      profile["checks_labels"] = false;
+    }
   } else if (document.at("format_version") != kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion, "its format_version is not between 1 and {}",
                       kFormatVersion);

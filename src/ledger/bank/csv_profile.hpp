@@ -5,6 +5,7 @@
 #include <set>
 
 #include "ledger/bank/csv_table.hpp"
+#include "ledger/bank/date.hpp"
 
 namespace larkspur::bank {
 
@@ -38,8 +39,11 @@ struct CsvProfile {
   // The columns of free text: with an account, or with more patterns than a status has.
   std::set<size_t> text_indexes{};
   std::set<std::string> known_labels{};  // Results of find_label.
-  std::set<std::string> titles{};        // Patterns of the lines above the header.
-  std::set<std::string> last_titles{};   // Of those directly above it.
+  // False for a profile of version 1, and where so many labels vary that they are free text.
+  bool checks_labels = true;
+  std::set<DateOrder> excluded_date_orders{};
+  std::set<std::string> titles{};       // Patterns of the lines above the header.
+  std::set<std::string> last_titles{};  // Of those directly above it.
   size_t min_decimal_place_count = 2;
   size_t max_decimal_place_count = 2;
   size_t min_cell_count = 0;
@@ -48,6 +52,8 @@ struct CsvProfile {
 
   // Returns whether a new pattern in column `index` holds a row back.
   bool checks_patterns(size_t index) const;
+  // No profile accepts a label that says "pending".
+  bool accepts_label(const std::string& label) const;
 };
 
 // Letter case and the kind of spaces make no difference to the result.

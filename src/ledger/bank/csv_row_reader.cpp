@@ -8,11 +8,10 @@
 namespace larkspur::bank {
 namespace {
 
-// Returns the orders that make the most cells of the date column a date.
-std::vector<DateOrder> find_date_orders(const CsvTable& table, const CsvProfile& profile) {
-  if (profile.date_indexes.empty()) return {};
+// Returns the orders that make the most cells of column `index` a date.
+std::vector<DateOrder> find_date_orders(const CsvTable& table, size_t index) {
   std::set<std::string> cells;
-  for (const CsvRow& row : table.rows) cells.insert(row.get_cell(profile.date_indexes[0]));
+  for (const CsvRow& row : table.rows) cells.insert(row.get_cell(index));
   std::map<ptrdiff_t, std::vector<DateOrder>> orders;  // By the number of dates.
   for (const DateOrder order : kDateOrders) {
     const auto is_valid = [&](const std::string& cell) {
@@ -21,6 +20,33 @@ std::vector<DateOrder> find_date_orders(const CsvTable& table, const CsvProfile&
     orders[std::ranges::count_if(cells, is_valid)].push_back(order);
   }
   return orders.rbegin()->second;
+}
+
+// A profile of release 0.4.0 may have its dates only in one of several reference columns.
+std::optional<size_t> find_booking_index(const CsvTable& table, const CsvProfile& profile) {
+  if (!profile.date_indexes.empty()) return profile.date_indexes[0];
+  if (profile.reference_indexes.size() < 2) return std::nullopt;
+  for (const size_t index : profile.reference_indexes) {
+    const auto has_date = [&](const CsvRow& row) { return is_date(row.get_cell(index)); };
+    if (2 * std::ranges::count_if(table.rows, has_date) > std::ssize(table.rows)) return index;
+  }
+  return std::nullopt;
+}
+
+// Returns the likeliest reading of column `index`: one that the profile has not excluded, and by
+// which the file has begun, covers the shortest period, and ends nearest to `today`.
+DateOrder choose_date_order(const CsvTable& table, const CsvProfile& profile, size_t index,
+                            Date today) {
+  const auto get_rank = [&](DateOrder order) {
+    std::set<Date> dates;
+    for (const CsvRow& row : table.rows) {
+      if (const auto date = parse_date(row.get_cell(index), order)) dates.insert(*date);
+    }
+    if (dates.empty()) dates.insert(today);
+    return std::tuple(profile.excluded_date_orders.contains(order), *dates.begin() > today,
+                      *dates.rbegin() - *dates.begin(), std::chrono::abs(*dates.rbegin() - today));
+  };
+  return std::ranges::min(find_date_orders(table, index), {}, get_rank);
 }
 
 // Returns the first of `columns` in which `row` has none of the values.
@@ -63,15 +89,19 @@ bool is_plain_id(std::string_view text) {
 }
 
 CsvRowReader::CsvRowReader(const CsvTable& table, const CsvProfile& profile,
-                           const Currency& currency)
+                           const Currency& currency, Date today)
     : header_(table.header),
       profile_(profile),
       currency_(currency),
-      date_orders_(find_date_orders(table, profile)),
+      booking_index_(find_booking_index(table, profile)),
       source_(compute_sha256({fmt::format("CSV\n{}\n{}\n{}", fmt::join(profile.columns, "\n"),
                                           fmt::join(profile.reference_indexes, " "),
                                           fmt::join(profile.date_indexes, " "))})
-                  .to_hex()) {}
+                  .to_hex()) {
+  if (!profile.date_indexes.empty())
+    date_orders_ = find_date_orders(table, profile.date_indexes[0]);
+  if (booking_index_) booking_order_ = choose_date_order(table, profile, *booking_index_, today);
+}
 
 bool CsvRowReader::is_transfer(const CsvRow& row) const {
   if (!find_accounts(row).empty()) return true;
@@ -132,8 +162,8 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
               .id = join_reference(row),
               // The key of a reference omits spaces, so different cells can join to one key.
               .may_repeat_id = profile_.reference_indexes.size() > 1};
-  entry.has_ambiguous_date =
-      std::ranges::adjacent_find(entry.dates, std::not_equal_to()) != entry.dates.end();
+  if (booking_index_)
+    entry.booking_date = parse_date(row.get_cell(*booking_index_), booking_order_);
   entry.may_change_id = entry.may_repeat_id && !entry.dates.empty();
   // If its cells may have shifted, even its sign is unknown.
   if (has_excess_cells(row)) {
@@ -145,8 +175,10 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
         "it has {} cells, but the profile expects {}; is the file cut off, or a quotation mark not "
         "doubled?",
         row.cells.size(), profile_.min_cell_count);
-  } else if (const auto debit = read_amount_in_other_column(row)) {
-    entry.amount = -std::max(*debit, -*debit);
+  } else if (auto amounts = list_amounts_in_other_columns(row); !amounts.empty()) {
+    // One of them may be a balance.
+    entry.amount = -std::ranges::min(amounts);
+    entry.other_amounts = std::move(amounts);
   } else if (has_outgoing_value(row)) {
     entry.amount = -std::max({entry.amount, -entry.amount, Decimal{1}});
   } else if (entry.amount >= 0) {
@@ -166,20 +198,21 @@ bool CsvRowReader::has_outgoing_value(const CsvRow& row) const {
 }
 
 // With separate columns for debits and credits, a debit's amount column is empty or 0.
-std::optional<Decimal> CsvRowReader::read_amount_in_other_column(const CsvRow& row) const {
-  if (profile_.amount_index >= row.cells.size()) return std::nullopt;
+std::vector<Decimal> CsvRowReader::list_amounts_in_other_columns(const CsvRow& row) const {
+  if (profile_.amount_index >= row.cells.size()) return {};
   const std::string cell = row.get_cell(profile_.amount_index);
   const auto amount = read_amount(row);
-  if (amount ? amount->value != 0 : !cell.empty() && cell != "-") return std::nullopt;
+  if (amount ? amount->value != 0 : !cell.empty() && cell != "-") return {};
+  std::vector<Decimal> amounts;
   for (size_t index = 0; index < row.cells.size(); ++index) {
     const auto money = parse_money(row.get_cell(index), profile_.decimal_separator);
     if (money && money->value != 0 && !money->may_be_id() &&
         std::ranges::count(profile_.reference_indexes, index) == 0 &&
         std::ranges::count(profile_.date_indexes, index) == 0) {
-      return money->value;
+      amounts.push_back(std::max(money->value, -money->value));
     }
   }
-  return std::nullopt;
+  return amounts;
 }
 
 // A heading can also have text in the status column, but it fills few cells.
@@ -234,10 +267,10 @@ std::string CsvRowReader::find_value_defect(const CsvRow& row) const {
            ", which is new; if such rows are settled deposits, save the profile with this file";
   }
   for (const std::string& label : list_labels(row)) {
-    if (profile_.known_labels.contains(label) || find_accounts(row).empty()) continue;
+    if (profile_.accepts_label(label) || find_accounts(row).empty()) continue;
     return fmt::format(
-        "its text has the label {}, which is new; if such rows are settled deposits, save the "
-        "profile with this file",
+        "its text has the label {}, which may mean that it is pending; if such rows are settled "
+        "deposits, save the profile with this file",
         quote_excerpt(label));
   }
   return "";

@@ -13,10 +13,12 @@ std::string join_cells(const CsvRow& row);
 // Returns whether `text` looks like an id, and not like a part of a heading.
 bool is_plain_id(std::string_view text);
 
-// Reads single rows of `table` as `profile` describes them. Its arguments must outlive it.
+// Reads single rows of `table` as `profile` describes them. `today` helps to tell days from months.
+// Its arguments must outlive it.
 class CsvRowReader {
  public:
-  CsvRowReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency);
+  CsvRowReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency,
+               Date today = Date::max());
 
   // Returns whether `row` names an account, or has all that the profile expects of a transfer. Any
   // other row may be a heading.
@@ -26,11 +28,13 @@ class CsvRowReader {
 
   // Returns whether `row` has a credit or a debit.
   bool has_amount(const CsvRow& row) const {
-    return read_amount(row) || read_amount_in_other_column(row);
+    return read_amount(row) || !list_amounts_in_other_columns(row).empty();
   }
   std::optional<Money> read_amount(const CsvRow& row) const;
   // Returns several dates if the file does not show whether the day or the month comes first.
   std::vector<Date> read_dates(const CsvRow& row) const;
+  // Returns the readings of the date column that the file allows.
+  const std::vector<DateOrder>& get_date_orders() const { return date_orders_; }
   // A row without reference columns has no id.
   bool has_id(const CsvRow& row) const;
   bool has_excess_cells(const CsvRow& row) const;
@@ -41,7 +45,7 @@ class CsvRowReader {
 
  private:
   bool has_outgoing_value(const CsvRow& row) const;
-  std::optional<Decimal> read_amount_in_other_column(const CsvRow& row) const;
+  std::vector<Decimal> list_amounts_in_other_columns(const CsvRow& row) const;
   bool has_status(const CsvRow& row) const;
   std::optional<size_t> find_new_pattern(const CsvRow& row) const;
   std::string join_reference(const CsvRow& row) const;
@@ -54,6 +58,8 @@ class CsvRowReader {
   const CsvProfile& profile_;
   const Currency& currency_;
   std::vector<DateOrder> date_orders_;
+  std::optional<size_t> booking_index_;
+  DateOrder booking_order_ = DateOrder::kDayFirst;
   std::string source_;
 };
 

@@ -15,17 +15,12 @@ namespace {
 
 using accounting::compute_reference_key;
 
-std::optional<Date> get_booking_date(const Entry& entry) {
-  if (entry.dates.empty()) return std::nullopt;
-  return entry.has_ambiguous_date ? std::ranges::min(entry.dates) : entry.dates[0];
-}
-
 // Returns the first and the last booking date of each source.
 std::map<std::string_view, std::pair<Date, Date>> find_periods(std::span<const Entry> entries) {
   std::map<std::string_view, std::pair<Date, Date>> periods;
   for (const Entry& entry : entries) {
-    if (entry.dates.empty() || entry.has_ambiguous_date) continue;
-    const Date date = entry.dates[0];
+    if (!entry.booking_date) continue;
+    const Date date = *entry.booking_date;
     auto& [first, last] = periods.try_emplace(entry.source, date, date).first->second;
     first = std::min(first, date);
     last = std::max(last, date);
@@ -87,7 +82,7 @@ std::string find_defect(const Entry& entry, const Currency& currency) {
 std::string describe_entry(const Entry& entry) {
   std::vector<std::string> parts;
   if (!entry.dates.empty()) parts.push_back(format_date(entry.dates[0]));
-  if (entry.amount != 0) parts.push_back(format_decimal(entry.amount));
+  if (entry.amount != 0 && !entry.has_unknown_amount) parts.push_back(format_decimal(entry.amount));
   if (!entry.id.empty()) parts.push_back(quote_excerpt(entry.id));
   return fmt::to_string(fmt::join(parts, ", "));
 }
@@ -146,14 +141,15 @@ BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency
   BankExport result;
   std::map<std::string_view, size_t> copy_counts;
   for (const Entry& entry : entries) {
-    if (entry.amount < 0 && !entry.is_reversal && !has_payment_code(entry.accounts)) {
+    if (entry.amount < 0 && !entry.is_reversal && !has_payment_code(entry.accounts) &&
+        (entry.defect.empty() || entry.accounts.empty())) {
       result.outgoing_row_numbers.push_back(entry.number);
     } else if (entry.amount == 0 && entry.defect.empty()) {
       result.note_row_numbers.push_back(entry.number);
     } else {
       BankRow& row = result.rows.emplace_back(
           entry.number, describe_entry(entry),
-          make_deposit(entry, copy_counts[entry.content], currency), get_booking_date(entry));
+          make_deposit(entry, copy_counts[entry.content], currency), entry.booking_date);
       if (!row.deposit) continue;
       ++copy_counts[entry.content];
       if (const auto period = periods.find(entry.source); period != periods.end()) {

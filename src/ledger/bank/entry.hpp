@@ -19,12 +19,14 @@ struct Entry {
   size_t number = 0;   // Its row in a CSV file, or its number among a statement's transfers.
   Decimal amount = 0;  // Negative if it is outgoing.
   bool is_in_units = false;
-  std::string currency{};           // Empty if the file names none.
-  std::vector<Date> dates{};        // The booking date first.
-  bool has_ambiguous_date = false;  // Any of `dates` may be the booking date.
+  std::string currency{};              // Empty if the file names none.
+  std::vector<Date> dates{};           // The booking date first.
+  std::optional<Date> booking_date{};  // Its likeliest reading, if the file allows several.
   NamedAccounts accounts{};
-  bool is_reversal = false;                  // It takes an earlier transfer back.
-  std::optional<Decimal> original_amount{};  // Of the transfer that it may return; positive.
+  bool is_reversal = false;  // It takes an earlier transfer back.
+  // Positive amounts that the transfer which a debit returns may have had.
+  std::vector<Decimal> other_amounts{};
+  bool has_unknown_amount = false;  // Only the sign of `amount` is right.
   std::string end_to_end_id{};
   std::string defect{};  // Why it must not be credited, or empty.
 
@@ -42,7 +44,7 @@ struct BankRow {
   size_t number = 0;
   std::string description;               // Its date, amount and id.
   Result<wire::DepositRequest> deposit;  // Or why the row cannot be credited.
-  std::optional<Date> booking_date{};    // The earliest possible one.
+  std::optional<Date> booking_date{};
 };
 
 // Accounts for every transfer of a file, and for every other line below a CSV file's header.

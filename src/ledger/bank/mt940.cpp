@@ -37,13 +37,15 @@ std::string remove_subfield_markers(std::string_view text) {
 // Reads what the lines after the first of field 61 say about a return. `information` is field 86.
 void read_return_details(const std::string& text, const std::string& information, Entry& entry) {
   // The German banks' transaction codes, and the Dutch banks' code words.
-  static const std::regex kReturn(R"(^(108|109|159|181|184)[^\d\w ,.]|/RTRN/|/RTYP/)");
-  static const std::regex kOriginalAmount(R"((?:/OCMT/[A-Z]{3}|OAMT\+)(\d{1,18}[,.]?\d{0,3}))");
+  static const std::regex kReturn(R"(^(108|109|159|181|184)[?~<>^]\d\d|/RTRN/|/RTYP/)");
+  static const std::regex kOriginalAmount(R"((?:/OCMT/([A-Z]{3})|OAMT\+)(\d{1,18}[,.]?\d{0,3}))");
   static const std::regex kEndToEndId(R"(EREF[+/]([^/+]{1,35}?)(?:/|[A-Z]{4}\+|$))");
   entry.is_reversal |= std::regex_search(information, kReturn);
   std::smatch match;
-  if (std::regex_search(text, match, kOriginalAmount)) {
-    if (const auto money = parse_swift_amount(match[1])) entry.original_amount = money->value;
+  if (std::regex_search(text, match, kOriginalAmount) &&
+      (!match[1].matched || match[1] == entry.currency)) {
+    if (const auto money = parse_swift_amount(match[2]))
+      entry.other_amounts.push_back(money->value);
   }
   if (std::regex_search(text, match, kEndToEndId)) entry.end_to_end_id = match[1];
 }

@@ -24,6 +24,7 @@ constexpr auto kIncomingTypes =
 // Those of them that it does not also allow for outgoing money.
 constexpr auto kCreditTypes =
     std::to_array<std::string_view>({"credit", "div", "dep", "directdep"});
+constexpr auto kDebitTypes = std::to_array<std::string_view>({"debit", "directdebit"});
 
 // Returns the "NAME", "/NAME" or "NAME/" of the tag with which `text` starts, or an empty string.
 std::string_view get_leading_tag(std::string_view text) {
@@ -105,15 +106,16 @@ void hold_undirected_transfers(const pugi::xpath_node_set& transactions,
 void read_amount(xml_node node, StatementEntry& entry) {
   const std::string text = get_text(node, "TRNAMT");
   // Some banks print a float, with more decimal places than a Decimal has.
-  static const std::regex kFloat(R"(([-+]?\d{1,18}[.,]\d{4})0{8}\d{0,20})");
-  std::smatch match;
-  const auto money = parse_money(std::regex_match(text, match, kFloat) ? match.str(1) : text);
+  static const std::regex kFloat(R"([-+]?\d{1,9}\.\d{13,20})");
+  const auto money =
+      parse_money(std::regex_match(text, kFloat) ? fmt::format("{:.6f}", std::stod(text)) : text);
   if (money && money->currency.empty()) {
     entry.amount = money->value;
     return;
   }
   // A row of a daily balance has neither digits nor an account.
   if (!has_digits(text) && entry.accounts.empty()) return;
+  entry.has_unknown_amount = true;
   if (text.starts_with('-')) entry.amount = -1;
   entry.defect = fmt::format("its TRNAMT {} is malformed or ambiguous", quote_excerpt(text));
 }
@@ -179,6 +181,11 @@ Statement read_statement(xml_node node) {
     statement.entries.push_back(std::move(entry));
   }
   hold_undirected_transfers(transactions, statement.entries);
+  // A debit without a sign may still take a credit back.
+  for (size_t index = 0; index < transactions.size(); ++index) {
+    StatementEntry& entry = statement.entries[index];
+    if (entry.amount > 0 && has_type(transactions[index].node(), kDebitTypes)) entry.amount *= -1;
+  }
   return statement;
 }
 

@@ -16,7 +16,6 @@ constexpr auto kReferenceColumns =
     std::to_array<std::string_view>({"transaction id", "bank reference", "transaction reference",
                                      "id", "reference", "referenz", "référence"});
 constexpr auto kStatusColumnWords = std::to_array<std::string_view>({"status", "state", "pending"});
-constexpr auto kPendingWords = std::to_array<std::string_view>({"pending"});
 constexpr auto kTypeColumnWords =
     std::to_array<std::string_view>({"type", "direction", "debit", "dr", "info"});
 constexpr auto kCreditIndicators =
@@ -172,16 +171,20 @@ class ProfileBuilder {
         continue;
       }
       learn_patterns(row);
-      for (const std::string& label : reader.list_labels(row)) {
-        if (!has_word(label, kPendingWords) && !find_accounts(row).empty())
-          profile_.known_labels.insert(label);
-      }
+      if (!find_accounts(row).empty() && profile_.known_labels.size() <= kMaxCategoryCount)
+        profile_.known_labels.merge(reader.list_labels(row));
       for (auto& [index, values] : profile_.known_values) {
         const std::string value = normalize_cell(row.get_cell(index));
         if (!is_currency_column(index) || value.empty() || is_currency_name(value, currency_)) {
           values.insert(value);
         }
       }
+    }
+    profile_.checks_labels = profile_.known_labels.size() <= kMaxCategoryCount;
+    for (const DateOrder order : kDateOrders) {
+      if (!profile_.date_indexes.empty() &&
+          std::ranges::count(reader.get_date_orders(), order) == 0)
+        profile_.excluded_date_orders.insert(order);
     }
   }
 

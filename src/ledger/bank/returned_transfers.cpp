@@ -3,51 +3,72 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <limits>
 #include <set>
 
 namespace larkspur::bank {
 namespace {
 
+using Keys = std::vector<std::string>;
+
 // Fees and rates of exchange change the amount of a return by less than this factor.
 constexpr Decimal kMaxAmountFactor = 2;
+constexpr Decimal kMaxAmount = std::numeric_limits<Decimal>::max();
 
-// Returns what a return may share with its transfer, the most specific first.
-std::vector<std::string> list_keys(const Entry& entry) {
-  std::vector<std::string> keys;
-  if (is_usable_id(entry.id)) keys.push_back("id " + entry.id);
-  if (is_usable_id(entry.end_to_end_id)) keys.push_back("end-to-end " + entry.end_to_end_id);
-  for (const auto& [digits, account] : entry.accounts) keys.push_back("account " + digits);
-  return keys;
-}
+// What a return may share with its transfer.
+struct EntryKeys {
+  explicit EntryKeys(const Entry& entry) {
+    // Banks reuse their ids, so that of an unmarked debit identifies nothing.
+    if (is_usable_id(entry.id) && (entry.amount > 0 || entry.is_reversal))
+      ids.push_back("id " + entry.id);
+    if (is_usable_id(entry.end_to_end_id)) ids.push_back("end-to-end " + entry.end_to_end_id);
+    for (const auto& [digits, text] : entry.accounts) {
+      accounts.push_back("account " + digits);
+      texts.push_back("text " + text);
+    }
+  }
+
+  Keys ids;
+  Keys accounts;
+  Keys texts;  // A payout names an account, and a deposit usually its payment code.
+};
 
 // The transfers in one direction that have no return yet.
 class OpenTransfers {
  public:
-  void add_transfer(Entry& entry, const std::vector<std::string>& keys) {
-    for (const std::string& key : keys)
-      entries_.emplace(std::pair(key, entry.amount < 0 ? -entry.amount : entry.amount), &entry);
-  }
-
-  // Removes the latest transfer with `key` and `amount`. Returns null if there is none.
-  Entry* take_latest(const std::string& key, Decimal amount) {
-    const Key bound(key, amount);
-    for (auto end = entries_.upper_bound(bound);
-         end != entries_.begin() && std::prev(end)->first == bound;) {
-      Entry* const entry = entries_.extract(std::prev(end)).mapped();
-      if (taken_entries_.insert(entry).second) return entry;
+  void add_transfer(Entry& entry, const EntryKeys& keys) {
+    const Decimal amount = std::max(entry.amount, -entry.amount);
+    for (const Keys& list : {keys.ids, keys.accounts, keys.texts, Keys{""}}) {
+      for (const std::string& key : list) entries_.emplace(Key(key, amount), &entry);
     }
-    return nullptr;
   }
 
-  // Removes all transfers with `key` and at most `max_amount`.
-  std::vector<Entry*> take_all(const std::string& key, Decimal max_amount) {
-    const auto first = entries_.lower_bound({key, 0});
-    const auto last = entries_.upper_bound({key, max_amount});
+  // Removes the latest transfer with one of `keys` and of `amounts`. Returns it, or nothing.
+  std::vector<Entry*> take_latest(const Keys& keys, const std::vector<Decimal>& amounts) {
+    for (const std::string& key : keys) {
+      for (const Decimal amount : amounts) {
+        const Key bound(key, amount);
+        for (auto end = entries_.upper_bound(bound);
+             end != entries_.begin() && std::prev(end)->first == bound;) {
+          Entry* const entry = entries_.extract(std::prev(end)).mapped();
+          if (taken_entries_.insert(entry).second) return {entry};
+        }
+      }
+    }
+    return {};
+  }
+
+  // Removes and returns all transfers with one of `keys`, and an amount in the closed range.
+  std::vector<Entry*> take_all(const Keys& keys, Decimal min_amount, Decimal max_amount) {
     std::vector<Entry*> taken;
-    for (auto item = first; item != last; ++item) {
-      if (taken_entries_.insert(item->second).second) taken.push_back(item->second);
+    for (const std::string& key : keys) {
+      const auto first = entries_.lower_bound({key, min_amount});
+      const auto last = entries_.upper_bound({key, max_amount});
+      for (auto item = first; item != last; ++item) {
+        if (taken_entries_.insert(item->second).second) taken.push_back(item->second);
+      }
+      entries_.erase(first, last);
     }
-    entries_.erase(first, last);
     return taken;
   }
 
@@ -62,61 +83,53 @@ class ReturnMatcher {
  public:
   void add_credit(Entry& credit) {
     if (!credit.defect.empty()) return;
-    std::vector<std::string> keys = list_keys(credit);
-    for (const std::string& key : keys) {
-      const Entry* const debit = debits_.take_latest(key, credit.amount);
-      if (debit == nullptr) continue;
-      if (credit.is_reversal) return;
-      credit.defect = fmt::format(
-          "it may return the outgoing transfer in row {}; if it is a deposit, enter it by hand",
-          debit->number);
+    const EntryKeys keys(credit);
+    std::vector<Entry*> debits = debits_.take_latest(keys.ids, {credit.amount});
+    if (debits.empty()) debits = debits_.take_latest(keys.accounts, {credit.amount});
+    if (debits.empty())
+      debits = debits_.take_all(keys.texts, credit.amount, credit.amount * kMaxAmountFactor);
+    if (credit.is_reversal) return;
+    if (debits.empty()) {
+      credits_.add_transfer(credit, keys);
+      ++credit_counts_[credit.amount];
       return;
     }
-    if (credit.is_reversal) return;
-    keys.emplace_back();
-    credits_.add_transfer(credit, keys);
-    ++credit_counts_[credit.amount];
+    credit.defect = fmt::format(
+        "it may return the outgoing transfer in row {}; if it is a deposit, enter it by hand",
+        debits[0]->number);
   }
 
   void add_debit(Entry& debit) {
-    std::vector<std::string> account_keys;
-    for (const auto& [digits, account] : debit.accounts)
-      account_keys.push_back("account " + digits);
-    // A payout also names an account, but no payment code. Banks reuse ids.
-    if (debit.is_reversal || has_payment_code(debit.accounts)) {
-      if (hold_credits(debit, debit.is_reversal ? list_keys(debit) : account_keys)) return;
+    const EntryKeys keys(debit);
+    const std::vector<Entry*> credits = take_credits(debit, keys);
+    for (Entry* const credit : credits) {
+      credit->defect = fmt::format("the bank may take it back in row {}; if not, enter it by hand",
+                                   debit.number);
     }
-    if (!debit.is_reversal) debits_.add_transfer(debit, account_keys);
+    if (credits.empty() && !debit.is_reversal) debits_.add_transfer(debit, keys);
   }
 
  private:
-  // Returns whether `debit` has the exact amount of a credit.
-  bool hold_credits(const Entry& debit, std::vector<std::string> keys) {
-    const Decimal amount = debit.original_amount.value_or(-debit.amount);
-    // Without an account, the amount suffices where only one transfer has it.
-    if (debit.accounts.empty() && credit_counts_[amount] == 1) keys.emplace_back();
-    // A sum of several accounts' returns has no exact match.
-    if (debit.accounts.size() <= 1) {
-      for (const Decimal candidate : {amount, -debit.amount}) {
-        for (const std::string& key : keys) {
-          Entry* const credit = credits_.take_latest(key, candidate);
-          if (credit == nullptr) continue;
-          credit->defect = fmt::format("the bank takes it back in row {}", debit.number);
-          return true;
-        }
-      }
-    }
-    std::erase(keys, "");
+  // Returns the credits that `debit` may take back, by the strongest evidence that matches any.
+  std::vector<Entry*> take_credits(const Entry& debit, const EntryKeys& keys) {
+    if (debit.has_unknown_amount) return credits_.take_all(keys.accounts, 0, kMaxAmount);
+    const Decimal amount = -debit.amount;
+    // The sum of several accounts' returns has no exact match.
+    if (debit.accounts.size() > 1) return credits_.take_all(keys.accounts, 0, amount);
+    std::vector<Decimal> amounts = debit.other_amounts;
+    amounts.push_back(amount);
+    std::vector<Entry*> credits = credits_.take_latest(keys.ids, amounts);
+    if (credits.empty())
+      credits = credits_.take_all(keys.ids, amount / kMaxAmountFactor, amount * kMaxAmountFactor);
+    if (credits.empty()) credits = credits_.take_latest(keys.accounts, amounts);
+    if (!credits.empty()) return credits;
     // An unmarked debit below a credit is a refund of a part.
-    const Decimal max_amount = -debit.amount * (debit.is_reversal ? kMaxAmountFactor : 1);
-    for (const std::string& key : keys) {
-      for (Entry* const credit : credits_.take_all(key, max_amount)) {
-        credit->defect =
-            fmt::format("the bank may take it back in row {}, with a fee; if not, enter it by hand",
-                        debit.number);
-      }
-    }
-    return false;
+    if (!debit.is_reversal) return credits_.take_all(keys.texts, amount / kMaxAmountFactor, amount);
+    if (!debit.accounts.empty())
+      return credits_.take_all(keys.accounts, 0, amount * kMaxAmountFactor);
+    // Without an account, the amount suffices where only one transfer has it.
+    std::erase_if(amounts, [&](Decimal candidate) { return credit_counts_[candidate] != 1; });
+    return credits_.take_latest({""}, amounts);
   }
 
   OpenTransfers credits_;
@@ -131,8 +144,7 @@ void hold_returned_transfers(std::vector<Entry>& entries) {
   std::ranges::transform(entries, ordered.begin(), [](Entry& entry) { return &entry; });
   // Files list a day in either order, so its credits come before the debits that may return them.
   std::ranges::sort(ordered, {}, [](const Entry* entry) {
-    return std::tuple(entry->dates.empty() ? Date() : entry->dates[0],
-                      entry->amount < 0 || entry->is_reversal, entry->number);
+    return std::tuple(entry->booking_date, entry->amount < 0 || entry->is_reversal, entry->number);
   });
   ReturnMatcher matcher;
   for (Entry* const entry : ordered) {

@@ -101,6 +101,7 @@ Result<BankExport> parse_statement_file(std::string_view bytes, const Currency& 
     const Date first_date = find_first_booking_date(statement);
     for (Entry& entry : statement.entries) {
       const Date date = entry.dates.empty() ? Date() : entry.dates[0];
+      if (!entry.dates.empty()) entry.booking_date = date;
       entry.number = entries.size() + 1;
       entry.source = statement.format + " " + statement.bank_account.substr(0, kMaxBankAccountSize);
       entry.content = fmt::format("{}\n{}\n{}\n{}\n{}\n{}", entry.source, format_date(date),
