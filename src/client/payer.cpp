@@ -127,7 +127,7 @@ std::vector<NodeStatement> Payer::take_quotes(const ChunkAddress& address) {
 Task<> Payer::settle_payments(const Budget& budget, Duration timeout) {
   if (is_ledger_unavailable_) co_return;
   co_await wait_until(context_.loop, order_released_, timeout,
-                      [&] { return budget.unconfirmed_amount == Amount(); });
+                      [&] { return budget.unconfirmed_addresses.empty(); });
 }
 
 Task<> Payer::report_saved_chunks(Duration timeout) {
@@ -196,12 +196,17 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
   const size_t report_count = request.saved_addresses_size();
   const std::string batch_id = make_batch_id(batch);
   request.set_batch_id(batch_id);
-  const auto outcomes = co_await send_batch(batch, std::move(request));
+  bool is_sent = false;
+  const auto outcomes = co_await send_batch(batch, std::move(request), is_sent);
+  // Any other refusal says nothing about earlier attempts, which the transport may have made.
+  const bool is_answered = outcomes || outcomes.error().code == ErrorCode::kInsufficientFunds ||
+                           outcomes.error().code == ErrorCode::kSpendingLimit ||
+                           outcomes.error().code == ErrorCode::kAccountFrozen;
   pending_report_count_ -= report_count;
   order_released_.notify_all();
   for (size_t index = 0; index < batch.size(); ++index) {
     Order& order = *batch[index];
-    order.budget->unconfirmed_amount -= get_offered_price(order);
+    if (is_answered || !is_sent) order.budget->unconfirmed_amount -= get_offered_price(order);
     order.budget->unconfirmed_addresses.erase(order.address);
     release_order(order);
     order.finished.notify_all();
@@ -227,16 +232,14 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
       order.on_paid(outcome.paid_address, outcome.payment->price, outcome.is_charged);
     }
   }
-  const bool is_answered = outcomes || outcomes.error().code == ErrorCode::kInsufficientFunds ||
-                           outcomes.error().code == ErrorCode::kSpendingLimit ||
-                           outcomes.error().code == ErrorCode::kAccountFrozen;
   if (const auto addresses = list_offered_addresses(batch);
       is_answered && !addresses.empty() && context_.options.on_payments_answered)
     context_.options.on_payments_answered(batch_id, addresses);
 }
 
 Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
-                                                            wire::PayRequest request) {
+                                                            wire::PayRequest request,
+                                                            bool& is_sent) {
   for (const auto& order : batch) {
     wire::ChunkPayment& chunk = *request.add_chunks();
     chunk.set_address(order->address.to_bytes());
@@ -254,6 +257,7 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   if (const auto addresses = list_offered_addresses(batch);
       !addresses.empty() && context_.options.prepare_payments)
     CO_RETURN_IF_ERROR(co_await context_.options.prepare_payments(request.batch_id(), addresses));
+  is_sent = true;
   const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());
   Result<wire::PayResponse> response;
   do {

@@ -52,8 +52,8 @@ class Payer {
   // Consecutive ids share a prefix, for which the ledger keeps one journal entry instead of many.
   std::string make_batch_id(const Batch& batch);
   Task<> settle_batch(Batch batch, wire::PayRequest request);
-  Task<Result<std::vector<PaymentOutcome>>> send_batch(const Batch& batch,
-                                                       wire::PayRequest request);
+  Task<Result<std::vector<PaymentOutcome>>> send_batch(const Batch& batch, wire::PayRequest request,
+                                                       bool& is_sent);
   void release_order(const Order& order);
 
   ClientContext context_;

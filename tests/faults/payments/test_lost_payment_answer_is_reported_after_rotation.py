@@ -7,15 +7,12 @@ In the control the key is not rotated.
 
 import signal
 
-import pytest
-
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
 from harness.programs import wait_until
 
 
-@pytest.mark.known_bug
 def test_lost_payment_answer_is_reported_after_rotation(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()
