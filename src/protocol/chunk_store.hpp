@@ -65,6 +65,8 @@ struct StoreUsage {
   uint64_t unreadable_segment_count = 0;
   // All chunks that have left the index without remove_chunk, also in a cancelled read.
   uint64_t unlisted_chunk_count = 0;
+  // These files were in a directory that has been emptied or replaced. Their chunks are unknown.
+  uint64_t orphaned_segment_count = 0;
 };
 
 // A node's chunks. It verifies no payment proof. A chunk is visible to every method only once it

@@ -32,8 +32,9 @@ Departure::Departure(replication::ReplicationContext context, ChunkStore& store,
 }
 
 std::optional<Duration> Departure::get_verdict_age() const {
-  const bool has_damage = store_.get_usage().unreadable_segment_count > 0 || corrupt_count_ > 0 ||
-                          !unreadable_addresses_.empty() || store_error_;
+  const StoreUsage usage = store_.get_usage();
+  const bool has_damage = usage.unreadable_segment_count + usage.orphaned_segment_count > 0 ||
+                          corrupt_count_ > 0 || !unreadable_addresses_.empty() || store_error_;
   return has_damage ? std::nullopt : get_confirmation_age();
 }
 
@@ -57,6 +58,12 @@ std::string Departure::describe_progress() const {
             ? store_error_->message
             : fmt::format("{} segment files are partly unreadable or missing, and may hold others",
                           store_.get_usage().unreadable_segment_count);
+    if (const uint64_t count = store_.get_usage().orphaned_segment_count) {
+      cause = fmt::format(
+          "{} segment files of an earlier chunks directory or disk are missing, and may hold "
+          "others",
+          count);
+    }
     if (const size_t count = corrupt_count_ + unreadable_addresses_.size()) {
       cause = fmt::format(
           "{} unreadable, corrupt or missing ones are not known to have {} other copies", count,

@@ -17,6 +17,8 @@ constexpr const char* kIndexFileName = "index.sqlite";
 constexpr uint64_t kMaxHiddenBytes = kMiB;
 // Bounds the memory for the table of the open segment, whose chunks may be tiny.
 constexpr size_t kMaxSegmentRecordCount = 16'384;
+// A read error may be transient.
+constexpr int kMaxFailedUpdateCount = 3;
 // A newer empty segment may be one that another program has begun to restore.
 constexpr std::chrono::hours kMinEmptySegmentAge{24};
 
@@ -37,12 +39,23 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
       !probe && probe.error().code == ErrorCode::kInvalidDataDirectory) {
     return std::unexpected(probe.error());
   }
+  std::optional<PinnedDirectory> copy_directory;
+  if (!options.list_copy_directory.empty()) {
+    ASSIGN_OR_RETURN(copy_directory, PinnedDirectory::open(options.list_copy_directory));
+  }
+  SegmentInventory inventory(segments.get_directory(), std::move(copy_directory));
   ASSIGN_OR_RETURN(auto index,
                    recover_index(options.directory / kIndexFileName, segments, damage_log));
-  auto store = std::make_unique<BlockingStore>(std::move(options), std::move(segments),
-                                               std::move(index), std::move(damage_log));
+  auto store =
+      std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index),
+                                      std::move(damage_log), std::move(inventory));
   log_failure(store->collect_garbage());
-  RETURN_IF_ERROR(store->update_segments(0));
+  Result<> updated = store->update_segments(0);
+  if (store->index_->is_corrupt() || (!updated && may_be_index_damage(updated.error()))) {
+    RETURN_IF_ERROR(store->rebuild_index());
+    updated = store->update_segments(0);
+  }
+  RETURN_IF_ERROR(updated);
   log_failure(store->index_->remove_hidden_records());
   ASSIGN_OR_RETURN(const auto segment_sizes, store->segments_.list_segments());
   SegmentSummaryMap summaries = store->index_->list_segments();
@@ -60,11 +73,18 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
 }
 
 BlockingStore::BlockingStore(SegmentStoreOptions options, SegmentDirectory segments,
-                             std::unique_ptr<ChunkIndex> index, DamageLog damage_log)
+                             std::unique_ptr<ChunkIndex> index, DamageLog damage_log,
+                             SegmentInventory inventory)
     : options_(std::move(options)),
       segments_(std::move(segments)),
       index_(std::move(index)),
-      damage_log_(std::move(damage_log)) {}
+      damage_log_(std::move(damage_log)),
+      inventory_(std::move(inventory)) {}
+
+// Nothing but the index has the final size of the open segment.
+BlockingStore::~BlockingStore() {
+  if (index_ && has_updated_segments_) inventory_.update_lists(get_parts());
+}
 
 std::vector<Result<>> BlockingStore::put_chunks(const std::vector<NewChunk>& chunks) {
   const std::scoped_lock lock(write_mutex_);
@@ -156,8 +176,19 @@ Result<> BlockingStore::maintain_index() {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(segments_.check_attached());
   if (index_) verify_next_rows();
-  if (!index_ || index_->is_corrupt()) RETURN_IF_ERROR(rebuild_index());
-  RETURN_IF_ERROR(update_segments(1));
+  if (!index_ || index_->is_corrupt() || failed_update_count_ >= kMaxFailedUpdateCount) {
+    // During an outage of the disk, a scan would miss intact records.
+    const Result<> online = segments_.check_disk_online();
+    if (!online) failed_update_count_ = 0;
+    RETURN_IF_ERROR(online);
+    RETURN_IF_ERROR(rebuild_index());
+  }
+  const Result<> updated = update_segments(1);
+  // The verification reads only the rows of chunks, and so misses a bad sector in another table.
+  const bool is_suspect =
+      !updated && may_be_index_damage(updated.error()) && !index_->list_garbage();
+  failed_update_count_ = is_suspect ? failed_update_count_ + 1 : 0;
+  RETURN_IF_ERROR(updated);
   return index_->remove_hidden_records();
 }
 
@@ -170,7 +201,8 @@ StoreUsage BlockingStore::get_usage() const {
           recovery_count_,
           lost_chunk_count_,
           unreadable_segment_count_,
-          lost_chunk_count_ + discarded_chunk_count_};
+          lost_chunk_count_ + discarded_chunk_count_,
+          orphaned_segment_count_};
 }
 
 bool BlockingStore::may_contain(const ChunkAddress& address) const {
@@ -192,9 +224,8 @@ void BlockingStore::verify_next_rows() {
 }
 
 Result<> BlockingStore::rebuild_index() {
-  // During an outage of the disk, a scan would miss intact records.
-  if (auto probe = segments_.probe_disk(); !probe && probe.error().code != ErrorCode::kDiskFull)
-    return probe;
+  spdlog::warn("rebuilding the chunk index, which is damaged");
+  failed_update_count_ = 0;
   const StoreUsage usage = get_usage();
   std::unique_lock lock(index_mutex_);
   last_usage_ = usage;
@@ -205,7 +236,7 @@ Result<> BlockingStore::rebuild_index() {
   follower_ = {};
   backfill_ = {};
   ASSIGN_OR_RETURN(index,
-                   recover_index(options_.directory / kIndexFileName, segments_, damage_log_));
+                   replace_index(options_.directory / kIndexFileName, segments_, damage_log_));
   lock.lock();
   index_ = std::move(index);
   ++recovery_count_;
@@ -213,6 +244,7 @@ Result<> BlockingStore::rebuild_index() {
 }
 
 Result<> BlockingStore::update_segments(size_t max_deferred_count) {
+  RETURN_IF_ERROR(inventory_.adopt_orphans(get_parts()));
   const uint64_t previous_count = index_->get_chunk_count();
   const Result<uint64_t> found_count = follower_.update_index(get_parts(), max_deferred_count);
   // An update that fails may have unlisted chunks too.
@@ -227,7 +259,9 @@ Result<> BlockingStore::update_segments(size_t max_deferred_count) {
   RETURN_IF_ERROR(found_count);
   log_damage(get_parts(), {});
   if (writer_ && follower_.get_file_size(writer_->get_id()) != writer_->get_size()) writer_.reset();
-  update_segment_list();
+  inventory_.update_lists(get_parts());
+  has_updated_segments_ = true;
+  orphaned_segment_count_ = inventory_.count_orphans();
   unreadable_segment_count_ = follower_.count_unreadable_segments();
   // A copy that the scan has replaced is erased while the replacement is known to be intact.
   log_failure(collect_garbage());
@@ -326,8 +360,8 @@ Result<> BlockingStore::append_chunks(const std::vector<const NewChunk*>& chunks
     log_failure(segments_.get_tables().write_table(writer_->get_id(), writer_->get_size(),
                                                    std::move(writer_->get_records())));
     close_segment();
-  } else if (!segment_list_.get_sizes().contains(writer_->get_id())) {
-    update_segment_list();
+  } else if (!inventory_.has_segment(writer_->get_id())) {
+    inventory_.update_lists(get_parts());
   }
   log_failure(collect_garbage());
   return {};
@@ -337,20 +371,7 @@ void BlockingStore::close_segment() {
   const SegmentId id = writer_->get_id();
   writer_.reset();
   remove_segment_if_empty(id);
-  update_segment_list();
-}
-
-// The growth of the open segment causes no write.
-void BlockingStore::update_segment_list() {
-  const SegmentList::SizeMap& listed_sizes = segment_list_.get_sizes();
-  SegmentList::SizeMap sizes;
-  for (const auto& [id, summary] : index_->list_segments()) {
-    if (summary.record_bytes == 0) continue;
-    const bool keeps_size = writer_ && writer_->get_id() == id && listed_sizes.contains(id);
-    sizes[id] = keeps_size ? listed_sizes.at(id) : summary.indexed_size;
-  }
-  // A full disk is reported elsewhere, and each update of the segments tries again.
-  std::ignore = segment_list_.set_sizes(std::move(sizes));
+  inventory_.update_lists(get_parts());
 }
 
 Result<> BlockingStore::erase_record(const RecordLocation& location) {
@@ -404,11 +425,7 @@ Result<> BlockingStore::collect_garbage() {
 
 void BlockingStore::remove_segment_if_empty(SegmentId id) {
   if (writer_ && writer_->get_id() == id) return;
-  log_failure(segments_.remove_if_empty(id, [&] {
-    SegmentList::SizeMap sizes = segment_list_.get_sizes();
-    sizes.erase(id);
-    return segment_list_.set_sizes(std::move(sizes));
-  }));
+  log_failure(segments_.remove_if_empty(id, [&] { return inventory_.remove_segment(id); }));
 }
 
 }  // namespace larkspur::storage

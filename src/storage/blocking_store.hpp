@@ -10,7 +10,7 @@
 #include "storage/chunk_index.hpp"
 #include "storage/segment_directory.hpp"
 #include "storage/segment_follower.hpp"
-#include "storage/segment_list.hpp"
+#include "storage/segment_inventory.hpp"
 #include "storage/store_options.hpp"
 #include "storage/table_backfill.hpp"
 
@@ -36,7 +36,9 @@ class BlockingStore {
  public:
   static Result<std::unique_ptr<BlockingStore>> open(SegmentStoreOptions options);
   BlockingStore(SegmentStoreOptions options, SegmentDirectory segments,
-                std::unique_ptr<ChunkIndex> index, DamageLog damage_log);
+                std::unique_ptr<ChunkIndex> index, DamageLog damage_log,
+                SegmentInventory inventory);
+  ~BlockingStore();
 
   // Stores `chunks`, whose records total at most kMaxBatchSize, with one sync. Returns one result
   // per chunk.
@@ -86,7 +88,6 @@ class BlockingStore {
   Result<bool> admit_chunk(const NewChunk& chunk, uint64_t& admitted_bytes);
   Result<> append_chunks(const std::vector<const NewChunk*>& chunks);
   void close_segment();
-  void update_segment_list();
   Result<> erase_record(const RecordLocation& location);
   Result<> remove_record(const RecordLocation& location);
   Result<> collect_garbage();
@@ -102,13 +103,16 @@ class BlockingStore {
   std::atomic<uint64_t> lost_chunk_count_ = 0;
   std::atomic<uint64_t> discarded_chunk_count_ = 0;
   std::atomic<uint64_t> unreadable_segment_count_ = 0;
+  std::atomic<uint64_t> orphaned_segment_count_ = 0;
   std::atomic<uint64_t> capacity_bytes_ = 0;
   std::mutex write_mutex_;
   std::optional<SegmentWriter> writer_;
   SegmentFollower follower_;
   TableBackfill backfill_;
   DamageLog damage_log_;
-  SegmentList segment_list_{segments_.get_directory()};
+  SegmentInventory inventory_;
+  bool has_updated_segments_ = false;  // Until then the lists may know more than the index.
+  int failed_update_count_ = 0;        // In a row, with an error that the index may have caused.
   // Only the next process tries these again: a bad sector must not delay every write.
   std::vector<RecordLocation> failed_erasures_;
 };

@@ -16,6 +16,7 @@ constexpr size_t kOffsetOffset = 8;
 constexpr size_t kProofSizeOffset = 16;
 constexpr size_t kPayloadSizeOffset = 20;
 constexpr size_t kAddressOffset = 24;
+constexpr uint32_t kResolutionMark = 1;  // The proof size of an entry with a zero address.
 
 std::string encode_entry(const RecordLocation& location) {
   const std::string fields = encode_big_endian(std::to_underlying(location.segment_id)) +
@@ -59,11 +60,14 @@ std::optional<RecordLocation> DamageLog::find_record(SegmentId id, uint64_t offs
   return entry == records_.end() ? std::nullopt : std::optional(entry->second);
 }
 
-size_t DamageLog::count_missing_segments(const std::map<SegmentId, uint64_t>& file_sizes) const {
-  return (is_complete_ ? 0 : 1) + std::ranges::count_if(segment_sizes_, [&](const auto& segment) {
-           const auto file = file_sizes.find(segment.first);
-           return file == file_sizes.end() || file->second < segment.second;
-         });
+RecordLocation DamageLog::make_segment_entry(SegmentId id, SegmentExtent extent) {
+  return {.segment_id = id,
+          .offset = extent.size,
+          .payload_size = static_cast<uint32_t>(extent.record_bytes / kBlockSize)};
+}
+
+RecordLocation DamageLog::make_resolution_entry(SegmentId id, SegmentExtent extent) {
+  return {.segment_id = id, .offset = extent.size, .proof_size = kResolutionMark};
 }
 
 std::vector<RecordLocation> DamageLog::decode_entries(std::string_view bytes) {
@@ -82,8 +86,14 @@ std::vector<RecordLocation> DamageLog::decode_entries(std::string_view bytes) {
 bool DamageLog::insert_entry(const RecordLocation& location) {
   if (location.address != ChunkAddress{})
     return records_.try_emplace({location.segment_id, location.offset}, location).second;
-  uint64_t& size = segment_sizes_[location.segment_id];
-  return std::exchange(size, std::max(size, location.offset)) < location.offset;
+  if (location.proof_size == kResolutionMark)
+    return missing_segments_.erase(location.segment_id) > 0;
+  const SegmentExtent added{location.offset, uint64_t{location.payload_size} * kBlockSize};
+  const auto [entry, is_new] = missing_segments_.try_emplace(location.segment_id, added);
+  // A segment that is lost again during its restore still owes the records of the first loss.
+  if (!is_new && added.size <= entry->second.size) return false;
+  entry->second = added;
+  return true;
 }
 
 Result<> DamageLog::write_pending_bytes() {

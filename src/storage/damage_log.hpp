@@ -4,8 +4,7 @@
 #include <optional>
 #include <ranges>
 
-#include "storage/pinned_directory.hpp"
-#include "storage/record_format.hpp"
+#include "storage/segment_list.hpp"
 
 namespace larkspur::storage {
 
@@ -22,15 +21,20 @@ class DamageLog {
   // Returns those entries, for add_encoded_entries of the next process.
   const std::string& get_pending_entries() const { return pending_bytes_; }
   void add_encoded_entries(std::string_view bytes) { add_records(decode_entries(bytes)); }
-  // Returns an entry that stands for all records of a segment of `size` bytes.
-  static RecordLocation make_segment_entry(SegmentId id, uint64_t size) { return {{}, id, size}; }
+  // Returns an entry that stands for all records of a segment.
+  static RecordLocation make_segment_entry(SegmentId id, SegmentExtent extent);
+  // Returns an entry that ends the earlier ones of that kind, because the records have returned.
+  static RecordLocation make_resolution_entry(SegmentId id, SegmentExtent extent);
 
   std::optional<RecordLocation> find_record(SegmentId id, uint64_t offset) const;
   // Includes the chunks that are listed again.
   auto get_records() const { return std::views::values(records_); }
-  // Returns how many segment entries `file_sizes` lacks or lists as shorter. An incomplete log
-  // counts as one, because no scan finds the records of a missing segment again.
-  size_t count_missing_segments(const std::map<SegmentId, uint64_t>& file_sizes) const;
+  // Returns the segment entries that are not resolved.
+  const SegmentExtents& get_missing_segments() const { return missing_segments_; }
+  // An incomplete log counts as one, because no scan finds the records of a missing segment again.
+  size_t count_missing_segments() const {
+    return missing_segments_.size() + (is_complete_ ? 0 : 1);
+  }
   // Returns false if the file was unreadable or had an entry with a wrong checksum.
   bool is_complete() const { return is_complete_; }
 
@@ -43,7 +47,7 @@ class DamageLog {
 
   PinnedDirectory directory_;
   std::map<std::pair<SegmentId, uint64_t>, RecordLocation> records_;
-  std::map<SegmentId, uint64_t> segment_sizes_;
+  SegmentExtents missing_segments_;
   std::string pending_bytes_;
   std::optional<uint64_t> pending_offset_;  // Of a write that has failed.
   bool is_complete_ = true;

@@ -72,6 +72,117 @@ TEST_F(DamageReportTest, HasASegmentOfAnEarlierReleaseThatIsTruncatedWithTheInde
   expect_report({}, 1);
 }
 
+TEST_F(DamageReportTest, HasTheEndOfTheOpenSegmentThatIsLostWithTheIndex) {
+  store.reset();
+  fs::resize_file(segment_path, first.get_record_size());
+  reopen_without_index();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, HasTheEndOfTheOpenSegmentAfterACrash) {
+  loop.run_for(11s);
+  const fs::path list_path = options.directory / "segment-list";
+  const std::string list = read_file(list_path, kMiB).value();
+  store.reset();
+  ASSERT_TRUE(write_file(list_path, list, Overwrite::kYes));
+  fs::resize_file(segment_path, first.get_record_size());
+  reopen_without_index();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, HasASegmentWhoseRestoreHasOnlySetItsSize) {
+  ASSERT_TRUE(remove_chunk(full));
+  const std::string bytes = read_file(segment_path, 2 * kMiB).value();
+  const size_t last_offset = bytes.size() - last.get_record_size();
+  store.reset();
+  fs::remove(segment_path);
+  reopen_without_index();
+  ASSERT_TRUE(write_file(segment_path, bytes.substr(0, first.get_record_size()), Overwrite::kNo));
+  fs::resize_file(segment_path, bytes.size());
+  expect_report({}, 1);
+  overwrite_bytes(segment_path, last_offset, bytes.substr(last_offset));
+  expect_report({});
+  ASSERT_TRUE(remove_chunk(first));
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, HasASegmentThatGainsHolesWhileTheIndexIsLost) {
+  store.reset();
+  const uint64_t size = fs::file_size(segment_path);
+  fs::resize_file(segment_path, first.get_record_size());
+  fs::resize_file(segment_path, size);
+  reopen_without_index();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, HasAMissingSegmentAfterTheLogAndTheIndexHaveFailed) {
+  const fs::path log_path = options.directory / "damaged-records";
+  ASSERT_TRUE(fs::create_directory(log_path));
+  fs::remove(segment_path);
+  ASSERT_TRUE(loop.run_task(store->refresh_index()));
+  store.reset();
+  fs::remove(log_path);
+  reopen_without_index();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, HasTheSegmentsOfAReplacedDirectoryUntilTheyReturn) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  store.reset();
+  const fs::path old_directory = directory.get_path() / "old";
+  fs::rename(options.directory, old_directory);
+  for (uint64_t seed = 10; seed < 13; ++seed) {
+    reopen_store();
+    ASSERT_TRUE(put_chunk(make_chunk(seed, kMiB)));
+    EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
+  }
+  fs::copy_file(old_directory / segment_path.filename(), segment_path);
+  expect_report({});
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
+}
+
+TEST_F(DamageReportTest, CountsNoOrphanAfterRemovalsOrTheLossOfTheList) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  reopen_store();
+  ASSERT_TRUE(remove_chunk(make_chunk(4)));
+  ASSERT_TRUE(remove_chunk(full));
+  store.reset();
+  fs::remove(options.directory / "segment-list");
+  reopen_without_index();
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, HasASegmentWhoseSizeIsUnreadableUntilItReturns) {
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  const fs::path moved_path = directory.get_path() / "moved";
+  fs::rename(segment_path, moved_path);
+  // Like a damaged inode, this link fails each call on its path.
+  fs::create_symlink(segment_path, segment_path);
+  expect_report({first.address, full.address, last.address}, 1);
+  expect_exact_content({make_chunk(4)});
+  reopen_without_index();
+  expect_exact_content({make_chunk(4)});
+  fs::rename(moved_path, segment_path);
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, HasASegmentThatCannotBeSyncedAtAStart) {
+  options.sync_segment = [&](const File& file) -> Result<> {
+    if (file.get_path() == segment_path) return make_system_error(EIO, "sync");
+    return sync_file_data(file);
+  };
+  reopen_without_index();
+  expect_report({}, 1);
+  options.sync_segment = sync_file_data;
+  reopen_store();
+  expect_exact_content({first, full, last});
+}
+
 TEST_F(DamageReportTest, HasALostSegmentThatIsNewerThanARestoredIndex) {
   store.reset();
   loop.run_for(0s);

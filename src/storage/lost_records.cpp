@@ -67,8 +67,9 @@ Result<> log_missing_records(StoreParts store, const std::set<SegmentId>& ids,
     }
     return Result<>();
   }));
+  SegmentSummaryMap summaries = store.index.list_segments();
   for (const auto& [id, size] : required_sizes)
-    entries.push_back(DamageLog::make_segment_entry(id, size));
+    entries.push_back(DamageLog::make_segment_entry(id, {size, summaries[id].record_bytes}));
   log_damage(store, entries);
   return {};
 }
@@ -91,13 +92,27 @@ void log_damage(StoreParts store, std::span<const RecordLocation> locations) {
 }
 
 void log_lost_records(StoreParts store, SegmentId id, std::span<const RecordLocation> locations,
-                      uint64_t segment_size) {
+                      SegmentExtent extent) {
   if (locations.empty()) return;
   if (store.log.get_records().size() + locations.size() <= kMaxLoggedRecordCount) {
     log_damage(store, locations);
   } else {
-    log_damage(store, std::array{DamageLog::make_segment_entry(id, segment_size)});
+    log_damage(store, std::array{DamageLog::make_segment_entry(id, extent)});
   }
+}
+
+void resolve_restored_segments(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
+  if (store.log.get_missing_segments().empty()) return;
+  SegmentSummaryMap summaries = store.index.list_segments();
+  std::vector<RecordLocation> entries;
+  for (const auto& [id, extent] : store.log.get_missing_segments()) {
+    const auto file = file_sizes.find(id);
+    const uint64_t record_bytes = summaries[id].record_bytes;
+    if (file != file_sizes.end() && file->second >= extent.size && record_bytes > 0 &&
+        (record_bytes == extent.record_bytes || record_bytes == file->second))
+      entries.push_back(DamageLog::make_resolution_entry(id, extent));
+  }
+  log_damage(store, entries);
 }
 
 Result<size_t> hide_erased_records(StoreParts store, const std::set<SegmentId>& ids,

@@ -23,7 +23,11 @@ void log_damage(StoreParts store, std::span<const RecordLocation> locations);
 
 // Logs records that are not in their segment's file. Beyond a limit, it logs the segment instead.
 void log_lost_records(StoreParts store, SegmentId id, std::span<const RecordLocation> locations,
-                      uint64_t segment_size);
+                      SegmentExtent extent);
+
+// Resolves the log's entry of each segment whose records are all listed again. A file of the right
+// size proves nothing: a restore may set the size first, and leaves holes that look like erasures.
+void resolve_restored_segments(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes);
 
 enum class RecordPart { kHeader, kWhole };
 

@@ -25,6 +25,11 @@ Result<File> PinnedDirectory::open_file(const std::string& name, FileAccess acce
   return make_file_error(handle.error(), "open", get_path() / name);
 }
 
+bool PinnedDirectory::is_forbidden(const std::string& name) const {
+  const auto handle = platform::open_child(directory_->get_handle(), name, FileAccess::kRead);
+  return !handle && handle.error() == std::errc::permission_denied;
+}
+
 Result<> PinnedDirectory::remove_file(const std::string& name) const {
   return describe_failure(platform::remove_child(directory_->get_handle(), name), "delete",
                           get_path() / name);

@@ -22,6 +22,8 @@ class PinnedDirectory {
   Result<> lock() const { return directory_->lock(); }
 
   Result<File> open_file(const std::string& name, FileAccess access) const;
+  // Returns whether the process lacks the permission to read the file.
+  bool is_forbidden(const std::string& name) const;
   Result<> remove_file(const std::string& name) const;
 
  private:

@@ -19,33 +19,50 @@ Result<SegmentTable> read_current_table(StoreParts store, SegmentId id) {
   return table;
 }
 
+SegmentExtent get_extent(const SegmentTable& table) {
+  SegmentExtent extent{table.segment_size};
+  for (const RecordLocation& record : table.records)
+    extent.record_bytes += record.get_record_size();
+  return extent;
+}
+
 // A table is deleted before its segment, so one without a segment shows a loss.
 Result<> log_missing_segments(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
   ASSIGN_OR_RETURN(const auto table_sizes, store.segments.list_files(kTableExtension));
   for (const auto& [id, table_size] : table_sizes) {
     if (file_sizes.contains(id)) continue;
     if (const auto table = read_current_table(store, id))
-      log_lost_records(store, id, table->records, table->segment_size);
+      log_lost_records(store, id, table->records, get_extent(*table));
   }
   return {};
+}
+
+// A scan takes each hole for an erasure. A table would name the records in it.
+bool has_unexplained_holes(StoreParts store, SegmentId id, SegmentExtent extent,
+                           uint64_t file_size) {
+  const auto data_bytes = store.segments.count_data_bytes(id);
+  if (!data_bytes || data_bytes->second >= extent.record_bytes) return false;
+  const auto table = store.segments.get_tables().read_table(id);
+  return !table || table->segment_size != file_size;
 }
 
 // Logs the losses that the index cannot know, because it is new or an older copy.
 void log_unindexed_losses(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
   SegmentSummaryMap summaries = store.index.list_segments();
   const SegmentList list(store.segments.get_directory());
-  for (const auto& [id, size] : list.get_sizes()) {
+  for (const auto& [id, extent] : list.get_extents()) {
     const auto file = file_sizes.find(id);
     const uint64_t file_size = file == file_sizes.end() ? 0 : file->second;
-    if (std::max(file_size, summaries[id].indexed_size) >= size) continue;
+    if (summaries[id].indexed_size >= extent.size) continue;
+    if (file_size >= extent.size && !has_unexplained_holes(store, id, extent, file_size)) continue;
     // A full disk keeps the list from dropping a segment whose loss the index has logged.
     if (store.index.is_built() &&
         std::ranges::count(store.log.get_records(), id, &RecordLocation::segment_id) > 0)
       continue;
     if (const auto table = read_current_table(store, id); table && file == file_sizes.end()) {
-      log_lost_records(store, id, table->records, size);
+      log_lost_records(store, id, table->records, get_extent(*table));
     } else {
-      log_damage(store, std::array{DamageLog::make_segment_entry(id, size)});
+      log_damage(store, std::array{DamageLog::make_segment_entry(id, extent)});
     }
   }
 }
@@ -55,9 +72,10 @@ void log_unindexed_losses(StoreParts store, const std::map<SegmentId, uint64_t>&
 Result<std::vector<RecordLocation>> read_live_records(StoreParts store, SegmentId id,
                                                       uint64_t file_size) {
   ASSIGN_OR_RETURN(SegmentTable table, read_current_table(store, id));
+  const SegmentExtent extent = get_extent(table);
   if (table.segment_size != file_size) {
     if (!table.records.empty() && table.records.back().get_end_offset() > file_size)
-      log_damage(store, std::array{DamageLog::make_segment_entry(id, table.segment_size)});
+      log_damage(store, std::array{DamageLog::make_segment_entry(id, extent)});
     return make_error(ErrorCode::kCorruptData,
                       "segment {:016x} has {} bytes, but its table expects {}",
                       std::to_underlying(id), file_size, table.segment_size);
@@ -66,7 +84,7 @@ Result<std::vector<RecordLocation>> read_live_records(StoreParts store, SegmentI
   const auto lost_records = std::ranges::partition(
       table.records, [&](const RecordLocation& record) { return !overlaps_hole(record, extents); });
   // If a power loss has undone a tombstone, `leave` only asks for that chunk's other copies.
-  log_lost_records(store, id, lost_records, file_size);
+  log_lost_records(store, id, lost_records, extent);
   table.records.erase(lost_records.begin(), lost_records.end());
   return std::move(table.records);
 }
@@ -107,8 +125,11 @@ Result<> update_index(StoreParts store) {
     const uint64_t size = summaries[id].indexed_size;
     if (size == file_size) continue;
     spdlog::info("indexing {} bytes of segment {:016x}", file_size - size, std::to_underlying(id));
-    RETURN_IF_ERROR(
-        SegmentIndexer(store, id, {size, size, file_size, is_new_segment}).index_records());
+    const Result<> indexed =
+        SegmentIndexer(store, id, {size, size, file_size, is_new_segment}).index_records();
+    // The SegmentFollower retries an unreadable segment, and counts it.
+    if (!indexed && (!may_be_index_damage(indexed.error()) || store.index.is_corrupt()))
+      return indexed;
   }
   return {};
 }
@@ -122,31 +143,51 @@ Result<std::unique_ptr<ChunkIndex>> open_empty_index(const std::filesystem::path
   return ChunkIndex::open(index_path);
 }
 
+Result<std::unique_ptr<ChunkIndex>> build_memory_index(const Error& cause,
+                                                       const SegmentDirectory& segments,
+                                                       DamageLog& log) {
+  spdlog::warn("keeping the chunk index in memory until the next start: {}", cause.message);
+  ASSIGN_OR_RETURN(auto index, ChunkIndex::open(":memory:"));
+  RETURN_IF_ERROR(update_index({*index, segments, log}));
+  return index;
+}
+
 }  // namespace
+
+bool may_be_index_damage(const Error& error) {
+  using enum ErrorCode;
+  return error.code != kDiskFull && error.code != kUnsupportedVersion && error.code != kBusy;
+}
 
 Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& index_path,
                                                   const SegmentDirectory& segments,
                                                   DamageLog& log) {
-  using enum ErrorCode;
+  // A directory that cannot be listed is no reason to discard the index.
+  RETURN_IF_ERROR(segments.list_segments());
   auto index = ChunkIndex::open(index_path);
-  if (!index && (index.error().code == kUnsupportedVersion || index.error().code == kBusy))
-    return index;
   if (index && !(*index)->is_built() && !(*index)->list_segments().empty())
     index = make_error(ErrorCode::kCorruptData, "its last rebuild was interrupted");
-  // SQLite reports damage with almost any code, such as that of a read-only database.
-  if (!index && index.error().code != kDiskFull) {
-    spdlog::warn("rebuilding the chunk index: {}", index.error().message);
-    index = open_empty_index(index_path);
-  }
   const Result<> updated =
       index ? update_index({**index, segments, log}) : std::unexpected(index.error());
   if (updated) return index;
-  if (index && updated.error().code != kDiskFull) return std::unexpected(updated.error());
-  spdlog::warn("keeping the chunk index in memory until the next start: {}",
-               updated.error().message);
-  ASSIGN_OR_RETURN(auto memory_index, ChunkIndex::open(":memory:"));
-  RETURN_IF_ERROR(update_index({*memory_index, segments, log}));
-  return memory_index;
+  index = nullptr;
+  if (updated.error().code == ErrorCode::kDiskFull)
+    return build_memory_index(updated.error(), segments, log);
+  if (!may_be_index_damage(updated.error())) return std::unexpected(updated.error());
+  spdlog::warn("rebuilding the chunk index: {}", updated.error().message);
+  return replace_index(index_path, segments, log);
+}
+
+Result<std::unique_ptr<ChunkIndex>> replace_index(const std::filesystem::path& index_path,
+                                                  const SegmentDirectory& segments,
+                                                  DamageLog& log) {
+  auto index = open_empty_index(index_path);
+  const Result<> updated =
+      index ? update_index({**index, segments, log}) : std::unexpected(index.error());
+  if (updated) return index;
+  if (index && updated.error().code != ErrorCode::kDiskFull)
+    return std::unexpected(updated.error());
+  return build_memory_index(updated.error(), segments, log);
 }
 
 }  // namespace larkspur::storage

@@ -150,7 +150,11 @@ Result<std::map<SegmentId, uint64_t>> SegmentDirectory::list_files(
   std::map<SegmentId, uint64_t> sizes;
   try {
     for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path())) {
-      if (const auto id = parse_file_name(entry.path(), extension)) sizes[*id] = entry.file_size();
+      const auto id = parse_file_name(entry.path(), extension);
+      if (!id) continue;
+      std::error_code error;
+      const uint64_t size = entry.file_size(error);
+      sizes[*id] = error ? 0 : size;
     }
   } catch (const std::filesystem::filesystem_error& error) {
     return make_error(ErrorCode::kIoError, "{}", error.what());
@@ -202,6 +206,10 @@ Result<platform::FileStatus> SegmentDirectory::get_status(SegmentId id) const {
                           "get the status of", path);
 }
 
+bool SegmentDirectory::is_forbidden(SegmentId id) const {
+  return directory_.is_forbidden(get_segment_name(id));
+}
+
 Result<SegmentWriter> SegmentDirectory::create_segment() const {
   const SegmentId id{SystemRandom()()};
   ASSIGN_OR_RETURN(File file, open_segment(id, FileAccess::kCreateNew));
@@ -247,7 +255,8 @@ Result<> SegmentDirectory::scan_segment(SegmentId id, uint64_t offset, const Rec
   ASSIGN_OR_RETURN(const File file, open_segment(id, FileAccess::kRead));
   // The previous process may have ended before its sync, or its sync may have failed and left
   // pages in the cache that are not on the disk.
-  RETURN_IF_ERROR(sync_(file));
+  if (const Result<> synced = sync_(file); !synced)
+    return std::unexpected(Error{ErrorCode::kIoError, synced.error().message});
   std::ignore = platform::evict_cached_pages(file.get_handle(), offset);
   while (true) {
     std::array<char, kBlockSize> block{};
@@ -303,6 +312,11 @@ Result<> SegmentDirectory::probe_disk() const {
   RETURN_IF_ERROR(file.write_at(0, std::string(kBlockSize, 'x')));
   RETURN_IF_ERROR(sync_(file));
   return punch_hole(file, 0, kBlockSize);
+}
+
+Result<> SegmentDirectory::check_disk_online() const {
+  const Result<> probe = probe_disk();
+  return !probe && probe.error().code == ErrorCode::kDiskFull ? Result<>() : probe;
 }
 
 Result<File> SegmentDirectory::open_segment(SegmentId id, FileAccess access) const {

@@ -86,7 +86,8 @@ class SegmentDirectory {
 
   // Returns the size of each segment.
   Result<std::map<SegmentId, uint64_t>> list_segments() const;
-  // Returns the size of each file that is named by a segment id and `extension`.
+  // Returns the size of each file that is named by a segment id and `extension`. A file whose
+  // size is unreadable has 0, so that it keeps no other file from being used.
   Result<std::map<SegmentId, uint64_t>> list_files(std::string_view extension) const;
   Result<Extents> list_extents(SegmentId id) const;
   // Returns a lower and an upper bound of a segment's size without its holes. They differ if blocks
@@ -95,6 +96,7 @@ class SegmentDirectory {
   // Returns the most zeros that an erasure leaves on one side of a hole.
   Result<uint64_t> get_hole_margin(SegmentId id) const;
   Result<platform::FileStatus> get_status(SegmentId id) const;
+  bool is_forbidden(SegmentId id) const;
   Result<SegmentWriter> create_segment() const;
   // Deletes the segment file, and its table, if all of it is a hole and `prepare_removal` succeeds.
   Result<> remove_if_empty(SegmentId id, const std::function<Result<>()>& prepare_removal) const;
@@ -119,6 +121,8 @@ class SegmentDirectory {
 
   // Writes, syncs and erases one block. Returns kInvalidDataDirectory if holes are unsupported.
   Result<> probe_disk() const;
+  // As probe_disk, but succeeds on a full disk. A failure shows that errors may be transient.
+  Result<> check_disk_online() const;
 
  private:
   Result<File> open_segment(SegmentId id, FileAccess access) const;

@@ -26,12 +26,11 @@ bool is_checked(const SegmentSummary& summary, uint64_t change_time_ns) {
 }  // namespace
 
 Result<uint64_t> SegmentFollower::update_index(StoreParts store, size_t max_deferred_count) {
-  ASSIGN_OR_RETURN(const auto file_sizes, store.segments.list_segments());
+  ASSIGN_OR_RETURN(VersionMap versions, list_versions(store));
+  std::map<SegmentId, uint64_t> file_sizes;
+  for (const auto& [id, version] : versions) file_sizes[id] = version.file_size;
   RETURN_IF_ERROR(forget_lost_segments(store, file_sizes));
   ASSIGN_OR_RETURN(const auto garbage, store.index.list_garbage());
-  VersionMap versions;
-  for (const auto& [id, size] : file_sizes)
-    versions[id] = {size, get_change_time_ns(store.segments, id)};
   for (const RecordLocation& location : garbage) {
     if (versions.contains(location.segment_id))
       versions[location.segment_id].record_bytes += location.get_record_size();
@@ -47,7 +46,6 @@ Result<uint64_t> SegmentFollower::update_index(StoreParts store, size_t max_defe
   const bool is_first_update = std::exchange(is_first_update_, false);
   const uint64_t retained_count = store.index.get_chunk_count();
   SegmentSummaryMap summaries = store.index.list_segments();
-  missing_segment_count_ = store.log.count_missing_segments(file_sizes);
   std::erase_if(states_, [&](const auto& entry) { return !file_sizes.contains(entry.first); });
   ScanBudget budget{max_deferred_count, is_first_update ? kMaxInitiallyScannedBytes : UINT64_MAX};
   VersionMap suspect_versions;
@@ -79,6 +77,8 @@ Result<uint64_t> SegmentFollower::update_index(StoreParts store, size_t max_defe
   const uint64_t found_count = store.index.get_chunk_count() - retained_count;
   RETURN_IF_ERROR(hide_records_in_holes(store, suspect_versions));
   for (const auto& [id, version] : suspect_versions) states_[id].has_listed_records = true;
+  resolve_restored_segments(store, file_sizes);
+  missing_segment_count_ = store.log.count_missing_segments();
   save_checks(store.index);
   return found_count;
 }
@@ -101,6 +101,22 @@ bool SegmentFollower::SegmentState::is_retry_due() const {
   if (coverage == Coverage::kComplete) return update_count == 1;
   return std::has_single_bit(update_count) ||
          (coverage == Coverage::kUnreadable && update_count % kMaxRetryUpdateCount == 0);
+}
+
+Result<SegmentFollower::VersionMap> SegmentFollower::list_versions(StoreParts store) const {
+  ASSIGN_OR_RETURN(const auto file_sizes, store.segments.list_segments());
+  SegmentSummaryMap summaries = store.index.list_segments();
+  VersionMap versions;
+  bool has_new_failure = false;
+  for (const auto& [id, size] : file_sizes) {
+    SegmentVersion& version = versions[id] = {size, get_change_time_ns(store.segments, id)};
+    if (!is_checked(summaries[id], version.change_time_ns) && store.segments.is_forbidden(id))
+      version.file_size = 0;
+    has_new_failure |= version.change_time_ns == 0 && summaries[id].record_bytes > 0;
+  }
+  // An outage of the whole disk must unlist nothing.
+  if (has_new_failure && !is_first_update_) RETURN_IF_ERROR(store.segments.check_disk_online());
+  return versions;
 }
 
 Result<> SegmentFollower::hide_records_in_holes(StoreParts store, const VersionMap& versions) {
@@ -166,7 +182,8 @@ void SegmentFollower::save_checks(ChunkIndex& index) const {
     const SegmentState& state = entry->second;
     const SegmentCheck check{state.version.change_time_ns, state.coverage == Coverage::kComplete};
     // Only the second check of a version covers the writes in its clock tick.
-    if (state.has_listed_records && state.update_count > 0 && check != summary.check)
+    if (state.has_listed_records && state.update_count > 0 && check != summary.check &&
+        state.version.file_size > 0)
       checks[id] = check;
   }
   // A failure only makes the next start check these segments again.

@@ -43,6 +43,8 @@ class SegmentFollower {
     uint64_t byte_count = 0;
   };
 
+  // A file that the process may not read has the size 0, so that repair replaces its chunks.
+  Result<VersionMap> list_versions(StoreParts store) const;
   // The index lags behind the holes after a crash on a full disk, or if it is an older copy.
   // Another program makes holes too, as in a restore that sets the file's size first.
   static Result<> hide_records_in_holes(StoreParts store, const VersionMap& versions);

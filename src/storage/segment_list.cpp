@@ -8,16 +8,33 @@ namespace larkspur::storage {
 namespace {
 
 constexpr const char* kFileName = "segment-list";
-constexpr uint16_t kFormatVersion = 1;
+constexpr uint16_t kVersionWithoutRecordBytes = 1;
+constexpr uint16_t kFormatVersion = 2;
 constexpr size_t kHeaderSize = Digest::kSize + sizeof(kFormatVersion);
-constexpr size_t kEntrySize = sizeof(SegmentId) + sizeof(uint64_t);
+constexpr size_t kFieldSize = sizeof(uint64_t);
 constexpr size_t kMaxFileSize = 64 * kMiB;
 
-std::string encode_list(const SegmentList::SizeMap& sizes) {
-  std::string body = encode_big_endian(kFormatVersion);
-  for (const auto& [id, size] : sizes)
-    body += encode_big_endian(std::to_underlying(id)) + encode_big_endian(size);
+std::string encode_list(const SegmentExtents& extents, uint16_t version) {
+  std::string body = encode_big_endian(version);
+  for (const auto& [id, extent] : extents) {
+    body += encode_big_endian(std::to_underlying(id)) + encode_big_endian(extent.size);
+    if (version != kVersionWithoutRecordBytes) body += encode_big_endian(extent.record_bytes);
+  }
   return compute_sha256({body}).to_bytes() + body;
+}
+
+std::optional<SegmentExtents> decode_list(std::string_view bytes, uint16_t version) {
+  const bool has_record_bytes = version != kVersionWithoutRecordBytes;
+  const size_t entry_size = (has_record_bytes ? 3 : 2) * kFieldSize;
+  SegmentExtents extents;
+  for (size_t offset = kHeaderSize; offset + entry_size <= bytes.size(); offset += entry_size) {
+    const auto decode_field = [&](size_t index) {
+      return decode_big_endian<uint64_t>(&bytes[offset + index * kFieldSize]);
+    };
+    extents[SegmentId{decode_field(0)}] = {decode_field(1), has_record_bytes ? decode_field(2) : 0};
+  }
+  if (encode_list(extents, version) != bytes) return std::nullopt;
+  return extents;
 }
 
 }  // namespace
@@ -26,21 +43,21 @@ SegmentList::SegmentList(PinnedDirectory directory) : directory_(std::move(direc
   const std::filesystem::path path = directory_.get_path() / kFileName;
   if (is_absent(path)) return;
   const std::string bytes = read_file(path, kMaxFileSize).value_or("");
-  for (size_t offset = kHeaderSize; offset + kEntrySize <= bytes.size(); offset += kEntrySize) {
-    sizes_[SegmentId{decode_big_endian<uint64_t>(&bytes[offset])}] =
-        decode_big_endian<uint64_t>(&bytes[offset + sizeof(SegmentId)]);
+  for (const uint16_t version : {kFormatVersion, kVersionWithoutRecordBytes}) {
+    if (auto extents = decode_list(bytes, version)) {
+      extents_ = *std::move(extents);
+      return;
+    }
   }
-  if (encode_list(sizes_) == bytes) return;
   spdlog::warn("'{}' is unreadable or has a wrong checksum", path.string());
-  sizes_.clear();
 }
 
-Result<> SegmentList::set_sizes(SizeMap sizes) {
+Result<> SegmentList::set_extents(SegmentExtents extents) {
   const std::filesystem::path path = directory_.get_path() / kFileName;
-  if (sizes == sizes_ && (sizes.empty() || !is_absent(path))) return {};
+  if (extents == extents_ && (extents.empty() || !is_absent(path))) return {};
   RETURN_IF_ERROR(directory_.check_attached());
-  RETURN_IF_ERROR(write_file(path, encode_list(sizes), Overwrite::kYes));
-  sizes_ = std::move(sizes);
+  RETURN_IF_ERROR(write_file(path, encode_list(extents, kFormatVersion), Overwrite::kYes));
+  extents_ = std::move(extents);
   return {};
 }
 

@@ -7,23 +7,28 @@
 
 namespace larkspur::storage {
 
-// The segments that have records, with a lower bound of each one's size. It is a file of its own,
-// so that it shows a segment that is lost together with the index and its table.
-// Blocking and not thread-safe.
+// What a segment had at one time.
+struct SegmentExtent {
+  uint64_t size = 0;
+  uint64_t record_bytes = 0;  // Of its listed records, or 0 if that is unknown.
+  bool operator==(const SegmentExtent&) const = default;
+};
+using SegmentExtents = std::map<SegmentId, SegmentExtent>;
+
+// The segments that have records. It is a file of its own, so that it shows a segment that is lost
+// together with the index and its table. Blocking and not thread-safe.
 class SegmentList {
  public:
-  using SizeMap = std::map<SegmentId, uint64_t>;
-
   // An absent or damaged file counts as empty.
   explicit SegmentList(PinnedDirectory directory);
 
-  const SizeMap& get_sizes() const { return sizes_; }
-  // Writes the file unless it has `sizes` already.
-  Result<> set_sizes(SizeMap sizes);
+  const SegmentExtents& get_extents() const { return extents_; }
+  // Writes the file unless it has `extents` already.
+  Result<> set_extents(SegmentExtents extents);
 
  private:
   PinnedDirectory directory_;
-  SizeMap sizes_;
+  SegmentExtents extents_;
 };
 
 }  // namespace larkspur::storage

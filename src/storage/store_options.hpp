@@ -15,6 +15,8 @@ struct SegmentStoreOptions {
   uint64_t min_free_bytes = 0;
   // The size of this file, which the store does not own, counts toward `capacity_bytes`.
   std::filesystem::path external_file{};
+  // If set, this directory gets a copy of the list of segments, which outlasts `directory`.
+  std::filesystem::path list_copy_directory{};
   // A segment that has reached this size gets no further records.
   uint64_t segment_size = kGiB;
   storage::SyncFunction sync_segment = storage::sync_file_data;

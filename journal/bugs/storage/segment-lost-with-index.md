@@ -6,7 +6,7 @@
 
 An empty table from a segment's creation on would share its name, and so its fate. Numbering the segments would not show the loss of the newest one.
 
-**Limit:** Any record can be lost with its subject. Without index, list and table, the directory equals that of a node which never had the segment. A list outside `chunks/`
+**Limit, [since removed](leave-approves-emptied-disk.md):** Any record can be lost with its subject. Without index, list and table, the directory equals that of a node which never had the segment. A list outside `chunks/`
 would only move that case, and would make `--ignore-damaged` the rule after each replaced disk, whose chunks nobody can name.
 
 **Tests:** `DamageReportTest.HasASegmentThatIsLostWithTheIndexAndWithoutATable` and the three after it.

@@ -106,7 +106,8 @@ SegmentStoreOptions make_store_options(const NodeConfig& config, uint64_t disk_s
           .capacity_bytes = *config.capacity_bytes,
           .min_free_bytes = config.min_free_bytes.value_or(
               std::min(kDefaultMinFreeBytes, disk_size / 100 * kMaxDefaultMinFreePercent)),
-          .external_file = config.data_directory / ledger_log::kLogFileName};
+          .external_file = config.data_directory / ledger_log::kLogFileName,
+          .list_copy_directory = config.data_directory};
 }
 
 // The loop's destructor would wait for the worker, and a recovery is safe against a crash.

@@ -28,7 +28,6 @@ REBUILD_TIMEOUT_S = 120
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_large_corrupt_index_is_rebuilt(directory):
     cluster = create_large_stores(directory, CHUNK_COUNT)
     first_byte = 0x00 if IS_CONTROL else 0xFF

@@ -19,7 +19,6 @@ from harness.programs import wait_until
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_leave_counts_shortened_newest_segment(directory):
     cluster = Cluster(directory)
     *other_nodes, holder = [cluster.add_node() for _ in range(6)]

@@ -20,7 +20,6 @@ from harness.store_faults import erase_stores
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_leave_waits_for_preallocated_segment(directory):
     cluster = Cluster(directory)
     *other_nodes, holder = [cluster.add_node() for _ in range(6)]

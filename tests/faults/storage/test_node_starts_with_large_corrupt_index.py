@@ -20,7 +20,6 @@ START_COUNT = 3
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_node_starts_with_large_corrupt_index(directory):
     cluster = create_large_stores(directory, CHUNK_COUNT)
     addresses = wait_for_equal_stores(cluster.nodes)

@@ -23,7 +23,7 @@ OTHER_USER_ID = 12345
 
 
 def flip_inode_bit(mount_point, path):
-    image_path = f"{mount_point}.image"
+    image_path = mount_point.with_name(f"{mount_point.name}.image")
     subprocess.run(["umount", mount_point], check=True)
     command = ["debugfs", "-R", f"imap /{path.relative_to(mount_point)}", image_path]
     location = subprocess.check_output(command, text=True)
@@ -39,7 +39,6 @@ def flip_inode_bit(mount_point, path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("fault", ["damaged_inode", "other_owner"])
-@pytest.mark.known_bug
 def test_node_starts_with_one_unreadable_file(directory, fault):
     mount_small_disk(directory / "disk")
     cluster = Cluster(directory)

@@ -1,0 +1,67 @@
+#include "storage/segment_inventory.hpp"
+
+namespace larkspur::storage {
+
+SegmentInventory::SegmentInventory(PinnedDirectory directory,
+                                   std::optional<PinnedDirectory> copy_directory)
+    : list_(std::move(directory)) {
+  if (!copy_directory) return;
+  orphans_ = copy_.emplace(*std::move(copy_directory)).get_extents();
+  std::erase_if(orphans_, [&](const auto& entry) { return has_segment(entry.first); });
+}
+
+Result<> SegmentInventory::adopt_orphans(StoreParts store) {
+  if (orphans_.empty()) return {};
+  ASSIGN_OR_RETURN(const auto file_sizes, store.segments.list_segments());
+  SegmentSummaryMap summaries = store.index.list_segments();
+  for (const RecordLocation& record : store.log.get_records())
+    summaries[record.segment_id].record_bytes += record.get_record_size();
+  std::vector<RecordLocation> entries;
+  std::erase_if(orphans_, [&](const auto& orphan) {
+    const auto& [id, extent] = orphan;
+    if (store.log.get_missing_segments().contains(id) ||
+        summaries[id].record_bytes >= extent.record_bytes)
+      return true;
+    if (file_sizes.contains(id)) entries.push_back(DamageLog::make_segment_entry(id, extent));
+    return file_sizes.contains(id);
+  });
+  log_damage(store, entries);
+  return {};
+}
+
+void SegmentInventory::update_lists(StoreParts store) {
+  SegmentExtents extents;
+  for (const auto& [id, summary] : store.index.list_segments()) {
+    if (summary.record_bytes > 0) extents[id] = {summary.indexed_size, summary.record_bytes};
+  }
+  // Only the lists would still show a loss that the log cannot write, if the index were lost too.
+  if (!store.log.get_pending_entries().empty()) {
+    for (const auto& [id, listed] : (copy_ ? *copy_ : list_).get_extents()) {
+      SegmentExtent& extent = extents[id];
+      extent = {std::max(extent.size, listed.size),
+                std::max(extent.record_bytes, listed.record_bytes)};
+    }
+    for (const auto& [id, extent] : orphans_) extents.erase(id);
+  }
+  std::ignore = write_lists(std::move(extents));
+}
+
+Result<> SegmentInventory::remove_segment(SegmentId id) {
+  SegmentExtents extents = list_.get_extents();
+  if (copy_) extents.insert(copy_->get_extents().begin(), copy_->get_extents().end());
+  std::erase_if(extents, [&](const auto& entry) {
+    return entry.first == id || orphans_.contains(entry.first);
+  });
+  return write_lists(std::move(extents));
+}
+
+Result<> SegmentInventory::write_lists(SegmentExtents extents) {
+  // In the other order, a crash would make an orphan of a segment that has just become empty.
+  SegmentExtents copied_extents = extents;
+  copied_extents.insert(orphans_.begin(), orphans_.end());
+  const Result<> copied = copy_ ? copy_->set_extents(std::move(copied_extents)) : Result<>();
+  RETURN_IF_ERROR(list_.set_extents(std::move(extents)));
+  return copied;
+}
+
+}  // namespace larkspur::storage
