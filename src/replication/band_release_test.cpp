@@ -129,6 +129,30 @@ TEST_F(BandRelease, IsNotSubtractedFromALowerSetting) {
   EXPECT_EQ(count_bands(), kept_count);
 }
 
+// This disk makes the deletions take as long as those of terabytes.
+TEST_F(BandRelease, DoesNotWaitForSlowDeletions) {
+  machine.host.disk.sync_latency = 2500ms;
+  network.seed_chunks(2400);
+  set_fullness(machine, 4);
+  seed_other_nodes();
+  EXPECT_TRUE(network.wait_until_repaired(9min));
+}
+
+TEST(BandReleaseOfManyBands, CompletesTheGroupsInTime) {
+  TestNetwork network(0, {.parameters = {.max_position_count = 256,
+                                         .slot_count = 16,
+                                         .failure_domain = FailureDomain::kNode}});
+  for (int count = 0; count < 12; ++count)
+    network.register_machine().options.replication.position_count = 256;
+  network.start_nodes();
+  network.seed_chunks(3000);
+  set_fullness(network.nodes.back(), 4);
+  network.seed_chunks(300);
+  ASSERT_GT(network.count_missing_member_replicas(), 0);
+  EXPECT_TRUE(network.wait_until_repaired(3min));
+  EXPECT_GT(network.nodes.back().get_record()->active_mask.count_bands(), 16);
+}
+
 TEST(BandReleaseInSmallNetwork, NeedsAGroupOfOtherFailureDomains) {
   TestNetwork network(5, {.parameters = {.failure_domain = FailureDomain::kSubnet}});
   for (int index = 0; index < 2; ++index) {
@@ -160,6 +184,16 @@ TEST(BandReleaseAmongFullNodes, DoesNotCascade) {
   network.world.run_for(10min);
   for (size_t index = 0; index < 15; ++index)
     EXPECT_TRUE(network.nodes[index].get_record()->has_active_positions());
+}
+
+// Its report of spare space could be false.
+TEST(BandReleaseAmongFullNodes, DoesNotFollowOneEmptyNode) {
+  TestNetwork network(36);
+  fill_small_nodes(network, 22);
+  network.nodes[1].host.disk.capacity_bytes = 128 * kMiB;
+  network.world.run_for(10min);
+  for (size_t index = 2; index < 22; ++index)
+    EXPECT_GE(network.nodes[index].get_record()->active_mask.count_bands(), 8) << index;
 }
 
 // With both large nodes in every group, the small ones would be 70% full.

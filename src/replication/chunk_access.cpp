@@ -41,10 +41,16 @@ ChunkAccess::Arrival::Arrival(ChunkAccess& access, const ChunkAddress& address, 
 
 ChunkAccess::Arrival::~Arrival() {
   if (is_trusted_) --entry_->second.trusted_count;
+  if (is_forward_) --entry_->second.forward_count;
   if (is_push_ && !entry_->second.stored_class)
     access_.abandoned_push_time_ = access_.context_.get_time();
   if (--entry_->second.count == 0) access_.arriving_addresses_.erase(entry_);
   access_.arrival_ended_.notify_all();
+}
+
+void ChunkAccess::Arrival::mark_as_forward() {
+  is_forward_ = true;
+  ++entry_->second.forward_count;
 }
 
 void ChunkAccess::Arrival::mark_as_push() {
@@ -80,6 +86,11 @@ bool ChunkAccess::is_arriving(const ChunkAddress& address) const {
                                              !is_within(abandoned_push_time_, kRepairDeadline));
 }
 
+bool ChunkAccess::is_being_forwarded(const ChunkAddress& address) const {
+  const auto entry = arriving_addresses_.find(address);
+  return entry != arriving_addresses_.end() && entry->second.forward_count > 0;
+}
+
 bool ChunkAccess::has_recent_forward() const {
   return forward_time_ && context_.get_time() - *forward_time_ < kMaxForwardingDelay;
 }
@@ -110,10 +121,12 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
     co_await wait_until(context_.loop, arrival_ended_, kMaxForwardingDelay / 3,
                         [&] { return !is_arriving(address); });
   }
-  if (payload_class == PayloadClass::kRepairWrite && is_arriving(address)) {
+  if (payload_class == PayloadClass::kRepairWrite &&
+      (is_arriving(address) || is_being_forwarded(address))) {
     co_return make_arrival_error();
   }
   Arrival arrival(*this, address, is_trusted);
+  if (is_peer_(request.peer_key)) arrival.mark_as_forward();
   if (co_await verify_stored_chunk(address)) co_return price;
 
   const StoreUsage usage = store_.get_usage();
@@ -131,7 +144,17 @@ Task<Result<Amount>> ChunkAccess::receive_chunk(ChunkAddress address, wire::Sign
   auto read = read_verified_payload(address, request, std::move(permit), !is_trusted);
   if (check_arrival_ && is_trusted && payload_class != PayloadClass::kCoordinatorWrite)
     read = race(context_.loop, std::move(read), fail_with_arrival_check(address));
-  CO_ASSIGN_OR_RETURN(Payload payload, co_await read);
+  if (payload_class != PayloadClass::kCoordinatorWrite && is_peer_(request.peer_key))
+    read = race(context_.loop, std::move(read), fail_once_stored(address));
+  Result<Payload> result = co_await read;
+  if (!result && result.error().code == ErrorCode::kAlreadyExists) {
+    if (payload_class != PayloadClass::kRepairWrite &&
+        arriving_addresses_.at(address).stored_class == PayloadClass::kRepairWrite)
+      context_.counters.late_upload_bytes += request.payload_size;
+    CO_RETURN_IF_ERROR(co_await verify_stored_chunk(address));
+    co_return price;
+  }
+  CO_ASSIGN_OR_RETURN(Payload payload, std::move(result));
   on_verified(payload);
   CO_RETURN_IF_ERROR(
       co_await arrival.store_chunk({std::move(payload), proof.SerializeAsString()}, payload_class));
@@ -166,6 +189,13 @@ Task<Result<Payload>> ChunkAccess::fail_with_arrival_check(ChunkAddress address)
     co_await sleep_for(context_.loop, kForwardingDelay);
     CO_RETURN_IF_ERROR(check_arrival_(address));
   }
+}
+
+Task<Result<Payload>> ChunkAccess::fail_once_stored(ChunkAddress address) {
+  do {
+    co_await sleep_for(context_.loop, kForwardingDelay);
+  } while (!arriving_addresses_.at(address).stored_class);
+  co_return make_error(ErrorCode::kAlreadyExists, "another transfer has stored the chunk");
 }
 
 Task<Result<Payload>> ChunkAccess::read_verified_payload(ChunkAddress address,

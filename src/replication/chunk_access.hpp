@@ -21,6 +21,7 @@ class ChunkAccess {
   struct Transfers {
     size_t count = 0;
     size_t trusted_count = 0;
+    size_t forward_count = 0;
     std::optional<TimePoint> push_time;  // When the first push of a node that is no peer began.
     std::optional<PayloadClass> stored_class;  // Of the first one that stored the chunk.
   };
@@ -39,6 +40,8 @@ class ChunkAccess {
     // Makes repair wait for this untrusted transfer for a limited time, so that the holders that
     // hand a chunk off do not all send it. One that stores nothing suspends that for all addresses.
     void mark_as_push();
+    // A section peer sends the chunk, perhaps at the pace of its client.
+    void mark_as_forward();
     // Writes the verified chunk, and counts it as a new replica or as a duplicate.
     Task<Result<>> store_chunk(StoredChunk chunk, PayloadClass payload_class) const;
 
@@ -47,6 +50,7 @@ class ChunkAccess {
     TransferMap::iterator entry_;
     bool is_trusted_;
     bool is_push_ = false;
+    bool is_forward_ = false;
   };
 
   using PeerPredicate = std::function<bool(const PublicKey&)>;
@@ -63,6 +67,8 @@ class ChunkAccess {
   // Returns whether a transfer is running for which repair should wait.
   bool is_arriving(const ChunkAddress& address) const;
   // Returns whether uploads are reaching this node.
+  bool is_being_forwarded(const ChunkAddress& address) const;
+  size_t count_arrivals() const { return arriving_addresses_.size(); }
   bool has_recent_forward() const;
   // A forwarded or pushed payload that takes seconds to arrive is cancelled once `check` fails.
   void set_arrival_check(std::function<Result<>(const ChunkAddress&)> check) {
@@ -106,6 +112,8 @@ class ChunkAccess {
                                               PayloadPool::PermitPtr permit, bool is_preemptible);
   Task<Result<Payload>> fail_at_preemption(const PayloadPool::Permit& permit);
   Task<Result<Payload>> fail_with_arrival_check(ChunkAddress address);
+  // Fails with kAlreadyExists within seconds after another transfer has stored the arriving chunk.
+  Task<Result<Payload>> fail_once_stored(ChunkAddress address);
   Task<Result<>> verify_payload(ChunkAddress address, Payload payload);
 
   ReplicationContext context_;

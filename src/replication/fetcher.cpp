@@ -15,6 +15,9 @@ constexpr int kOverdueFactor = 8;
 constexpr Duration kMinOverdueDuration = 1min;
 // Anyone can start an upload of a paid chunk and never finish it, so repair waits only a minute.
 constexpr int kMaxDeferralCount = 1min / kPollInterval;
+// Unless the payloads arrive at this rate, which is half of the least download limit.
+constexpr double kMinArrivalBytesPerSecond = 32 * kKiB;
+constexpr Duration kMaxDeferralPeriod = 8min;
 // A source gets as many requests as it serves in this time, from 1 to kMaxRequestsPerSource.
 // Further ones would only wait, in memory that this node needs to serve its peers.
 constexpr Duration kSourceWindow = 2s;
@@ -138,6 +141,21 @@ size_t Fetcher::get_concurrency_limit() const {
                   static_cast<size_t>(std::max(recent_count_.get_value(now), predicted_count)));
 }
 
+bool Fetcher::record_deferral() {
+  const TimePoint now = context_.get_time();
+  const uint64_t received_bytes = context_.transport.get_statistics().received_payload_bytes;
+  if (!deferral_period_ || now - deferral_period_->last_time > kTransferIdleTimeout)
+    deferral_period_ = {.start_time = now, .initial_received_bytes = received_bytes};
+  DeferralPeriod& period = *deferral_period_;
+  period.last_time = now;
+  period.max_arrival_count = std::max(period.max_arrival_count, access_.count_arrivals());
+  const uint64_t byte_count = received_bytes - period.initial_received_bytes;
+  const Duration duration = now - period.start_time;
+  return duration < kMaxDeferralPeriod && byte_count <= period.max_arrival_count * kMaxChunkSize &&
+         static_cast<double>(byte_count) >
+             kMinArrivalBytesPerSecond * to_seconds(duration - kForwardingDelay);
+}
+
 double Fetcher::compute_window_coverage() const {
   return 1 - std::exp(to_seconds(activity_start_ - context_.get_time()) / to_seconds(kRateWindow));
 }
@@ -259,10 +277,11 @@ Task<> Fetcher::run_transfer(Transfer transfer, PayloadPool::PermitPtr permit) {
 
 Task<Result<>> Fetcher::transfer_chunk(const Transfer& transfer, PayloadPool::PermitPtr permit) {
   const ChunkAddress& address = transfer.need.entry.address;
-  const bool is_arriving =
-      access_.is_arriving(address) && transfer.need.deferral_count < kMaxDeferralCount;
+  const bool fills_link = access_.is_being_forwarded(address) && record_deferral();
+  const bool is_arriving = fills_link || (access_.is_arriving(address) &&
+                                          transfer.need.deferral_count < kMaxDeferralCount);
   queue_.update_need(address, [&](Need& need) {
-    if (is_arriving) ++need.deferral_count;
+    if (is_arriving && !fills_link) ++need.deferral_count;
     return true;
   });
   const ChunkAccess::Arrival arrival(access_, address);

@@ -56,7 +56,18 @@ class Fetcher {
     bool is_urgent = false;
   };
 
+  // A time in which needs keep yielding to other transfers of their chunks.
+  struct DeferralPeriod {
+    TimePoint start_time;
+    TimePoint last_time;
+    uint64_t initial_received_bytes = 0;
+    size_t max_arrival_count = 0;
+  };
+
   size_t get_concurrency_limit() const;
+  // Records a deferral. Returns whether the arriving chunks are only as late as a slow link that
+  // they fill explains, so that a second transfer would delay them further.
+  bool record_deferral();
   // Returns the share of its steady value that a recent sum has reached since activity_start_.
   double compute_window_coverage() const;
   // A background transfer also fails if other payloads fill a rate limit. So after failures, this
@@ -99,6 +110,7 @@ class Fetcher {
   uint64_t received_bytes_at_failure_ = 0;  // Of all payloads, at first_failure_time_.
   size_t urgent_failure_count_ = 0;         // Part of failure_count_.
   TimePoint next_link_test_time_;
+  std::optional<DeferralPeriod> deferral_period_;
   Condition changed_;
   TaskScope tasks_;
 };

@@ -171,7 +171,9 @@ wire::OfferAnswer RepairService::select_answer(const ChunkAddress& address, bool
     reconciler_.expect_chunk(address);
     return wire::OFFER_ANSWER_NO_SPACE;
   }
-  return access_.is_arriving(address) ? wire::OFFER_ANSWER_NOT_NOW : wire::OFFER_ANSWER_MISSING;
+  return access_.is_arriving(address) || access_.is_being_forwarded(address)
+             ? wire::OFFER_ANSWER_NOT_NOW
+             : wire::OFFER_ANSWER_MISSING;
 }
 
 Task<Result<wire::PushChunkResponse>> RepairService::handle_push_chunk(

@@ -50,5 +50,24 @@ TEST_F(SlowMember, HasItsMemberCopiesWithinTenMinutes) {
   EXPECT_TRUE(network.wait_until_repaired(10min));
 }
 
+// All forwards share the link, and so end together after minutes. The hedges of the upload itself
+// make some duplicates.
+TEST(SlowMemberOfASmallNetwork, ReceivesFewDuplicatesOfAnUpload) {
+  constexpr size_t kChunkCount = 8;
+  TestNetwork network(5, {}, {.congestion_control = sim::CongestionControl::kBbr});
+  TestNetwork::Machine& slow = network.nodes.back();
+  slow.host.link.down_bytes_per_second = 64 * kKiB;
+  const auto user = network.add_user();
+  const auto process = network.start_client(user);
+  sim::VariantChoices variants;
+  const auto chunks = network.world.run_task(sim::upload_file(
+      user.host.loop, process->client, {.name = "clip", .chunk_count = kChunkCount}, variants));
+  ASSERT_TRUE(chunks);
+  network.addresses = sim::list_addresses(*chunks);
+  EXPECT_TRUE(network.wait_until_repaired(10min));
+  EXPECT_LE(slow.get_process().transport.get_statistics().received_payload_bytes,
+            network.addresses.size() * kMiB * 3 / 2);
+}
+
 }  // namespace
 }  // namespace larkspur::replication

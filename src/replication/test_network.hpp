@@ -62,6 +62,7 @@ class TestNetwork : public sim::Cluster {
   Chunk make_chunk(size_t size = kMiB) {
     const Payload payload = Payload::make_size_only(world.get_random().generate_bytes(8), size);
     const ChunkAddress address = compute_chunk_address(payload.get_bytes());
+    if (!chunk_range.contains(address.get_prefix())) return make_chunk(size);
     return {address, world.issue_payment_proof(address, Amount{100}), payload};
   }
 
@@ -149,6 +150,7 @@ class TestNetwork : public sim::Cluster {
 
   std::deque<HolderControl> controls;  // One per node.
   std::vector<ChunkAddress> addresses;
+  AddressRange chunk_range;  // Of the chunks of make_chunk.
   Duration startup_duration{};
 
  private:

@@ -29,8 +29,14 @@ constexpr size_t kNeighborSampleSize = 9;
 // capacity, and lowers its bands at most by this factor.
 constexpr double kMinSpareShare = 0.25;
 constexpr size_t kMaxReleaseFactor = 8;
+// A node that can delete nothing releases at least this fraction of its bands in each attempt.
+constexpr size_t kMaxStepCount = 16;
 // Copies are often provable one attempt later, when their new holders have fetched them.
 constexpr size_t kToleratedAttemptCount = 2;
+// The deletions of a large store can take days, and the release of bands must not wait for them.
+constexpr Duration kMaxDeletionDuration = 1min;
+constexpr Duration kMaxNoRoomDuration = 4min;
+static_assert(kMaxNoRoomDuration + 2 * kMaxDeletionDuration < replication::kRepairDeadline);
 
 // One more chunk is included, so that a disk with no room for it counts as full even when empty.
 double get_fullness(const StoreUsage& usage) {
@@ -115,6 +121,7 @@ Task<> SpaceManager::run_checks() {
           get_housekeeping_delay(context_.loop, replication::kAntiEntropyInterval));
     if (!is_nearly_full()) {
       failed_attempt_count_ = 0;
+      no_room_time_.reset();
       retake_released_ranges();
       continue;
     }
@@ -148,23 +155,43 @@ Task<bool> SpaceManager::reduce_usage() {
   // Whatever keeps the node from making room, its groups must be complete within kRepairDeadline.
   const size_t overdue_count =
       failed_attempt_count_ - std::min(failed_attempt_count_, kToleratedAttemptCount);
-  if (get_fullness(usage) < kReclaimDownTo && overdue_count == 0) co_return false;
+  const bool is_too_slow = update_no_room_time();
+  if (get_fullness(usage) < kReclaimDownTo && overdue_count == 0 && !is_too_slow) co_return false;
   const size_t releasable_count = co_await count_releasable_bands(had_no_room);
   if (releasable_count == 0) {
     failed_attempt_count_ = std::min(failed_attempt_count_, kToleratedAttemptCount + 1);
     co_return false;
   }
-  spdlog::warn("releasing a position: {} are stored, {} are required, and the capacity is {}",
-               format_size(store_.get_usage().stored_bytes), format_size(usage.stored_bytes),
-               format_size(usage.capacity_bytes));
-  release_bands(std::clamp<size_t>(overdue_count, 1, releasable_count));
+  // The required bytes fall in proportion to the bands.
+  const auto kept_count = static_cast<double>(bands_.count_kept_bands());
+  const double excess_share =
+      is_too_slow ? 1 : std::max(0.0, 1 - kReclaimDownTo / get_fullness(usage));
+  const size_t count = std::clamp<size_t>(
+      std::max(static_cast<size_t>(kept_count * excess_share),
+               overdue_count * std::max<size_t>(1, bands_.count_kept_bands() / kMaxStepCount)),
+      1, releasable_count);
+  spdlog::warn(
+      "releasing a position and {} more: {} are stored, {} are required, and the capacity is {}",
+      count - 1, format_size(store_.get_usage().stored_bytes), format_size(usage.stored_bytes),
+      format_size(usage.capacity_bytes));
+  release_bands(count);
   co_return true;
+}
+
+bool SpaceManager::update_no_room_time() {
+  if (get_fullness(store_.get_usage()) < 1 || reconciler_.count_missing_member_bytes() == 0) {
+    no_room_time_.reset();
+  } else if (!no_room_time_) {
+    no_room_time_ = context_.get_time();
+  }
+  return no_room_time_ && context_.get_time() - *no_room_time_ >= kMaxNoRoomDuration;
 }
 
 Task<Result<>> SpaceManager::delete_optional_copies() {
   const auto limit_bytes = static_cast<uint64_t>(
       kReclaimDownTo * static_cast<double>(store_.get_usage().capacity_bytes));
   const uint64_t target_bytes = limit_bytes - std::min<uint64_t>(limit_bytes, kMaxChunkSize);
+  const TimePoint deadline = context_.get_time() + kMaxDeletionDuration;
   for (const placement::Role role : {kDistant, kSurplus, kRefilledStandby, kStandby}) {
     CO_RETURN_IF_ERROR(co_await section_.update_index());
     if (role == kRefilledStandby) {
@@ -174,10 +201,10 @@ Task<Result<>> SpaceManager::delete_optional_copies() {
         co_return {};
       set_standby_enabled(false);
     }
-    co_await reclaimer_.delete_chunks(role, target_bytes, Provers::kHolders);
+    co_await reclaimer_.delete_chunks(role, target_bytes, Provers::kHolders, deadline);
     if (role <= kSurplus && state_.get_values().released_position_count > 0 &&
         get_fullness(store_.get_usage()) >= 1)
-      co_await reclaimer_.delete_chunks(role, target_bytes, Provers::kHoldersAndSurplus);
+      co_await reclaimer_.delete_chunks(role, target_bytes, Provers::kHoldersAndSurplus, deadline);
   }
   co_return co_await section_.update_index();
 }
@@ -244,8 +271,16 @@ Task<size_t> SpaceManager::count_releasable_bands(bool is_urgent) {
   }
   size_t spare_count = 0;
   double spare_bytes = 0;
-  for (const auto& reply : co_await gather(context_.loop, std::move(calls))) {
+  const auto replies = co_await gather(context_.loop, std::move(calls));
+  const double min_spare_bytes =
+      kMinSpareShare * static_cast<double>(store_.get_usage().capacity_bytes);
+  for (auto peer = sample.begin(); const auto& reply : replies) {
+    const NodeId& id = (*peer++)->id;
     if (!reply) continue;
+    if (static_cast<double>(reply->body.spare_bytes()) >= min_spare_bytes) {
+      if (spare_reports_.back().first != id) spare_reports_.front() = spare_reports_.back();
+      spare_reports_.back() = {id, context_.get_time()};
+    }
     if (reply->body.has_spare_space() || (is_urgent && reply->body.has_member_space()))
       ++spare_count;
     spare_bytes += static_cast<double>(reply->body.spare_bytes());
@@ -253,10 +288,12 @@ Task<size_t> SpaceManager::count_releasable_bands(bool is_urgent) {
   const size_t kept_count = bands_.count_kept_bands();
   if (3 * spare_count >= sample.size()) co_return kept_count;
   // A few large disks help only if all full nodes release bands together, which moves most of their
-  // copies. The least number of bands bounds what a false spare_bytes can attract.
-  const double min_spare_bytes =
-      kMinSpareShare * static_cast<double>(store_.get_usage().capacity_bytes * sample.size());
-  if (!is_urgent || spare_bytes < min_spare_bytes) co_return 0;
+  // copies. One peer's spare_bytes could be false, and the least number of bands bounds what two
+  // can attract.
+  const std::optional<TimePoint>& other_report_time = spare_reports_.front().second;
+  if (!is_urgent || spare_bytes < min_spare_bytes * static_cast<double>(sample.size()) ||
+      !other_report_time || context_.get_time() - *other_report_time > replication::kRepairDeadline)
+    co_return 0;
   const size_t min_count =
       1 + (kept_count + state_.get_values().released_position_count - 1) / kMaxReleaseFactor;
   co_return kept_count - std::min(kept_count, min_count);

@@ -34,6 +34,8 @@ class SpaceManager {
   Task<> run_checks();
   // Returns whether it has released a band.
   Task<bool> reduce_usage();
+  // Returns whether member copies have found no room for kMaxNoRoomDuration.
+  bool update_no_room_time();
   Task<Result<>> delete_optional_copies();
   void release_bands(size_t count);
   void retake_released_ranges();
@@ -50,6 +52,9 @@ class SpaceManager {
   replication::Reconciler& reconciler_;
   replication::BandController& bands_;
   size_t failed_attempt_count_ = 0;  // The attempts in a row that have made no room for a chunk.
+  std::optional<TimePoint> no_room_time_;  // Since then a missing member copy has had no room.
+  // The last two peers that have reported much spare space, each with the time of its report.
+  std::array<std::pair<NodeId, std::optional<TimePoint>>, 2> spare_reports_{};
   // Bands that did not fit again wait for retake_time_, unless the capacity grows.
   bool has_retaken_bands_ = false;
   Backoff retake_delay_{1h, 7 * 24h};

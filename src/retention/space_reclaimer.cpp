@@ -20,15 +20,17 @@ bool SpaceReclaimer::has_usable_view() const {
          (!membership.get_own_record()->has_positions() || membership.has_complete_view());
 }
 
-Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes, Provers provers) {
+Task<> SpaceReclaimer::delete_chunks(placement::Role role, uint64_t target_bytes, Provers provers,
+                                     TimePoint deadline) {
   std::vector<AddressRange> slots = section_.get_index().list_slots(role);
   if (slots.empty()) co_return;
   // Chunks that cannot be proved must not be the first of every attempt.
   std::ranges::rotate(
       slots, slots.begin() + static_cast<ptrdiff_t>(context_.random.generate_below(slots.size())));
   std::vector<ChunkAddress> addresses;
-  for (int failure_count = 0;
-       failure_count < kMaxFailureCount && store_.get_usage().stored_bytes > target_bytes;) {
+  for (int failure_count = 0; failure_count < kMaxFailureCount &&
+                              store_.get_usage().stored_bytes > target_bytes &&
+                              context_.get_time() < deadline;) {
     for (; addresses.size() < kMaxProvedAddressCount && !slots.empty(); slots.pop_back()) {
       const auto entries = co_await store_.list_chunks(slots.back(), std::nullopt, SIZE_MAX);
       if (!entries) co_return;

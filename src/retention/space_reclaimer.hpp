@@ -19,8 +19,10 @@ class SpaceReclaimer {
 
   // Returns false while the node is cut off, and after a pause until it has its peers again.
   bool has_usable_view() const;
-  // Deletes copies in `role` until at most `target_bytes` are stored.
-  Task<> delete_chunks(placement::Role role, uint64_t target_bytes, Provers provers);
+  // Deletes copies in `role` until at most `target_bytes` are stored. It starts no batch after
+  // `deadline`.
+  Task<> delete_chunks(placement::Role role, uint64_t target_bytes, Provers provers,
+                       TimePoint deadline);
 
  private:
   // Returns whether it has deleted any of `addresses`.

@@ -20,7 +20,6 @@ REPAIR_TIMEOUT_S = 620
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_full_node_with_many_bands_completes_groups(directory):
     cluster = Cluster(directory, slot_count=16)
     *_, full_node = [

@@ -16,7 +16,6 @@ TIMEOUT_S = 622
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_slow_member_has_upload_within_ten_minutes(stack, directory):
     network = start_network(stack, directory, 0)
     arguments = ("--positions", 16)
