@@ -83,7 +83,8 @@ struct GroupFinder::State {
            get_section(target).contains(candidate.id_prefix))) {
         responders.erase_responder(candidate.record->id);
       }
-      cache.store_record(candidate.record, candidate.state == QueryState::kAnswered);
+      cache.store_record(candidate.record,
+                         candidate.state == QueryState::kAnswered || candidate.has_replaced_cache);
     }
     for (const RecordPtr& record : state.list_excluded()) erase_node(record->id);
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "dht/peer_table.hpp"
+
 namespace larkspur::dht {
 namespace {
 
@@ -99,8 +101,23 @@ Candidate& LookupState::store_record(RecordPtr record, bool is_current) {
 }
 
 void LookupState::add_cached_record(RecordPtr record) {
-  QueryState& state = store_record(std::move(record), false).state;
-  if (state == QueryState::kUnasked) state = QueryState::kCached;
+  Candidate& candidate = store_record(std::move(record), false);
+  candidate.is_only_cached = !has_current_record(candidate);
+  if (candidate.state == QueryState::kUnasked) candidate.state = QueryState::kCached;
+}
+
+// A node that has lost its state, and whose clock was ahead, signs lower sequences than before.
+Candidate& LookupState::store_listed_record(const RecordPtr& record, uint64_t responder_bit) {
+  Candidate& candidate = store_record(record, false);
+  candidate.is_only_cached &=
+      candidate.record->sequence > record->sequence && !has_current_record(candidate);
+  // A peer that only lags behind the node's gossip lists the same route.
+  if (!candidate.is_only_cached || has_same_route(*candidate.record, *record)) return candidate;
+  const uint64_t rival_bit = std::exchange(candidate.rival_bit, responder_bit);
+  if (rival_bit == 0 || rival_bit == responder_bit) return candidate;
+  candidate.is_only_cached = false;
+  candidate.has_replaced_cache = true;
+  return store_record(record, true);
 }
 
 bool LookupState::add_listing(const NodeListing& listing) {
@@ -113,7 +130,7 @@ bool LookupState::add_listing(const NodeListing& listing) {
   const uint64_t responder_bit = responder.responder_bit;
   const bool is_independent = responder.is_independent;
   for (const RecordPtr& record : listing.records) {
-    store_record(record, false).listed_mask |= responder_bit;
+    store_listed_record(record, responder_bit).listed_mask |= responder_bit;
   }
   return is_independent;
 }

@@ -85,7 +85,11 @@ class LookupState {
     bool is_independent = false;
     bool is_authoritative = false;
     uint64_t responder_bit = 0;  // Nonzero once it has given a listing.
-    uint64_t listed_mask = 0;    // The responder bits of the listings that contain it.
+    // Only the cache has `record`. The listing with rival_bit has named a lower sequence.
+    bool is_only_cached = false;
+    uint64_t rival_bit = 0;
+    bool has_replaced_cache = false;  // Two listings have, and `record` is theirs.
+    uint64_t listed_mask = 0;         // The responder bits of the listings that contain it.
 
     bool has_failed() const {
       return state == QueryState::kFailed || state == QueryState::kSkipped;
@@ -102,6 +106,7 @@ class LookupState {
  private:
   Candidate* find_candidate(const NodeId& id);
   Candidate& store_record(RecordPtr record, bool is_current);
+  Candidate& store_listed_record(const RecordPtr& record, uint64_t responder_bit);
   // Returns the nearest nodes that can still answer.
   std::vector<const Candidate*> select_front() const;
   std::vector<const Candidate*> select_ranked(const Responders& responders) const;

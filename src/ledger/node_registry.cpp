@@ -206,6 +206,11 @@ Task<Result<wire::GetEarningsResponse>> NodeRegistry::get_earnings(
   const NodeId id = compute_node_id(incoming.peer_key, derive_salt(incoming.peer_key));
   CO_ASSIGN_OR_RETURN(auto response, co_await context_.read_database(accounting::get_earnings, id));
   response.set_is_revoked(is_revoked(id));
+  if (context_.log.has_quorum()) {
+    response.set_is_log_replica(std::ranges::any_of(
+        context_.log.get_writer().get_status().replicas,
+        [&](const auto& status) { return status.replica.key == incoming.peer_key; }));
+  }
   constexpr uint32_t kMaxPaddingSize = 500 * kKiB;
   if (!is_revoked(id) && !response.payout_account().empty())
     response.mutable_padding()->resize(std::min(request.response_padding_size(), kMaxPaddingSize));

@@ -159,12 +159,17 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
     if (!may_repeat || attempt + 1 >= kMaxAttemptCount || view_.health.is_near_overload()) break;
     co_await sleep_for(view_.context.loop, view_.context.random.add_jitter(kRedialDelay));
   }
-  if (view_.needs_dial(*record)) {
-    health_by_fingerprint_.update_health(dht::compute_fingerprint(*record))
-        .record_error({.code = ErrorCode::kConnectionFailed}, view_.get_time());
-  }
+  if (view_.needs_dial(*record)) record_failed_admission(*record);
   if (!is_inconclusive && !has_newer_record()) view_.evicted_peers.cancel_return(record->id);
   remove_candidate(record);
+}
+
+void Admission::record_failed_admission(const NodeRecord& record) {
+  PeerHealth& health = health_by_fingerprint_.update_health(dht::compute_fingerprint(record));
+  health.record_error({.code = ErrorCode::kConnectionFailed}, view_.get_time());
+  if (record.is_relayed() && !view_.get_own_record()->is_relayed() &&
+      health.get_failure_count() > 1 && !view_.health.is_near_overload())
+    on_failed_dial_backs(record.key);
 }
 
 void Admission::record_dial(const NodeRecord& record, Duration duration, const Result<>& result) {

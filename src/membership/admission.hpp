@@ -26,6 +26,8 @@ class Admission {
   std::function<Task<>(RecordPtr)> prepare_dial = [](RecordPtr) -> Task<> { co_return; };
   // Is called with a candidate whose dial was refused or dropped.
   std::function<void(const RecordPtr&)> on_undialable_candidate = [](const RecordPtr&) {};
+  // Is called with a relayed sibling whose admission by a dial-back has failed repeatedly.
+  std::function<void(const PublicKey&)> on_failed_dial_backs = [](const PublicKey&) {};
 
   // Applies a peer's newer record, or queues a dial if the table has a use for the node. Returns
   // whether a dial is pending.
@@ -50,6 +52,7 @@ class Admission {
   Task<> dispatch_dials();
   Task<> dial_candidate(RecordPtr record, Semaphore::Permit slot);
   Task<Result<>> probe_with_hedge(RecordPtr record);
+  void record_failed_admission(const NodeRecord& record);
   void record_dial(const NodeRecord& record, Duration duration, const Result<>& result);
   void remove_candidate(const RecordPtr& dialled_record);
 

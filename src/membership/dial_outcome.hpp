@@ -34,6 +34,7 @@ inline wire::DialOutcome get_dial_outcome(const Error& error) {
                                              wire::DIAL_OUTCOME_UNANSWERED};
     return kOutcomesByPhase.at(std::to_underlying(error.timeout_phase));
   }
+  if (is_unroutable_error(error)) return wire::DIAL_OUTCOME_DROPPED;
   return error.code == ErrorCode::kConnectionFailed ? wire::DIAL_OUTCOME_REJECTED
                                                     : wire::DIAL_OUTCOME_WRONG_PEER;
 }

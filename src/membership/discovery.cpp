@@ -99,7 +99,25 @@ Task<Result<dht::LookupState>> Discovery::find_members(Position target) {
 
 Task<Result<dht::SectionListing>> Discovery::list_section(Position target,
                                                           std::vector<RecordPtr> known_records) {
-  return lookups_.list_section(make_member_start(target), std::move(known_records));
+  auto listing = co_await lookups_.list_section(make_member_start(target), known_records);
+  if (listing || view_.get_own_record()->is_relayed() ||
+      !view_.table.get_sibling_range().contains(target) ||
+      !std::ranges::all_of(view_.table.get_index().get_records(), &NodeRecord::is_relayed))
+    co_return listing;
+  // A lookup asks no relayed node, so it cannot succeed at the only dialable one.
+  std::vector<RecordPtr> responders;
+  std::ranges::sample(view_.table.get_siblings(), std::back_inserter(responders),
+                      dht::kResponderCount, view_.context.random);
+  if (responders.empty()) co_return listing;
+  dht::RecordIndex records;
+  for (const RecordPtr& responder : responders) {
+    CO_ASSIGN_OR_RETURN(const dht::SectionListing listed,
+                        co_await dht::query_section(view_.context, responder,
+                                                    view_.table.get_depth(), known_records));
+    for (const RecordPtr& record : listed.records) records.insert_if_newer(record);
+  }
+  co_return dht::SectionListing{view_.table.get_sibling_range(),
+                                dht::copy_records(records.get_records())};
 }
 
 Task<> Discovery::merge_with(std::vector<RecordPtr> seeds) {

@@ -266,6 +266,9 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   options.timeout = probe.timeout;
   if (options.use_fresh_connection) use_open_connection(record, probe);
   const Result<> result = co_await pinger_.ping_node(target, options);
+  // A dropped dial counts only if another node was heard meanwhile, which takes its whole timeout.
+  if (!result && is_unroutable_error(result.error()))
+    co_await sleep_for(view_.context.loop, probe.start.now + probe.timeout - view_.get_time());
   --probe_count_;
   woken_.notify_all();
   if (result && options.use_fresh_connection) handshake_time_ = view_.get_time();

@@ -267,7 +267,8 @@ void RelayLinks::record_observed_address(const IpAddress& address) {
       get_address_pool(address) == get_address_pool(previous)) {
     address_pool_end_time_ = view_.get_time() + kHistoryLifetime;
   }
-  if (get_failure_domain(address, route_) != get_failure_domain(address_, route_))
+  if (get_failure_domain(address, route_) != get_failure_domain(address_, route_) ||
+      (previous == address_ && address != address_ && !route_.has_address_pool))
     expedite_renewal();
 }
 
@@ -285,6 +286,13 @@ void RelayLinks::update_route() {
       address_ = link.observed_address;
     }
   }
+  // Hole punches dial the exact address. Behind a NAT that changes it with each connection, the
+  // relays disagree, and the record stays as it is.
+  const auto has_first_address = [&](const Link& link) {
+    return link.observed_address == links_.front().observed_address;
+  };
+  if (!links_.empty() && !route_.has_address_pool && std::ranges::all_of(links_, has_first_address))
+    address_ = links_.front().observed_address;
 }
 
 }  // namespace larkspur::membership

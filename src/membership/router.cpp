@@ -209,9 +209,12 @@ void Router::Components::connect_mutual_admission() {
     if (view.find_peer(id_prefix) && !view.health.is_overload_shared())
       relay_links.expedite_renewal();
   };
-  pinger.has_detour = std::bind_front(&DetourTransport::has_detour, &detour_transport);
+  pinger.has_detour = [this](const PublicKey& key) {
+    return detour_transport.has_detour(key) || transport.is_dial_back_waived(key);
+  };
   admission.on_undialable_candidate =
       std::bind_front(&DetourTransport::permit_detour, &detour_transport);
+  admission.on_failed_dial_backs = std::bind_front(&PeerTransport::waive_dial_back, &transport);
   admission.prepare_dial = std::bind_front(&SelfCheck::use_newcomer_as_witness, &self_check);
   self_check.on_partial_pass = [this] { admission_probe.suggest_probe(); };
   admission_probe.on_rejection = [this](const std::vector<RecordPtr>& siblings) {

@@ -182,18 +182,24 @@ std::vector<RecordPtr> SeedList::select_sources(bool uses_v4, bool spares_witnes
     sources.resize(sources.size() - std::min(uncontacted_count, kSparedWitnessCount));
   }
   std::ranges::shuffle(sources, view_.context.random);
+  // A transport thread must not change the order during the sort.
+  std::set<PublicKey> connected_keys;
+  for (const Contact& contact : sources) {
+    if (transport.is_connected(contact.record->key)) connected_keys.insert(contact.record->key);
+  }
   std::ranges::sort(sources, {}, [&](const Contact& contact) {
     // Failed contacts stay in random order, so that repeated fetches try all of them.
     if (contact.has_failed) return std::tuple(true, true, true, true, true, uint64_t{0});
     // A sibling lists mostly siblings, which a member has contacted and cannot use as witnesses.
     return std::tuple(false, contact.record->endpoint.address.is_v4() != uses_v4,
                       contact.is_bootstrap != is_initial_node,
-                      !transport.is_connected(contact.record->key),
+                      !connected_keys.contains(contact.record->key),
                       view_.table.is_sibling(*contact.record), get_call_rank(*contact.record));
   });
   std::vector<RecordPtr> records;
   for (Contact& source : sources) {
-    if (records.size() < kSourceCount) records.push_back(std::move(source.record));
+    const bool is_new = std::ranges::count(records, source.record->id, &NodeRecord::id) == 0;
+    if (is_new && records.size() < kSourceCount) records.push_back(std::move(source.record));
   }
   return records;
 }

@@ -24,10 +24,12 @@ bool SubnetCheck::has_admitted_subnet(const NodeRecord& record) const {
 // The choice is not random, so that a candidate cannot retry until an accomplice is asked.
 Task<Result<>> SubnetCheck::verify_subnet(RecordPtr record) {
   const RecordPtr own_record = view_.get_own_record();
-  const bool has_seen_source =
-      !own_record->is_relayed() && !transport_.is_source_hidden(record->key);
-  if (has_seen_source || !record->is_relayed() || !view_.needs_dial(*record) ||
-      view_.context.get_parameters().failure_domain != FailureDomain::kSubnet ||
+  // Without a dial-back, only a sibling that has had one shows that the node can dial at all.
+  const bool needs_confirmation =
+      transport_.is_dial_back_waived(record->key) ||
+      ((own_record->is_relayed() || transport_.is_source_hidden(record->key)) &&
+       view_.context.get_parameters().failure_domain == FailureDomain::kSubnet);
+  if (!needs_confirmation || !record->is_relayed() || !view_.needs_dial(*record) ||
       has_admitted_subnet(*record)) {
     co_return {};
   }

@@ -25,7 +25,8 @@ struct Node::Components {
             options.contact, server),
         checkpoint_service(router.get_context(), state_store, server),
         log_replica(network_context, network_context.network.ledger_key, log_store, server),
-        network_file_gossip(router.get_context(), router, options.on_network_update, server) {}
+        network_file_gossip(router.get_context(), router, options.on_network_update, server,
+                            [this] { return !replicator.is_in_majority(); }) {}
 
   NodeIdentity identity;
   RpcServer server;

@@ -171,6 +171,10 @@ bool Replicator::should_hold(const ChunkAddress& address) const {
   return components_->service.check_holder(address).has_value();
 }
 
+bool Replicator::is_in_majority() const {
+  return components_->gate.get_state().check_majority().has_value();
+}
+
 bool Replicator::is_section_peer(const PublicKey& key) const {
   return components_->is_section_peer(key);
 }

@@ -55,6 +55,9 @@ class Replicator {
   Placement get_placement(const ChunkAddress& address) const;
   // Returns whether this node is a member or a standby of `address`, or will be after its catch-up.
   bool should_hold(const ChunkAddress& address) const;
+  // Returns whether the ledger or the peers have confirmed that the node reaches most of its
+  // section.
+  bool is_in_majority() const;
   bool is_section_peer(const PublicKey& key) const;
 
   // Verifies `proof`, admits, reads and verifies the payload of `request`, and returns the paid

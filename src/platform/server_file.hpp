@@ -29,6 +29,9 @@ bool is_same_file(const FileHandle& file, const std::filesystem::path& path);
 SystemResult<> remove_child(const FileHandle& directory, const std::string& name);
 
 SystemResult<uint32_t> get_owner_id(const std::filesystem::path& path);
+// Gives the entry `name`, if root owns it, the owner and the group of `directory`. It follows no
+// link.
+SystemResult<> give_to_directory_owner(const FileHandle& directory, const std::string& name);
 // Returns whether this user lacks the permission to enter `directory`.
 bool is_entry_denied(const std::filesystem::path& directory);
 

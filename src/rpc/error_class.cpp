@@ -3,6 +3,8 @@
 namespace larkspur {
 namespace {
 
+constexpr std::string_view kUnroutableText = "address is unroutable";
+
 ErrorClass classify_answer(ErrorCode code) {
   switch (code) {
     case ErrorCode::kBusy:
@@ -38,6 +40,15 @@ ErrorClass classify_error(const Error& error) {
     default:
       return ErrorClass::kLocal;
   }
+}
+
+std::unexpected<Error> make_unroutable_error(std::string_view cause) {
+  return make_error(ErrorCode::kConnectionFailed, "{} ({})", kUnroutableText, cause);
+}
+
+bool is_unroutable_error(const Error& error) {
+  return error.code == ErrorCode::kConnectionFailed && !error.is_answer &&
+         error.message.contains(kUnroutableText);
 }
 
 bool is_caused_by_load(const Error& error) {

@@ -17,6 +17,11 @@ enum class ErrorClass {
 
 ErrorClass classify_error(const Error& error);
 
+// Returns the error of a dial for which this host or a router has no route.
+std::unexpected<Error> make_unroutable_error(std::string_view cause);
+// Like a dropped dial, and unlike a refused one, such an error may come from the own link.
+bool is_unroutable_error(const Error& error);
+
 // Returns whether an overloaded but working peer can cause `error`.
 bool is_caused_by_load(const Error& error);
 

@@ -82,6 +82,7 @@ wire::ExchangeNetworkFileRequest NetworkFileExchange::make_request() const {
 }
 
 Result<> NetworkFileExchange::adopt_if_newer(uint64_t sequence, std::string_view text) {
+  has_answer_ = true;
   return sequence > context_.network.sequence ? adopt_file(text) : Result<>();
 }
 

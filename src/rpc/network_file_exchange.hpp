@@ -30,6 +30,8 @@ class NetworkFileExchange {
   Task<Result<>> exchange_with_node(Destination destination);
   // Asks the ledger for a newer file, or else the bootstrap nodes, which know where it has moved.
   Task<> fetch_update(LedgerClient& ledger);
+  // Returns whether any participant has told this one the number of its file.
+  bool has_answer() const { return has_answer_; }
   // Asks only those, once `ledger_failed` is notified or the ledger has had 2 s to answer.
   Task<> ask_bootstrap_nodes(Condition& ledger_failed);
 
@@ -43,6 +45,7 @@ class NetworkFileExchange {
 
   NetworkContext context_;
   NetworkUpdateHandler on_update_;
+  bool has_answer_ = false;
 };
 
 }  // namespace larkspur

@@ -125,7 +125,10 @@ Task<Result<CallResult>> PeerTransport::call_relayed_node(RelayedCall call) {
     }
     if (auto answer = co_await puncher_.try_transfer(call)) co_return *std::move(answer);
   }
-  if (!dial_back_port_) {
+  if (dial_back_port_ && call.options.use_fresh_connection && is_dial_back_waived(key) &&
+      co_await request_dial_back(call, context_.loop.get_time() + call.options.timeout / 4))
+    std::erase(waived_keys_, key);
+  if (!dial_back_port_ || is_dial_back_waived(key)) {
     CO_ASSIGN_OR_RETURN(auto answer, co_await try_relays(call, deadline, nullptr));
     co_return answer;
   }
@@ -179,6 +182,12 @@ Task<Result<>> PeerTransport::request_dial_back(const RelayedCall& call, TimePoi
                          target.endpoint.address.to_text(), source.to_text());
   }
   co_return {};
+}
+
+void PeerTransport::waive_dial_back(const PublicKey& key) {
+  if (is_dial_back_waived(key)) return;
+  if (waived_keys_.size() == kMaxHiddenSourceCount) waived_keys_.pop_front();
+  waived_keys_.push_back(key);
 }
 
 void PeerTransport::accept_dial_back(uint64_t nonce, const IncomingRequest& incoming) {

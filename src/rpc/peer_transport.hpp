@@ -54,6 +54,12 @@ class PeerTransport final : public ForwardingTransport {
   bool is_source_hidden(const PublicKey& key) const {
     return std::ranges::count(hidden_sources_, key) > 0;
   }
+  // Lets relays carry the calls to `key`, which cannot dial this participant, as behind one router
+  // without hairpin NAT. A dial-back for a fresh connection that succeeds ends that.
+  void waive_dial_back(const PublicKey& key);
+  bool is_dial_back_waived(const PublicKey& key) const {
+    return std::ranges::count(waived_keys_, key) > 0;
+  }
   // Handles a CompleteDialBack request.
   void accept_dial_back(uint64_t nonce, const IncomingRequest& incoming);
 
@@ -87,6 +93,7 @@ class PeerTransport final : public ForwardingTransport {
   std::optional<uint16_t> dial_back_port_;
   std::multimap<PublicKey, PendingDialBack*> dial_backs_;
   std::list<PublicKey> hidden_sources_;  // The oldest first.
+  std::list<PublicKey> waived_keys_;     // The oldest first.
   Condition dial_back_ended_;
   PeerHealthTable<PublicKey> relay_health_;
   RttEstimator delivery_duration_;

@@ -31,7 +31,8 @@ NetworkFollower::NetworkFollower(NetworkContext context, LedgerClient& ledger,
 Task<> NetworkFollower::poll_updates(EventLoop& loop, Duration interval) {
   while (true) {
     co_await fetch_update();
-    co_await sleep_for(loop, interval);
+    // A file that has never been checked may be so old that it rejects all nodes.
+    co_await sleep_for(loop, files_.has_answer() ? interval : kPayerInterval);
   }
 }
 

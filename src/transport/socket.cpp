@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rpc/error_class.hpp"
+
 namespace larkspur::transport {
 namespace {
 
@@ -95,9 +97,7 @@ std::unexpected<Error> make_socket_error(std::error_code error) {
   }
   if (error == timed_out) return make_error(ErrorCode::kTimeout, "connection timed out");
   const std::string text = error.message();
-  if (is_unroutable(error)) {
-    return make_error(ErrorCode::kConnectionFailed, "address is unroutable ({})", text);
-  }
+  if (is_unroutable(error)) return make_unroutable_error(text);
   if (is_any_of(error, {too_many_files_open, too_many_files_open_in_system, no_buffer_space,
                         not_enough_memory})) {
     return make_error(ErrorCode::kBusy, "local socket resources are exhausted ({})", text);

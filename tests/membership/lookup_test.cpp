@@ -74,6 +74,23 @@ TEST_F(LookupTest, ConcurrentLookupsShareCallsAndConnections) {
   EXPECT_LT(client.process.transport.get_statistics().dial_count, network.members.size() / 2);
 }
 
+TEST_F(LookupTest, ListedRouteReplacesACachedOneWithAHigherSequence) {
+  const Position target = world.get_random()();
+  Member& member = find_member(rank_truly(target).front());
+  Client& client = network.add_client();
+  const RecordPtr current = member.get_router().get_own_record();
+  NodeAnnouncement obsolete = *current;
+  obsolete.sequence += uint64_t{1} << 50;
+  obsolete.endpoint = sim::get_endpoint(client.host);
+  const NetworkContext context = client.process.context;
+  client.finder.add_record(
+      context.records.verify_record(sign_record(context.get_codec(), member.identity, obsolete))
+          .value());
+  const auto ranking = world.run_task(client.finder.find_nearest(target, kCopyCount)).value();
+  EXPECT_EQ(ranking.front()->endpoint, current->endpoint);
+  EXPECT_EQ(client.finder.find_cached(current->id)->endpoint, current->endpoint);
+}
+
 TEST_F(LookupTest, SectionListingHasEveryMemberDespiteOneThatHidesThem) {
   const Position target = world.get_random()();
   Member& liar = find_member(rank_truly(target).front());

@@ -370,6 +370,48 @@ TEST_F(RelayedNodeTest, RestartOfAllRelaysDoesNotEvictTheNode) {
   }
 }
 
+TEST_F(RelayedNodeTest, DirectNodeAdmitsARelayedSiblingThatCannotDialIt) {
+  start_network(10);
+  const Member& direct = network.members[7];
+  Member& relayed = network.add_member(sim::Firewall::kReject);
+  world.get_network().set_partition([&](const sim::Host& source, const sim::Host& target) {
+    return (&source == &direct.host && &target == &relayed.host) ||
+           (&source == &relayed.host && &target == &direct.host);
+  });
+  network.start_member(relayed);
+  const auto is_admitted = [&] {
+    return direct.get_router().find_peer(relayed.identity.id) != nullptr;
+  };
+  EXPECT_TRUE(world.run_until(is_admitted, 3min, 1s));
+  EXPECT_FALSE(world.run_until(std::not_fn(is_admitted), 10min, 1s));
+  RouterNetwork::power_off(relayed);
+  EXPECT_TRUE(world.run_until(std::not_fn(is_admitted), 1min, 1s));
+  world.get_network().set_partition({});
+}
+
+TEST_F(RelayedNodeTest, OnlyDialableNodeCompletesItsViewAfterASuspension) {
+  start_network(8);
+  for (int count = 0; count < 5; ++count) network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(1min));
+  for (size_t index = 1; index < 8; ++index) network.members[index].running.reset();
+  ASSERT_TRUE(network.wait_until_converged(7min));
+  Member& dialable = network.members.front();
+  dialable.host.loop.set_clock_offset(1min);
+  world.run_for(20s);
+  EXPECT_TRUE(world.run_until([&] { return dialable.get_router().has_complete_view(); }, 2min, 1s));
+}
+
+TEST_F(RelayedNodeTest, RecordFollowsANewAddressInTheSameSubnet) {
+  start_network(6);
+  const Member& member = network.start_new_member(sim::Firewall::kReject);
+  ASSERT_TRUE(network.wait_until_converged(30s));
+  const IpAddress old_address = member.host.address;
+  world.get_network().assign_address_in_subnet(member.host, member.host);
+  ASSERT_NE(member.host.address, old_address);
+  EXPECT_TRUE(world.run_until(
+      [&] { return get_record(member)->endpoint.address == member.host.address; }, 3min, 1s));
+}
+
 TEST_F(RelayedNodeTest, RouteFollowsARelayToItsNewAddress) {
   start_network(14);
   const Member& member = network.start_new_member(sim::Firewall::kReject);

@@ -15,6 +15,7 @@ struct Earnings {
   AccountId payout_account;
   std::string suspension_reason;  // Empty unless the ledger has suspended the node.
   bool is_revoked = false;
+  std::optional<bool> is_log_replica{};  // Absent while the log has no majority.
 };
 
 inline constexpr std::string_view kRevocationMessage =

@@ -1,7 +1,12 @@
 #include "apps/node/init_command.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "apps/node/node_host.hpp"
+#include "core/scope_exit.hpp"
 #include "core/utf8.hpp"
+#include "platform/server_file.hpp"
+#include "platform/server_process.hpp"
 
 namespace larkspur::node_app {
 namespace {
@@ -17,6 +22,27 @@ Result<fs::path> copy_network_file(const NetworkConfig& network, const fs::path&
   const fs::path path = fs::path(config_file).replace_extension(".network.json");
   RETURN_IF_ERROR(write_file(path, network.to_json(), Overwrite::kYes, kPublicFileMode));
   return path.filename();
+}
+
+// The node's user could not read what root has written, in this run or an earlier one.
+void give_files_to_owner(const fs::path& directory, std::span<const std::string> names) {
+  const auto file = File::open(directory, FileAccess::kDirectory);
+  if (!file) return;
+  for (const std::string& name : names) {
+    const auto given = platform::give_to_directory_owner(file->get_handle(), name);
+    if (!given && given.error() != std::errc::no_such_file_or_directory)
+      spdlog::warn("cannot change the owner of '{}': {}", (directory / name).string(),
+                   given.error().message());
+  }
+}
+
+void return_data_directory(const fs::path& directory) {
+  if (!platform::is_superuser()) return;
+  give_files_to_owner(
+      directory, std::array<std::string, 4>{std::string(kIdentityFileName), "uplink", "downlink",
+                                            std::string(kStateDirectoryName)});
+  if (std::error_code ignored; !fs::is_symlink(directory / kStateDirectoryName, ignored))
+    give_files_to_owner(directory / kStateDirectoryName, std::array<std::string, 1>{"network"});
 }
 
 }  // namespace
@@ -39,6 +65,7 @@ Result<CommandOutput> initialize_node(const SettingSources& sources) {
 
   AsioLoop loop;
   ASSIGN_OR_RETURN(const auto host, NodeHost::open(loop, config));
+  const ScopeExit return_files([&] { return_data_directory(config.data_directory); });
   RETURN_IF_ERROR(loop.run_task(host->load_state()));
   const bool was_registered = read_node_id(config.data_directory).has_value();
   if (was_registered) loop.run_task(host->fetch_network_update());

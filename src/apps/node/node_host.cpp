@@ -135,7 +135,10 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
                      .failed_audit_count = response.failed_audit_count(),
                      .payout_account{key},
                      .suspension_reason = response.suspension_reason(),
-                     .is_revoked = response.is_revoked()};
+                     .is_revoked = response.is_revoked(),
+                     .is_log_replica = response.has_is_log_replica()
+                                           ? std::optional(response.is_log_replica())
+                                           : std::nullopt};
 }
 
 Task<Result<>> NodeHost::report_departure(bool has_returned) {

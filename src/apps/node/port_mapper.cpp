@@ -106,9 +106,24 @@ Task<> PortMapper::maintain_mapping() {
     auto result = co_await run_offloaded(loop_, WorkKind::kPortMapping,
                                          [request, map = hooks_.map_port] { return map(request); });
     const Duration lifetime = result ? std::min(result->lifetime, kRequestedLifetime) : 0s;
+    // NAT-PMP names a mapping by its internal port, so its release would end the new one.
+    if (result && mapping_ && mapping_->external_port != result->external_port &&
+        mapping_->protocol_name != "NAT-PMP") {
+      co_await run_offloaded(loop_, WorkKind::kPortMapping, [release = mapping_->release] {
+        release();
+        return true;
+      });
+    }
     apply_result(std::move(result));
     if (lifetime == 0s) {
-      co_await sleep_for(loop_, retry_interval);
+      const TimePoint retry_time = loop_.get_time() + retry_interval;
+      // The message of the failure asks for a forward of the listening port.
+      if (has_other_port_) co_await wait_until_unreachable(retry_interval);
+      if (has_other_port_ && hooks_.is_unreachable()) {
+        has_other_port_ = false;
+        hooks_.advertise_port(listen_endpoint_.port);
+      }
+      co_await sleep_for(loop_, retry_time - loop_.get_time());
       retry_interval = std::min(2 * retry_interval, kRequestedLifetime / 4);
       continue;
     }
@@ -131,9 +146,11 @@ void PortMapper::apply_result(Result<PortMapping> result) {
   if (std::exchange(description_, description) != description) {
     spdlog::info("port mapping: {}", description);
   }
-  // After a failed renewal the old mapping may still work, so it stays advertised.
+  // After a failed renewal the old mapping may still work, so it stays advertised until a
+  // self-check fails.
   if (!result) return;
   mapping_ = std::move(*result);
+  has_other_port_ = mapping_->external_port != listen_endpoint_.port;
   hooks_.advertise_port(mapping_->external_port);
 }
 

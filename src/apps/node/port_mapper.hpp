@@ -49,6 +49,7 @@ class PortMapper {
   PortMapperHooks hooks_;
   std::optional<PortMapping> mapping_;
   std::string description_;
+  bool has_other_port_ = false;  // The node advertises another port than it listens on.
   TaskScope tasks_;
 };
 

@@ -17,7 +17,7 @@ class PortMapperTest : public testing::Test {
   PortMapperTest() {
     mapper.emplace(loop, Endpoint{{}, 7400}, true,
                    PortMapperHooks{[this] { return is_unreachable; },
-                                   [this](uint16_t port) { is_unreachable = port != 7500; },
+                                   [this](uint16_t port) { is_unreachable = port != open_port; },
                                    [this](const MappingRequest& request) {
                                      requested_ports.push_back(request.external_port);
                                      return response;
@@ -27,6 +27,7 @@ class PortMapperTest : public testing::Test {
   VirtualLoop loop;
   bool is_unreachable = true;
   bool is_released = false;
+  uint16_t open_port = 7500;
   std::vector<uint16_t> requested_ports;
   Result<PortMapping> response =
       PortMapping{"UPnP", 7500, {}, 10min, [this] { is_released = true; }};
@@ -61,6 +62,24 @@ TEST_F(PortMapperTest, RetriesUntilTheRouterAnswers) {
   response = success;
   loop.run_for(11min);
   EXPECT_FALSE(is_unreachable);
+}
+
+TEST_F(PortMapperTest, AdvertisesTheListeningPortOnceALostMappingFailsItsCheck) {
+  loop.run_for(1min);
+  response = make_error(ErrorCode::kUnavailable, "failed");
+  loop.run_for(1h);
+  EXPECT_FALSE(is_unreachable);
+  open_port = 7400;
+  is_unreachable = true;
+  loop.run_for(2s);
+  EXPECT_FALSE(is_unreachable);
+}
+
+TEST_F(PortMapperTest, ReleasesAMappingThatOneOfAnotherPortReplaces) {
+  loop.run_for(1min);
+  response = PortMapping{"UPnP", 7501, {}, 10min, [] {}};
+  loop.run_for(5min);
+  EXPECT_TRUE(is_released);
 }
 
 TEST_F(PortMapperTest, ReportsCarrierGradeNat) {

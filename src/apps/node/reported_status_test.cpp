@@ -13,6 +13,23 @@ NodeStatus make_status() {
   return {.record = std::move(record), .state_reason = "catching up"};
 }
 
+TEST(ReportedStatusTest, NodeWithALogIsAReplicaUntilTheLedgerDeniesIt) {
+  ProcessStatus process;
+  const auto is_replica = [&] {
+    return ReportedStatus::from_json(format_status(make_status(), process))->is_log_replica;
+  };
+  EXPECT_FALSE(is_replica());
+  process.log_bytes = 4096;
+  EXPECT_TRUE(is_replica());
+  process.earnings.emplace();
+  EXPECT_TRUE(is_replica());
+  process.earnings->is_log_replica = false;
+  EXPECT_FALSE(is_replica());
+  process.log_bytes = 0;
+  process.earnings->is_log_replica = true;
+  EXPECT_TRUE(is_replica());
+}
+
 TEST(ReportedStatusTest, ReadsWhatTheNodeWrites) {
   NodeStatus status = make_status();
   ProcessStatus process{.uptime = 90s};

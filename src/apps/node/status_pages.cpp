@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kChunkPageSize = 2000;
 // Bounds the load on the ledger from nodes whose metrics are scraped.
 constexpr Duration kMaxEarningsAge = 15min;
+// A node that has become a log replica since such an answer still knows that from the appends.
+constexpr Duration kMaxReplicaAnswerAge = 1min;
 // The default timeout of a Kubernetes probe is 1 s.
 constexpr Duration kProbeLedgerTimeout = 500ms;
 
@@ -74,24 +76,25 @@ Task<Result<Page>> StatusPages::get_page(http::Request request) {
 Task<Result<ProcessStatus>> StatusPages::get_process_status(const http::Request& request,
                                                             Duration ledger_timeout) {
   Duration max_age = std::min<Duration>(context_.get_parameters().epoch_duration, kMaxEarningsAge);
+  const uint64_t log_bytes = ledger_log::get_log_file_size(sources_.config.data_directory);
+  if (log_bytes > 0) max_age = std::min(max_age, kMaxReplicaAnswerAge);
   if (const auto text = http::find_parameter(request.query, "max_age")) {
     CO_ASSIGN_OR_RETURN(const int64_t seconds, parse_decimal(*text));
     max_age = std::max<int64_t>(1, std::min<int64_t>(seconds, max_age / 1s)) * 1s;
   }
   const std::optional<Earnings> earnings =
       co_await sources_.earnings.get_earnings(max_age, ledger_timeout);
-  co_return ProcessStatus{
-      .uptime = context_.loop.get_time() - start_time_,
-      .port_mapping = sources_.port_mapper.get_description(),
-      .configured_capacity_bytes = *sources_.config.capacity_bytes,
-      .log_bytes = ledger_log::get_log_file_size(sources_.config.data_directory),
-      .uplink = sources_.config.uplink,
-      .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
-      .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
-      .is_paced = sources_.traffic.is_pacing(),
-      .has_bbr = platform::has_bbr(),
-      .currency = context_.get_parameters().currency,
-      .earnings = earnings};
+  co_return ProcessStatus{.uptime = context_.loop.get_time() - start_time_,
+                          .port_mapping = sources_.port_mapper.get_description(),
+                          .configured_capacity_bytes = *sources_.config.capacity_bytes,
+                          .log_bytes = log_bytes,
+                          .uplink = sources_.config.uplink,
+                          .monthly_traffic_bytes = sources_.traffic.get_used_bytes(),
+                          .monthly_traffic_limit = sources_.config.monthly_traffic_limit,
+                          .is_paced = sources_.traffic.is_pacing(),
+                          .has_bbr = platform::has_bbr(),
+                          .currency = context_.get_parameters().currency,
+                          .earnings = earnings};
 }
 
 Json StatusPages::describe_peers() const {

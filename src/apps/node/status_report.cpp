@@ -156,7 +156,10 @@ Json format_status(const NodeStatus& status, const ProcessStatus& process) {
       {"relays", list_relay_endpoints(record)},
       {"undialable_reason", status.undialable_reason},
       {"has_one_way_admission", status.has_one_way_admission},
-      {"is_log_replica", status.is_log_replica},
+      // A silent ledger is no sign of a removal: its restore is when the log is needed most.
+      {"is_log_replica",
+       status.is_log_replica ||
+           (earnings ? earnings->is_log_replica : std::nullopt).value_or(process.log_bytes > 0)},
       {"is_fetching_stalled", status.replication.is_fetching_stalled},
       {"endpoint", record.endpoint.to_text()},
       {"port_mapping", process.port_mapping},

@@ -66,6 +66,20 @@ SystemResult<uint32_t> get_owner_id(const std::filesystem::path& path) {
   return status.st_uid;
 }
 
+SystemResult<> give_to_directory_owner(const FileHandle& directory, const std::string& name) {
+  const int descriptor = get_descriptor(directory);
+  struct stat parent{};
+  struct stat entry{};
+  if (fstat(descriptor, &parent) != 0 ||
+      fstatat(descriptor, name.c_str(), &entry, AT_SYMLINK_NOFOLLOW) != 0)
+    return get_last_error();
+  // A hard link could lead to any file of root.
+  if (parent.st_uid == 0 || entry.st_uid != 0 || (S_ISREG(entry.st_mode) && entry.st_nlink > 1))
+    return {};
+  return check_call(
+      fchownat(descriptor, name.c_str(), parent.st_uid, parent.st_gid, AT_SYMLINK_NOFOLLOW));
+}
+
 bool is_entry_denied(const std::filesystem::path& directory) {
   return access(directory.c_str(), X_OK) != 0 && errno == EACCES;
 }

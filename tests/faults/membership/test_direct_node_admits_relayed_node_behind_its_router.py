@@ -14,7 +14,6 @@ ADMISSION_TIMEOUT_S = 240
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_direct_node_admits_relayed_node_behind_its_router(stack, directory):
     network = start_network(stack, directory, 7)
     direct = network.add_node(is_behind_nat=True, starts=False)

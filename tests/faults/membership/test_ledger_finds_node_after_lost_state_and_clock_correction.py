@@ -38,7 +38,6 @@ def change_address(network, node, subnet):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_ledger_finds_node_after_lost_state_and_clock_correction(stack, directory):
     network = start_network(stack, directory, 6)
     offset_path = directory / "clock-offset"

@@ -44,7 +44,6 @@ def is_direct(node):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_node_uses_forwarded_port_after_lost_mapping(stack, directory):
     network = start_network(stack, directory, 6)
     node = network.add_node(is_behind_nat=True, starts=False, port_mapping="on")

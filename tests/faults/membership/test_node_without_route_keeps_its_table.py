@@ -16,7 +16,6 @@ OUTAGE_DURATION_S = 25
 
 @pytest.mark.slow
 @pytest.mark.parametrize("fault", ["no_route", "icmp"])
-@pytest.mark.known_bug
 def test_node_without_route_keeps_its_table(stack, directory, fault):
     network = start_network(stack, directory, 12)
     node = network.nodes[-1]

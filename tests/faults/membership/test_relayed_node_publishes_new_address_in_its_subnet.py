@@ -20,7 +20,6 @@ def count_dials(network):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_relayed_node_publishes_new_address_in_its_subnet(stack, directory):
     network = start_network(stack, directory, 4)
     node = network.add_node(is_behind_nat=True)

@@ -23,7 +23,6 @@ def has_caught_up(node):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_sole_dialable_node_completes_its_view(stack, directory):
     network = RoutedNetwork(stack, directory)
     offset_path = directory / "clock-offset"

@@ -33,7 +33,6 @@ def is_serving(address):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_init_as_root_leaves_node_startable(stack, directory):
     network = start_network(stack, directory, 0, failure_domain="subnet", **EARLIER_RANKING)
     address = network.get_node_endpoint(0).split(":")[0]

@@ -13,7 +13,6 @@ OUTAGE_S = 125
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_leave_keeps_replica_during_ledger_outage(stack, directory):
     network = start_network(stack, directory, replica_node_count=3)
     network.wait_for_replicas()
