@@ -95,6 +95,8 @@ int Program::run(int argument_count, const char* const* arguments) {
 
 int Program::run(int argument_count, char** arguments,
                  const std::function<bool(std::string_view)>& is_secret) {
+  // OpenSSL accepts another allocator only before its first use, which `is_secret` may be.
+  exit_on_resource_exhaustion(has_json_flag({arguments, static_cast<size_t>(argument_count)}));
   const std::vector<std::string> copies(arguments, arguments + argument_count);
   std::vector<const char*> pointers;
   for (const std::string& copy : copies) {

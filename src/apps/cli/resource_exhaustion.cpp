@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include <boost/system/system_error.hpp>
 #include <cstdlib>
 #include <exception>
 #include <mutex>
@@ -41,12 +42,23 @@ void* allocate_or_exit(size_t size, const char* file, int line) {
 
 void free_memory(void* memory, const char* /*file*/, int /*line*/) { std::free(memory); }
 
+// With the first, std::thread reports a limit on threads, or no memory for a stack.
+bool is_exhaustion(std::error_code error) {
+  return error == std::errc::resource_unavailable_try_again ||
+         error == std::errc::not_enough_memory || error == std::errc::too_many_files_open ||
+         error == std::errc::too_many_files_open_in_system;
+}
+
 void handle_terminate() {
   try {
     if (const auto exception = std::current_exception()) std::rethrow_exception(exception);
   } catch (const std::system_error& error) {
-    // This is how std::thread reports a limit on threads, or no memory for a stack.
-    if (error.code() == std::errc::resource_unavailable_try_again) print_error_and_exit();
+    if (is_exhaustion(error.code())) print_error_and_exit();
+  } catch (const boost::system::system_error& error) {
+    if (is_exhaustion(error.code())) print_error_and_exit();
+  } catch (const std::bad_alloc&) {
+    // Asio throws it without the new-handler.
+    print_error_and_exit();
   } catch (...) {
     default_terminate_handler();
   }
@@ -56,9 +68,10 @@ void handle_terminate() {
 }  // namespace
 
 void exit_on_resource_exhaustion(bool is_json) {
-  const Error error{ErrorCode::kResourceExhausted,
-                    "the system refuses more memory or threads; check the free memory and the "
-                    "limits that `ulimit -v -d -u` prints"};
+  const Error error{
+      ErrorCode::kResourceExhausted,
+      "the system refuses more memory, threads or open files; check the free memory and the "
+      "limits that `ulimit -v -d -u -n` prints"};
   stdout_text = is_json ? format_json({{"error", format_error(error)}}) + "\n" : "";
   stderr_text = format_error_line(error) + "\n";
   std::set_new_handler(print_error_and_exit);

@@ -8,8 +8,6 @@ import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -19,7 +17,6 @@ STACK_SIZE = 256 * KIB
 LIMITS = range(2 * MIB, 18 * MIB, 16 * KIB)
 
 
-@pytest.mark.known_bug
 def test_get_reports_exhausted_memory(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)
