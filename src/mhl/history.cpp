@@ -6,6 +6,7 @@
 #include <charconv>
 #include <set>
 
+#include "archive/system_files.hpp"
 #include "core/file.hpp"
 #include "core/unicode.hpp"
 
@@ -39,8 +40,7 @@ FileRecord extract_record(History& history, Spellings& spellings, const std::str
   return record;
 }
 
-void add_file(History& history, Spellings& spellings, ListedFile file) {
-  FileRecord renamed = extract_record(history, spellings, file.previous_path);
+void add_file(History& history, Spellings& spellings, ListedFile file, FileRecord renamed) {
   if (!is_ascii(file.path)) spellings[normalize_unicode(file.path)].insert(file.path);
   FileRecord& record = history.files[file.path];
   merge_record(record, std::move(renamed));
@@ -54,7 +54,17 @@ Result<> add_generation(History& history, Spellings& spellings, const fs::path& 
   // A killed writer may leave only the name. check_chain fails if the chain file lists it.
   if (text.empty() && !is_absent(path.parent_path() / kChainFileName)) return {};
   ASSIGN_OR_RETURN(HashList list, parse_hash_list(path, text));
-  for (ListedFile& file : list.files) add_file(history, spellings, std::move(file));
+  // The previous path of one file may be the present one of another.
+  std::map<size_t, FileRecord> renamed;
+  for (size_t index = 0; index < list.files.size(); ++index) {
+    if (const std::string& previous = list.files[index].previous_path; !previous.empty())
+      renamed[index] = extract_record(history, spellings, previous);
+  }
+  for (size_t index = 0; index < list.files.size(); ++index) {
+    auto item = renamed.extract(index);
+    add_file(history, spellings, std::move(list.files[index]),
+             item ? std::move(item.mapped()) : FileRecord());
+  }
   std::ranges::move(list.references, std::back_inserter(history.references));
   if (!list.ignore_patterns.empty()) history.ignore_patterns = std::move(list.ignore_patterns);
   const std::string name = path.filename().string();
@@ -103,7 +113,7 @@ Result<> check_chain(const History& history, const fs::path& path) {
 
 // On exFAT, macOS adds a file "._NAME" for the attributes of each file.
 bool has_list_name(std::string_view name) {
-  return !name.starts_with('.') && name.contains('.') &&
+  return !name.starts_with(kAppleDoublePrefix) && name.contains('.') &&
          fold_case(name.substr(name.rfind('.'))) == ".mhl";
 }
 

@@ -7,8 +7,6 @@ new clip 2 is then truncated. In the control, they become 4 and 3, so that no pa
 import hashlib
 import os
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import write_clips
@@ -51,7 +49,6 @@ def add_generation(card, number, previous_names):
     )
 
 
-@pytest.mark.known_bug
 def test_verdict_checks_clip_that_took_a_renamed_path(stack, directory):
     client = start_network(stack, directory, 7).create_client("client", 10**9)
     card = write_clips(directory / "card", "C001.mov", "C002.mov")
