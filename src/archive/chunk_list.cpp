@@ -8,8 +8,11 @@ class ChunkWalk {
  public:
   using AddressVisitor = std::function<void(const ChunkAddress&, const Slice&)>;
 
-  ChunkWalk(EventLoop& loop, ChunkSource& source, AddressVisitor on_address, FileVisitor on_file)
+  // `on_stripe_data` gets the data chunks of each stripe, whether or not a visited file has them.
+  ChunkWalk(EventLoop& loop, ChunkSource& source, AddressVisitor on_address, FileVisitor on_file,
+            AddressVisitor on_stripe_data)
       : on_address_(std::move(on_address)),
+        on_stripe_data_(std::move(on_stripe_data)),
         on_file_(std::move(on_file)),
         reader_(loop, source, [this](const Slice& block) {
           on_address_(block.chunk.address, block);
@@ -23,6 +26,27 @@ class ChunkWalk {
                                                     const PathSelection* selection = nullptr) {
     CO_RETURN_IF_ERROR(tolerate_missing_chunk(co_await visit_tree(std::move(location), selection)));
     co_return manifest_error_;
+  }
+
+  // Visits the available entries of `link` that have a span which no earlier call has seen.
+  Task<Result<>> visit_new_entries(Link link, bool includes_files) {
+    Result<Entry> root = co_await reader_.open_entry({link, ""});
+    if (!root) co_return tolerate_missing_chunk(root);
+    TreeCursor cursor(reader_, *std::move(root));
+    while (true) {
+      const auto item = co_await cursor.read_next();
+      CO_RETURN_IF_ERROR(tolerate_missing_chunk(item));
+      if (!item) continue;
+      if (!*item) co_return {};
+      const Entry& entry = (*item)->entry;
+      const size_t seen_count = seen_spans_.size();
+      for (const Span& span : entry.spans)
+        seen_spans_.emplace(span.slice.chunk.address, span.slice.key);
+      const bool is_new = seen_spans_.size() > seen_count;
+      if (entry.metadata.type == EntryType::kDirectory && !is_new) cursor.skip_directory();
+      if (entry.metadata.type == EntryType::kFile && is_new && includes_files)
+        CO_RETURN_IF_ERROR(co_await visit_file(**item));
+    }
   }
 
  private:
@@ -73,14 +97,17 @@ class ChunkWalk {
   Task<Result<>> visit_parity(Slice piece) {
     CO_ASSIGN_OR_RETURN(const Stripe stripe,
                         co_await reader_.get_chunk_loader().read_stripe(*piece.stripe));
-    for (const StripeMember& member : std::span(stripe.members).subspan(stripe.data_count)) {
-      on_address_(member.chunk.address, piece);
+    for (size_t index = 0; index < stripe.members.size(); ++index) {
+      (index < stripe.data_count ? on_stripe_data_ : on_address_)(
+          stripe.members[index].chunk.address, piece);
     }
     co_return {};
   }
 
   AddressVisitor on_address_;
+  AddressVisitor on_stripe_data_;
   FileVisitor on_file_;
+  std::set<std::pair<ChunkAddress, CipherKey>> seen_spans_;
   std::set<CipherKey> stripe_keys_;
   std::optional<Error> manifest_error_;
   ArchiveReader reader_;
@@ -108,27 +135,6 @@ class RecordingSource final : public ChunkSource {
   std::set<ChunkAddress> failed_addresses_;
 };
 
-using BlockSet = std::set<std::pair<ChunkAddress, CipherKey>>;
-
-// Reads those directories of `link` that are available, and have a block that is not yet `visited`.
-Task<Result<>> visit_new_directories(ArchiveReader& reader, Link link, BlockSet& visited) {
-  Result<Entry> root = co_await reader.open_entry({link, ""});
-  if (!root && is_missing_chunk(root.error().code)) co_return {};
-  if (!root) co_return std::unexpected(root.error());
-  TreeCursor cursor(reader, *std::move(root));
-  while (true) {
-    const auto item = co_await cursor.read_next();
-    if (!item && is_missing_chunk(item.error().code)) continue;
-    if (!item) co_return std::unexpected(item.error());
-    if (!*item) co_return {};
-    const Entry& entry = (*item)->entry;
-    if (entry.metadata.type != EntryType::kDirectory) continue;
-    const size_t visited_count = visited.size();
-    for (const Span& span : entry.spans) visited.emplace(span.slice.chunk.address, span.slice.key);
-    if (visited.size() == visited_count) cursor.skip_directory();
-  }
-}
-
 }  // namespace
 
 Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPath location,
@@ -137,13 +143,19 @@ Task<Result<ChunkList>> list_chunks(EventLoop& loop, ChunkSource& source, LinkPa
   const auto add_address = [&](const ChunkAddress& address, const Slice& /*slice*/) {
     addresses.insert(address);
   };
+  std::vector<ChunkAddress> siblings;
+  const auto add_sibling = [&](const ChunkAddress& address, const Slice& /*slice*/) {
+    siblings.push_back(address);
+  };
   RecordingSource recorder(source);
-  ChunkWalk walk(loop, recorder, add_address, std::move(on_file));
+  ChunkWalk walk(loop, recorder, add_address, std::move(on_file), add_sibling);
   CO_ASSIGN_OR_RETURN(auto manifest_error,
                       co_await walk.visit_location(std::move(location), selection));
+  std::erase_if(siblings, [&](const ChunkAddress& address) { return addresses.contains(address); });
   co_return ChunkList{{addresses.begin(), addresses.end()},
                       std::move(manifest_error),
-                      recorder.get_failed_addresses()};
+                      recorder.get_failed_addresses(),
+                      {siblings.begin(), siblings.end()}};
 }
 
 Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPath location,
@@ -152,7 +164,7 @@ Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPat
   const auto add_slice = [&](const ChunkAddress& address, const Slice& slice) {
     if (addresses.contains(address)) slices.try_emplace({slice.get_stripe_key(), address}, slice);
   };
-  ChunkWalk walk(loop, source, add_slice, {});
+  ChunkWalk walk(loop, source, add_slice, {}, add_slice);
   CO_RETURN_IF_ERROR(co_await walk.visit_location(std::move(location)));
   co_return slices;
 }
@@ -160,17 +172,14 @@ Task<Result<SliceMap>> find_slices(EventLoop& loop, ChunkSource& source, LinkPat
 Task<Result<SliceMap>> list_replaced_chunks(EventLoop& loop, ChunkSource& source, Link link,
                                             std::vector<Link> earlier_links) {
   SliceMap slices;
-  ArchiveReader reader(loop, source, [&](const Slice& block) {
-    slices.try_emplace({CipherKey(), block.chunk.address}, block);
-    if (block.mirror) slices.try_emplace({CipherKey(), block.mirror->address}, block);
-  });
-  reader.get_chunk_loader().enable_error_cache();
-  BlockSet visited;
-  CO_RETURN_IF_ERROR(co_await visit_new_directories(reader, link, visited));
+  const auto add_slice = [&](const ChunkAddress& address, const Slice& slice) {
+    slices.try_emplace({slice.get_stripe_key(), address}, slice);
+  };
+  ChunkWalk walk(loop, source, add_slice, {}, add_slice);
+  CO_RETURN_IF_ERROR(co_await walk.visit_new_entries(link, false));
   const SliceMap current = std::exchange(slices, {});
-  for (const Link& earlier : earlier_links) {
-    CO_RETURN_IF_ERROR(co_await visit_new_directories(reader, earlier, visited));
-  }
+  for (const Link& earlier : earlier_links)
+    CO_RETURN_IF_ERROR(co_await walk.visit_new_entries(earlier, true));
   std::erase_if(slices, [&](const auto& item) { return current.contains(item.first); });
   co_return slices;
 }

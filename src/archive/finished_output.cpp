@@ -1,6 +1,7 @@
 #include "archive/finished_output.hpp"
 
 #include "archive/output_name.hpp"
+#include "archive/staging_area.hpp"
 #include "archive/system_files.hpp"
 #include "core/async.hpp"
 #include "core/unicode.hpp"
@@ -37,7 +38,7 @@ class OutputMatcher {
   bool leave_directories(size_t depth) {
     const auto is_foreign = [&](const auto& item) {
       return !is_system_name(item.first) && !may_be_system_metadata(item.first) &&
-             item.first != added_name_;
+             item.first != added_name_ && !(stack_.size() == 1 && is_ownerless_staging(item.first));
     };
     for (; stack_.size() > depth; stack_.pop_back()) {
       if (!is_in_added_directory() && std::ranges::any_of(stack_.back().names, is_foreign))
@@ -52,6 +53,11 @@ class OutputMatcher {
     // Those that are not matched yet, by their Normalization Form C.
     std::multimap<std::string, std::string> names{};
   };
+
+  // A restore was killed while it removed its staging directory.
+  bool is_ownerless_staging(const std::string& name) const {
+    return name == kStagingDirectoryName && !has_unfinished_restore(root_);
+  }
 
   bool is_in_added_directory() const {
     return stack_.size() > 1 && stack_.back().path.filename() == added_name_;

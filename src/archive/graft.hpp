@@ -30,6 +30,8 @@ class GraftPoint {
   Task<Result<Merge>> merge_entries(WriteContext context, Entry additions,
                                     MergeContext merge_context) const;
 
+  // Returns nullopt for a new tree.
+  const std::optional<Link>& get_root_link() const { return root_; }
   // Returns nullopt if the tree does not have the directory yet.
   const std::optional<Entry>& get_stored_directory() const { return stored_directory_; }
   const std::vector<Entry>& get_children() const { return directories_.back().children; }

@@ -52,4 +52,17 @@ std::string describe_omission(const Omission& omission) {
                      format_size(omission.size));
 }
 
+std::string describe_omissions(std::span<const Omission> omissions) {
+  Omission total;
+  for (const Omission& omission : omissions) {
+    total.file_count += omission.file_count;
+    total.size += omission.size;
+    total.is_lower_bound |= omission.is_lower_bound;
+  }
+  std::string text = format_count(omissions.size(), "skipped path");
+  if (total.file_count == 0) return text;
+  return fmt::format("{} with {}{}, {}", text, total.is_lower_bound ? "at least " : "",
+                     format_count(total.file_count, "file"), format_size(total.size));
+}
+
 }  // namespace larkspur

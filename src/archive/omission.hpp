@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -34,5 +35,7 @@ struct Omission {
 std::string_view get_omission_name(OmissionReason reason);
 // Returns one line, in which names are not escaped.
 std::string describe_omission(const Omission& omission);
+// Returns, for example, "2 skipped paths with 14 files, 9.0 GiB".
+std::string describe_omissions(std::span<const Omission> omissions);
 
 }  // namespace larkspur

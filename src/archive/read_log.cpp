@@ -12,6 +12,7 @@ namespace {
 
 // As many as in the first reading, which keeps a card or hard disk nearly sequential.
 constexpr size_t kConcurrentCheckCount = 3;
+constexpr size_t kMaxSampleCount = 64;
 
 Result<> check_range(const SourceEntry& file, const ReadLog::Record& record) {
   PayloadBuffer buffer(record.size);
@@ -40,6 +41,8 @@ Task<Result<>> ReadLog::check_unchanged(EventLoop& loop, const SourceSnapshot& s
   std::ranges::sort(records_, {}, [](const Record& record) {
     return std::pair(record.entry_index, record.offset);
   });
+  const size_t sample_distance = records_.size() / kMaxSampleCount + 1;
+  size_t record_count = 0;
   Result<> outcome;
   Semaphore slots(loop, kConcurrentCheckCount);
   TaskScope checks(loop);
@@ -48,9 +51,12 @@ Task<Result<>> ReadLog::check_unchanged(EventLoop& loop, const SourceSnapshot& s
     CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
     if (!entry) break;
     CO_RETURN_IF_ERROR(snapshot.check_entry(index, *entry));
-    if (entry->has_reliable_times && snapshot.get_findings().has_reliable_times) continue;
+    const SourceFindings& findings = snapshot.get_findings();
+    const bool is_reliable = entry->has_reliable_times && findings.has_reliable_times;
+    if (is_reliable && (findings.has_change_times || snapshot.is_recorded())) continue;
     for (const Record& record :
          std::ranges::equal_range(records_, index, {}, &Record::entry_index)) {
+      if (is_reliable && record_count++ % sample_distance != 0) continue;
       Semaphore::Permit slot = co_await slots.acquire();
       CO_RETURN_IF_ERROR(outcome);
       checks.spawn(run_check(loop, *entry, record, std::move(slot), outcome));

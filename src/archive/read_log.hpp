@@ -20,7 +20,8 @@ class ReadLog {
   void add_record(const Record& record) { records_.push_back(record); }
 
   // As SourceSnapshot::check_unchanged, and also finds stores through a mapping: it reads each file
-  // again whose times may not show them.
+  // again whose times may not show them. Without change times, another card may have stood in for
+  // a while with the same status, so it reads an evenly spaced sample of the ranges again.
   Task<Result<>> check_unchanged(EventLoop& loop, const SourceSnapshot& snapshot);
 
  private:

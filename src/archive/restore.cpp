@@ -100,8 +100,10 @@ class Restorer {
                          });
   }
 
-  void report_failure(std::string path, Error error) {
-    if (error.code == ErrorCode::kAlreadyExists && is_drive_metadata(path)) {
+  // `size` tells a recording in a directory of the system from that system's own files.
+  void report_failure(std::string path, Error error, uint64_t size = 0) {
+    if (error.code == ErrorCode::kAlreadyExists && is_drive_metadata(path) &&
+        is_in_system_metadata(path, size)) {
       if (summary_.warnings.empty()) {
         summary_.warnings.push_back(
             fmt::format("the destination keeps its own system files, such as '{}'", path));
@@ -124,7 +126,7 @@ class Restorer {
       } else if (!*item) {
         break;
       } else if (const Result<> result = co_await start_entry(root, **item); !result) {
-        report_failure((*item)->path, result.error());
+        report_failure((*item)->path, result.error(), (*item)->entry.get_totals().size);
         // Its entries would go into whatever has taken its name.
         if ((*item)->entry.metadata.type == EntryType::kDirectory) cursor.skip_directory();
       }
@@ -235,7 +237,7 @@ class Restorer {
         co_await (file->target->is_published ? check_published_piece(*file, leaf)
                                              : complete_piece(*file, leaf));
     if (!result && !std::exchange(file->has_failed, true)) {
-      report_failure(file->target->path, result.error());
+      report_failure(file->target->path, result.error(), file->target->size);
     }
   }
 

@@ -88,8 +88,9 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(
     snapshot.add_entry(*entry);
   }
   snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
-  snapshot.findings_ = walker.traversal_->take_findings();
-  for (Omission& omission : snapshot.findings_.omissions) {
+  const auto findings = std::make_shared<SourceFindings>(walker.traversal_->take_findings());
+  snapshot.findings_ = findings;
+  for (Omission& omission : findings->omissions) {
     if (omits_home && omission.path == home_path) omission.reason = OmissionReason::kHome;
   }
   co_return snapshot;
@@ -113,7 +114,7 @@ SourceSnapshot SourceSnapshot::from_entries(std::filesystem::path root, Recorded
   SourceSnapshot snapshot;
   snapshot.root_ = snapshot.resolved_root_ = std::move(root);
   snapshot.excluded_ = std::move(excluded);
-  snapshot.findings_ = std::move(findings);
+  snapshot.findings_ = std::make_shared<SourceFindings>(std::move(findings));
   for (const SourceEntry& entry : *entries) snapshot.add_entry(entry);
   snapshot.recorded_entries_ = std::move(entries);
   return snapshot;
@@ -126,7 +127,7 @@ Task<Result<SourceSnapshot>> SourceSnapshot::select_entries(EventLoop& loop,
     std::ranges::copy_if(
         *recorded_entries_, std::back_inserter(*entries),
         [&](const SourceEntry& entry) { return selection.contains(entry.relative_path); });
-    co_return from_entries(root_, entries, excluded_, findings_);
+    co_return from_entries(root_, entries, excluded_, *findings_);
   }
   SourceSnapshot part;
   part.root_ = root_;

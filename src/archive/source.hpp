@@ -54,8 +54,9 @@ class SourceSnapshot {
   // Returns the total size of the files' tails.
   uint64_t get_tail_size() const { return tail_size_; }
   uint64_t get_anchor_count() const { return anchor_count_; }
-  const SourceFindings& get_findings() const { return findings_; }
-  const std::vector<Omission>& get_omissions() const { return findings_.omissions; }
+  const SourceFindings& get_findings() const { return *findings_; }
+  std::shared_ptr<const SourceFindings> share_findings() const { return findings_; }
+  const std::vector<Omission>& get_omissions() const { return findings_->omissions; }
 
   // Returns kSourceChanged unless `entry` equals the one at `index` of the scan.
   Result<> check_entry(size_t index, const SourceEntry& entry) const;
@@ -82,7 +83,8 @@ class SourceSnapshot {
   uint64_t tail_size_ = 0;
   uint64_t anchor_count_ = 0;
   std::vector<uint64_t> fingerprints_;
-  SourceFindings findings_;
+  // Shared with the copies and parts of this snapshot, because it may list millions of paths.
+  std::shared_ptr<const SourceFindings> findings_ = std::make_shared<SourceFindings>();
   bool has_user_data_ = false;
 };
 

@@ -101,11 +101,16 @@ Result<> CacheEvictor::evict_file(const SourceEntry& file) {
   if (const auto result = platform::evict_cached_pages(input.get_handle()); !result) {
     return make_unreadable_error(file.path, result.error());
   }
-  if (!evicted_file_system_ids_.insert(status->file_system_id).second) return {};
-  const auto devices = platform::list_cached_devices(input.get_handle());
-  if (!devices && devices.error() == std::errc::not_supported) return {};
+  if (evicted_file_system_ids_.contains(status->file_system_id)) return {};
+  auto devices = platform::list_cached_devices(input.get_handle());
+  if (!devices && devices.error() == std::errc::not_supported) {
+    // Above the layer that cannot be emptied, a FUSE driver's device keeps its failed writes.
+    devices.emplace();
+    if (auto path = platform::find_fuse_device(input.get_handle())) devices->push_back(*path);
+  }
   if (!devices) return make_unreadable_error(file.path, devices.error());
   for (const std::filesystem::path& path : *devices) RETURN_IF_ERROR(evict_device(file, path));
+  evicted_file_system_ids_.insert(status->file_system_id);
   return {};
 }
 

@@ -31,6 +31,15 @@ SystemResult<std::vector<std::string>> list_stored_names(const fs::path& path) {
   return names;
 }
 
+// An ASC MHL history without its chain file or a generation is corrupt, so only a pattern for its
+// directory, which the walk then does not enter, excludes them.
+bool is_excluded(const PathPatterns& excluded, const std::string& path, bool is_directory) {
+  if (!excluded.matches(path, is_directory)) return false;
+  const std::vector<std::string> names = split_path(path);
+  return names.size() < 2 || names[names.size() - 2] != "ascmhl" ||
+         (names.back() != "ascmhl_chain.xml" && !names.back().ends_with(".mhl"));
+}
+
 void count_files(const fs::path& path, FollowLink follow_link, Omission& omission,
                  uint64_t& visited_count) {
   const auto status = platform::get_status(path, follow_link);
@@ -124,7 +133,7 @@ void SourceTraversal::find_mount_levels() {
 
 bool SourceTraversal::is_known_mount_point(const SourceEntry& directory) const {
   const fs::path path = (*canonical_root_ / directory.relative_path).make_preferred();
-  return platform::is_designated_mount_point(path) || mount_points_.contains(path);
+  return mount_points_.is_mount_point(path);
 }
 
 Result<> SourceTraversal::visit_root() {
@@ -146,7 +155,7 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
   const bool is_root = entry.depth == 0;
   const auto status =
       platform::get_status(entry.path, is_root ? FollowLink::kYes : FollowLink::kNo);
-  if (excluded_.matches(entry.relative_path, status && status->type == FileType::kDirectory)) {
+  if (is_excluded(excluded_, entry.relative_path, status && status->type == FileType::kDirectory)) {
     add_omission(entry, OmissionReason::kExcluded);
     return {};
   }
@@ -294,7 +303,7 @@ uint64_t SourceTraversal::compute_directory_fingerprint(const SourceEntry& entry
   std::string text = entry.relative_path;
   for (const std::string& name : directory.remaining_names) {
     const std::string path = directory.relative_prefix + name;
-    if (may_be_system_metadata(name) || excluded_.matches(path, true) || !is_selected(path))
+    if (may_be_system_metadata(name) || is_excluded(excluded_, path, true) || !is_selected(path))
       continue;
     text.append(1, '\0').append(name);
   }

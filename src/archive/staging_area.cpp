@@ -179,6 +179,13 @@ Result<File> open_child(const File& directory, const std::string& name, FileAcce
   return File(std::move(handle), std::move(path));
 }
 
+bool has_unfinished_restore(const fs::path& output_path) {
+  const auto names = list_directory(output_path / kStagingDirectoryName);
+  return !names || std::ranges::any_of(*names, [](const std::string& name) {
+    return name.starts_with(kOwnerPrefix);
+  });
+}
+
 Result<> remove_path(const fs::path& path) {
   return describe_failure(platform::remove_tree(path), "remove", path);
 }

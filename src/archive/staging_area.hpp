@@ -63,6 +63,8 @@ struct StagingArea {
   Owner owner;
 };
 
+// Returns false if no restore owns the staging directory of the tree `output_path`. Blocks.
+bool has_unfinished_restore(const std::filesystem::path& output_path);
 // Opens an entry of `directory` without following a symbolic link.
 Result<File> open_child(const File& directory, const std::string& name, FileAccess access);
 // Removes a file or a tree. An absent `path` is no error.

@@ -117,7 +117,7 @@ class AbsenceSearch {
       if (!may_be_equal(*stored, local.metadata, local.size)) continue;
       if (local.metadata.type != EntryType::kFile) co_return stored;
       const Result<bool> is_equal = co_await is_saved_copy(local, *stored, findings);
-      if (!is_equal && !is_unreadable_entry(is_equal.error().code))
+      if (!is_equal && (has_failed_audit_ || !is_unreadable_entry(is_equal.error().code)))
         co_return std::unexpected(is_equal.error());
       if (is_equal.value_or(false)) co_return stored;
     }
@@ -130,11 +130,12 @@ class AbsenceSearch {
       comparison_id = combine_hashes({comparison_id, span.slice.key.get_prefix()});
     const bool is_remembered = findings.has_change_times && local.size >= kPieceSize;
     const uint64_t audit_id = known_.audit_key ? compute_audit_id(*known_.audit_key, stored) : 0;
-    const bool needs_audit = known_.audit_key && !known_.ids.contains(audit_id);
+    const bool needs_audit =
+        known_.is_damage_suspected || (known_.audit_key && !known_.ids.contains(audit_id));
     if (!needs_audit && is_remembered && known_.ids.contains(comparison_id)) co_return true;
     CO_ASSIGN_OR_RETURN(const bool is_equal, co_await compare_file(local, stored, needs_audit));
     if (is_equal && is_remembered) known_.new_ids.push_back(comparison_id);
-    if (is_equal && needs_audit) known_.new_ids.push_back(audit_id);
+    if (is_equal && needs_audit && known_.audit_key) known_.new_ids.push_back(audit_id);
     co_return is_equal;
   }
 
@@ -176,13 +177,17 @@ class AbsenceSearch {
       }
       report_progress(size);
     }
-    co_return co_await confirmations.wait_for_result();
+    const Result<bool> result = co_await confirmations.wait_for_result();
+    has_failed_audit_ = !result;
+    co_return result;
   }
 
   ArchiveReader& reader_;
   CipherKey piece_key_;
   ProgressCallback on_progress_;
   KnownComparisons& known_;
+  // Nodes that cannot confirm a chunk do not show that the stored file is unreadable.
+  bool has_failed_audit_ = false;
   uint64_t unreported_size_ = 0;  // Of the current file.
 };
 

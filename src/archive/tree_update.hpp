@@ -31,6 +31,7 @@ struct KnownComparisons {
   // counts only after an audit, which shows that its chunks are saved and have the local bytes.
   // `ids` then also has those of the audited files, under this key, which the others lack.
   std::optional<CipherKey> audit_key{};
+  bool is_damage_suspected = false;  // Each stored file gets an audit, whatever `ids` has.
 };
 
 // Compares the content of `source` with that of `directory`, and returns the entries that it lacks.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/source_file.hpp"
 #include "cache/checksummed_bytes.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
@@ -110,6 +111,8 @@ bool DiskCache::is_pinned(const ChunkAddress& address) const {
 Result<> DiskCache::write_chunk(const ChunkAddress& address, const Payload& chunk) {
   if (std::chrono::steady_clock::now() < write_resume_time_.load())
     return make_error(ErrorCode::kBusy, "another process has locked '{}'", root_.string());
+  // The caller's read of a pinned chunk may only have stalled.
+  if (is_pinned(address) && read_chunk(address)) return {};
   Result<> result =
       run_locked(kWriteLockTimeout, [&] { return replace_file(address, chunk, false); });
   if (!result && result.error().code == ErrorCode::kBusy)
@@ -127,7 +130,13 @@ Result<> DiskCache::write_pin_list(const std::string& name,
 }
 
 Result<> DiskCache::pin_chunk(const ChunkAddress& address, const Payload& chunk) {
-  const bool is_intact = read_chunk(address).has_value();
+  // After a failed write, the page cache keeps bytes that the drive lacks.
+  const std::optional<ChunkFile> earlier = chunks_.find_file(address);
+  const bool is_intact =
+      earlier &&
+      CacheEvictor().evict_file(
+          {.path = chunks_.get_file_path(address, earlier->is_pinned).string()}) &&
+      read_chunk(address);
   RETURN_IF_ERROR(run_locked(kPinLockTimeout, [&] {
     const std::optional<ChunkFile> file = chunks_.find_file(address);
     return file && is_intact ? set_pinned(*file, true) : replace_file(address, chunk, true);
@@ -179,14 +188,23 @@ Result<> DiskCache::unpin_unlisted_chunks(std::span<const fs::path> list_paths) 
   return {};
 }
 
-// A reader verifies each file, so a torn write needs neither a temporary file nor a sync.
+// A reader verifies each file, so a torn write of a new one needs neither a temporary file nor a
+// sync.
 Result<> DiskCache::replace_file(const ChunkAddress& address, const Payload& chunk,
                                  bool is_pinned) {
   const std::optional<ChunkFile> earlier = chunks_.find_file(address);
-  if (earlier) RETURN_IF_ERROR(remove_file(*earlier));
   const bool was_pinned = earlier && earlier->is_pinned;
   const ChunkFile file{address, is_pinned || was_pinned, round_to_blocks(chunk.get_bytes().size())};
-  if (!was_pinned) RETURN_IF_ERROR(make_room(file.allocated_bytes));
+  if (was_pinned) {
+    // The earlier file may be intact, so it stays until its replacement is durable.
+    RETURN_IF_ERROR(
+        write_file(chunks_.get_file_path(address, true), chunk.get_bytes(), Overwrite::kYes));
+    usages_[get_shard_index(address)].remove_file(*earlier);
+    usages_[get_shard_index(address)].add_file(file);
+    return {};
+  }
+  if (earlier) RETURN_IF_ERROR(remove_file(*earlier));
+  RETURN_IF_ERROR(make_room(file.allocated_bytes));
   chunks_.create_shard(address, file.is_pinned);
   ASSIGN_OR_RETURN(File output, File::open(chunks_.get_file_path(address, file.is_pinned),
                                            FileAccess::kCreateNew));

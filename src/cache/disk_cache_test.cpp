@@ -152,5 +152,14 @@ TEST_F(DiskCacheTest, HeldLockDelaysOneWriteAndNoRead) {
   EXPECT_TRUE(has_chunk(0));
 }
 
+TEST_F(DiskCacheTest, WriteLeavesAnIntactPinnedFileInPlace) {
+  pin_chunks("clip", 0, 1);
+  const fs::path path = list_chunk_files().at(0);
+  const TemporaryDirectory other;
+  fs::create_hard_link(path, other.get_path() / "link");
+  write_chunks(*cache, 0, 1);
+  EXPECT_EQ(fs::hard_link_count(path), 2);
+}
+
 }  // namespace
 }  // namespace larkspur::cache

@@ -1,5 +1,6 @@
 #include "cache/workspace.hpp"
 
+#include "archive/mount_point_log.hpp"
 #include "catalog/edit_history.hpp"
 #include "catalog/location.hpp"
 #include "core/unicode.hpp"
@@ -41,9 +42,11 @@ CacheSettings update_settings(const std::optional<HomeRecords>& records,
 
 // Returns null if the cache is off.
 Result<std::shared_ptr<DiskCache>> open_disk(const std::optional<HomeRecords>& records,
+                                             const std::filesystem::path& home,
                                              const CacheOptions& options) {
   const CacheSettings settings = update_settings(records, options);
   if (settings.capacity_bytes == 0) return nullptr;
+  RETURN_IF_ERROR(MountPointLog(home).check_and_add_drive(settings.directory));
   if (options.directory) RETURN_IF_ERROR(ensure_directory(settings.directory));
   return DiskCache::open(settings);
 }
@@ -85,7 +88,7 @@ Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
   auto disk = co_await run_with_timeout(
       job.get_loop(), kOpenTimeout,
       run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
-                    std::bind_front(open_disk, records, std::move(options))));
+                    std::bind_front(open_disk, records, home.value_or(""), std::move(options))));
   if (!disk && disk.error().code == ErrorCode::kTimeout)
     disk.error().message.insert(0, "the cache's directory does not answer: ");
   if (!disk) {

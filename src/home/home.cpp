@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/mount_point_log.hpp"
 #include "core/random.hpp"
 #include "home/home_locks.hpp"
 #include "platform/process.hpp"
@@ -22,19 +23,6 @@ Result<> check_private(const fs::path& directory) {
                     "every user of this computer could read a secret in '{}'; use a --home on "
                     "another drive, or mount this one with umask=077",
                     directory.string());
-}
-
-// Fails if `path` is at or below the mount point of an absent drive.
-Result<> check_mounted(fs::path path) {
-  const std::vector<fs::path> mount_points = platform::list_mount_points();
-  for (; path.has_relative_path() && std::ranges::count(mount_points, path) == 0;
-       path = path.parent_path()) {
-    if (platform::is_designated_mount_point(path)) {
-      return make_error(ErrorCode::kNotFound,
-                        "--kit-copy '{}' is on no mounted drive; mount it first", path.string());
-    }
-  }
-  return {};
 }
 
 Result<RecoveryKit> read_home_secrets(const fs::path& path) {
@@ -248,7 +236,9 @@ Result<> Home::check_kit_copy_path(const fs::path& path) const {
                       "--kit-copy '{}' is not a file outside the home; use another drive",
                       path.string());
   }
-  RETURN_IF_ERROR(check_mounted(resolved_parent / path.filename()));
+  RETURN_IF_ERROR(MountPointLog(directory_)
+                      .check_drive_present(resolved_parent / path.filename(),
+                                           MountPointLog::Entries::kShowNothing));
   if (is_absent(path)) return {};
   ASSIGN_OR_RETURN(const RecoveryKit kit, read_secrets());
   const auto is_in_home = [&](const Secret& secret) {

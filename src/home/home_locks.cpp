@@ -8,6 +8,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kMaxLockAttemptCount = 100;
+
 Result<File> lock_path(const fs::path& path) {
   ASSIGN_OR_RETURN(File file, File::open(path, FileAccess::kCreate));
   RETURN_IF_ERROR(file.lock());
@@ -19,8 +21,15 @@ bool is_busy(const Result<File>& lock) { return !lock && lock.error().code == Er
 }  // namespace
 
 Result<LockFile> LockFile::acquire(const fs::path& path) {
-  ASSIGN_OR_RETURN(File file, lock_path(path));
-  return LockFile(std::move(file));
+  for (int attempt = 0; attempt < kMaxLockAttemptCount; ++attempt) {
+    ASSIGN_OR_RETURN(File file, lock_path(path));
+    // The previous holder may have removed the file between its opening and its locking here.
+    ASSIGN_OR_RETURN(const platform::FileStatus locked, file.get_status());
+    if (const auto named = platform::get_status(path, platform::FollowLink::kYes);
+        named && named->file_id == locked.file_id)
+      return LockFile(std::move(file));
+  }
+  return make_error(ErrorCode::kBusy, "'{}' is locked by another process", path.string());
 }
 
 LockFile::~LockFile() {

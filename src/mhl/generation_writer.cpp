@@ -89,6 +89,12 @@ std::string find_prefix(const std::map<std::string, Draft>& drafts, std::string 
   return path;
 }
 
+// XML has neither U+FFFE nor U+FFFF, and a parser drops text that is only white space.
+bool is_xml_text(std::string_view text) {
+  return text.find_first_not_of(' ') != text.npos && !text.contains("\xef\xbf\xbe") &&
+         !text.contains("\xef\xbf\xbf");
+}
+
 pugi::xml_node append_text(pugi::xml_node parent, const char* name, const std::string& text) {
   const pugi::xml_node element = parent.append_child(name);
   element.text() = text.c_str();
@@ -223,7 +229,9 @@ Result<WrittenGenerations> write_generations(const TreeRecords& records, const H
     if (is_drive_metadata(path) && !records.is_in_history(path)) continue;
     // A new hash of this file would make the next check pass.
     if (records.check_file(path, file) == CheckResult::kNotChecked) continue;
-    (escape_text(path) == path ? draft.file_paths : written.omitted_paths).push_back(path);
+    (is_xml_text(path.substr(prefix.size())) && escape_text(path) == path ? draft.file_paths
+                                                                          : written.omitted_paths)
+        .push_back(path);
   }
   // In reverse order, each history precedes those above it.
   for (auto& [prefix, draft] : drafts | std::views::reverse) {

@@ -39,8 +39,8 @@ SystemResult<std::vector<std::string>> list_names(const FileHandle& directory);
 // Returns whether list_names returns Unicode NFD whatever form a name was written in, as macOS does
 // on camera cards.
 bool decomposes_names(const FileHandle& directory);
-// Returns whether the system's configuration, a convention or its own attributes reserve the
-// directory `resolved_path` for mounting a drive.
+// Returns whether a convention or its own attributes reserve the directory `resolved_path` for
+// mounting a drive. See also read_mount_configuration.
 bool is_designated_mount_point(const std::filesystem::path& resolved_path);
 // Returns paths whose parents are resolved.
 std::vector<std::filesystem::path> list_mount_points();

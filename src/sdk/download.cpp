@@ -78,11 +78,25 @@ Task<Result<RestoreResult>> restore_with_all_stripes(Job& job, const Entry& root
   }
 }
 
+// The output itself may be the former mount point of the card that it restores.
+Result<> check_output_drive(const std::filesystem::path& home_path,
+                            const std::filesystem::path& output_path) {
+  // A reader of links may have no home.
+  const Result<Home> home = Home::locate(home_path);
+  const bool has_home = home && !is_absent(home->get_directory());
+  return MountPointLog(has_home ? home->get_directory() : "")
+      .check_and_add_drive(is_absent(output_path) ? get_parent_directory(output_path)
+                                                  : output_path);
+}
+
 }  // namespace
 
 Task<Result<Download>> Account::download_tree(Job& job, std::string upload,
                                               DownloadOptions options) {
   CO_ASSIGN_OR_RETURN(Entry root, co_await open_location(job, upload));
+  CO_RETURN_IF_ERROR(co_await run_offloaded(
+      job.get_loop(), WorkKind::kBlockingIo,
+      std::bind_front(check_output_drive, options_.home, options.output_path)));
   if ((options.writes_mhl || !options.included.empty()) &&
       root.metadata.type != EntryType::kDirectory) {
     co_return make_error(ErrorCode::kInvalidArgument,

@@ -95,6 +95,12 @@ TEST_F(EarlierLayoutTest, GrownDirectoryPaysOnlyForItsChange) {
   EXPECT_EQ(save_source({.paths = {card}, .should_verify = true}).upload->paid_chunk_count, 4);
 }
 
+TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryPaysOnlyForItsChange) {
+  save_with_metadata();
+  write_clip(card / "CLIPS/9.ari", 9, 50'000);
+  EXPECT_EQ(save_source({.paths = {card}, .name = "Interview"}).upload->paid_chunk_count, 4);
+}
+
 TEST_F(EarlierLayoutTest, ChangedFilePaysOnlyForItsChange) {
   add_frames();
   save_with_metadata();

@@ -2,6 +2,7 @@
 
 #include "catalog/location.hpp"
 #include "sdk/account.hpp"
+#include "upload/pending_card.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -55,6 +56,19 @@ Task<Catalog::Change> compute_renamed_entry(const CatalogIndex& index, const std
   co_return entry;
 }
 
+// Returns whether `is_selected` has accepted one.
+Task<Result<bool>> forget_unfinished(Job& job, UploadFilter is_selected) {
+  CO_ASSIGN_OR_RETURN(const auto uploads, co_await list_unfinished_uploads(job.get_state()));
+  CO_ASSIGN_OR_RETURN(const bool is_found,
+                      co_await forget_unfinished_uploads(job.get_state(), is_selected));
+  for (const UnfinishedUpload& upload : uploads) {
+    if (!is_selected(upload.source, upload.name)) continue;
+    if (const Result<> result = co_await finish_forgotten_record(job, upload); !result)
+      job.log_warning("{}", result.error().message);
+  }
+  co_return is_found;
+}
+
 }  // namespace
 
 Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
@@ -63,6 +77,7 @@ Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
   CO_ASSIGN_OR_RETURN(auto verdicts, co_await read_verdicts(job.get_state()));
   if (state == UploadState::kListed) {
     CO_ASSIGN_OR_RETURN(listing.unfinished, co_await list_unfinished_uploads(job.get_state()));
+    erase_repeated_cards(listing.unfinished);
   }
   const CatalogIndex& index = get_catalog().get_index();
   inherit_verdicts(index, verdicts);
@@ -93,17 +108,16 @@ Task<Result<std::optional<wire::CatalogEntry>>> Account::forget_upload(Job& job,
   const auto is_source = [upload](std::string_view source, std::string_view name) {
     return source == upload || (source == "-" && name == upload);
   };
-  CO_ASSIGN_OR_RETURN(bool is_unfinished,
-                      co_await forget_unfinished_uploads(job.get_state(), is_source));
+  CO_ASSIGN_OR_RETURN(bool is_unfinished, co_await forget_unfinished(job, is_source));
   if (is_unfinished) co_return std::nullopt;
   const Result<wire::CatalogEntry> resolved = co_await resolve_upload(job, catalog, upload);
   if (!resolved && (resolved.error().code == ErrorCode::kInvalidLink ||
                     resolved.error().code == ErrorCode::kPermissionDenied)) {
-    const auto has_name = [upload](std::string_view /*source*/, std::string_view name) {
-      return name == upload;
+    const auto has_name = [upload, path = resolve_existing_prefix(upload).string()](
+                              std::string_view source, std::string_view name) {
+      return name == upload || source == path;
     };
-    CO_ASSIGN_OR_RETURN(is_unfinished,
-                        co_await forget_unfinished_uploads(job.get_state(), has_name));
+    CO_ASSIGN_OR_RETURN(is_unfinished, co_await forget_unfinished(job, has_name));
     if (is_unfinished) co_return std::nullopt;
   }
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry old_entry, resolved);

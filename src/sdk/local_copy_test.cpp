@@ -1,61 +1,10 @@
-#include "sdk/offload_fixture.hpp"
+#include "sdk/local_copy_fixture.hpp"
 
 namespace larkspur {
 namespace {
 
 namespace fs = std::filesystem;
 using testing::ElementsAre;
-
-Task<PutOutcome> wait_for_reread(Job& job) {
-  while (job.sample_progress().phase != "rereading") co_await sleep_for(job.get_loop(), 0s);
-  co_return {};
-}
-
-class LocalCopyTest : public OffloadTest {
- protected:
-  LocalCopyTest() {
-    write_card("A001", 1, 2 * kMiB + 1000);
-    write_clip(card / "notes.txt", 2);
-    write_clip(card / "empty", 0, 0);
-    fs::create_symlink("notes.txt", card / "link");
-    content = read_tree(card);
-  }
-
-  // Leaves an empty mount point.
-  void remove_card() {
-    fs::create_directory(removed_card.parent_path());
-    fs::rename(card, removed_card);
-    fs::create_directory(card);
-  }
-
-  // Runs `action` as soon as the card is copied.
-  PutOutcome put_with_action(const std::function<void()>& action) {
-    PutOptions own_options = options;
-    own_options.on_copied = [&](const SourceOutcome& /*outcome*/) { action(); };
-    return put_sources(laptop, own_options);
-  }
-
-  SourceIdentity identify_card() {
-    EventLoop& loop = laptop.host.loop;
-    const SourceSnapshot snapshot = world.run_task(SourceSnapshot::scan_tree(loop, card)).value();
-    return world.run_task(identify_source(loop, snapshot)).value();
-  }
-
-  static std::vector<bool> list_verified_flags(const PutOutcome& outcome) {
-    std::vector<bool> flags;
-    std::ranges::transform(outcome.sources.at(0).copies, std::back_inserter(flags),
-                           &LocalCopy::is_verified);
-    return flags;
-  }
-
-  const fs::path removed_card = drive.get_path() / "removed/A001";
-  const fs::path first = drive.get_path() / "SSD/A001";
-  const fs::path second = drive.get_path() / "RAID/A001";
-  PutOptions options{.paths = {card},
-                     .should_verify = true,
-                     .copy_directories = {first.parent_path(), second.parent_path()}};
-  TreeContent content;
-};
 
 TEST_F(LocalCopyTest, UploadOfRemovedCardEqualsThatOfTheCard) {
   const PutOutcome outcome = put_with_action([&] { remove_card(); });

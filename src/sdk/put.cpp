@@ -50,8 +50,10 @@ class PutRun {
   Task<Result<>> run_steps() {
     // All sources are scanned first, so that a user sees their faults before leaving for the night.
     job_.get_progress().start_phase("scanning");
+    std::vector<SourceOutcome> further_items;
     for (SourceOutcome& item : sources_)
-      record_failure(item, co_await open_source(job_, options_, item));
+      record_failure(item, co_await open_source(job_, options_, item, further_items));
+    std::ranges::move(further_items, std::back_inserter(sources_));
     for (SourceOutcome& item : sources_) {
       if (!item.has_failed())
         record_failure(item, co_await make_local_copies(job_, options_, item));
@@ -145,11 +147,18 @@ class PutRun {
 
   // All verdicts are printed at the end, which may be hours after the first was reached.
   Task<Result<>> confirm_verdicts() {
-    for (auto& [item, verdict] : verdicts_) {
-      if (item->has_failed() || item == verdicts_.rbegin()->first) continue;
-      const Result<> result = record_check(*item, co_await verdict.confirm_holders(item->evidence));
-      record_failure(*item, result);
-      if (!result && is_outage(result.error().code)) co_return result;
+    for (const bool is_holder_round : {true, false}) {
+      for (auto& [item, verdict] : verdicts_) {
+        if (item->has_failed() || (is_holder_round && item == verdicts_.rbegin()->first) ||
+            verdicts_.size() == 1) {
+          continue;
+        }
+        Task<CheckOutcome> check =
+            is_holder_round ? verdict.confirm_holders(item->evidence) : verdict.confirm_catalog();
+        const Result<> result = record_check(*item, co_await std::move(check));
+        record_failure(*item, result);
+        if (!result && is_outage(result.error().code)) co_return result;
+      }
     }
     for (auto& [item, verdict] : verdicts_) {
       if (item->has_failed()) continue;
@@ -175,6 +184,8 @@ class PutRun {
           co_await job_.classify_outage(co_await (this->*step)(item, destination));
       record_failure(item, result);
       if (!result && is_outage(result.error().code)) co_return result;
+      if (!result && is_temporary(result.error().code) && job_.get_retry_policy().is_exhausted())
+        co_return result;
     }
     co_return {};
   }
@@ -204,14 +215,6 @@ class PutRun {
     if (destination.is_update())
       item.update = summarize_update(item.source, destination.get_stored_names());
     CO_RETURN_IF_ERROR(co_await examine_local_copies(job_, item));
-    if (item.argument == "-" && options_.command_line.empty() && !options_.stream_size &&
-        !options_.is_dry_run && !is_regular_file(*options_.stream)) {
-      job_.log_warning(
-          "standard input ended after {} bytes, which are saved; a pipe does not tell whether "
-          "its writer had finished, so check that program's status, or use --stdin-from-command or "
-          "--size",
-          item.upload->saved_size);
-    }
     item.is_finished = !options_.should_verify;
     co_return {};
   }
@@ -306,13 +309,20 @@ Result<> check_put_options(const PutOptions& options) {
                       "--copy-to takes at most {} directories, and no empty path",
                       kMaxLocalCopyCount);
   }
-  if (options.stream_size && !has_stream) {
-    return make_error(ErrorCode::kInvalidArgument, "--size needs the PATH -");
+  if ((options.stream_size || options.accepts_unchecked_stream) && !has_stream) {
+    return make_error(ErrorCode::kInvalidArgument, "--size and --unchecked-stdin need the PATH -");
   }
   if (options.paths.size() > 1 && (has_stream || !options.name.empty())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--name and the PATH - need a single PATH, but there are {}",
                       options.paths.size());
+  }
+  if (has_stream && options.command_line.empty() && !options.stream_size && !options.is_dry_run &&
+      !options.accepts_unchecked_stream && !is_regular_file(*options.stream)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "standard input is no regular file, and a pipe ends alike whether its writer "
+                      "has finished or failed; use --stdin-from-command or --size, or "
+                      "--unchecked-stdin if you check the writer's status yourself");
   }
   return {};
 }

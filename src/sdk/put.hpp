@@ -21,6 +21,8 @@ struct PutOptions {
   std::optional<uint64_t> stream_size{};
   std::shared_ptr<const File> stream{};
   platform::CommandLine command_line{};
+  // Without this or `stream_size`, `stream` must be a regular file: a pipe has no exit status.
+  bool accepts_unchecked_stream = false;
 
   // Each gets a verified copy of each source, from the first of which it is then uploaded.
   std::vector<std::string> copy_directories{};
@@ -101,8 +103,10 @@ struct SourceOutcome {
 };
 
 struct PutOutcome {
-  std::vector<SourceOutcome> sources;  // Empty if the options are invalid.
-  Result<> result;                     // Succeeds only if every source is finished.
+  // Empty if the options are invalid. One for each path, and then one for each further absent card
+  // of a path that resumes from its copies.
+  std::vector<SourceOutcome> sources;
+  Result<> result;  // Succeeds only if every source is finished.
 };
 
 }  // namespace larkspur

@@ -17,14 +17,17 @@ Task<Result<TreeProbe>> restore_chunks(Job& job, const LinkPath& location,
   ChunkProber prober(job);
   // Rebuilding a chunk needs no proof of its loss.
   prober.set_collects_inconclusive(true);
-  CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(job, prober, location));
+  const TreeProbeOptions options{.probes_siblings = true};
+  CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(job, prober, location, options));
   prober.set_collects_inconclusive(false);
-  if (const std::set<ChunkAddress> missing = prober.take_missing_addresses(); !missing.empty()) {
+  std::set<ChunkAddress> missing = prober.take_missing_addresses();
+  missing.merge(probe.missing_siblings);
+  if (!missing.empty()) {
     job.get_progress().start_phase("rebuilding");
     CO_ASSIGN_OR_RETURN(const auto lost,
                         co_await restore_missing_chunks(job.get_loop(), job, location, missing));
     restored_count = missing.size() - lost.size();
-    CO_ASSIGN_OR_RETURN(probe, co_await probe_tree(job, prober, location));
+    CO_ASSIGN_OR_RETURN(probe, co_await probe_tree(job, prober, location, options));
   }
   co_return probe;
 }
@@ -67,6 +70,12 @@ Task<Result<>> repair_location(Job& job, Catalog* catalog, const LinkPath& locat
                          "{} cannot be rebuilt; repeat this when more holders have returned, or "
                          "`put` the source again at no cost",
                          format_count(probe.chunks.missing_count, "chunk"));
+  }
+  if (!probe.missing_siblings.empty()) {
+    co_return make_error(ErrorCode::kUnderReplicated,
+                         "the files are complete, but their parity also covers {} of other files "
+                         "that cannot be rebuilt; repeat this when more holders have returned",
+                         format_count(probe.missing_siblings.size(), "chunk"));
   }
   if (probe.has_parity) co_return {};
   co_return co_await add_parity(job, catalog, location, repair);

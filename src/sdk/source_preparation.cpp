@@ -1,7 +1,11 @@
 #include "sdk/source_preparation.hpp"
 
+#include <ranges>
+
 #include "core/units.hpp"
 #include "upload/layout_search.hpp"
+#include "upload/pending_card.hpp"
+#include "verify/secret_search.hpp"
 
 namespace larkspur {
 namespace {
@@ -13,11 +17,13 @@ bool is_reachable(const fs::path& path) {
 }
 
 SourceRecordStore open_store(Job& job, const PutOptions& options, const fs::path& root) {
-  std::vector<std::string> owner = options.excluded;
-  std::ranges::sort(owner);
-  // A new queued job must read the card, whatever an earlier one has recorded.
-  owner.insert(owner.begin(), {job.get_options().charge_key, options.name});
-  return {job.get_session().get_home(), root, owner};
+  return open_record_store(job, encode_put_options(options), root);
+}
+
+// The path is absent, or is the bare mount point of the card, which may be unreadable.
+bool is_card_absent(Job& job, const fs::path& path) {
+  return !is_reachable(path) ||
+         MountPointLog(job.get_session().get_home().get_directory()).is_bare_mount_point(path);
 }
 
 // Returns the state of the copy in each directory of `options`.
@@ -46,17 +52,45 @@ bool needs_card(const std::vector<LocalCopy>& copies) {
   return std::ranges::none_of(copies, &LocalCopy::is_verified) || has_failed_copy(copies);
 }
 
-bool is_copy_drive_absent(const PutOptions& options) {
+bool is_copy_drive_absent(Job& job, const PutOptions& options) {
+  const MountPointLog mount_points(job.get_session().get_home().get_directory());
   return options.is_copy_drive_absent ||
-         !std::ranges::all_of(options.copy_directories, is_reachable, get_parent_directory);
+         !std::ranges::all_of(options.copy_directories, [&](const fs::path& directory) {
+           return is_reachable(get_parent_directory(directory)) &&
+                  mount_points.check_drive_present(directory);
+         });
 }
+
+// Returns the earlier states of the card, whose copies `record` has extended.
+Result<std::vector<SourceIdentity>> write_superseding_record(const SourceRecordStore& store,
+                                                             const SourceRecord& record) {
+  RETURN_IF_ERROR(store.write_record(record));
+  ASSIGN_OR_RETURN(const auto unfinished, store.list_unfinished_records());
+  std::vector<SourceIdentity> superseded;
+  for (const SourceRecord& earlier : unfinished) {
+    if (earlier.identity != record.identity && contains_record(record, earlier) &&
+        std::ranges::is_permutation(earlier.copy_paths, record.copy_paths)) {
+      superseded.push_back(earlier.identity);
+    }
+  }
+  return superseded;
+}
+
+Task<> examine_copies(EventLoop& loop, std::shared_ptr<CopiedSource> copied) {
+  co_await run_offloaded(loop, WorkKind::kBlockingIo, [copied] {
+    copied->examine_copies();
+    return true;
+  });
+}
+
+using CopiedSources = std::vector<std::shared_ptr<CopiedSource>>;
 
 class SourceOpener {
  public:
   SourceOpener(Job& job, const PutOptions& options, SourceOutcome& item)
       : job_(job), options_(options), item_(item), source_(item.source) {}
 
-  Task<Result<>> open_source() {
+  Task<Result<>> open_source(std::vector<SourceOutcome>& further_items) {
     source_ = {.path = item_.argument, .name = options_.name.empty() ? "stdin" : options_.name};
     source_.stream_size = options_.stream_size;
     source_.options = encode_put_options(options_, job_.get_options());
@@ -64,29 +98,38 @@ class SourceOpener {
     source_.command_line = options_.command_line;
     if (item_.argument == "-") co_return {};
 
-    std::shared_ptr<CopiedSource> copied;
+    CopiedSources cards;
     bool is_record_current = false;
     const bool knows_card =
         options_.expected_identity && !options_.expected_identity->fingerprint.empty();
     if (knows_card) {
-      CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
-      is_record_current = copied && !open_store(job_, options_, copied->get_record().root)
-                                         .is_marked_changed(copied->get_record());
-      if (is_record_current && !needs_card(list_copies(options_, *copied)))
-        co_return resume_from_copies(copied);
+      CO_ASSIGN_OR_RETURN(cards, co_await find_copies());
+      is_record_current = !cards.empty() && !open_store(job_, options_, cards[0]->get_record().root)
+                                                 .is_marked_changed(cards[0]->get_record());
+      if (is_record_current && !needs_card(list_copies(options_, *cards[0])))
+        co_return resume_from_copies(cards[0]);
     }
     const Result<> result = co_await scan_tree();
     // The card supplies the bytes of its record while the drive of its copy is away.
-    if (result && is_record_current && is_copy_drive_absent(options_) &&
-        !has_failed_copy(list_copies(options_, *copied))) {
-      item_.copies = list_copies(options_, *copied);
-      use_copies(copied);
+    if (result && is_record_current && is_copy_drive_absent(job_, options_) &&
+        !has_failed_copy(list_copies(options_, *cards[0]))) {
+      item_.copies = list_copies(options_, *cards[0]);
+      use_copies(cards[0]);
     }
     if (result || !item_.is_device_absent) co_return result;
     if (!knows_card) {
-      CO_ASSIGN_OR_RETURN(copied, co_await find_copies());
+      CO_ASSIGN_OR_RETURN(cards, co_await find_copies());
     }
-    co_return copied ? resume_from_copies(copied) : result;
+    if (cards.empty()) co_return result;
+    // The command does not tell which of these cards it means, so each gets its own result.
+    for (const auto& card : cards | std::views::drop(1)) {
+      SourceOutcome& further = further_items.emplace_back(item_.argument, source_);
+      if (const Result<> opened = SourceOpener(job_, options_, further).resume_from_copies(card);
+          !opened) {
+        further.error = opened.error();
+      }
+    }
+    co_return resume_from_copies(cards[0]);
   }
 
   Task<Result<>> make_copies() {
@@ -107,25 +150,54 @@ class SourceOpener {
                            resolve_existing_prefix);
     Result<SourceRecord> record = co_await copy_source(job_, snapshot, *source_.identity,
                                                        std::move(copy_options), item_.copies);
+    CO_RETURN_IF_ERROR(co_await record_copy_damage());
     if (!record) {
       item_.is_device_absent = record.error().code == ErrorCode::kNotFound;
       co_return std::unexpected(record.error());
     }
     record->excluded = options_.excluded;
     record->has_selection = options_.selection != nullptr;
-    const auto copied = std::make_shared<CopiedSource>(*std::move(record));
-    auto write = [store = open_store(job_, options_, source_.path), copied] {
-      return store.write_record(copied->get_record());
-    };
-    CO_RETURN_IF_ERROR(
-        co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(write)));
+    const auto copied =
+        std::make_shared<CopiedSource>(*std::move(record), job_.get_session().get_home());
     use_copies(copied);
     // `ls` shows the upload from now on, also if it cannot start.
-    CO_RETURN_IF_ERROR(co_await begin_upload(job_, source_));
+    if (is_queued_job()) {
+      CO_RETURN_IF_ERROR(co_await begin_upload(job_, source_));
+    } else {
+      CO_RETURN_IF_ERROR(co_await add_pending_card(job_, describe_card(*source_.identity),
+                                                   source_.name, source_.get_size()));
+    }
+    auto write = [store = open_store(job_, options_, source_.path), copied] {
+      return write_superseding_record(store, copied->get_record());
+    };
+    CO_ASSIGN_OR_RETURN(
+        const std::vector<SourceIdentity> superseded,
+        co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(write)));
+    for (const SourceIdentity& identity : superseded)
+      CO_RETURN_IF_ERROR(co_await remove_pending_card(job_, describe_card(identity)));
     co_return {};
   }
 
  private:
+  bool is_queued_job() const { return !job_.get_options().charge_key.empty(); }
+
+  PendingCard describe_card(const SourceIdentity& identity) const {
+    return {resolve_existing_prefix(source_.path).string(), identity, source_.options};
+  }
+
+  // An earlier record of the card may have these copies.
+  Task<Result<>> record_copy_damage() {
+    auto write = [store = open_store(job_, options_, source_.path), identity = *source_.identity,
+                  copies = item_.copies]() -> Result<> {
+      for (const LocalCopy& copy : copies) {
+        if (copy.is_verified || (copy.error && copy.error->code != ErrorCode::kNotFound))
+          RETURN_IF_ERROR(store.set_copy_damage(identity, copy.path, copy.error));
+      }
+      return {};
+    };
+    return run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(write));
+  }
+
   // A single file has nothing to merge, and is added as without an update.
   bool is_directory_update() const {
     return options_.is_update &&
@@ -163,33 +235,41 @@ class SourceOpener {
     return {};
   }
 
-  // Returns null if the home has no record of a copy in a directory of the options.
-  Task<Result<std::shared_ptr<CopiedSource>>> find_copies() {
-    if (options_.copy_directories.empty()) co_return nullptr;
-    auto find = [store = open_store(job_, options_, resolve_existing_prefix(item_.argument)),
-                 identity = options_.expected_identity,
-                 directories =
-                     options_.copy_directories]() -> Result<std::shared_ptr<CopiedSource>> {
+  // Returns the cards that this command may resume, and that have a copy in one of its directories.
+  Task<Result<CopiedSources>> find_copies() {
+    CopiedSources cards;
+    if (options_.copy_directories.empty()) co_return cards;
+    const std::optional<SourceIdentity>& identity = options_.expected_identity;
+    auto list = [store = open_store(job_, options_, resolve_existing_prefix(item_.argument)),
+                 identity]() -> Result<std::vector<SourceRecord>> {
+      if (!identity || identity->fingerprint.empty()) return store.list_unfinished_records();
+      ASSIGN_OR_RETURN(auto record, store.find_record(*identity));
       std::vector<SourceRecord> records;
-      if (identity && !identity->fingerprint.empty()) {
-        ASSIGN_OR_RETURN(auto record, store.find_record(*identity));
-        if (record) records.push_back(*std::move(record));
-      } else {
-        ASSIGN_OR_RETURN(records, store.list_unfinished_records());
-      }
-      for (SourceRecord& record : records) {
-        if (identity && !record.identity.matches(*identity)) continue;
-        if (std::ranges::find_first_of(record.copy_paths, directories, {}, &fs::path::parent_path,
-                                       resolve_existing_prefix) == record.copy_paths.end()) {
-          continue;
-        }
-        auto copied = std::make_shared<CopiedSource>(std::move(record));
-        copied->examine_copies();
-        return copied;
-      }
-      return nullptr;
+      if (record) records.push_back(*std::move(record));
+      return records;
     };
-    co_return co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(find));
+    CO_ASSIGN_OR_RETURN(
+        std::vector<SourceRecord> records,
+        co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(list)));
+    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
+    const bool has_one_card = identity || is_queued_job();
+    for (SourceRecord& record : records) {
+      if (has_one_card ? identity && !record.identity.matches(*identity)
+                       : !describe_card(record.identity).is_listed_in(unfinished)) {
+        continue;
+      }
+      if (std::ranges::find_first_of(record.copy_paths, options_.copy_directories, {},
+                                     &fs::path::parent_path,
+                                     resolve_existing_prefix) == record.copy_paths.end()) {
+        continue;
+      }
+      const auto copied = cards.emplace_back(
+          std::make_shared<CopiedSource>(std::move(record), job_.get_session().get_home()));
+      co_await copied->reread_damaged_copies(job_, options_.trusts_cache);
+      co_await examine_copies(job_.get_loop(), copied);
+      if (has_one_card) break;
+    }
+    co_return cards;
   }
 
   Task<Result<>> take_snapshot(MetadataPolicy policy) {
@@ -223,12 +303,13 @@ class SourceOpener {
   }
 
   Task<Result<>> scan_tree() {
-    if (const Result<> result = co_await take_snapshot(MetadataPolicy::kOmit); !result) {
-      item_.is_device_absent = !is_reachable(item_.argument);
+    const Result<> result = co_await take_snapshot(MetadataPolicy::kOmit);
+    CO_RETURN_IF_ERROR(co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(),
+                                                     resolve_existing_prefix(item_.argument)));
+    if (!result) {
+      item_.is_device_absent = is_card_absent(job_, item_.argument);
       co_return result;
     }
-    CO_RETURN_IF_ERROR(co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(),
-                                                     source_.path));
     CO_RETURN_IF_ERROR(co_await identify_card());
     CO_RETURN_IF_ERROR(check_identity());
     const bool makes_copies = !options_.copy_directories.empty();
@@ -245,10 +326,12 @@ class SourceOpener {
       CO_RETURN_IF_ERROR(co_await check_source_identity(job_.get_loop(), entries, identity));
     }
     if (options_.on_scanned) {
-      const Result<> result = co_await options_.on_scanned(item_);
-      item_.is_device_absent = !result;
-      CO_RETURN_IF_ERROR(result);
+      const Result<> accepted = co_await options_.on_scanned(item_);
+      item_.is_device_absent = !accepted;
+      CO_RETURN_IF_ERROR(accepted);
     }
+    CO_RETURN_IF_ERROR(co_await check_no_recovery_kit(job_.get_loop(), source_.get_tree(),
+                                                      job_.get_session().get_own_secrets().secret));
     if (const Result<> uncached = check_uncached(*source_.snapshot);
         !uncached && options_.should_verify && !options_.trusts_cache) {
       job_.log_warning("{}: {}", item_.argument, uncached.error().message);
@@ -274,8 +357,9 @@ class SourceOpener {
 
 }  // namespace
 
-Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item) {
-  co_return co_await SourceOpener(job, options, item).open_source();
+Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item,
+                           std::vector<SourceOutcome>& further_items) {
+  co_return co_await SourceOpener(job, options, item).open_source(further_items);
 }
 
 Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutcome& item) {
@@ -292,10 +376,7 @@ Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutc
 
 Task<Result<>> examine_local_copies(Job& job, SourceOutcome& item) {
   if (!item.copied_source) co_return {};
-  co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, [copied = item.copied_source] {
-    copied->examine_copies();
-    return true;
-  });
+  co_await examine_copies(job.get_loop(), item.copied_source);
   co_return check_local_copies(item);
 }
 
@@ -327,18 +408,16 @@ Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOut
   if (!options.expected_identity) co_return false;
   const auto present = co_await scan_source_tree(job, item.argument, options.excluded,
                                                  MetadataPolicy::kOmit, options.selection);
-  if (!present) co_return !is_reachable(item.argument);
+  if (!present) co_return is_card_absent(job, item.argument);
   const auto identity = co_await identify_source(job.get_loop(), *present);
   co_return !present->has_user_data() ||
       (identity && !identity->matches(*options.expected_identity));
 }
 
 Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item) {
-  if (!item.copied_source || options.is_dry_run) co_return {};
-  co_return co_await run_offloaded(
-      job.get_loop(), WorkKind::kBlockingIo,
-      std::bind_front(&SourceRecordStore::finish_record, open_store(job, options, item.source.path),
-                      item.copied_source->get_record().identity));
+  const Source& source = item.source;
+  if (!source.identity || !item.is_finished || options.is_dry_run) co_return {};
+  co_return co_await remove_pending_card(job, {source.path, *source.identity, source.options});
 }
 
 }  // namespace larkspur

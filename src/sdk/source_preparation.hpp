@@ -6,7 +6,9 @@
 namespace larkspur {
 
 // Sets `item.source`: the tree at its path, or the record of the copies of a card that is absent.
-Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item);
+// If the command resumes several such cards, it appends the others to `further_items`.
+Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item,
+                           std::vector<SourceOutcome>& further_items);
 
 // Follows open_source. Makes the local copies that are not made yet, which then replace the card.
 Task<Result<>> make_local_copies(Job& job, const PutOptions& options, SourceOutcome& item);
@@ -19,7 +21,7 @@ Task<Result<>> examine_local_copies(Job& job, SourceOutcome& item);
 // For an `item` that has failed; see SourceOutcome::is_device_absent.
 Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOutcome& item);
 
-// Ends the use of the copies in place of an absent card.
+// Ends the use of the copies in place of an absent card, also those of an earlier command.
 Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item);
 
 }  // namespace larkspur

@@ -4,6 +4,7 @@
 #include "core/units.hpp"
 #include "sdk/account.hpp"
 #include "verify/earlier_links.hpp"
+#include "verify/secret_search.hpp"
 #include "verify/verdict_log.hpp"
 #include "verify/verification_report.hpp"
 
@@ -57,8 +58,9 @@ class CatalogVerifier {
   }
 
   Task<Result<>> verify_earlier_links(const wire::CatalogEntry& upload) {
-    CO_ASSIGN_OR_RETURN(const SliceMap missing,
-                        co_await probe_earlier_links(job_, catalog_.get_index(), upload));
+    CO_ASSIGN_OR_RETURN(
+        const SliceMap missing,
+        co_await probe_earlier_links(job_, catalog_.get_index(), upload, options_.sample_size));
     if (missing.empty()) co_return {};
     co_return make_error(
         ErrorCode::kUnavailable,
@@ -71,7 +73,9 @@ class CatalogVerifier {
     CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(upload.link()));
     ChunkProber prober(job_);
     prober.enable_progress();
-    auto probed = co_await probe_tree(job_, prober, location, {options_.sample_size, false});
+    auto probed = co_await probe_tree(
+        job_, prober, location,
+        {.sample_size = options_.sample_size, .shows_progress = false, .probes_siblings = true});
     const Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
     if (!probed && probed.error().code == ErrorCode::kNetworkUnreachable) co_return result;
     if (!result) failures_.add_failure(name, result.error());
@@ -121,10 +125,12 @@ Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
   CO_ASSIGN_OR_RETURN(const LinkPath location,
                       co_await resolve_in_catalog(job, catalog, std::move(upload)));
   observer.on_resolved();
+  CO_RETURN_IF_ERROR(co_await examine_copied_cards(job.get_loop(), get_home(),
+                                                   resolve_existing_prefix(options.source_path)));
   CO_ASSIGN_OR_RETURN(SourceSnapshot source,
                       co_await scan_source_tree(job, options.source_path, options.excluded));
   CO_RETURN_IF_ERROR(
-      co_await examine_copied_cards(job.get_loop(), get_home(), source.get_resolved_root()));
+      co_await check_no_recovery_kit(job.get_loop(), source, session_->get_own_secrets().secret));
   // The comparison gives the better report on a source that cannot be read.
   const Result<SourceIdentity> identity = co_await identify_source(job.get_loop(), source);
   EraseVerdict verdict(
@@ -148,13 +154,21 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   observer.on_resolved();
   ChunkProber prober(job, observer.on_probed);
   const auto probe = std::make_shared<TreeProbe>();
-  CO_ASSIGN_OR_RETURN(*probe, co_await probe_tree(job, prober, location, {options.sample_size}));
+  CO_ASSIGN_OR_RETURN(
+      *probe, co_await probe_tree(job, prober, location,
+                                  {.sample_size = options.sample_size, .probes_siblings = true}));
   co_await synchronize_probe_verdict(job, catalog_.get(), location, probe->chunks);
   Result<> result;
   if (options.report_path) {
     // The argument may be the link, which the report must not reveal.
     const auto root = co_await job.get_reader().open_entry(location);
-    report.add_upload(root ? root->metadata.name : "", probe);
+    std::string name = root ? root->metadata.name : "";
+    // The root entry keeps its name when the upload gets another.
+    if (catalog_) {
+      if (const auto entry = catalog_->get_index().find_link(location.link.to_text()))
+        name = entry->name() + (location.path.empty() ? "" : "/") + location.path;
+    }
+    report.add_upload(name, probe);
     result = co_await report.write_file();
   }
   if (result) result = probe->check_complete();

@@ -1,5 +1,8 @@
 #include "upload/copied_source.hpp"
 
+#include <ranges>
+
+#include "upload/copy_target.hpp"
 #include "verify/erase_verdict.hpp"
 
 namespace larkspur {
@@ -9,6 +12,7 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr size_t kMaxSampledClipCount = 64;
+constexpr size_t kMaxSampledFileCount = 256;
 
 // Returns whether any file of `record` has the same whole piece at `index` as the file at `path`.
 bool has_recorded_piece(const SourceRecord& record, const fs::path& path, size_t index) {
@@ -95,9 +99,64 @@ bool CopiedSource::access_copy(const fs::path& root, const std::function<Result<
     if (result) return true;
     if (is_present()) damage = result.error();
   }
-  const std::scoped_lock lock(mutex_);
-  if (std::optional<Error>& failure = failures_[root]; !failure) failure = damage;
+  {
+    const std::scoped_lock lock(mutex_);
+    std::optional<Error>& failure = failures_[root];
+    if (failure || !damage) return false;
+    failure = damage;
+  }
+  // A later run skips what is saved, and would not find the damage again.
+  if (const Result<> result = store_.set_copy_damage(record_.identity, root, damage); !result)
+    spdlog::warn("cannot record the damage of a copy: {}", result.error().message);
   return false;
+}
+
+Task<Result<>> CopiedSource::reread_copy(Job& job, fs::path root, bool trusts_cache) {
+  constexpr uint64_t kRangeSize = 8 * kPieceSize;
+  const auto self = shared_from_this();
+  CO_RETURN_IF_ERROR(
+      co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
+                             std::bind_front(&CopiedSource::check_sizes, self, root)));
+  uint64_t total_size = 0;
+  for (const SourceEntry& entry : record_.entries) total_size += entry.size;
+  job.get_progress().start_phase("rereading", total_size);
+  const auto checker = std::make_shared<RangeChecker>(trusts_cache);
+  for (size_t index = 0; index < record_.entries.size(); ++index) {
+    const SourceEntry& entry = record_.entries[index];
+    if (record_.chain_files.contains(index)) continue;
+    const fs::path path = get_copy_path(root, entry);
+    for (uint64_t offset = 0; offset < entry.size; offset += kRangeSize) {
+      const EntryRange range{index, offset, std::min(kRangeSize, entry.size - offset)};
+      auto compare = [self, checker, range, path] {
+        return checker->compare_copy_range(self->record_, range, path);
+      };
+      CO_ASSIGN_OR_RETURN(const bool is_equal,
+                          co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, compare));
+      if (!is_equal) {
+        co_return make_error(ErrorCode::kHashMismatch, "'{}' differs from the card", path.string());
+      }
+      job.get_progress().add_completed(range.size);
+    }
+  }
+  co_return {};
+}
+
+Task<> CopiedSource::reread_damaged_copies(Job& job, bool trusts_cache) {
+  for (const fs::path& root : record_.copy_paths) {
+    const std::optional<Error> damage = co_await run_offloaded(
+        job.get_loop(), WorkKind::kBlockingIo,
+        std::bind_front(&SourceRecordStore::read_copy_damage, store_, record_.identity, root));
+    if (!damage) continue;
+    if (co_await reread_copy(job, root, trusts_cache)) {
+      std::ignore =
+          co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
+                                 std::bind_front(&SourceRecordStore::set_copy_damage, store_,
+                                                 record_.identity, root, std::nullopt));
+    } else {
+      const std::scoped_lock lock(mutex_);
+      failures_[root] = damage;
+    }
+  }
 }
 
 Result<> CopiedSource::check_sizes(const fs::path& root) const {
@@ -182,6 +241,20 @@ bool CopiedSource::has_renamed_clip() const {
   });
 }
 
+// A recorder without a clock gives a new take the status of the one that it replaces.
+bool CopiedSource::has_same_samples() const {
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < record_.entries.size(); ++index) {
+    if (record_.entries[index].size > 0) indexes.push_back(index);
+  }
+  std::ranges::sort(indexes, std::greater(),
+                    [&](size_t index) { return record_.entries[index].size; });
+  return std::ranges::all_of(indexes | std::views::take(kMaxSampledFileCount), [&](size_t index) {
+    return read_piece(record_.root, index, record_.entries[index].size / kPieceSize / 2)
+        .has_value();
+  });
+}
+
 Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
   std::shared_ptr<PathSelection> selection;
   if (record_.has_selection) {
@@ -193,19 +266,24 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
   const auto present = co_await SourceSnapshot::scan_tree(
       loop, record_.root, PathPatterns(record_.excluded), home.get_directory(), kMaxSourceDepth,
       MetadataPolicy::kOmit, selection);
-  if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
-    co_return present ? present->has_user_data() : !is_absent(record_.root);
-  if (!was_present)
-    co_return make_error(ErrorCode::kBusy, "'{}' was mounted during its check",
-                         record_.root.string());
   // An unreadable entry is a change too.
   bool is_unchanged = present && present->get_entry_count() == record_.entries.size();
   for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
     is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
+  if (is_unchanged && !present->get_findings().has_change_times) {
+    is_unchanged = co_await run_offloaded(
+        loop, WorkKind::kBlockingIo,
+        std::bind_front(&CopiedSource::has_same_samples, shared_from_this()));
+  }
+  if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
+    co_return present ? present->has_user_data()
+                      : !is_absent(record_.root) &&
+                            !MountPointLog(home.get_directory()).is_bare_mount_point(record_.root);
+  if (!was_present)
+    co_return make_error(ErrorCode::kBusy, "'{}' was mounted during its check",
+                         record_.root.string());
   if (is_unchanged) co_return false;
-  auto mark = [store = SourceRecordStore(home, record_.root), self = shared_from_this()] {
-    return store.mark_changed(self->record_);
-  };
+  auto mark = [self = shared_from_this()] { return self->store_.mark_changed(self->record_); };
   CO_RETURN_IF_ERROR(co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(mark)));
   co_return false;
 }
@@ -214,8 +292,7 @@ Task<CheckOutcome> CopiedSource::check_original(Job& job, bool& has_other_card) 
   if (!record_.mhl_result) co_return classify_source_error(record_.mhl_result);
   const Home& home = job.get_session().get_home();
   CO_ASSIGN_OR_RETURN(has_other_card, co_await examine_card(job.get_loop(), home));
-  if (!SourceRecordStore(home, record_.root).is_marked_changed(record_))
-    co_return CheckOutcome::make_passed();
+  if (!store_.is_marked_changed(record_)) co_return CheckOutcome::make_passed();
   co_return CheckOutcome::from_finding(make_error(
       ErrorCode::kSourceChanged, "'{}' has changed since it was copied; save that card again",
       record_.root.string()));
@@ -228,7 +305,7 @@ Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, fs::path root) {
                                              SourceRecordStore(home, root)));
   for (SourceRecord& record : records)
     CO_RETURN_IF_ERROR(
-        co_await std::make_shared<CopiedSource>(std::move(record))->examine_card(loop, home));
+        co_await std::make_shared<CopiedSource>(std::move(record), home)->examine_card(loop, home));
   co_return {};
 }
 

@@ -11,13 +11,16 @@ namespace larkspur {
 // card's checksum, or else from the card's path, so no read returns anything but the card's bytes.
 class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
  public:
-  explicit CopiedSource(SourceRecord record) : record_(std::move(record)) {}
+  CopiedSource(SourceRecord record, const Home& home)
+      : record_(std::move(record)), store_(home, record_.root) {}
 
   const SourceRecord& get_record() const { return record_; }
   SourceSnapshot make_snapshot(PathPatterns excluded);
 
   // Checks the sizes of the files of each copy, also of one that was absent. Blocks.
   void examine_copies();
+  // A copy that an earlier run has found damaged stays so, unless this rereads all of it as equal.
+  Task<> reread_damaged_copies(Job& job, bool trusts_cache);
   // Applies to `copy` what that check and the reads have found.
   void update_status(LocalCopy& copy) const;
 
@@ -36,17 +39,20 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   // Returns whether `access` to the copy `root` succeeds, and otherwise adds it to `failures_`.
   bool access_copy(const std::filesystem::path& root, const std::function<Result<>()>& access);
   Result<> check_sizes(const std::filesystem::path& root) const;
+  Task<Result<>> reread_copy(Job& job, std::filesystem::path root, bool trusts_cache);
   bool is_card_present() const;
   bool has_renamed_clip() const;
+  bool has_same_samples() const;
 
   const SourceRecord record_;
+  const SourceRecordStore store_;
   mutable std::mutex mutex_;
   // By the path of the copy. Nullopt if that path was absent.
   std::map<std::filesystem::path, std::optional<Error>> failures_;
 };
 
-// Applies CopiedSource::examine_card to the unfinished uploads from the resolved path `root`, so
-// that removing a changed card does not make it safe to erase.
+// Applies CopiedSource::examine_card to the unfinished uploads at, above or below the resolved
+// `root`, so that removing a changed card does not make it safe to erase.
 Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, std::filesystem::path root);
 
 }  // namespace larkspur

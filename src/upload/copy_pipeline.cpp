@@ -33,6 +33,14 @@ uint64_t sum_sizes(const Batch& batch) {
   return size;
 }
 
+std::unexpected<Error> make_unstable_error(const SourceEntry& entry) {
+  return make_error(ErrorCode::kSourceChanged,
+                    "two reads of '{}' have returned different bytes; it is being written, or "
+                    "its card, reader or cable is faulty",
+                    entry.path);
+}
+
+// Adds the checksums that `record` lacks, and compares those of an earlier attempt.
 Result<std::vector<Payload>> read_batch(const std::shared_ptr<SourceRecord>& record,
                                         const Batch& batch) {
   std::vector<Payload> contents;
@@ -44,8 +52,13 @@ Result<std::vector<Payload>> read_batch(const std::shared_ptr<SourceRecord>& rec
         read_source_range(record->entries[range.entry_index], range.offset, buffer.get_span()));
     content = std::move(buffer).to_payload();
     std::vector<uint64_t>& checksums = record->checksums[range.entry_index];
-    for (size_t offset = 0; offset < range.size; offset += kPieceSize)
-      checksums.push_back(mhl::compute_xxh3(content.get_bytes().substr(offset, kPieceSize)));
+    for (size_t offset = 0; offset < range.size; offset += kPieceSize) {
+      const uint64_t checksum = mhl::compute_xxh3(content.get_bytes().substr(offset, kPieceSize));
+      const size_t index = (range.offset + offset) / kPieceSize;
+      if (index == checksums.size()) checksums.push_back(checksum);
+      if (checksums[index] != checksum)
+        return make_unstable_error(record->entries[range.entry_index]);
+    }
   }
   return contents;
 }
@@ -54,11 +67,7 @@ Result<> check_card_batch(const SourceRecord& record, RangeChecker& checker, con
   for (const EntryRange& range : batch) {
     const SourceEntry& entry = record.entries[range.entry_index];
     ASSIGN_OR_RETURN(const bool is_equal, checker.compare_range(record, range, entry));
-    if (is_equal) continue;
-    return make_error(ErrorCode::kSourceChanged,
-                      "two reads of '{}' have returned different bytes; it is being written, or "
-                      "its card, reader or cable is faulty",
-                      entry.path);
+    if (!is_equal) return make_unstable_error(entry);
   }
   return {};
 }
@@ -78,18 +87,22 @@ class CopyPipeline {
 
   Task<Result<>> write_copies() {
     progress_.start_phase("copying", total_size_);
-    record_->checksums.assign(record_->entries.size(), {});
+    const bool is_first_attempt = record_->checksums.empty();
+    record_->checksums.resize(record_->entries.size());
     TaskScope consumers(loop_);
     for (const Batch& batch : batches_) {
       // The previous batch is written meanwhile.
       CO_ASSIGN_OR_RETURN(const auto contents,
                           co_await run_blocking(std::bind_front(read_batch, record_, batch)));
       co_await consumers.wait_for_all();
-      if (!drop_failed_copies()) co_return {};
+      if (!drop_failed_copies()) {
+        if (is_first_attempt) record_->checksums.clear();
+        co_return {};
+      }
       for (RunningCopy* copy : copies_) consumers.spawn(write_batch(*copy, batch, contents));
       for (size_t index = 0; index < batch.size(); ++index) {
         const SourceEntry& entry = record_->entries[batch[index].entry_index];
-        if (entry.metadata.type == EntryType::kFile)
+        if (is_first_attempt && entry.metadata.type == EntryType::kFile)
           consumers.spawn(hasher_.add_piece(entry, batch[index].offset, contents[index]));
       }
       progress_.add_completed(sum_sizes(batch));
@@ -113,9 +126,7 @@ class CopyPipeline {
     co_await checks.wait_for_all();
     if (checker->get_cached_path()) record_->findings.cached_path = checker->get_cached_path();
     drop_failed_copies();
-    for (RunningCopy* copy : copies_)
-      copy->result =
-          co_await run_blocking(std::bind_front(&CopyTarget::commit_entries, copy->target));
+    for (RunningCopy* copy : copies_) copy->result = copy->target->check_complete();
     co_return {};
   }
 
@@ -131,8 +142,16 @@ class CopyPipeline {
     return !copies_.empty();
   }
 
+  Task<> run_write(RunningCopy& copy, std::function<Result<>()> write) {
+    copy.result = co_await run_blocking([target = copy.target, write = std::move(write)] {
+      Result<> result = write();
+      if (!result) target->remove_staging();
+      return result;
+    });
+  }
+
   Task<> write_batch(RunningCopy& copy, const Batch& batch, std::vector<Payload> contents) {
-    copy.result = co_await run_blocking([target = copy.target, batch, contents]() -> Result<> {
+    co_await run_write(copy, [target = copy.target, batch, contents]() -> Result<> {
       for (size_t index = 0; index < batch.size(); ++index)
         RETURN_IF_ERROR(target->write_range(batch[index], contents[index].get_bytes()));
       return {};
@@ -140,7 +159,7 @@ class CopyPipeline {
   }
 
   Task<> check_copy(RunningCopy& copy) {
-    copy.result = co_await run_blocking(std::bind_front(&CopyTarget::sync_entries, copy.target));
+    co_await run_write(copy, std::bind_front(&CopyTarget::sync_entries, copy.target));
     for (const Batch& batch : batches_) {
       if (!copy.result) co_return;
       copy.result = co_await run_blocking([target = copy.target, batch]() -> Result<> {

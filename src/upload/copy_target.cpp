@@ -1,7 +1,6 @@
 #include "upload/copy_target.hpp"
 
 #include "archive/output_name.hpp"
-#include "core/hash.hpp"
 #include "core/unicode.hpp"
 #include "core/units.hpp"
 
@@ -12,8 +11,6 @@ namespace fs = std::filesystem;
 using platform::FileType;
 using platform::FollowLink;
 
-constexpr uint64_t kSampleSize = 4 * kKiB;
-
 // Returns `entry` as it is at `path` now.
 Result<SourceEntry> relocate_file(SourceEntry entry, const fs::path& path) {
   ASSIGN_OR_RETURN(const auto status,
@@ -22,22 +19,6 @@ Result<SourceEntry> relocate_file(SourceEntry entry, const fs::path& path) {
   entry.size = status.size;
   entry.fingerprint = compute_fingerprint(entry.relative_path, status);
   return entry;
-}
-
-Result<bool> has_same_sample(const SourceEntry& file, const fs::path& copy_path) {
-  ASSIGN_OR_RETURN(const SourceEntry copy, relocate_file(file, copy_path));
-  std::string expected(std::min(file.size, kSampleSize), '\0');
-  std::string actual = expected;
-  const uint64_t offset = (file.size - expected.size()) / 2;
-  RETURN_IF_ERROR(read_source_range(file, offset, expected));
-  RETURN_IF_ERROR(read_source_range(copy, offset, actual));
-  return expected == actual;
-}
-
-// It lacks the name of the copy, which may get another number before it is complete.
-std::string get_staging_name(const SourceIdentity& identity) {
-  return fmt::format("{}{:.16}", kPartialPrefix,
-                     compute_sha256({identity.fingerprint, identity.volume_id}).to_hex());
 }
 
 platform::Timestamp get_timestamp(const SourceEntry& entry) {
@@ -74,6 +55,12 @@ Result<bool> RangeChecker::compare_range(const SourceRecord& record, const Entry
   return true;
 }
 
+Result<bool> RangeChecker::compare_copy_range(const SourceRecord& record, const EntryRange& range,
+                                              const fs::path& path) {
+  ASSIGN_OR_RETURN(const SourceEntry file, relocate_file(record.entries[range.entry_index], path));
+  return compare_range(record, range, file);
+}
+
 CopyTarget::CopyTarget(std::shared_ptr<const SourceRecord> record, fs::path path, File directory,
                        bool trusts_cache)
     : record_(std::move(record)),
@@ -81,13 +68,6 @@ CopyTarget::CopyTarget(std::shared_ptr<const SourceRecord> record, fs::path path
       directory_(std::move(directory)),
       staging_name_(get_staging_name(record_->identity)),
       checker_(trusts_cache) {}
-
-Result<> discard_partial_copy(const fs::path& directory, const SourceIdentity& identity) {
-  const fs::path path = directory / get_staging_name(identity);
-  if (is_absent(path)) return {};
-  RETURN_IF_ERROR(LockFile::acquire(path / "lock"));
-  return describe_failure(platform::remove_tree(path), "delete", path);
-}
 
 Result<std::shared_ptr<CopyTarget>> CopyTarget::open(std::shared_ptr<const SourceRecord> record,
                                                      const fs::path& path, bool trusts_cache) {
@@ -105,7 +85,8 @@ std::string CopyTarget::get_final_name(const SourceEntry& entry) const {
 }
 
 std::string CopyTarget::get_staged_name(const SourceEntry& entry) const {
-  return staging_name_ + (entry.depth == 0 ? "/copy" : "/copy/") + entry.relative_path;
+  return fmt::format("{}/{}{}{}", staging_name_, kStagedCopyName, entry.depth == 0 ? "" : "/",
+                     entry.relative_path);
 }
 
 fs::path CopyTarget::get_full_path(const std::string& name) const {
@@ -134,7 +115,7 @@ Result<CopyTarget::EntryState> CopyTarget::examine_existing_entry(size_t index) 
   } else if (entry.metadata.type == EntryType::kSymbolicLink) {
     is_equal = platform::read_symbolic_link(path) == entry.metadata.link_target;
   } else if (status.type == FileType::kRegular && status.size == entry.size) {
-    ASSIGN_OR_RETURN(is_equal, has_same_sample(entry, path));
+    ASSIGN_OR_RETURN(is_equal, has_same_sample(entry, path, entry.size));
   } else if (status.type == FileType::kRegular && record_->chain_files.contains(index)) {
     ASSIGN_OR_RETURN(const std::string chain, mhl::read_document(path));
     if (mhl::extends_chain(chain, record_->chain_files.at(index))) return EntryState::kExtended;
@@ -144,6 +125,7 @@ Result<CopyTarget::EntryState> CopyTarget::examine_existing_entry(size_t index) 
 }
 
 Result<> CopyTarget::prepare_staging() {
+  if (!has_staging_) leftover_description_ = adopt_partial_copy(directory_.get_path(), *record_);
   uint64_t required_size = 0;
   for (size_t index = 0; index < states_.size(); ++index) {
     const SourceEntry& entry = record_->entries[index];
@@ -156,22 +138,39 @@ Result<> CopyTarget::prepare_staging() {
   }
   traits_ = platform::get_file_system_traits(directory_.get_handle());
   if (traits_.free_size && *traits_.free_size < required_size) {
-    return make_error(ErrorCode::kDiskFull, "the copy '{}' needs {}, but its drive has {} free",
-                      path_.string(), format_size(required_size), format_size(*traits_.free_size));
+    return make_error(ErrorCode::kDiskFull, "the copy '{}' needs {}, but its drive has {} free{}{}",
+                      path_.string(), format_size(required_size), format_size(*traits_.free_size),
+                      leftover_description_.empty() ? "" : "; ", leftover_description_);
   }
-  if (lock_) return {};
+  if (has_staging_) return {};
   const auto created =
       platform::create_child_directory(directory_.get_handle(), staging_name_, 0777);
   if (!created && created.error() != std::errc::file_exists)
     return make_file_error(created.error(), "write to", directory_.get_path());
-  Result<LockFile> lock = LockFile::acquire(get_full_path(staging_name_) / "lock");
+  auto lock = lock_staging_directory(get_full_path(staging_name_));
   if (!lock && lock.error().code == ErrorCode::kBusy)
     return make_error(ErrorCode::kBusy, "another command is writing '{}'", path_.string());
   if (!lock) return std::unexpected(lock.error());
-  lock_.emplace(*std::move(lock));
+  if (*lock) lock_.emplace(**std::move(lock));
+  has_staging_ = true;
   Result<> result = check_names();
+  if (result) result = check_symbolic_links();
   if (!result && result.error().code == ErrorCode::kInvalidArgument) remove_staging();
   return result;
+}
+
+Result<> CopyTarget::check_symbolic_links() const {
+  const auto link = std::ranges::find(record_->entries, EntryType::kSymbolicLink,
+                                      [](const SourceEntry& entry) { return entry.metadata.type; });
+  if (link == record_->entries.end()) return {};
+  const std::string name = staging_name_ + "/link";
+  const auto result = platform::create_symbolic_link(directory_.get_handle(), name, "target");
+  std::ignore = platform::remove_tree(get_full_path(name));
+  if (result || !is_unsupported_feature(result.error())) return {};
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "the drive of '{}' cannot store the symbolic link '{}'; use another drive, or --exclude it",
+      path_.string(), link->relative_path);
 }
 
 Result<> CopyTarget::check_names() const {
@@ -180,8 +179,7 @@ Result<> CopyTarget::check_names() const {
   std::optional<NameLimits> limits;
   std::set<std::string> folded_paths;
   for (const SourceEntry& entry : record_->entries) {
-    const std::string& name = entry.metadata.name;
-    if (entry.depth == 0) continue;
+    const std::string name = entry.depth == 0 ? path_.filename().string() : entry.metadata.name;
     if (!limits && !is_portable_name(name)) {
       ASSIGN_OR_RETURN(const File staging, File::open(staging_path, FileAccess::kDirectory));
       ASSIGN_OR_RETURN(limits, probe_name_limits(staging));
@@ -189,11 +187,11 @@ Result<> CopyTarget::check_names() const {
     const bool is_repeated =
         ignores_case && !folded_paths.insert(fold_case(entry.relative_path)).second;
     if (!is_repeated && (!limits || get_output_name(name, *limits) == name)) continue;
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "the drive of '{}' cannot store the name '{}'{}; use another drive, or --exclude it",
-        path_.string(), entry.relative_path,
-        is_repeated ? " beside one in another letter case" : "");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the drive of '{}' cannot store the name '{}'{}; use another drive, or {}",
+                      path_.string(), entry.depth == 0 ? name : entry.relative_path,
+                      is_repeated ? " beside one in another letter case" : "",
+                      entry.depth == 0 ? "another --name" : "--exclude it");
   }
   return {};
 }
@@ -266,9 +264,22 @@ Result<> CopyTarget::write_range(const EntryRange& range, std::string_view bytes
   return open_file_ ? finish_entry(entry, *std::exchange(open_file_, {})) : Result<>();
 }
 
+// Another program may have written the file a moment ago.
+Result<> CopyTarget::sync_existing_file(const SourceEntry& entry) const {
+  ASSIGN_OR_RETURN(const File file,
+                   File::open(get_copy_path(path_, entry), FileAccess::kReadRegular));
+  const auto result = platform::sync_durably(file.get_handle());
+  // Windows syncs no file that is open only for reading.
+  if (!result && result.error() == std::errc::permission_denied) return {};
+  return describe_failure(result, "write", file.get_path());
+}
+
 Result<> CopyTarget::sync_entries() {
+  checker_.forget_evictions();
   for (size_t index = 0; index < states_.size(); ++index) {
     const SourceEntry& entry = record_->entries[index];
+    if (states_[index] == EntryState::kPresent && entry.size > 0 && !traits_.can_sync_at_once)
+      RETURN_IF_ERROR(sync_existing_file(entry));
     if (states_[index] != EntryState::kStaged || entry.metadata.type != EntryType::kDirectory)
       continue;
     ASSIGN_OR_RETURN(File directory, open_staged_entry(entry, FileAccess::kDirectory));
@@ -285,8 +296,7 @@ Result<> CopyTarget::check_range(const EntryRange& range) {
   if (entry.metadata.type != EntryType::kFile || (!is_staged && state != EntryState::kPresent))
     return {};
   const fs::path path = get_full_path(is_staged ? get_staged_name(entry) : get_final_name(entry));
-  ASSIGN_OR_RETURN(const SourceEntry file, relocate_file(entry, path));
-  ASSIGN_OR_RETURN(const bool is_equal, checker_.compare_range(*record_, range, file));
+  ASSIGN_OR_RETURN(const bool is_equal, checker_.compare_copy_range(*record_, range, path));
   if (is_equal) return {};
   if (!is_staged) {
     remove_staging();
@@ -296,13 +306,17 @@ Result<> CopyTarget::check_range(const EntryRange& range) {
   return describe_failure(platform::remove_tree(path), "delete", path);
 }
 
-Result<> CopyTarget::commit_entries() {
+Result<> CopyTarget::check_complete() const {
   if (const auto state = std::ranges::find(states_, EntryState::kAbsent); state != states_.end()) {
     return make_error(ErrorCode::kHashMismatch,
                       "'{}' reads back other bytes than were written; its drive or cable is "
                       "faulty, or the drive takes two names of the source for one",
                       get_copy_path(path_, record_->entries[state - states_.begin()]).string());
   }
+  return {};
+}
+
+Result<> CopyTarget::commit_entries() {
   std::set<fs::path> changed_directories;
   std::optional<size_t> moved_depth;  // Of the entry that has taken the current one with it.
   for (size_t index = 0; index < states_.size(); ++index) {
@@ -324,8 +338,11 @@ Result<> CopyTarget::commit_entries() {
 }
 
 void CopyTarget::remove_staging() {
+  if (!std::exchange(has_staging_, false)) return;
+  open_file_.reset();
+  std::optional<LockFile> lock = std::move(lock_);
   lock_.reset();
-  std::ignore = platform::remove_tree(get_full_path(staging_name_));
+  std::ignore = remove_staging_directory(get_full_path(staging_name_), std::move(lock));
 }
 
 }  // namespace larkspur

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "home/home_locks.hpp"
-#include "upload/source_record.hpp"
+#include "upload/copy_staging.hpp"
 
 namespace larkspur {
 
@@ -18,9 +17,13 @@ class RangeChecker {
   // With `trusts_cache`, it accepts a cache that it cannot empty.
   explicit RangeChecker(bool trusts_cache) : trusts_cache_(trusts_cache) {}
 
-  // `file` is the entry of `range`, on the card or in a copy.
+  // `file` is the entry of `range` on the card, and `path` is its file in a copy.
   Result<bool> compare_range(const SourceRecord& record, const EntryRange& range,
                              const SourceEntry& file);
+  Result<bool> compare_copy_range(const SourceRecord& record, const EntryRange& range,
+                                  const std::filesystem::path& path);
+  // Must follow a write, which fills the cache of the device again.
+  void forget_evictions() { evictor_ = {}; }
   // Returns the first file whose cache it has accepted.
   const std::optional<std::string>& get_cached_path() const { return cached_path_; }
 
@@ -47,13 +50,18 @@ class CopyTarget {
 
   // Keeps the whole files of an earlier attempt. Fails if the others do not fit.
   Result<> prepare_staging();
+  // See adopt_partial_copy.
+  const std::string& get_leftover_description() const { return leftover_description_; }
   // The ranges come in walk order.
   Result<> write_range(const EntryRange& range, std::string_view bytes);
   Result<> sync_entries();
   // Deletes a staged file that differs, and continues.
   Result<> check_range(const EntryRange& range);
   // Returns kHashMismatch if check_range has deleted a file since prepare_staging.
+  Result<> check_complete() const;
   Result<> commit_entries();
+  // After a failed write, a cache may answer for any staged file with bytes that the drive lacks.
+  void remove_staging();
   void release_staging() { lock_.reset(); }
 
  private:
@@ -71,27 +79,26 @@ class CopyTarget {
 
   Result<EntryState> examine_existing_entry(size_t index) const;
   Result<> check_names() const;
+  Result<> check_symbolic_links() const;
   Result<> create_entry(const SourceEntry& entry);
   Result<File> open_staged_entry(const SourceEntry& entry, FileAccess access) const;
   Result<> finish_entry(const SourceEntry& entry, File file) const;
   std::unexpected<Error> make_conflict_error(const SourceEntry& entry) const;
-  void remove_staging();
+  Result<> sync_existing_file(const SourceEntry& entry) const;
 
   std::shared_ptr<const SourceRecord> record_;
   std::filesystem::path path_;
   // The parent of `path_`. All writes go through it, so none lands below an unmounted drive.
   File directory_;
   std::string staging_name_;
+  bool has_staging_ = false;
   std::optional<LockFile> lock_;
+  std::string leftover_description_;
   platform::FileSystemTraits traits_;
   std::vector<EntryState> states_;
   std::optional<File> open_file_;
   RangeChecker checker_;
 };
-
-// Removes the staging directory of that card, unless a command is using it. Blocks.
-Result<> discard_partial_copy(const std::filesystem::path& directory,
-                              const SourceIdentity& identity);
 
 // Returns the error for the existing `path`, which `reason` shows to be no copy of the source.
 std::unexpected<Error> make_foreign_copy_error(const std::filesystem::path& path,

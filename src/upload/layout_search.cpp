@@ -38,7 +38,7 @@ struct Candidate {
 
 // A tree is plausible by its size alone, or by its name if it is slightly larger than the source,
 // whose metadata may be gone. A source with metadata may also have grown, or have shrunk since an
-// earlier release saved it.
+// earlier release saved it, and may have another name too. Those trees come last.
 std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, const Source& source) {
   const uint64_t size = source.get_size();
   const uint64_t total_size = size + sum_metadata_sizes(*source.snapshot);
@@ -47,11 +47,15 @@ std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, cons
     return compute_distance(candidate.size, total_size);
   };
   const std::string name = fold_case(source.name);
-  std::erase_if(candidates, [&](const Candidate& candidate) {
-    if (get_distance(candidate) < tolerance) return false;
+  const auto is_unrelated = [&](const Candidate& candidate) {
     const std::string other_name = fold_case(candidate.name);
-    if (other_name != name && !other_name.starts_with(name + " (")) return true;
-    if (candidate.is_legacy && total_size > size) return false;
+    return get_distance(candidate) >= tolerance && other_name != name &&
+           !other_name.starts_with(name + " (");
+  };
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    if (get_distance(candidate) < tolerance || (candidate.is_legacy && total_size > size))
+      return false;
+    if (is_unrelated(candidate)) return true;
     return candidate.size == size || candidate.size > total_size + kMaxSystemMetadataSize ||
            (candidate.size < size && total_size == size);
   });
@@ -59,7 +63,9 @@ std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, cons
   std::erase_if(candidates, [&](const Candidate& candidate) {
     return !links.insert(candidate.link.to_text()).second;
   });
-  std::ranges::sort(candidates, {}, get_distance);
+  std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
+    return std::pair(is_unrelated(candidate), get_distance(candidate));
+  });
   candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   return candidates;
 }

@@ -1,9 +1,9 @@
 #include "upload/local_copy.hpp"
 
-#include "archive/system_files.hpp"
 #include "core/units.hpp"
 #include "mhl/generation_writer.hpp"
 #include "upload/copy_pipeline.hpp"
+#include "upload/existing_copy.hpp"
 #include "verify/erase_verdict.hpp"
 
 namespace larkspur {
@@ -15,39 +15,51 @@ namespace fs = std::filesystem;
 constexpr int kMaxAttemptCount = 2;
 // Each of these reads the card twice.
 constexpr int kMaxNumberingCount = 10;
+// The holder may be hashing a whole copy.
+constexpr Duration kDirectoryLockTimeout = 1h;
+constexpr Duration kDirectoryLockInterval = 100ms;
 
 bool contains_path(const fs::path& directory, const fs::path& path) {
   const fs::path relative = path.lexically_relative(directory);
   return !relative.empty() && *relative.begin() != "..";
 }
 
-bool is_unused_mount_point(const fs::path& path, const MountPointLog& mount_points) {
-  if (!platform::is_designated_mount_point(path) && !mount_points.contains(path)) return false;
-  std::error_code ignored;
-  return is_absent(path) || (fs::is_empty(path, ignored) &&
-                             std::ranges::count(platform::list_mount_points(), path) == 0);
-}
-
 // Creates at most the last component, so that no copy fills the disk below an absent drive.
 Result<> prepare_directory(const fs::path& directory, const Home& home) {
-  record_mount_points(home, directory);
   // The handle stays on the drive, should that be unmounted after the check.
   const Result<File> parent = File::open(directory.parent_path(), FileAccess::kDirectory);
-  const MountPointLog mount_points(home.get_directory());
-  for (const fs::path& path : {directory, directory.parent_path()}) {
-    if (is_unused_mount_point(path, mount_points) || (path != directory && is_absent(path))) {
-      return make_error(ErrorCode::kNotFound,
-                        "--copy-to '{}': '{}' is absent, or a mount point without its drive",
-                        directory.string(), path.string());
-    }
-  }
+  RETURN_IF_ERROR(MountPointLog(home.get_directory()).check_and_add_drive(directory));
   if (!is_absent(directory)) return {};
+  if (is_absent(directory.parent_path())) {
+    return make_error(ErrorCode::kNotFound, "--copy-to '{}': '{}' is absent; is its drive mounted?",
+                      directory.string(), directory.parent_path().string());
+  }
   if (!parent) return std::unexpected(parent.error());
   const auto result =
       platform::create_child_directory(parent->get_handle(), directory.filename().string(), 0777);
-  if (!result && result.error() != std::errc::file_exists)
-    return make_file_error(result.error(), "create", directory);
-  return parent->sync();
+  if (result || result.error() == std::errc::file_exists) return parent->sync();
+  // exfat-fuse answers an invalid name with ENOENT.
+  auto failure = make_file_error(result.error(), "create", directory);
+  if (failure.error().code == ErrorCode::kNotFound && !is_absent(directory.parent_path()))
+    failure.error().code = ErrorCode::kInvalidArgument;
+  return failure;
+}
+
+// Keeps other commands from giving names to entries, or adding generations, in the copies in
+// `directory`. A system that cannot lock a directory gives no such exclusion.
+Task<Result<File>> lock_directory(EventLoop& loop, fs::path directory) {
+  const auto try_lock = [directory]() -> Result<File> {
+    ASSIGN_OR_RETURN(File file, File::open(directory, FileAccess::kDirectory));
+    if (const Result<> lock = file.lock(); !lock && lock.error().code == ErrorCode::kBusy)
+      return std::unexpected(lock.error());
+    return file;
+  };
+  for (const TimePoint deadline = loop.get_time() + kDirectoryLockTimeout;;) {
+    Result<File> lock = co_await run_offloaded(loop, WorkKind::kBlockingIo, try_lock);
+    if (lock || lock.error().code != ErrorCode::kBusy || loop.get_time() >= deadline)
+      co_return lock;
+    co_await sleep_for(loop, kDirectoryLockInterval);
+  }
 }
 
 class SourceCopier {
@@ -65,16 +77,17 @@ class SourceCopier {
     for (const fs::path& directory : options_.directories)
       copies.push_back({directory / options_.name});
     CO_RETURN_IF_ERROR(check_copy_paths(record_->root, options_));
+    CO_RETURN_IF_ERROR(co_await check_source_identity(loop_, source_, record_->identity));
     CO_RETURN_IF_ERROR(co_await list_entries());
-    CO_ASSIGN_OR_RETURN(std::vector<RunningCopy> running, co_await select_targets());
-    for (size_t index = 0; index < copies.size(); ++index)
-      copies[index].path = running[index].target->get_path();
     // A card whose history is damaged is copied all the same.
     const Result<> lists = record_->mhl_result = co_await hasher_.read_lists();
+    CO_ASSIGN_OR_RETURN(std::vector<RunningCopy> running, co_await select_targets(copies));
+    for (size_t index = 0; index < copies.size(); ++index)
+      copies[index].path = running[index].target->get_path();
     CO_RETURN_IF_ERROR(co_await run_attempts(running));
-    CO_RETURN_IF_ERROR(co_await source_.check_unchanged(loop_));
+    CO_RETURN_IF_ERROR(co_await check_source_identity(loop_, source_, record_->identity));
     record_->read_unix_time_s = to_unix_seconds(loop_.get_unix_time());
-    check_lists();
+    if (!record_->checksums.empty()) check_lists();
 
     for (size_t index = 0; index < copies.size(); ++index) {
       LocalCopy& copy = copies[index];
@@ -82,11 +95,10 @@ class SourceCopier {
       Result<> result = running[index].result;
       if (result && lists && is_directory()) result = co_await write_generation(copy.path);
       copy.is_verified = result.has_value();
-      if (result) {
+      // A copy that lacks only its generation has failed, but still supplies the upload.
+      if (result || (running[index].result && result.error().code != ErrorCode::kAlreadyExists))
         record_->copy_paths.push_back(copy.path);
-      } else {
-        copy.error = result.error();
-      }
+      if (!result) copy.error = co_await classify_error(result.error(), copy.path.parent_path());
     }
     if (record_->copy_paths.empty()) co_return std::unexpected(*copies.front().error);
     co_return std::move(*record_);
@@ -95,13 +107,20 @@ class SourceCopier {
  private:
   bool is_directory() const { return record_->entries[0].metadata.type == EntryType::kDirectory; }
 
+  // Leaves kNotFound only to the error of an absent drive.
+  Task<Error> classify_error(Error error, fs::path directory) {
+    if (error.code == ErrorCode::kNotFound && co_await check_drive(directory))
+      error.code = ErrorCode::kIoError;
+    co_return error;
+  }
+
   Task<Result<>> list_entries() {
     record_->findings = source_.get_findings();
     for (SourceWalker walker(loop_, source_);;) {
       CO_ASSIGN_OR_RETURN(auto entry, co_await walker.read_next());
-      if (!entry) co_return {};
       const size_t index = record_->entries.size();
-      CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
+      CO_RETURN_IF_ERROR(source_.check_next_entry(index, entry));
+      if (!entry) co_return {};
       if (entry->metadata.type == EntryType::kFile && mhl::is_chain_path(entry->relative_path)) {
         CO_ASSIGN_OR_RETURN(
             record_->chain_files[index],
@@ -112,24 +131,19 @@ class SourceCopier {
     }
   }
 
-  // A directory with a file that the source lacks is another card's copy.
-  Task<Result<>> check_no_foreign_files(fs::path path) {
-    PathSelection own_paths;
-    for (const SourceEntry& entry : record_->entries) own_paths.add_path(entry.relative_path);
-    CO_ASSIGN_OR_RETURN(const SourceSnapshot copy,
-                        co_await SourceSnapshot::scan_tree(loop_, path, source_.get_excluded()));
-    for (SourceWalker walker(loop_, copy);;) {
-      CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-      if (!entry) co_return {};
-      if (entry->size == 0 || own_paths.contains(entry->relative_path) ||
-          std::ranges::any_of(split_path(entry->relative_path), [](const std::string& name) {
-            return name == mhl::kHistoryDirectoryName || is_system_name(name);
-          })) {
-        continue;
-      }
-      co_return make_foreign_copy_error(
-          path, fmt::format("the source has no '{}'", entry->relative_path));
-    }
+  Task<Result<>> check_own_copy(fs::path path) {
+    if (!is_directory() || is_absent(path)) co_return {};
+    co_return co_await check_existing_copy(loop_, path, *record_, source_.get_excluded(), hasher_,
+                                           options_.is_update);
+  }
+
+  // Another command may have put its card under that name since open_target.
+  Task<Result<>> commit_copy(std::shared_ptr<CopyTarget> target) {
+    CO_ASSIGN_OR_RETURN(const File lock,
+                        co_await lock_directory(loop_, target->get_path().parent_path()));
+    CO_RETURN_IF_ERROR(co_await check_own_copy(target->get_path()));
+    co_return co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+                                     std::bind_front(&CopyTarget::commit_entries, target));
   }
 
   Task<Result<>> check_drive(const fs::path& directory) {
@@ -145,8 +159,7 @@ class SourceCopier {
                          std::bind_front(CopyTarget::open, record_, path, options_.trusts_cache)));
     // The target must not have opened the bare mount point.
     CO_RETURN_IF_ERROR(co_await check_drive(path.parent_path()));
-    if (!options_.is_update && is_directory() && !is_absent(path))
-      CO_RETURN_IF_ERROR(co_await check_no_foreign_files(path));
+    CO_RETURN_IF_ERROR(co_await check_own_copy(path));
     co_return target;
   }
 
@@ -155,22 +168,28 @@ class SourceCopier {
                                 number);
   }
 
-  Task<Result<std::vector<RunningCopy>>> open_targets(int number) {
+  Task<Result<std::vector<RunningCopy>>> open_targets(int number,
+                                                      std::vector<LocalCopy>& outcomes) {
     std::vector<RunningCopy> copies;
     for (const fs::path& directory : options_.directories) {
-      CO_ASSIGN_OR_RETURN(copies.emplace_back().target,
-                          co_await open_target(directory / format_name(number)));
-      copies.back().number = number;
+      const auto target = co_await open_target(directory / format_name(number));
+      if (target) {
+        copies.push_back({.target = *target, .number = number});
+        continue;
+      }
+      if (target.error().code == ErrorCode::kAlreadyExists && !options_.adds_number)
+        outcomes[copies.size()].error = target.error();
+      co_return std::unexpected(co_await classify_error(target.error(), directory));
     }
     co_return copies;
   }
 
   // All copies get the same name.
-  Task<Result<std::vector<RunningCopy>>> select_targets() {
+  Task<Result<std::vector<RunningCopy>>> select_targets(std::vector<LocalCopy>& outcomes) {
     for (const fs::path& directory : options_.directories)
       CO_RETURN_IF_ERROR(co_await check_drive(directory));
     for (int number = 1;; ++number) {
-      auto copies = co_await open_targets(number);
+      auto copies = co_await open_targets(number, outcomes);
       if (copies || !options_.adds_number || copies.error().code != ErrorCode::kAlreadyExists)
         co_return copies;
     }
@@ -190,7 +209,13 @@ class SourceCopier {
       }
       copy.result = std::unexpected(target.error());
     }
-    co_return copy.result.error().code == ErrorCode::kHashMismatch&& attempt + 1 < kMaxAttemptCount;
+    if (copy.result.error().code != ErrorCode::kHashMismatch || attempt + 1 >= kMaxAttemptCount)
+      co_return false;
+    job_.log_warning(
+        "{}; unless an interruption has damaged that file, do not trust the drive. "
+        "It is written again",
+        copy.result.error().message);
+    co_return true;
   }
 
   Task<Result<>> run_attempts(std::vector<RunningCopy>& copies) {
@@ -199,20 +224,22 @@ class SourceCopier {
     for (RunningCopy& copy : copies) pending.push_back(&copy);
     for (int attempt = 0; !pending.empty(); ++attempt) {
       for (RunningCopy* copy : pending) {
-        copy->result =
-            co_await run_offloaded(loop_, WorkKind::kBlockingIo,
-                                   std::bind_front(&CopyTarget::prepare_staging, copy->target));
-        if (attempt == 0) CO_RETURN_IF_ERROR(copy->result);
+        const std::shared_ptr<CopyTarget>& target = copy->target;
+        copy->result = co_await run_offloaded(
+            loop_, WorkKind::kBlockingIo, std::bind_front(&CopyTarget::prepare_staging, target));
+        if (attempt > 0) continue;
+        if (!copy->result) {
+          co_return std::unexpected(
+              co_await classify_error(copy->result.error(), target->get_path().parent_path()));
+        }
+        if (!target->get_leftover_description().empty())
+          job_.log_warning("{}", target->get_leftover_description());
       }
-      const auto earlier_checksums = std::exchange(record_->checksums, {});
       CO_RETURN_IF_ERROR(
           co_await run_copy_pipeline(job_, record_, pending, hasher_, options_.trusts_cache));
-      // The copies that the first attempt has verified would differ from the record.
-      if (attempt > 0 && record_->checksums != earlier_checksums) {
-        CO_RETURN_IF_ERROR(pending.front()->result);
-        co_return make_changed_error(record_->entries[0]);
-      }
+      if (record_->checksums.empty()) co_return {};
       for (RunningCopy* copy : std::exchange(pending, {})) {
+        if (copy->result) copy->result = co_await commit_copy(copy->target);
         if (!copy->result && co_await prepare_retry(*copy, attempt)) pending.push_back(copy);
       }
     }
@@ -232,6 +259,7 @@ class SourceCopier {
   }
 
   Task<Result<>> write_generation(fs::path path) {
+    CO_ASSIGN_OR_RETURN(const File lock, co_await lock_directory(loop_, path.parent_path()));
     CO_ASSIGN_OR_RETURN(const SourceSnapshot copy, co_await SourceSnapshot::scan_tree(loop_, path));
     mhl::TreeHasher copy_hasher(loop_, copy);
     CO_RETURN_IF_ERROR(co_await copy_hasher.read_lists());
@@ -244,8 +272,15 @@ class SourceCopier {
       job_.get_progress().start_phase("hashing", copy.get_size());
       CO_RETURN_IF_ERROR(co_await copy_hasher.read_files(job_.get_progress().get_callback()));
     }
-    auto write = [records = std::move(copy_hasher.get_records()),
-                  files = (has_all_formats ? hasher_ : copy_hasher).get_files(), path,
+    const mhl::HashedFiles& files = (has_all_formats ? hasher_ : copy_hasher).get_files();
+    for (const auto& [name, original] : hasher_.get_files()) {
+      if (files.contains(name) &&
+          copy_hasher.get_records().check_file(name, files.at(name)) == CheckResult::kFailed &&
+          !hasher_.get_records().has_records(name)) {
+        co_return make_foreign_copy_error(path, fmt::format("its lists have another '{}'", name));
+      }
+    }
+    auto write = [records = std::move(copy_hasher.get_records()), files, path,
                   time_s = record_->read_unix_time_s] {
       return mhl::write_generations(records, files, path, time_s);
     };
@@ -265,19 +300,8 @@ class SourceCopier {
 
 }  // namespace
 
-fs::path resolve_existing_prefix(const fs::path& path) {
-  if (const auto resolved = platform::resolve_path(path)) return *resolved;
-  std::error_code ignored;
-  fs::path absolute = (fs::absolute(path, ignored).lexically_normal() / "").parent_path();
-  if (!absolute.has_relative_path()) return absolute;
-  return resolve_existing_prefix(absolute.parent_path()) / absolute.filename();
-}
-
 void record_mount_points(const Home& home, const fs::path& directory) {
-  const MountPointLog mount_points(home.get_directory());
-  for (const fs::path& path : platform::list_mount_points()) {
-    if (contains_path(path, directory)) mount_points.add_path(path);
-  }
+  MountPointLog(home.get_directory()).add_drives(directory);
 }
 
 Result<> check_copy_paths(const fs::path& root, const CopyOptions& options) {

@@ -23,9 +23,6 @@ struct CopyOptions {
   bool adds_number = false;  // If DIR/NAME has other content, the copy is "DIR/NAME (2)".
 };
 
-// Returns the absolute `path`, without symbolic links in the part that exists.
-std::filesystem::path resolve_existing_prefix(const std::filesystem::path& path);
-
 // Makes later copies to the resolved `directory` wait for the drive that it is on now. Blocks.
 void record_mount_points(const Home& home, const std::filesystem::path& directory);
 

@@ -1,8 +1,7 @@
 #include "upload/source_record.hpp"
 
-#include <set>
-
 #include "core/hash.hpp"
+#include "storage/sqlite/writer_lock.hpp"
 #include "wire/source_record.pb.h"
 
 namespace larkspur {
@@ -15,6 +14,8 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr size_t kMaxRecordSize = kGiB;
 // A queue that was killed as a job ended repeats that job.
 constexpr auto kFinishedRecordLifetime = 30 * 24h;
+constexpr Duration kLockTimeout = 60s;
+constexpr size_t kMaxDamageSize = kMiB;
 constexpr std::string_view kUnfinishedSuffix = ".unfinished";
 constexpr std::string_view kFinishedSuffix = ".finished";
 
@@ -97,20 +98,23 @@ Result<SourceRecord> read_record(const fs::path& path) {
                     path.string());
 }
 
-// An update may add another card to the same copies, and the earlier card still needs its upload.
-bool supersedes_record(const SourceRecord& record, const SourceRecord& earlier) {
-  if (earlier.identity == record.identity || earlier.copy_paths != record.copy_paths) return false;
-  std::set<std::string_view> paths;
-  for (const SourceEntry& entry : record.entries) paths.insert(entry.relative_path);
-  return std::ranges::all_of(earlier.entries, [&](const SourceEntry& entry) {
-    return entry.size == 0 || paths.contains(entry.relative_path);
-  });
-}
-
 }  // namespace
 
 fs::path get_copy_path(const fs::path& root, const SourceEntry& entry) {
   return entry.depth == 0 ? root : (root / entry.relative_path).make_preferred();
+}
+
+bool contains_record(const SourceRecord& record, const SourceRecord& earlier) {
+  std::map<std::string_view, size_t> indexes;
+  for (size_t index = 0; index < record.entries.size(); ++index)
+    indexes[record.entries[index].relative_path] = index;
+  for (size_t index = 0; index < earlier.entries.size(); ++index) {
+    if (earlier.entries[index].size == 0) continue;
+    const auto item = indexes.find(earlier.entries[index].relative_path);
+    if (item == indexes.end() || record.checksums[item->second] != earlier.checksums[index])
+      return false;
+  }
+  return true;
 }
 
 std::string encode_source_record(const SourceRecord& record) {
@@ -182,6 +186,7 @@ Result<SourceRecord> decode_source_record(std::string_view bytes) {
 SourceRecordStore::SourceRecordStore(const Home& home, const fs::path& root,
                                      const std::vector<std::string>& owner)
     : directory_(home.get_directory() / "copies"),
+      root_(root),
       root_prefix_(fmt::format("{:.16}-", compute_sha256({root.string()}).to_hex())) {
   std::string key;
   for (const std::string& word : owner) key.append(word).append(1, '\0');
@@ -203,12 +208,42 @@ bool SourceRecordStore::is_marked_changed(const SourceRecord& record) const {
   return !is_absent(get_marker_path(record));
 }
 
+fs::path SourceRecordStore::get_damage_path(const SourceIdentity& identity,
+                                            const fs::path& copy_path) const {
+  return directory_ / fmt::format("{}{:.16}-{:.16}.damaged", root_prefix_, identity.fingerprint,
+                                  compute_sha256({copy_path.string()}).to_hex());
+}
+
+Result<> SourceRecordStore::set_copy_damage(const SourceIdentity& identity,
+                                            const fs::path& copy_path,
+                                            const std::optional<Error>& damage) const {
+  const fs::path path = get_damage_path(identity, copy_path);
+  if (!damage) return describe_failure(platform::remove_tree(path), "delete", path);
+  RETURN_IF_ERROR(ensure_directory(directory_));
+  return write_file(path, fmt::format("{} {}", get_error_name(damage->code), damage->message),
+                    Overwrite::kYes);
+}
+
+std::optional<Error> SourceRecordStore::read_copy_damage(const SourceIdentity& identity,
+                                                         const fs::path& copy_path) const {
+  const fs::path path = get_damage_path(identity, copy_path);
+  if (is_absent(path)) return std::nullopt;
+  const std::string text = read_file(path, kMaxDamageSize).value_or("");
+  const bool is_io_error = text.starts_with(get_error_name(ErrorCode::kIoError));
+  return Error{is_io_error ? ErrorCode::kIoError : ErrorCode::kHashMismatch,
+               "an earlier run has found: " + text.substr(text.find(' ') + 1)};
+}
+
 // A record that cannot be read gives no verdict either.
 std::vector<SourceRecord> SourceRecordStore::list_all_unfinished_records() const {
   std::vector<SourceRecord> records;
   for (const std::string& name : list_names()) {
-    if (!name.starts_with(root_prefix_) || !name.ends_with(kUnfinishedSuffix)) continue;
-    if (auto record = read_record(directory_ / name)) records.push_back(*std::move(record));
+    if (!name.ends_with(kUnfinishedSuffix)) continue;
+    auto record = read_record(directory_ / name);
+    if (!record) continue;
+    const auto [own_rest, other_rest] = std::ranges::mismatch(root_, record->root);
+    if (own_rest == root_.end() || other_rest == record->root.end())
+      records.push_back(*std::move(record));
   }
   return records;
 }
@@ -225,20 +260,24 @@ std::vector<std::string> SourceRecordStore::list_names() const {
   return platform::list_names(*directory).value_or(std::vector<std::string>());
 }
 
-Result<> SourceRecordStore::write_record(const SourceRecord& record) const {
+Result<> SourceRecordStore::write_record(SourceRecord record) const {
+  RETURN_IF_ERROR(ensure_directory(directory_));
+  sqlite::WriterLock lock(directory_ / "records", kLockTimeout);
+  RETURN_IF_ERROR(lock.acquire());
+  const fs::path path = get_path(record.identity, kUnfinishedSuffix);
+  if (const auto earlier = read_record(path); earlier && earlier->checksums == record.checksums) {
+    for (const fs::path& copy_path : earlier->copy_paths) {
+      if (std::ranges::count(record.copy_paths, copy_path) == 0)
+        record.copy_paths.push_back(copy_path);
+    }
+  }
   const std::string body = encode_source_record(record);
   if (body.empty() || body.size() > kMaxRecordSize) {
     return make_error(ErrorCode::kResourceExhausted, "the record of '{}' exceeds {} bytes",
                       record.root.string(), kMaxRecordSize);
   }
-  RETURN_IF_ERROR(ensure_directory(directory_));
-  RETURN_IF_ERROR(write_file(get_path(record.identity, kUnfinishedSuffix),
-                             compute_sha256({body}).to_bytes() + body, Overwrite::kYes));
+  RETURN_IF_ERROR(write_file(path, compute_sha256({body}).to_bytes() + body, Overwrite::kYes));
   std::ignore = platform::remove_tree(get_marker_path(record));
-  ASSIGN_OR_RETURN(const auto unfinished, list_unfinished_records());
-  for (const SourceRecord& other : unfinished) {
-    if (supersedes_record(record, other)) RETURN_IF_ERROR(finish_record(other.identity));
-  }
   return {};
 }
 

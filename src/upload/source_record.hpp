@@ -28,6 +28,9 @@ struct SourceRecord {
 // Returns the path that `entry` has in the copy `root`.
 std::filesystem::path get_copy_path(const std::filesystem::path& root, const SourceEntry& entry);
 
+// Returns whether `record` has each file of `earlier`, with the same content.
+bool contains_record(const SourceRecord& record, const SourceRecord& earlier);
+
 std::string encode_source_record(const SourceRecord& record);
 // Returns kCorruptData unless `bytes` are a well-formed tree.
 Result<SourceRecord> decode_source_record(std::string_view bytes);
@@ -39,26 +42,34 @@ class SourceRecordStore {
   SourceRecordStore(const Home& home, const std::filesystem::path& root,
                     const std::vector<std::string>& owner = {});
 
-  // Finishes the records whose copies `record` has extended or replaced.
-  Result<> write_record(const SourceRecord& record) const;
+  // Keeps the copies of an unfinished record of the same content, behind those of `record`.
+  Result<> write_record(SourceRecord record) const;
   // Keeps the record for a limited time, in which only find_record returns it.
   Result<> finish_record(const SourceIdentity& identity) const;
   Result<std::optional<SourceRecord>> find_record(const SourceIdentity& identity) const;
   // The latest is first.
   Result<std::vector<SourceRecord>> list_unfinished_records() const;
 
-  // These three concern the records of all owners.
+  // These concern the records of all owners. The first includes the paths above and below `root`.
   std::vector<SourceRecord> list_all_unfinished_records() const;
   // Remembers that the card no longer equals `record`, until write_record finds it so again.
   Result<> mark_changed(const SourceRecord& record) const;
   bool is_marked_changed(const SourceRecord& record) const;
+  // Remembers what a command has found wrong with a copy of that card, or with nullopt forgets it.
+  Result<> set_copy_damage(const SourceIdentity& identity, const std::filesystem::path& copy_path,
+                           const std::optional<Error>& damage) const;
+  std::optional<Error> read_copy_damage(const SourceIdentity& identity,
+                                        const std::filesystem::path& copy_path) const;
 
  private:
+  std::filesystem::path get_damage_path(const SourceIdentity& identity,
+                                        const std::filesystem::path& copy_path) const;
   std::filesystem::path get_path(const SourceIdentity& identity, std::string_view suffix) const;
   std::filesystem::path get_marker_path(const SourceRecord& record) const;
   std::vector<std::string> list_names() const;
 
   std::filesystem::path directory_;
+  std::filesystem::path root_;
   std::string root_prefix_;
   std::string prefix_;
 };

@@ -1,6 +1,7 @@
 #include "upload/upload_plan.hpp"
 
 #include "upload/layout_search.hpp"
+#include "verify/verdict_log.hpp"
 
 namespace larkspur {
 namespace {
@@ -26,16 +27,21 @@ void record_comparisons(StateDatabase& state, uint64_t source_id, std::vector<ui
 }
 
 Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
-                                              const Entry& directory, StoredNames& names) {
+                                              const GraftPoint& point,
+                                              UploadDestination& destination) {
   const uint64_t source_id = compute_sha256({source.path}).get_prefix();
   CO_ASSIGN_OR_RETURN(KnownComparisons known,
                       co_await read_comparisons(job.get_state(), source_id));
   if (const Session& session = job.get_session(); session.get_team() != nullptr)
     known.audit_key = session.get_own_secrets().secret.derive_archive_key();
+  CO_ASSIGN_OR_RETURN(known.is_damage_suspected,
+                      co_await may_lack_chunks(job, destination.get_catalog().get_index(),
+                                               point.get_root_link()->to_text()));
   job.get_progress().start_phase("comparing", source.get_size());
-  auto additions = co_await select_absent_entries(job.get_reader(), directory, *source.additions,
-                                                  job.get_secret().derive_archive_key(),
-                                                  job.get_progress().get_callback(), known, names);
+  auto additions = co_await select_absent_entries(
+      job.get_reader(), *point.get_stored_directory(), *source.additions,
+      job.get_secret().derive_archive_key(), job.get_progress().get_callback(), known,
+      destination.get_stored_names());
   record_comparisons(job.get_state(), source_id, std::move(known.new_ids));
   co_return additions;
 }
@@ -45,11 +51,10 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
 Task<Result<>> plan_upload(Job& job, Source& source, UploadDestination& destination) {
   if (destination.is_update()) {
     CO_ASSIGN_OR_RETURN(const auto point, co_await destination.open_directory());
-    if (const std::optional<Entry>& directory = point->get_stored_directory()) {
+    if (point->get_stored_directory()) {
       EventLoop& loop = job.get_loop();
-      CO_ASSIGN_OR_RETURN(
-          SourceSnapshot additions,
-          co_await select_additions(job, source, *directory, destination.get_stored_names()));
+      CO_ASSIGN_OR_RETURN(SourceSnapshot additions,
+                          co_await select_additions(job, source, *point, destination));
       // From here on, the files that the destination has may change.
       source.additions_identity = source.identity;
       if (!additions.is_recorded()) {

@@ -7,8 +7,9 @@
 namespace larkspur {
 
 // Probes the chunks that only the earlier links of `upload` need. Returns those that may be missing
-// and have a mirror to be rebuilt from, and logs a warning if others are missing.
+// and can be rebuilt, and logs a warning if others are missing.
 Task<Result<SliceMap>> probe_earlier_links(Job& job, const CatalogIndex& index,
-                                           const wire::CatalogEntry& upload);
+                                           const wire::CatalogEntry& upload,
+                                           std::optional<uint64_t> sample_size = {});
 
 }  // namespace larkspur

@@ -52,12 +52,6 @@ Result<> check_replicated(const Job& job, const TreeProbe& probe) {
                     format_count(probe.chunks.under_replicated_count, "chunk"));
 }
 
-Task<> publish_verdict(Job& job, Catalog& catalog, const LinkPath& location,
-                       const SourceSnapshot& source, bool is_safe) {
-  return record_verdict(job, catalog, location, is_safe ? "safe_to_erase" : "not_safe_to_erase",
-                        is_safe ? source.get_omissions().size() : 0);
-}
-
 // Returns nullopt for an omission that does not deny the verdict.
 std::optional<std::string_view> find_remedy(OmissionReason reason) {
   switch (reason) {
@@ -121,7 +115,7 @@ std::string describe_source(const SourceSnapshot& source) {
   const size_t omission_count = source.get_omissions().size();
   return fmt::format(
       "{}, {}{}", format_count(source.get_file_count(), "file"), format_size(source.get_size()),
-      omission_count == 0 ? "" : ", WITHOUT " + format_count(omission_count, "skipped path"));
+      omission_count == 0 ? "" : ", WITHOUT " + describe_omissions(source.get_omissions()));
 }
 
 Error describe_unchecked(const FailureList& unchecked, const std::filesystem::path& root) {
@@ -215,21 +209,41 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   co_return CheckOutcome::from_finding(check_replicated(job_, *probe));
 }
 
+Task<Result<>> EraseVerdict::check_listed() {
+  if (!catalog_.get_index().find_link(location_.link.to_text())) {
+    co_return make_error(ErrorCode::kNotFound,
+                         "the upload is no longer listed; `larkspur put` of the source lists it");
+  }
+  co_return co_await check_still_listed(job_.get_reader(), catalog_.get_index(), location_);
+}
+
+Task<CheckOutcome> EraseVerdict::check_present_state() {
+  CO_RETURN_IF_ERROR(co_await check_listed());
+  co_return co_await options_.check_original();
+}
+
+Task<> EraseVerdict::publish_verdict(bool is_safe) {
+  return record_verdict(job_, catalog_, location_, is_safe ? "safe_to_erase" : "not_safe_to_erase",
+                        is_safe ? source_.get_omissions().size() : 0, is_partial_);
+}
+
 Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
   const CheckOutcome outcome = co_await check_upload(evidence);
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
+  if (options_.stored_names) {
+    CO_ASSIGN_OR_RETURN(const Entry root, co_await job_.get_reader().open_entry(location_));
+    is_partial_ = root.get_totals().size != source_.get_size();
+  }
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
-  CO_RETURN_IF_ERROR(
-      co_await check_still_listed(job_.get_reader(), catalog_.get_index(), location_));
-  co_return co_await options_.check_original();
+  co_return co_await check_present_state();
 }
 
 Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
   const CheckOutcome outcome = co_await run_checks(evidence);
   if (!outcome.has_passed()) co_return co_await renew_verdict(outcome);
-  co_await publish_verdict(job_, catalog_, location_, source_, true);
-  // This comes last, because a camera or another program may have written to the source meanwhile.
+  co_await publish_verdict(true);
+  // This comes last, because the card or the catalog may have changed meanwhile.
   co_return co_await confirm_unchanged();
 }
 
@@ -241,12 +255,18 @@ Task<CheckOutcome> EraseVerdict::confirm_holders(EraseEvidence& evidence) {
   co_return co_await renew_verdict(CheckOutcome::from_finding(check_replicated(job_, *probe)));
 }
 
+Task<CheckOutcome> EraseVerdict::confirm_catalog() {
+  const Result<> result = co_await catalog_.confirm_link(job_, location_.link);
+  if (result) co_return CheckOutcome::make_passed();
+  co_return co_await renew_verdict(std::unexpected(result.error()));
+}
+
 Task<CheckOutcome> EraseVerdict::confirm_unchanged() {
-  co_return co_await renew_verdict(co_await options_.check_original());
+  co_return co_await renew_verdict(co_await check_present_state());
 }
 
 Task<CheckOutcome> EraseVerdict::renew_verdict(CheckOutcome outcome) {
-  if (!outcome.has_passed()) co_await publish_verdict(job_, catalog_, location_, source_, false);
+  if (!outcome.has_passed()) co_await publish_verdict(false);
   co_return outcome;
 }
 

@@ -64,15 +64,19 @@ class EraseVerdict {
 
   // Rereads the source, and passes only if it is safe to erase. Fills `evidence` as it proceeds.
   Task<CheckOutcome> check_source(EraseEvidence& evidence);
-  // These two renew a verdict of check_source that has aged: they challenge all holders again, and
-  // scan the source again.
+  // These renew a verdict of check_source that has aged, in this order. They challenge all holders
+  // again, read the catalog again, and check the card and its name in the catalog as last read.
   Task<CheckOutcome> confirm_holders(EraseEvidence& evidence);
+  Task<CheckOutcome> confirm_catalog();
   Task<CheckOutcome> confirm_unchanged();
 
  private:
   Task<CheckOutcome> check_upload(EraseEvidence& evidence);
   Task<Result<TreeProbe>> probe_upload(std::optional<uint64_t> sample_size = {},
                                        FileVisitor on_file = {});
+  Task<Result<>> check_listed();
+  Task<CheckOutcome> check_present_state();
+  Task<> publish_verdict(bool is_safe);
   Task<CheckOutcome> run_checks(EraseEvidence& evidence);
   // Withdraws the recorded verdict unless `outcome` has passed.
   Task<CheckOutcome> renew_verdict(CheckOutcome outcome);
@@ -83,6 +87,7 @@ class EraseVerdict {
   const SourceSnapshot& source_;
   Options options_;
   ChunkProber prober_;
+  bool is_partial_ = false;  // The location has further files, which are not checked.
 };
 
 }  // namespace larkspur

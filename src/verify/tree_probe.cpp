@@ -43,7 +43,27 @@ std::string describe_affected_files(const ChunkProber& prober, const ProbedFiles
   return text;
 }
 
+std::vector<ChunkAddress> select_sample(Job& job, const auto& addresses,
+                                        std::optional<uint64_t> sample_size) {
+  std::vector<ChunkAddress> sample;
+  std::ranges::sample(addresses, std::back_inserter(sample),
+                      static_cast<int64_t>(sample_size.value_or(addresses.size())),
+                      std::mt19937_64(job.get_random()()));
+  return sample;
+}
+
 }  // namespace
+
+Task<Result<std::set<ChunkAddress>>> find_missing_chunks(Job& job, std::set<ChunkAddress> addresses,
+                                                         std::optional<uint64_t> sample_size) {
+  if (addresses.empty()) co_return addresses;
+  ChunkProber prober(job);
+  prober.set_collects_inconclusive(true);
+  for (const ChunkAddress& address : select_sample(job, addresses, sample_size))
+    co_await prober.start_probe(address, {});
+  CO_RETURN_IF_ERROR(co_await prober.wait_for_summary());
+  co_return prober.take_missing_addresses();
+}
 
 Result<> TreeProbe::check_complete() const {
   if (manifest_error) {
@@ -52,7 +72,13 @@ Result<> TreeProbe::check_complete() const {
         "a part of the manifest is missing, so the chunks below it were not checked: {}",
         manifest_error->message);
   }
-  if (chunks.missing_count == 0) return {};
+  if (chunks.missing_count == 0 && missing_siblings.empty()) return {};
+  if (chunks.missing_count == 0) {
+    return make_error(ErrorCode::kUnderReplicated,
+                      "the files are complete, but their parity also covers {} of other files that "
+                      "no node has, so it replaces fewer losses; `larkspur repair` rebuilds those",
+                      format_count(missing_siblings.size(), "chunk"));
+  }
   return make_error(
       ErrorCode::kUnavailable,
       "no node proved possession of {} of {}; `larkspur repair` rebuilds lost chunks from parity",
@@ -85,10 +111,7 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
     probe.files = {};
   }
 
-  std::vector<ChunkAddress> sample;
-  std::ranges::sample(list.addresses, std::back_inserter(sample),
-                      static_cast<int64_t>(options.sample_size.value_or(list.addresses.size())),
-                      std::mt19937_64(job.get_random()()));
+  const std::vector<ChunkAddress> sample = select_sample(job, list.addresses, options.sample_size);
   if (options.shows_progress) {
     job.get_progress().start_phase("probing", sample.size(), ProgressUnit::kChunks);
     job.get_progress().add_completed(prober.get_summary().chunk_count);
@@ -104,6 +127,12 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
   probe.chunks.is_complete = !list.manifest_error;
   for (const ChunkAddress& address : list.addresses)
     probe.chunks.add_chunk(prober.find_result(address));
+  if (options.probes_siblings) {
+    CO_ASSIGN_OR_RETURN(
+        probe.missing_siblings,
+        co_await find_missing_chunks(job, std::move(list.sibling_addresses), options.sample_size));
+    probe.chunks.under_replicated_count += probe.missing_siblings.size();
+  }
   if (!has_dropped_files || !probe.chunks.is_damaged()) co_return probe;
   // Only a second listing can name the damaged files. The prober keeps its results.
   options.on_file = {};

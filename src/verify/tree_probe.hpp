@@ -13,8 +13,11 @@ struct TreeProbe {
   ProbedFiles files;
   std::optional<Error> manifest_error;
   bool has_parity = true;  // False if release 0.1.0 has saved any part of the tree.
+  // Of ChunkList::sibling_addresses. No file needs them, so `chunks` counts them only as
+  // under-replicated.
+  std::set<ChunkAddress> missing_siblings{};
 
-  // Fails if a chunk is missing.
+  // Fails if a chunk is missing, also a sibling.
   Result<> check_complete() const;
 };
 
@@ -25,7 +28,12 @@ struct TreeProbeOptions {
   FileVisitor on_file{};                     // Gets each file, possibly more than once.
   // TreeProbe::files of a tree with more files is empty, unless that tree is damaged.
   size_t max_file_count = SIZE_MAX;
+  bool probes_siblings = false;
 };
+
+// Returns those of `addresses`, or of a uniform sample, of which no node proves possession.
+Task<Result<std::set<ChunkAddress>>> find_missing_chunks(Job& job, std::set<ChunkAddress> addresses,
+                                                         std::optional<uint64_t> sample_size);
 
 // Probes those chunks of `location` that `prober` has not seen yet.
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,

@@ -21,7 +21,8 @@ bool is_good(const wire::Verdict& verdict) {
 // Returns false if `previous` stays in place of `verdict`.
 bool merge_verdict(const wire::Verdict& previous, wire::Verdict& verdict, bool is_sampled) {
   if (previous.result() != "damaged") {
-    return !is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous);
+    return !is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous) ||
+           (verdict.result() == "safe_to_erase" && previous.result() == "not_safe_to_erase");
   }
   const std::string common_path = find_common_path(previous.path(), verdict.path());
   if (verdict.result() == "damaged") {
@@ -90,14 +91,19 @@ Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire
   if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
   // A new entry would undo a `rename` or `forget` in an unreadable record.
   CO_RETURN_IF_ERROR(catalog.check_current());
+  bool has_new_link = false;
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
-    if (entry.link() != upload->link() && is_good(verdict)) {
+    has_new_link = entry.link() != upload->link() && is_good(verdict);
+    if (has_new_link) {
       return make_error(ErrorCode::kBusy, "another upload has just added to '{}'", entry.name());
     }
     *entry.mutable_verdict() = verdict;
     return {};
   };
-  co_return co_await catalog.modify_upload(job, upload->link(), set_verdict);
+  const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
+  // The addition is usually another card, which leaves the verified part as it was.
+  if (result || !has_new_link) co_return result;
+  co_return co_await apply_verdict(job, catalog, std::move(location), verdict, is_sampled);
 }
 
 }  // namespace
@@ -128,6 +134,13 @@ Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location,
   const Result<CatalogStatus> status = co_await catalog->synchronize_for_listing(job);
   if (status) co_return co_await record_probe_verdict(job, *catalog, std::move(location), chunks);
   job.log_warning("`ls` will not show this verdict: {}", status.error().message);
+}
+
+Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::string link) {
+  const auto upload = index.find_link(link);
+  if (!upload) co_return false;
+  CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *upload));
+  co_return verdict.result() == "damaged" || verdict.result() == "not_safe_to_erase";
 }
 
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state) {

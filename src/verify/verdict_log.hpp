@@ -20,6 +20,8 @@ Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location,
                             const ChunkCounts& chunks);
 // Synchronizes the catalog first. Does nothing if `catalog` is null.
 Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location, ChunkCounts chunks);
+// Returns whether the latest verification of the upload of `link` has failed.
+Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::string link);
 // By link.
 Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state);
 

@@ -94,7 +94,8 @@ def test_verdict_names_files_bytes_and_skipped_paths(client, tmp_path):
     text = run_for_text(client, "put", "--exclude", "Proxy", card, "--verify")
     assert "[safe to erase WITHOUT 1 skipped path, " in run_for_text(client, "ls")
     assert "The directory 'MISC' is empty." in text
-    assert f"\nSAFE TO ERASE: '{card}' (2 files, 2.0 KiB, WITHOUT 1 skipped path)" in text
+    skipped = "WITHOUT 1 skipped path with 2 files, 2.0 KiB"
+    assert f"\nSAFE TO ERASE: '{card}' (2 files, 2.0 KiB, {skipped})" in text
     assert "Skipped: 'Proxy'" in text
     assert list_files(client, "CARD") == ["a.mov", "b.mov"]
     assert not client.try_command("verify", "CARD", "--source", card).output["safe_to_erase"]

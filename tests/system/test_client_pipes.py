@@ -13,7 +13,7 @@ def test_put_and_cat_wait_for_a_non_blocking_pipe(client):
     content = os.urandom(2 * MIB)
     read_end, write_end = os.pipe()
     os.set_blocking(read_end, False)
-    command = client.build_command("--json", "put", "-")
+    command = client.build_command("--json", "put", "-", "--size", len(content))
     with subprocess.Popen(command, stdin=read_end, stdout=subprocess.PIPE) as process:
         os.close(read_end)
         with os.fdopen(write_end, "wb") as pipe:
@@ -34,7 +34,7 @@ def test_put_and_cat_wait_for_a_non_blocking_pipe(client):
 
 
 def test_put_gives_a_reason_while_its_source_is_silent(client):
-    command = client.build_command("--progress", "json", "put", "-")
+    command = client.build_command("--progress", "json", "put", "-", "--unchecked-stdin")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         events = (json.loads(line) for line in process.stderr if line.startswith(b"{"))
         saving_events = itertools.dropwhile(lambda event: event["phase"] != "saving", events)

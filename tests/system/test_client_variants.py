@@ -58,7 +58,8 @@ def test_content_is_paid_once_whichever_variant_a_home_would_choose(tmp_path):
     with run_devnet(tmp_path / "network", 7, standby_count=0) as network:
         network.run_ledger_command("backup", tmp_path / "backup")
         # This put starts first, and gets its input once every group has a price again.
-        command = recover_home(network, tmp_path / "slow").build_command("put", "-", "--json")
+        slow_client = recover_home(network, tmp_path / "slow")
+        command = slow_client.build_command("put", "-", "--unchecked-stdin", "--json")
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as slow_put:
             upload = put_with_refused_quotes(network, content)
             repeated = json.loads(slow_put.communicate(content)[0])

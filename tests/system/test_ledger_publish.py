@@ -59,7 +59,7 @@ def test_new_price_applies_to_new_chunks_only(network):
 
 def test_running_upload_continues_at_new_price(network, tmp_path):
     client = network.create_client("client", 10**9)
-    command = client.build_command("put", "-", "--json")
+    command = client.build_command("put", "-", "--unchecked-stdin", "--json")
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         process.stdin.write(os.urandom(8 << 20))
         wait_until(lambda: client.get_balance() < 10**9, 60, "a chunk is paid")

@@ -205,7 +205,9 @@ class Client:
             return
         commands = self._recover_home("second-home")
         stdin = _limit_rate(content.generate_bytes(upload.content_key, 0, upload.size), source_mbit)
-        command = ObservedCommand(commands.put(None, upload.name, None), stdin, self._group_id)
+        command = ObservedCommand(
+            commands.put(upload.size, upload.name, None), stdin, self._group_id
+        )
         watcher = SavedChunkWatcher(self._context, self.plan.name, commands.home)
         with watcher.watch_upload(upload.name):
             observation = command.run(is_expired)
@@ -227,7 +229,7 @@ class Client:
         stdin = () if source else content.generate_bytes(upload.content_key, 0, upload.size)
         # Without a shaper, the client's own rate limit stands in for its uplink.
         uplink_mbit = None if self._context.shaper or self._group_id else self.plan.link.up_mbit
-        command = commands.put(source, upload.name, uplink_mbit)
+        command = commands.put(source or upload.size, upload.name, uplink_mbit)
         if self.plan.verifies_source:
             command.append("--verify")
         with self._probe_round_trips("put"):

@@ -118,10 +118,12 @@ class ClientCommands:
     def list_catalog(self) -> Command:
         return self._build("ls", "--json")
 
-    def put(self, source: Path | None, name: str, uplink_mbit: float | None) -> Command:
+    def put(self, source: Path | int, name: str, uplink_mbit: float | None) -> Command:
+        """`source` is a path, or the size of standard input."""
+        words = (source,) if isinstance(source, Path) else ("-", "--size", source)
         limit = _format_bwlimit(self.bwlimit_mbit or uplink_mbit)
         cap = ("--max-price", self.max_price) if self.max_price else ()
-        return self._build("put", source or "-", "--name", name, *limit, *cap, "--json")
+        return self._build("put", *words, "--name", name, *limit, *cap, "--json")
 
     def queue(self, *words: object) -> Command:
         return self._build("queue", *words, "--json")

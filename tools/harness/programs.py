@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -53,7 +54,11 @@ def run_json_command(
     # The words after this option are those of another command.
     index = [*command, "--stdin-from-command"].index("--stdin-from-command")
     command = [*command[:index], "--json", *command[index:]]
-    process = subprocess.run(command, input=stdin, capture_output=True, timeout=timeout_s)
+    # `put -` refuses a pipe.
+    with tempfile.TemporaryFile() as file:
+        file.write(stdin)
+        file.seek(0)
+        process = subprocess.run(command, stdin=file, capture_output=True, timeout=timeout_s)
     stderr = process.stderr.decode(errors="replace")
     return Outcome(process.returncode, json.loads(process.stdout or "{}"), stderr)
 

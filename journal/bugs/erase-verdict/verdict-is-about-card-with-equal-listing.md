@@ -10,7 +10,9 @@ file.
 
 **Fix:** Every source gets an identity at its scan. `check_source_identity` compares it after an update's comparison, before and
 after the files are read, and as the last step of every verdict, also that of `verify --source`.
+On a drive without change times, the upload also reads up to 64 of its ranges again, because another card may have stood in for a while.
 
 **Cost:** Each check is one walk and at most 64 reads of 4 KiB.
 
-**Tests:** `tests/faults/client/test_queued_verdict_is_about_card_that_was_added.py`.
+**Tests:** `tests/faults/client/test_queued_verdict_is_about_card_that_was_added.py`, `test_upload_mixes_no_two_cards.py`,
+`test_exchanged_cards_come_back_by_name.py`; `CardExchangeTest`.

@@ -20,11 +20,17 @@ Json format_omission(const Omission& omission) {
   return item;
 }
 
-// Adds all `paths` under `key`, and the line "The NOUN 'PATH' PREDICATE." for the first ones.
-void report_paths(const std::vector<std::string>& paths, const char* key, std::string_view noun,
-                  std::string_view predicate, CommandOutput& output) {
-  Json& items = output.json[key] = Json::array();
-  for (const std::string& path : paths) set_name_member(items.emplace_back(), "path", path);
+// Adds all paths of `member` under `key`, and the line "The NOUN 'PATH' PREDICATE." for the first
+// ones.
+void report_paths(Report& report, const std::shared_ptr<const SourceFindings>& findings,
+                  std::vector<std::string> SourceFindings::* member, const char* key,
+                  std::string_view noun, std::string_view predicate, CommandOutput& output) {
+  const std::vector<std::string>& paths = (*findings).*member;
+  output.json[key] = report.defer_list(paths.size(), [findings, member](size_t index) {
+    Json item;
+    set_name_member(item, "path", ((*findings).*member)[index]);
+    return item;
+  });
   for (const std::string& path : paths | std::views::take(kMaxDescribedOmissionCount)) {
     output.text += fmt::format("The {} '{}' {}.\n", noun, escape_text(path), predicate);
   }
@@ -36,33 +42,39 @@ void report_paths(const std::vector<std::string>& paths, const char* key, std::s
 
 }  // namespace
 
-void report_source(const SourceSnapshot& source, CommandOutput& output) {
+void report_source(Report& report, const SourceSnapshot& source, CommandOutput& output) {
   output.json["file_count"] = source.get_file_count();
-  Json& items = output.json["skipped"] = Json::array();
+  const std::shared_ptr<const SourceFindings> shared_findings = source.share_findings();
+  const SourceFindings& findings = *shared_findings;
   // The text has room for the largest omissions only.
-  std::vector<Omission> omissions = source.get_omissions();
-  std::ranges::sort(omissions, [](const Omission& left, const Omission& right) {
-    return std::tie(right.size, left.path) < std::tie(left.size, right.path);
+  std::vector<const Omission*> omissions;
+  omissions.reserve(findings.omissions.size() + findings.system_metadata.size());
+  for (const Omission& omission : findings.omissions) omissions.push_back(&omission);
+  std::ranges::sort(omissions, [](const Omission* left, const Omission* right) {
+    return std::tie(right->size, left->path) < std::tie(left->size, right->path);
   });
-  for (const Omission& omission : omissions) {
-    items.push_back(format_omission(omission));
-    if (items.size() <= kMaxDescribedOmissionCount)
-      output.text += "Skipped: " + escape_text(describe_omission(omission)) + "\n";
-  }
-  if (items.size() > kMaxDescribedOmissionCount) {
+  for (const Omission* omission : omissions | std::views::take(kMaxDescribedOmissionCount))
+    output.text += "Skipped: " + escape_text(describe_omission(*omission)) + "\n";
+  if (omissions.size() > kMaxDescribedOmissionCount) {
     output.text += fmt::format("Skipped: {} more, which --json lists\n",
-                               items.size() - kMaxDescribedOmissionCount);
+                               omissions.size() - kMaxDescribedOmissionCount);
   }
-  const SourceFindings& findings = source.get_findings();
-  std::ranges::transform(findings.system_metadata, std::back_inserter(items), format_omission);
+  for (const Omission& omission : findings.system_metadata) omissions.push_back(&omission);
+  const size_t skipped_count = omissions.size();
+  output.json["skipped"] = report.defer_list(
+      skipped_count, [shared_findings, omissions = std::move(omissions)](size_t index) {
+        return format_omission(*omissions[index]);
+      });
   if (!findings.system_metadata.empty()) {
     output.text += fmt::format("Skipped: {} with metadata of an operating system, such as '{}'\n",
                                format_count(findings.system_metadata.size(), "path"),
                                escape_text(findings.system_metadata.front().path));
   }
   // Nothing tells these from the mount point of an absent card, or from a link into one.
-  report_paths(findings.empty_directories, "empty_directories", "directory", "is empty", output);
-  report_paths(findings.dangling_links, "dangling_links", "symbolic link", "has no target", output);
+  report_paths(report, shared_findings, &SourceFindings::empty_directories, "empty_directories",
+               "directory", "is empty", output);
+  report_paths(report, shared_findings, &SourceFindings::dangling_links, "dangling_links",
+               "symbolic link", "has no target", output);
 }
 
 void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output) {

@@ -1,13 +1,14 @@
 #pragma once
 
 #include "apps/cli/command_output.hpp"
+#include "apps/client/report.hpp"
 #include "verify/erase_verdict.hpp"
 
 // The output of the checks of a local tree.
 namespace larkspur::client_app {
 
 // Adds the number of files, and the paths that no upload of `source` contains.
-void report_source(const SourceSnapshot& source, CommandOutput& output);
+void report_source(Report& report, const SourceSnapshot& source, CommandOutput& output);
 void report_mhl_counts(const mhl::MatchCounts& counts, CommandOutput& output);
 void report_findings(const CheckFindings& findings, CommandOutput& output);
 std::string format_verdict_line(bool is_safe, const SourceSnapshot& source,

@@ -84,6 +84,8 @@ class CommandLine : public CommandBuilder {
         ->excludes("--verify");
     add_size_option(put, "--size", put_.stream_size,
                     "Fail unless standard input has exactly this size");
+    put.add_flag("--unchecked-stdin", put_.accepts_unchecked_stream,
+                 "Save a pipe without --size, although its writer may have failed");
     add_transfer_options(put);
   }
 

@@ -110,7 +110,7 @@ void announce_copies(const Job& job, const SourceOutcome& outcome) {
   }
 }
 
-std::vector<CommandOutput> format_sources(const Job& job,
+std::vector<CommandOutput> format_sources(const Job& job, Report& report,
                                           const std::vector<SourceOutcome>& outcomes) {
   std::vector<CommandOutput> outputs(outcomes.size());
   // A silent ledger ends the job, so these payments are those of the last upload.
@@ -118,7 +118,7 @@ std::vector<CommandOutput> format_sources(const Job& job,
   for (size_t index = outcomes.size(); index-- > 0;) {
     const SourceOutcome& outcome = outcomes[index];
     CommandOutput& output = outputs[index];
-    if (outcome.source.snapshot) report_source(*outcome.source.snapshot, output);
+    if (outcome.source.snapshot) report_source(report, *outcome.source.snapshot, output);
     report_copies(outcome, output);
     if (outcome.update) report_update(*outcome.update, output);
     if (outcome.estimate) report_estimate(job, *outcome.estimate, output);
@@ -176,7 +176,7 @@ CommandOutput summarize_sources(const Job& job, const PutOptions& options,
 
 void report_sources(CommandContext& context, const PutOptions& options,
                     const std::vector<SourceOutcome>& outcomes) {
-  const std::vector<CommandOutput> outputs = format_sources(context.job, outcomes);
+  const std::vector<CommandOutput> outputs = format_sources(context.job, context.report, outcomes);
   CommandOutput& output = context.report.get_output();
   output =
       outcomes.size() > 1 ? summarize_sources(context.job, options, outcomes, outputs) : outputs[0];

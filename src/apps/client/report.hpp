@@ -4,6 +4,7 @@
 
 #include "apps/cli/command_output.hpp"
 #include "apps/client/progress_reporter.hpp"
+#include "core/random.hpp"
 
 namespace larkspur::client_app {
 
@@ -28,13 +29,22 @@ class Report {
   void add_item(const Json& item, const std::string& line, const std::string& key, size_t count,
                 const std::function<Json(size_t index)>& get_value);
 
+  // Returns a placeholder for a list of `count` values, which may be any member of get_output.
+  // finish prints the values one by one.
+  Json defer_list(size_t count, std::function<Json(size_t index)> get_value);
+
   // Prints the rest, and returns the exit status.
   int finish(const Result<>& result);
 
  private:
   // Writes nothing after a failure, so that the output has no gap.
   void write_output(const std::string& text);
+  void write_values(size_t count, const std::function<Json(size_t index)>& get_value);
+  void write_with_deferred_lists(std::string_view text);
 
+  // It is random, so no name can have it.
+  const std::string placeholder_prefix_ = encode_hex(SystemRandom().generate_bytes(16));
+  std::vector<std::pair<size_t, std::function<Json(size_t index)>>> deferred_lists_;
   Result<> write_result_;
   bool is_json_;
   ProgressReporter& progress_;

@@ -34,6 +34,8 @@ Task<Result<>> run_endpoint(CommandContext& context, ServeOptions options,
   const std::filesystem::path spool_directory =
       options.spool_directory.empty() ? context.account.get_home().get_directory() / "s3-spool"
                                       : std::filesystem::path(options.spool_directory);
+  CO_RETURN_IF_ERROR(MountPointLog(context.account.get_home().get_directory())
+                         .check_and_add_drive(spool_directory));
   CO_ASSIGN_OR_RETURN(
       const auto handler,
       co_await s3::open_endpoint(

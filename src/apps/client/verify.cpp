@@ -22,7 +22,7 @@ Task<Result<>> verify_source(CommandContext& context, const VerifyOptions& optio
                       co_await context.account.verify_source(context.job, *options.link, check,
                                                              make_observer(context)));
   const auto& [source, evidence, outcome] = report;
-  report_source(source, output);
+  report_source(context.report, source, output);
   report_evidence(evidence, output);
   output.json["safe_to_erase"] = outcome.has_passed();
   output.json["erase_check"] = get_result_name(outcome.get_result());

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "platform/directory.hpp"
+#include "platform/mount_configuration.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -69,11 +70,11 @@ std::vector<std::filesystem::path> read_fstab_targets() {
   return targets;
 }
 
-std::vector<std::filesystem::path> read_mount_unit_targets() {
+std::vector<std::filesystem::path> read_mount_unit_targets(
+    std::initializer_list<const char*> directories) {
   const std::regex setting(R"(\s*Where\s*=\s*(.*\S)\s*)");
   std::vector<std::filesystem::path> targets;
-  for (const char* directory : {"/etc/systemd/system", "/run/systemd/system",
-                                "/run/systemd/transient", "/usr/lib/systemd/system"}) {
+  for (const char* directory : directories) {
     std::error_code error;
     for (std::filesystem::directory_iterator item(directory, error); !error && item != end(item);
          item.increment(error)) {
@@ -89,14 +90,13 @@ std::vector<std::filesystem::path> read_mount_unit_targets() {
 }
 
 // Resolves only the parent of each target, because a mounted share may not answer.
-std::set<std::filesystem::path> read_configured_targets() {
+std::set<std::filesystem::path> resolve_targets(const std::vector<std::filesystem::path>& paths) {
   std::set<std::filesystem::path> targets;
-  for (const auto& paths : {read_fstab_targets(), read_mount_unit_targets()}) {
-    for (const std::filesystem::path& path : paths) {
-      const auto target = (path / "").parent_path();
-      if (const auto parent = resolve_path(target.parent_path()); parent && target.is_absolute())
-        targets.insert(*parent / target.filename());
-    }
+  for (const std::filesystem::path& path : paths) {
+    const auto target = (path / "").parent_path();
+    if (target.is_absolute())
+      targets.insert(resolve_path(target.parent_path()).value_or(target.parent_path()) /
+                     target.filename());
   }
   return targets;
 }
@@ -142,9 +142,17 @@ bool has_type(const struct statfs& status, std::initializer_list<uint32_t> types
   return std::ranges::count(types, static_cast<uint32_t>(status.f_type)) > 0;
 }
 
+MountConfiguration read_mount_configuration() {
+  MountConfiguration configuration{
+      resolve_targets(read_fstab_targets()),
+      resolve_targets(read_mount_unit_targets({"/usr/lib/systemd/system"}))};
+  configuration.administrator_targets.merge(resolve_targets(read_mount_unit_targets(
+      {"/etc/systemd/system", "/run/systemd/system", "/run/systemd/transient"})));
+  return configuration;
+}
+
 bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
-  static const std::set<std::filesystem::path> kTargets = read_configured_targets();
-  if (kTargets.contains(resolved_path) || has_mount_point_attributes(resolved_path)) return true;
+  if (has_mount_point_attributes(resolved_path)) return true;
   // The conventions are BASE/NAME and BASE/USER/NAME. On a drive that is itself mounted at or below
   // BASE, such a path is an ordinary directory.
   const std::filesystem::path parent = resolved_path.parent_path();

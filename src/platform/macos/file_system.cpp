@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "platform/directory.hpp"
+#include "platform/mount_configuration.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -81,6 +82,8 @@ bool decomposes_names(const FileHandle& directory) {
   const std::string type = describe_file_system(directory).f_fstypename;
   return type == "exfat" || type == "msdos" || type == "hfs" || type == "smbfs";
 }
+
+MountConfiguration read_mount_configuration() { return {}; }
 
 bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
   return resolved_path.parent_path() == "/Volumes";

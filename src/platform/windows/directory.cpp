@@ -3,6 +3,7 @@
 #include <array>
 #include <cstring>
 
+#include "platform/mount_configuration.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -171,6 +172,8 @@ SystemResult<std::vector<std::string>> list_names(const FileHandle& directory) {
 bool decomposes_names(const FileHandle& /*directory*/) { return false; }
 
 // A directory for a drive is a junction, also while that drive is absent.
+MountConfiguration read_mount_configuration() { return {}; }
+
 bool is_designated_mount_point(const std::filesystem::path& /*resolved_path*/) { return false; }
 
 std::vector<std::filesystem::path> list_mount_points() {

@@ -15,7 +15,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, requ
 
 
 @pytest.mark.parametrize("variant", ["plain_put", "forget"])
-@pytest.mark.known_bug
 def test_closed_copy_gives_no_verdict_for_unmounted_card(stack, directory, variant):
     client = stack.enter_context(run_devnet(directory / "network", 7)).client
     mount_point = directory / "CARD"

@@ -16,7 +16,6 @@ from harness.upload_queue import add_job, run_client_daemon
 
 
 @pytest.mark.parametrize("command", ["put", "queue"])
-@pytest.mark.known_bug
 def test_copy_joins_no_history_of_another_card(stack, directory, command):
     client = start_devnet(stack, directory).client
     card, drive, project = directory / "EOS_DIGITAL", directory / "drive", directory / "project"

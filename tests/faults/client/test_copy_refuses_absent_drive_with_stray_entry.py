@@ -12,7 +12,6 @@ from harness.footage import MIB, write_random_file
 
 
 @pytest.mark.parametrize("stray_entry", ["get_output", "system_file"])
-@pytest.mark.known_bug
 def test_copy_refuses_absent_drive_with_stray_entry(stack, directory, stray_entry):
     client = start_devnet(stack, directory).client
     volume, mount_point = directory / "volume", directory / "shuttle"

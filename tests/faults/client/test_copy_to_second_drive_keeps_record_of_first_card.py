@@ -3,14 +3,11 @@
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness.cards import fetch_contents, mount_volume, start_devnet, unmount_volume
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import write_random_file
 
 
-@pytest.mark.known_bug
 def test_copy_to_second_drive_keeps_record_of_first_card(stack: ExitStack, directory: Path) -> None:
     client = start_devnet(stack, directory).client
     reader, drive = directory / "CARD", directory / "SSD"

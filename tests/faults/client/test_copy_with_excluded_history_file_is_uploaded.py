@@ -12,7 +12,6 @@ from harness.footage import MIB, write_random_file
 
 
 @pytest.mark.parametrize("pattern", ["*.xml", "*.mhl"])
-@pytest.mark.known_bug
 def test_copy_with_excluded_history_file_is_uploaded(stack, directory, pattern):
     client = start_devnet(stack, directory).client
     original = write_random_file(directory / "original/A001/clip.mov", 2 * MIB).parent

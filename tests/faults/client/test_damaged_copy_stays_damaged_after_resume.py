@@ -9,8 +9,6 @@ import shutil
 import signal
 import subprocess
 
-import pytest
-
 from harness.cards import interrupt_after_copy, invert_byte, start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
@@ -45,7 +43,6 @@ def check_last_run(earlier_output, outcome):
     )
 
 
-@pytest.mark.known_bug
 def test_damaged_copy_stays_damaged_after_resume(stack, directory):
     client = start_devnet(stack, directory).client
     arguments, _ = prepare_copies(client, directory, LARGE_CLIP_SIZE)
@@ -61,7 +58,6 @@ def test_damaged_copy_stays_damaged_after_resume(stack, directory):
     check_last_run(interrupted_output, client.try_command("put", *arguments))
 
 
-@pytest.mark.known_bug
 def test_damaged_copy_stays_damaged_after_repeated_update(stack, directory):
     client = start_devnet(stack, directory).client
     arguments, _ = prepare_copies(client, directory, 4 * MIB, "--update")

@@ -7,7 +7,6 @@ control, it refuses the first one already.
 import errno
 import os
 
-import pytest
 from fusepy import FUSE, FuseOSError
 
 from harness.cards import start_devnet
@@ -40,7 +39,6 @@ def serve_failing_drive(mount_point, backing_directory):
     )
 
 
-@pytest.mark.known_bug
 def test_drive_that_fails_its_second_attempt_stops_no_other_copy(stack, directory):
     client = start_devnet(stack, directory).client
     card, drive = directory / "CARD_A", directory / "failing"

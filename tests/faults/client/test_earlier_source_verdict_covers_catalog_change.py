@@ -18,7 +18,6 @@ from harness.footage import MIB, write_random_file
 
 
 @pytest.mark.parametrize("command_name", ["rm", "forget"])
-@pytest.mark.known_bug
 def test_earlier_source_verdict_covers_catalog_change(stack, directory, command_name):
     client = stack.enter_context(run_devnet(directory / "network", 7)).client
     other_client = Client(directory / "other_home")

@@ -20,7 +20,6 @@ from harness.upload_queue import add_job, run_client_daemon
 
 
 @pytest.mark.parametrize(("file_system", "command"), [("exfat", "put"), ("ntfs", "queue")])
-@pytest.mark.known_bug
 def test_failed_write_denies_copy_above_opaque_layer(stack, directory, file_system, command):
     client = start_devnet(stack, directory).client
     card = directory / "CARD_A"

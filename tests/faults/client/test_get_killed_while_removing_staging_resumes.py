@@ -5,14 +5,11 @@ In the control, it is not killed.
 
 import subprocess
 
-import pytest
-
 from harness.cards import start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_get_killed_while_removing_staging_resumes(stack, directory):
     client = start_devnet(stack, directory).client
     clip = write_random_file(directory / "A001/clip.mov", MIB)

@@ -6,8 +6,6 @@ In the control, the source's name has no colon.
 import re
 from pathlib import Path
 
-import pytest
-
 from harness.cards import ENDED_STATES, describe_job, start_devnet, wait_for_job
 from harness.drive_image import mount_image
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -22,7 +20,6 @@ def count_read_bytes(process_id):
     return int(re.search(r"rchar: (\d+)", Path(f"/proc/{process_id}/io").read_text())[1])
 
 
-@pytest.mark.known_bug
 def test_job_ends_if_drive_refuses_copy_name(stack, directory):
     client = start_devnet(stack, directory).client
     drive = stack.enter_context(mount_image(directory / "drive", "exfat")).mount_point

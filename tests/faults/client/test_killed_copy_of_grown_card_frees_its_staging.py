@@ -5,15 +5,12 @@ The drive has room for the card once, but not twice. In the control, the card is
 
 import subprocess
 
-import pytest
-
 from harness.cards import start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.faulty_disk import mount_small_disk
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_killed_copy_of_grown_card_frees_its_staging(stack, directory):
     client = start_devnet(stack, directory).client
     card, drive = directory / "A001", directory / "drive"

@@ -3,8 +3,6 @@
 from contextlib import ExitStack
 from pathlib import Path
 
-import pytest
-
 from harness.cards import (
     ENDED_STATES,
     describe_job,
@@ -26,7 +24,6 @@ def mount_card(directory: Path) -> Path:
     return reader
 
 
-@pytest.mark.known_bug
 def test_put_resumes_from_copy(stack: ExitStack, directory: Path) -> None:
     client = UnprivilegedClient(start_devnet(stack, directory).client.home)
     reader = mount_card(directory)
@@ -40,7 +37,6 @@ def test_put_resumes_from_copy(stack: ExitStack, directory: Path) -> None:
     )
 
 
-@pytest.mark.known_bug
 def test_job_waits_for_card(stack: ExitStack, directory: Path) -> None:
     client = UnprivilegedClient(start_devnet(stack, directory).client.home)
     reader = mount_card(directory)

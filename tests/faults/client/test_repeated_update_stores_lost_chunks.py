@@ -3,8 +3,6 @@
 In the control, the repeated command has no --update.
 """
 
-import pytest
-
 from harness.cards import write_camera_card
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
@@ -14,7 +12,6 @@ from harness.formats import corrupt_all_copies, list_full_chunks
 NO_RETRIES = ("--retry-for", 0)
 
 
-@pytest.mark.known_bug
 def test_repeated_update_stores_lost_chunks(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -20,7 +20,6 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, requ
 
 
 @pytest.mark.parametrize("variant", ["update", "renamed_copy"])
-@pytest.mark.known_bug
 def test_resume_command_saves_its_own_card(stack, directory, variant):
     client = stack.enter_context(run_devnet(directory / "network", 7)).client
     mount_point, copy_directory = directory / "CARD", directory / "ssd"

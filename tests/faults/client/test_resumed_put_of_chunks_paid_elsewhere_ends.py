@@ -20,7 +20,7 @@ MAX_DURATION_S = 12 * RETRY_DURATION_S
 
 def interrupt_put_during_payment(network, client, content):
     """Standard input lets the outage begin between the connection and the first payment."""
-    process = network.start_command(client, "put", "-", stdin=subprocess.PIPE)
+    process = network.start_command(client, "put", "-", "--unchecked-stdin", stdin=subprocess.PIPE)
     time.sleep(3)
     network.stop_ledgers()
     process.stdin.write(content)

@@ -32,7 +32,6 @@ def damage_written_blocks(image_path, marker, damaged_offsets, stop_event):
 
 
 @pytest.mark.parametrize("file_system", ["exfat", "ntfs"])
-@pytest.mark.known_bug
 def test_rewritten_copy_is_reread_from_drive(stack, directory, file_system):
     client = start_network(stack, directory, 5).create_client("client", BALANCE)
     card = directory / "CARD_A"

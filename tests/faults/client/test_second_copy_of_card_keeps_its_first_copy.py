@@ -4,14 +4,11 @@ Both commands are interrupted after "can be removed". The card and the second dr
 the control, there is no second command.
 """
 
-import pytest
-
 from harness.cards import interrupt_after_copy, mount_volume, start_devnet, unmount_volume
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_random_file
 
 
-@pytest.mark.known_bug
 def test_second_copy_of_card_keeps_its_first_copy(stack, directory):
     client = start_devnet(stack, directory).client
     card, raid, shuttle = directory / "media/A001", directory / "raid", directory / "shuttle"

@@ -2,8 +2,6 @@
 
 import os
 
-import pytest
-
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.faulty_disk import mount_tmpfs
@@ -14,7 +12,6 @@ CLIP_COUNT = 100
 FRAME_COUNT = 3000
 
 
-@pytest.mark.known_bug
 def test_skipped_entries_stay_within_memory_bound(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

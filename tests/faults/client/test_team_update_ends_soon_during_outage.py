@@ -18,7 +18,6 @@ TEAM = ("--team", "Production")
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_team_update_ends_soon_during_outage(stack, directory):
     network = start_network(stack, directory, NODE_COUNT)
     owner, writer = (network.create_client(name, BALANCE) for name in ("owner", "writer"))

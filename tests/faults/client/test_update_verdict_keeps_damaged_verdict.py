@@ -5,8 +5,6 @@ The upload's earlier clip is still lost. In the control, the update has no --ver
 
 import shutil
 
-import pytest
-
 from harness.cards import write_camera_card
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
@@ -21,7 +19,6 @@ def get_verdict(client):
     return entry["verdict"] and entry["verdict"]["result"]
 
 
-@pytest.mark.known_bug
 def test_update_verdict_keeps_damaged_verdict(stack, directory):
     devnet = stack.enter_context(
         run_devnet(directory / "network", 3, group_size=3, standby_count=0)

@@ -6,15 +6,12 @@ absent. A refusal of the second pin is correct too. In the control, the drive st
 
 import subprocess
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import MIB, write_clips
 from harness.mount import mount_link
 
 
-@pytest.mark.known_bug
 def test_pin_writes_nothing_below_empty_mount_point(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

@@ -9,8 +9,6 @@ import hashlib
 import os
 from http.client import IncompleteRead
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.faulty_disk import serve_unwritable_image, start_image_server
@@ -35,7 +33,6 @@ def find_chunk_marker(client, link, cache_directory):
     return marker
 
 
-@pytest.mark.known_bug
 def test_repeated_pin_repairs_failed_write(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", BALANCE)
