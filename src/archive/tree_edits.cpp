@@ -58,29 +58,66 @@ Task<Result<>> check_depth(ArchiveReader& reader, Entry entry, size_t depth) {
   }
 }
 
-// Adds all of `entry` at the first free one of its numbered names.
+// Shortens a name that has no room for the number.
+std::string fit_numbered_name(Metadata metadata, int number) {
+  while (format_numbered_name(metadata, number).size() > kMaxNameSize) {
+    size_t end = find_extension(metadata);
+    if (end == 0) end = metadata.name.size();
+    size_t start = end - 1;
+    while (start > 0 && (static_cast<uint8_t>(metadata.name[start]) & 0xC0) == 0x80) --start;
+    metadata.name.erase(start, end - start);
+  }
+  return format_numbered_name(metadata, number);
+}
+
+// Adds all of `entry` at the first free one of its numbered names. `after` has replaced it.
 Task<Result<>> restore_whole_entry(TreeEditor& editor, const Entry& entry,
+                                   const std::optional<Entry>& after,
                                    std::vector<std::string>& path, std::string& numbered_path) {
   for (int number = 1;; ++number) {
-    path.back() = format_numbered_name(entry.metadata, number);
+    path.back() = fit_numbered_name(entry.metadata, number);
     if (number > 1) numbered_path = join_path(path);
     CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
-    if (present == nullptr)
-      co_return co_await editor.set_entry(path, EditedEntry::from_stored(entry));
-    if (present->is_directory()) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_same,
-                        co_await has_same_content(editor.get_reader(), present->entry, entry));
-    if (is_same) co_return {};
+    if (present != nullptr) {
+      if (present->is_directory() || present->entry.metadata.link_target != entry.metadata.link_target)
+        continue;
+      CO_ASSIGN_OR_RETURN(const bool is_same,
+                          co_await has_same_content(editor.get_reader(), present->entry, entry));
+      if (!is_same) continue;
+      // Otherwise the edit has changed only the metadata.
+      if (!after || !is_same_entry(present->entry, *after)) co_return {};
+    }
+    co_return co_await editor.set_entry(path, EditedEntry::from_stored(entry));
   }
+}
+
+// Gives a number to each directory above `path` whose name a file has now.
+Task<Result<>> number_parent_directories(TreeEditor& editor, std::vector<std::string>& path,
+                                         std::string& numbered_path) {
+  for (size_t depth = 1; depth < path.size(); ++depth) {
+    const Metadata metadata{.name = path[depth - 1], .type = EntryType::kDirectory};
+    const PathNames parent = PathNames(path).first(depth);
+    for (int number = 2;; ++number) {
+      CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(parent));
+      if (present == nullptr || present->is_directory()) break;
+      path[depth - 1] = fit_numbered_name(metadata, number);
+      numbered_path = join_path(parent);
+    }
+  }
+  co_return {};
 }
 
 Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Entry> after,
                              std::vector<std::string> path, std::string& numbered_path) {
   if (after && is_same_entry(before, *after)) co_return {};
-  CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
+  CO_ASSIGN_OR_RETURN(EditedEntry* const present, co_await editor.find_entry(path));
   if (before.metadata.type != EntryType::kDirectory || present == nullptr ||
       !present->is_directory())
-    co_return co_await restore_whole_entry(editor, before, path, numbered_path);
+    co_return co_await restore_whole_entry(editor, before, after, path, numbered_path);
+  // They are the directory's marker in S3. Those of the root make its link unique.
+  if (std::string& attributes = present->entry.metadata.attributes;
+      !path.empty() && attributes == (after ? after->metadata.attributes : ""))
+    attributes = before.metadata.attributes;
   path.emplace_back();
   DirectoryCursor cursor(editor.get_reader(), before);
   while (true) {
@@ -94,6 +131,16 @@ Task<Result<>> restore_entry(TreeEditor& editor, Entry before, std::optional<Ent
     }
     CO_RETURN_IF_ERROR(co_await restore_entry(editor, *child, child_after, path, numbered_path));
   }
+}
+
+Task<Result<std::string>> restore_below_parents(TreeEditor& editor, Entry before,
+                                                std::optional<Entry> after, PathNames path) {
+  std::vector names(path.begin(), path.end());
+  std::string numbered_path;
+  CO_RETURN_IF_ERROR(co_await number_parent_directories(editor, names, numbered_path));
+  CO_RETURN_IF_ERROR(co_await restore_entry(editor, std::move(before), std::move(after),
+                                            std::move(names), numbered_path));
+  co_return numbered_path;
 }
 
 }  // namespace
@@ -138,11 +185,13 @@ Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link befor
                                                   PathNames path) {
   CO_ASSIGN_OR_RETURN(auto removed, co_await find_exact_entry(editor.get_reader(), before, path));
   CO_ASSIGN_OR_RETURN(auto kept, co_await find_exact_entry(editor.get_reader(), after, path));
-  std::string numbered_path;
-  if (!removed) co_return numbered_path;
-  CO_RETURN_IF_ERROR(co_await restore_entry(editor, *std::move(removed), std::move(kept),
-                                            std::vector(path.begin(), path.end()), numbered_path));
-  co_return numbered_path;
+  if (!removed) co_return std::string();
+  co_return co_await restore_below_parents(editor, *std::move(removed), std::move(kept), path);
+}
+
+Task<Result<std::string>> merge_moved_entry(TreeEditor& editor, Entry entry, PathNames path) {
+  entry.metadata.name = path.back();
+  co_return co_await restore_below_parents(editor, std::move(entry), std::nullopt, path);
 }
 
 }  // namespace larkspur

@@ -21,5 +21,7 @@ Task<Result<>> move_tree_entry(TreeEditor& editor, Link root, PathNames path, Pa
 // any.
 Task<Result<std::string>> restore_removed_entries(TreeEditor& editor, Link before, Link after,
                                                   PathNames path);
+// Adds the stored `entry` at `path` in the same way, and returns the same.
+Task<Result<std::string>> merge_moved_entry(TreeEditor& editor, Entry entry, PathNames path);
 
 }  // namespace larkspur

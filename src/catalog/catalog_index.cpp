@@ -263,13 +263,6 @@ const wire::CatalogEntry* CatalogIndex::find_replacement(const std::string& link
   return &std::prev(next)->second;
 }
 
-const wire::CatalogEntry* CatalogIndex::find_charged_replacement(int64_t token) const {
-  const auto listing = charged_links_.find(token);
-  if (listing == charged_links_.end()) return nullptr;
-  const auto entry = replacements_.find({listing->second.second, listing->second.first});
-  return entry == replacements_.end() ? nullptr : &entry->second;
-}
-
 std::string CatalogIndex::find_charged_link(int64_t token) const {
   const auto listing = charged_links_.find(token);
   return listing == charged_links_.end() ? "" : listing->second.second;

@@ -91,9 +91,6 @@ class CatalogIndex {
   }
   // Returns the latest entry before `revision` in which `link` has replaced another link, or null.
   const wire::CatalogEntry* find_replacement(const std::string& link, uint64_t revision) const;
-  // Returns the entry that has given a project its next link at the cost of the wire::UploadCharge
-  // with `token`, or null.
-  const wire::CatalogEntry* find_charged_replacement(int64_t token) const;
   // Returns the link of the first entry whose cost includes the charge with `token`, or "".
   std::string find_charged_link(int64_t token) const;
   // Returns whether a replacement of `link` or of its successors before `revision` is a removal.

@@ -15,7 +15,7 @@ bool have_overlap(std::string_view left, std::string_view right) {
 }  // namespace
 
 bool has_numbered_entry(const wire::CatalogEdit& edit) {
-  return edit.kind() == wire::CatalogEdit::KIND_RESTORATION && !edit.new_path().empty();
+  return edit.kind() != wire::CatalogEdit::KIND_MOVE && !edit.new_path().empty();
 }
 
 wire::CatalogEdit describe_removal(std::string path) {

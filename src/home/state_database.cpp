@@ -98,10 +98,16 @@ constexpr std::string_view kVersion4 = R"(
     source_id INTEGER, comparison_id INTEGER, PRIMARY KEY (source_id, comparison_id)) WITHOUT ROWID;
 )";
 
+constexpr std::string_view kVersion5 = R"(
+  CREATE TABLE offered_chunks (
+    address BLOB, upload_id INTEGER, PRIMARY KEY (address, upload_id)) WITHOUT ROWID;
+  CREATE TABLE unreported_edits (link TEXT PRIMARY KEY, command BLOB NOT NULL) WITHOUT ROWID;
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4}));
+  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4, kVersion5}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

@@ -77,6 +77,35 @@ Task<Result<>> remove_new_directories(TreeEditor& editor, Link before,
   co_return {};
 }
 
+// Returns whether the entry at `path` is still the one that a move has put there in `after`.
+Task<Result<bool>> has_moved_entry(TreeEditor& editor, Link after, std::vector<std::string> path) {
+  CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
+  if (present == nullptr) co_return false;
+  CO_ASSIGN_OR_RETURN(const Entry moved,
+                      co_await editor.get_reader().open_entry({after, join_path(path)}));
+  co_return present->is_directory() ? moved.metadata.type == EntryType::kDirectory
+                                    : is_same_entry(present->entry, moved);
+}
+
+// Moves an entry back, and merges it with a later one at `old_path`.
+Task<OptionalChange> revert_move(TreeEditor& editor, Link root, std::vector<std::string> path,
+                                 std::vector<std::string> old_path) {
+  OptionalChange change = co_await apply_move(editor, root, path, old_path);
+  if (change || change.error().code != ErrorCode::kAlreadyExists) co_return change;
+  // The refused move has taken the entry.
+  CO_ASSIGN_OR_RETURN(Entry entry, co_await editor.get_reader().open_entry({root, join_path(path)}));
+  CO_ASSIGN_OR_RETURN(const std::string numbered_path,
+                      co_await merge_moved_entry(editor, std::move(entry), old_path));
+  // No pair of paths describes a merge with new names, so earlier links must assume a removal.
+  wire::CatalogEdit edit;
+  edit.set_kind(numbered_path.empty() ? wire::CatalogEdit::KIND_MOVE
+                                      : wire::CatalogEdit::KIND_REMOVAL);
+  edit.set_path(join_path(path));
+  edit.set_new_path(numbered_path.empty() ? join_path(old_path)
+                                          : numbered_path.substr(0, kMaxMovePathSize / 2));
+  co_return TreeChange{find_common_path(edit.path(), join_path(old_path)), edit};
+}
+
 Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::CatalogEntry& project,
                                   TreeEditor& editor) {
   const std::vector<wire::CatalogEntry> entries = list_edits(index, project.link());
@@ -91,8 +120,12 @@ Task<OptionalChange> compute_undo(const CatalogIndex& index, const wire::Catalog
   const std::vector<std::string> old_names = split_path(edit.path());
   const std::vector<std::string> moved_names = split_path(edit.new_path());
   std::optional change = TreeChange{edit.path(), edit};
+  bool moves_entry = false;
   if (edit.kind() == wire::CatalogEdit::KIND_MOVE && !old_names.empty() && !moved_names.empty()) {
-    CO_ASSIGN_OR_RETURN(change, co_await apply_move(editor, root, moved_names, old_names));
+    CO_ASSIGN_OR_RETURN(moves_entry, co_await has_moved_entry(editor, after, moved_names));
+  }
+  if (moves_entry) {
+    CO_ASSIGN_OR_RETURN(change, co_await revert_move(editor, root, moved_names, old_names));
     CO_RETURN_IF_ERROR(co_await remove_new_directories(editor, before, moved_names));
   } else {
     CO_ASSIGN_OR_RETURN(const std::string numbered_path,
@@ -124,7 +157,8 @@ Task<Result<EditOutcome>> Account::move_entry(Job& job, std::string source,
   }
   co_return co_await commit_project(
       job, get_catalog(), job.get_reader(),
-      {to.project, std::bind_front(compute_move, from.path, to.path)});
+      {to.project, std::bind_front(compute_move, from.path, to.path), {},
+       fmt::format("mv {} {}{}", from.path.size(), from.path, to.path)});
 }
 
 Task<Result<EditOutcome>> Account::remove_entry(Job& job, std::string location) {
@@ -137,7 +171,7 @@ Task<Result<EditOutcome>> Account::remove_entry(Job& job, std::string location) 
   }
   co_return co_await commit_project(
       job, get_catalog(), job.get_reader(),
-      {target.project, std::bind_front(compute_removal, target.path)});
+      {target.project, std::bind_front(compute_removal, target.path), {}, "rm " + target.path});
 }
 
 Task<Result<EditOutcome>> Account::undo_edit(Job& job, std::string upload) {
@@ -149,7 +183,7 @@ Task<Result<EditOutcome>> Account::undo_edit(Job& job, std::string upload) {
   }
   co_return co_await commit_project(
       job, get_catalog(), job.get_reader(),
-      {target.project, std::bind_front(compute_undo, std::cref(get_catalog().get_index()))});
+      {target.project, std::bind_front(compute_undo, std::cref(get_catalog().get_index())), {}, "undo"});
 }
 
 }  // namespace larkspur

@@ -1,5 +1,6 @@
 #include "catalog/edit_history.hpp"
 #include "sdk/team_fixture.hpp"
+#include "upload/project_commit.hpp"
 
 namespace larkspur {
 namespace {
@@ -69,6 +70,99 @@ TEST_F(EditTest, NextCommitTakesOverInterruptedOne) {
   const EditOutcome outcome = move_entry("Film/Day1", "Film/Day3").value();
   EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
   EXPECT_EQ(outcome.project.cost(), fetch_spent_amount().value);
+}
+
+TEST_F(EditTest, RepeatedEditWithLostAnswerTakesEffectOnce) {
+  for (const char* name : {"A", "B", "C"}) add_card(name, name[0], "Film");
+  const auto repeat_edit = [&](const auto& edit) {
+    laptop.transports.faults.lost_append_answer_count = 1'000'000;
+    EXPECT_FALSE(edit());
+    laptop.transports.faults = {};
+    laptop.open_account();
+    EXPECT_EQ(edit().value().paid_amount, Amount());
+  };
+  repeat_edit([&] { return remove_entry("Film/A"); });
+  repeat_edit([&] { return move_entry("Film/B", "Film/D"); });
+  repeat_edit([&] { return undo_edit(); });
+  EXPECT_THAT(list_paths("Film"), ElementsAre("B/CLIPS/clip.mov", "C/CLIPS/clip.mov"));
+  EXPECT_THAT(list_uploads(laptop).unfinished, testing::IsEmpty());
+  EXPECT_EQ(undo_edit().value().project.cost(), fetch_spent_amount().value);
+  EXPECT_THAT(list_paths("Film"), testing::SizeIs(3));
+}
+
+TEST_F(EditTest, NextCommitTakesOverUnansweredPayment) {
+  add_card("A", 1, "Film/Day1");
+  const Amount spent_amount = fetch_spent_amount();
+  laptop.transports.drops_payment_answers = true;
+  EXPECT_FALSE(move_entry("Film/Day1", "Film/Day2"));
+  laptop.transports.drops_payment_answers = false;
+  laptop.open_account();
+  ASSERT_GT(fetch_spent_amount(), spent_amount);
+  const EditOutcome outcome = move_entry("Film/Day1", "Film/Day3").value();
+  EXPECT_EQ(outcome.project.cost(), fetch_spent_amount().value);
+}
+
+TEST_F(EditTest, CommitThatNeedsNoChangeAfterConflictKeepsItsCost) {
+  add_card("A", 1, "Film");
+  const auto job = laptop.account->create_job();
+  int attempt_count = 0;
+  const auto change_tree = [&](const wire::CatalogEntry& project,
+                               TreeEditor& editor) -> Task<Result<std::optional<TreeChange>>> {
+    if (++attempt_count > 1) co_return std::nullopt;
+    // Another computer's record makes this attempt lose.
+    wire::SyncCatalogRequest request;
+    request.add_values(encrypt_catalog_entry(kit.secret.derive_catalog_key(), project) );
+    CO_RETURN_IF_ERROR(co_await job->call_ledger(request));
+    const std::vector<std::string> path{"New"};
+    CO_RETURN_IF_ERROR(co_await editor.ensure_directory(path));
+    co_return TreeChange{"New"};
+  };
+  const wire::CatalogEntry project = list_uploads(laptop).uploads.at(0);
+  ASSERT_TRUE(is_success(world.run_task(commit_project(*job, laptop.account->get_catalog(),
+                                                       job->get_reader(), {project, change_tree}))));
+  EXPECT_EQ(attempt_count, 2);
+  EXPECT_EQ(list_uploads(laptop).uploads.at(0).cost(), fetch_spent_amount().value);
+}
+
+TEST_F(EditTest, UndoOfMoveMergesWithLaterDirectory) {
+  add_card("A", 1, "Film/Day1");
+  ASSERT_TRUE(move_entry("Film/Day1", "Film/Day01"));
+  const LinkPath moved = add_card("B", 2, "Film/Day01");
+  add_card("B", 3, "Film/Day1");
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_THAT(list_paths("Film"), ElementsAre("Day1/A/CLIPS/clip.mov", "Day1/B/CLIPS/clip (2).mov",
+                                              "Day1/B/CLIPS/clip.mov"));
+  EXPECT_EQ(get_outcome_name(undo_edit()), "not_found");
+  ASSERT_TRUE(remove_entry("Film/Day1/B/CLIPS/clip (2).mov"));
+  EXPECT_FALSE(check_not_removed(laptop.account->get_catalog().get_index(),
+                                 {moved.link, "Day01/B/CLIPS/clip.mov"}));
+}
+
+TEST_F(EditTest, UndoShortensNameThatHasNoRoomForNumber) {
+  const std::string name = std::string(kMaxNameSize - 4, 'x') + ".mov";
+  const auto add_file = [&](uint64_t seed) {
+    const std::string path = write_card("A", seed) + "/CLIPS/clip.mov";
+    put_sources(laptop, {.paths = {path}, .name = name, .project_path = "Film"}).result.value();
+  };
+  add_file(1);
+  ASSERT_TRUE(remove_entry("Film/" + name));
+  add_file(2);
+  ASSERT_TRUE(is_success(undo_edit()));
+  EXPECT_THAT(list_paths("Film"), ElementsAre(testing::EndsWith("x (2).mov"), name));
+}
+
+TEST_F(EditTest, StatementBillsEachUploadOfOneNameAndSize) {
+  for (const char* name : {"Wedding", "Commercial"}) {
+    put_sources(laptop, {.paths = {write_card("CARD", name[0])}}).result.value();
+    ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "CARD", name));
+  }
+  const auto job = laptop.account->create_job();
+  const AccountStatement statement = world.run_task(fetch_statement(*laptop.account, *job, {})).value();
+  for (const wire::CatalogEntry& upload : list_uploads(laptop).uploads) {
+    const auto row = std::ranges::find(statement.rows, upload.name(), &StatementRow::project);
+    ASSERT_NE(row, statement.rows.end());
+    EXPECT_EQ(row->amount.value, -upload.cost());
+  }
 }
 
 TEST_F(EditTest, ForgetAcceptsNameOfInterruptedCommit) {

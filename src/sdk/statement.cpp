@@ -19,6 +19,7 @@ class LabelReader {
       ciphers_.push_back(make_label_cipher(secret.derive_catalog_key()));
     std::map<std::string, uint64_t> revisions;
     for (const auto& [link, entry] : index.get_first_entries()) {
+      versions_[fold_name(remove_name_suffixes(entry.name()))].emplace(entry.unix_time_s(), &entry);
       const std::string name = fold_case(entry.name());
       if (entry.revision() < revisions[name]) continue;
       revisions[name] = entry.revision();
@@ -29,7 +30,7 @@ class LabelReader {
   }
 
   // Sets the names of `row`, and returns what tells its upload from others with those names.
-  int64_t apply_label(const std::string& ciphertext, StatementRow& row) const {
+  std::string apply_label(const std::string& ciphertext, StatementRow& row) const {
     for (const RecordCipher& cipher : ciphers_) {
       const auto plaintext = cipher.decrypt_record(ciphertext);
       wire::PaymentLabel label;
@@ -37,24 +38,48 @@ class LabelReader {
       const std::string& path = label.project_path().empty() ? label.name() : label.project_path();
       const size_t end = std::min(path.find('/'), path.size());
       row.name = label.name();
-      row.project = find_project_name(path.substr(0, end));
+      const std::string link = find_version(label, path.substr(0, end), row.unix_time_s);
+      row.project = find_project_name(path.substr(0, end), link);
       row.directory = fmt::to_string(fmt::join(split_path(path.substr(end)), "/"));
-      return label.token();
+      return fmt::format("{} {}", label.token(), link);
     }
-    return 0;
+    return "";
   }
 
  private:
-  std::string find_project_name(const std::string& name_or_link) const {
-    const auto link = links_.find(fold_case(name_or_link));
-    if (const auto entry = index_.find_link(link == links_.end() ? name_or_link : link->second))
+  // Returns the link that has listed what was paid at `unix_time_s` for the project `name`, or "".
+  std::string find_version(const wire::PaymentLabel& label, const std::string& name,
+                           int64_t unix_time_s) const {
+    if (std::string link = index_.find_charged_link(label.charge_token()); !link.empty()) return link;
+    // The payment is of an earlier release, or of a run that another one has completed.
+    const auto versions = versions_.find(fold_name(remove_name_suffixes(name)));
+    if (versions == versions_.end()) return "";
+    std::string first_link;
+    for (auto next = versions->second.lower_bound(unix_time_s); next != versions->second.end(); ++next) {
+      const wire::CatalogEntry& entry = *next->second;
+      // A writer's upload may have got a number.
+      if (label.project_path().empty() && std::cmp_equal(entry.size(), label.token()))
+        return entry.link();
+      if (first_link.empty() && fold_name(entry.name()) == fold_name(name)) first_link = entry.link();
+    }
+    return first_link;
+  }
+
+  std::string find_project_name(const std::string& name_or_link, const std::string& link) const {
+    if (const auto entry = index_.find_link(link)) return entry->name();
+    if (const auto entry = index_.find_entry(link)) return entry->name();
+    const auto named = links_.find(fold_case(name_or_link));
+    if (const auto entry = index_.find_link(named == links_.end() ? name_or_link : named->second))
       return entry->name();
+    if (const auto entry = index_.find_name(name_or_link); entry && *entry) return (*entry)->name();
     // A statement is passed on, so it must not grant access.
     return Link::from_text(name_or_link) ? "" : name_or_link;
   }
 
   const CatalogIndex& index_;
   std::vector<RecordCipher> ciphers_;
+  // The first entry of each link, by its folded name without suffixes, and by its time.
+  std::map<std::string, std::multimap<int64_t, const wire::CatalogEntry*>> versions_;
   std::map<std::string, std::string> links_;  // By a folded name that the upload has had.
 };
 
@@ -70,18 +95,18 @@ std::vector<StatementRow> merge_items(std::vector<wire::StatementItem> items,
   std::ranges::sort(items, {},
                     [](const auto& item) { return std::pair(item.unix_time_s(), item.id()); });
   std::vector<StatementRow> rows;
-  std::map<std::pair<int64_t, std::vector<std::string>>, size_t> row_indexes;
+  std::map<std::pair<std::string, std::vector<std::string>>, size_t> row_indexes;
   for (const wire::StatementItem& item : items) {
     StatementRow row{item.unix_time_s(),   item.kind(),     {}, 0, item.member(),
                      item.other_account(), item.reference()};
-    int64_t token = item.id();
+    std::string token = std::to_string(item.id());
     if (item.kind() == "payment") {
-      token = item.label().empty() ? item.unix_time_s() / (24h / 1s)
+      token = item.label().empty() ? std::to_string(item.unix_time_s() / (24h / 1s))
                                    : labels.apply_label(item.label(), row);
     }
     apply_grouping(grouping, row);
     const auto [position, is_new] =
-        row_indexes.try_emplace({grouping == StatementGrouping::kUpload ? token : 0,
+        row_indexes.try_emplace({grouping == StatementGrouping::kUpload ? token : "",
                                  {row.kind, row.member, row.project, row.directory, row.name}},
                                 rows.size());
     if (is_new) rows.push_back(std::move(row));
@@ -176,6 +201,8 @@ std::string AccountStatement::to_csv(const Currency& currency) const {
 Task<Result<AccountStatement>> fetch_statement(Account& account, Job& job,
                                                StatementOptions options) {
   CO_RETURN_IF_ERROR(co_await account.get_catalog().synchronize(job));
+  // A later record may have renamed a project.
+  CO_RETURN_IF_ERROR(account.get_catalog().get_index().check_all_decided());
   wire::ListStatementRequest request;
   request.set_since_unix_time_s(options.since_unix_time_s);
   if (options.until_unix_time_s) request.set_until_unix_time_s(*options.until_unix_time_s);

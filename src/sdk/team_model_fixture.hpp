@@ -25,7 +25,7 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
       const size_t fault = choose_index(8);
       member.get_faults() = {.is_cut_from_nodes = fault < 2,
                              .lost_append_answer_count = fault == 2   ? 1
-                                                         : fault == 3 ? 1000
+                                                         : fault == 3 ? 1'000'000
                                                                       : 0};
       history_ += fmt::format("\n{}: member {}, fault {}: ", step,
                               std::ranges::find(members_, &member) - members_.begin(), fault);

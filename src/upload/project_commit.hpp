@@ -22,6 +22,9 @@ struct ProjectCommit {
   std::function<Task<Result<std::optional<TreeChange>>>(const wire::CatalogEntry&, TreeEditor&)>
       change_tree;
   StreamSink::Observer on_saved{};
+  // Identifies a user's edit. If its previous run in this home has taken effect without reporting
+  // that, and no other edit of the project has succeeded there since, this run only completes it.
+  std::string command{};
 };
 
 // In a team, an addition needs a writer, and any other change an owner.

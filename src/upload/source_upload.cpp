@@ -19,8 +19,8 @@ constexpr uint64_t kStoredBytesPerNewChunk = 40 * kMiB;
 
 constexpr Duration kSettlementTimeout = 30s;
 
-// All runs of one upload have the same label, also in different homes.
-std::string make_payment_label(Job& job, const Source& source) {
+// The runs of one upload in different homes have labels that differ only in their charge token.
+std::function<std::string(int64_t)> prepare_payment_label(Job& job, const Source& source) {
   constexpr size_t kMaxFieldSize = 280;
   static_assert(2 * kMaxFieldSize + 64 <= kMaxPaymentLabelSize);
   wire::PaymentLabel label;
@@ -28,8 +28,11 @@ std::string make_payment_label(Job& job, const Source& source) {
                                   : to_unix_seconds(job.get_loop().get_unix_time()));
   label.set_name(source.name.substr(0, kMaxFieldSize));
   label.set_project_path(source.options.project_path().substr(0, kMaxFieldSize));
-  return make_label_cipher(job.get_secret().derive_catalog_key())
-      .encrypt_record(label.SerializeAsString());
+  return [label, cipher = make_label_cipher(job.get_secret().derive_catalog_key())](int64_t token) {
+    wire::PaymentLabel complete_label = label;
+    complete_label.set_charge_token(token);
+    return cipher.encrypt_record(complete_label.SerializeAsString());
+  };
 }
 
 class Upload {
@@ -283,7 +286,7 @@ Task<Result<UploadLog>> begin_upload(Job& job, const Source& source) {
                                   .options = source.options,
                                   .card_id = source.card_id,
                                   .charge_key = job.get_options().charge_key,
-                                  .payment_label = make_payment_label(job, source)},
+                                  .make_payment_label = prepare_payment_label(job, source)},
                                  source.snapshot && source.snapshot->get_entry_count() == 1 &&
                                      source.snapshot->get_file_count() == 1);
 }

@@ -5,6 +5,7 @@
 #include "catalog/tree_extension.hpp"
 #include "core/unicode.hpp"
 #include "mhl/history.hpp"
+#include "upload/upload_sinks.hpp"
 
 namespace larkspur {
 namespace {
@@ -148,7 +149,7 @@ Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) 
 
 Task<Result<wire::UploadCharge>> UploadDestination::collect_charge(
     const SavedSource& source) const {
-  return source.log.collect_charge(catalog_.get_index().get_counted_charges());
+  return collect_settled_charge(job_, source.log, catalog_.get_index().get_counted_charges());
 }
 
 Amount UploadDestination::add_charge(wire::CatalogEntry& entry,

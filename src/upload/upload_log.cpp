@@ -56,7 +56,7 @@ std::string decode_source(std::string_view stored) {
 Result<> remove_upload(Database& database, int64_t upload_id) {
   RETURN_IF_ERROR(database.execute("DELETE FROM unfinished_uploads WHERE id = ?", {upload_id}));
   for (const char* table :
-       {"upload_chunks", "upload_progress", "upload_stripes", "prepaid_chunks"}) {
+       {"upload_chunks", "upload_progress", "upload_stripes", "prepaid_chunks", "offered_chunks"}) {
     RETURN_IF_ERROR(
         database.execute(fmt::format("DELETE FROM {} WHERE upload_id = ?", table), {upload_id}));
   }
@@ -174,9 +174,10 @@ struct UploadLog::Run {
   std::map<int64_t, int64_t> similar_chunk_counts{};
   int64_t first_id = 0;     // Of the row with which this run began.
   int64_t pause_count = 0;  // Of the pauses of kMaxPauseDuration before this run.
+  std::string payment_label{};
 };
 
-const std::string& UploadLog::get_payment_label() const { return run_->upload.payment_label; }
+const std::string& UploadLog::get_payment_label() const { return run_->payment_label; }
 
 Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& random,
                                                 UnfinishedUpload upload, bool is_file) {
@@ -209,6 +210,10 @@ Task<Result<UploadLog>> UploadLog::begin_upload(StateDatabase& state, Random& ra
               " progress_unix_time_s = iif(is_long, ?1, progress_unix_time_s)"
               " FROM pause WHERE id = ?3 RETURNING pause_count",
               {upload.unix_time_s, kMaxPauseDuration / 1s, id}));
+      ASSIGN_OR_RETURN(
+          const auto token,
+          database.query_integer("SELECT token FROM unfinished_uploads WHERE id = ?", {id}));
+      if (upload.make_payment_label) run->payment_label = upload.make_payment_label(token.value());
       run->first_id = id;
       run->pause_count = *pause_count;
       ASSIGN_OR_RETURN(
@@ -253,6 +258,50 @@ Task<Result<std::string>> UploadLog::read_stripe(uint64_t plan_id) const {
             [&](const Row& row) { bytes = row.get_bytes(0); }));
         return bytes;
       });
+}
+
+void UploadLog::record_offer(const ChunkAddress& address) const {
+  state_->submit_mutation([run = run_, address](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+    return database.execute("INSERT OR IGNORE INTO offered_chunks VALUES (?, ?)", {address, id});
+  });
+}
+
+Task<Result<UnansweredBatches>> UploadLog::list_unanswered_offers() const {
+  const auto batches = std::make_shared<UnansweredBatches>();
+  auto select = [run = run_, batches](Database& database) -> Result<> {
+    ASSIGN_OR_RETURN(const int64_t id, run->ensure_row(database));
+    batches->clear();
+    return database.for_each_row(
+        "SELECT batch_id, upload_id, address FROM unanswered_payments"
+        " JOIN offered_chunks USING (address)",
+        {}, [&](const Row& row) {
+          const int64_t upload_id = row.get_integer(1);
+          const auto address = ChunkAddress::from_bytes(row.get_bytes(2));
+          if (address && (upload_id == id || run->similar_chunk_counts.contains(upload_id)))
+            (*batches)[std::string(row.get_bytes(0))].push_back({upload_id, *address});
+        });
+  };
+  CO_RETURN_IF_ERROR(co_await state_->submit_mutation(std::move(select)).wait_for_result());
+  co_return std::move(*batches);
+}
+
+void UploadLog::record_late_charge(std::string batch_id, UnansweredPayment payment,
+                                   Amount price) const {
+  auto update = [batch_id = std::move(batch_id), payment, price](Database& database) -> Result<> {
+    const auto& [id, address] = payment;
+    // The upload may be running, and have got the answer meanwhile.
+    RETURN_IF_ERROR(
+        database.execute("DELETE FROM unanswered_payments WHERE address = ? AND batch_id = ?",
+                         {address, Blob{batch_id}}));
+    if (database.get_changed_row_count() == 0) return {};
+    RETURN_IF_ERROR(database.execute(
+        "INSERT INTO prepaid_chunks VALUES (?1, ?2, ?3, ?2)"
+        " ON CONFLICT DO UPDATE SET payer_id = ?2, price = ?3 WHERE payer_id IS NULL",
+        {address, id, price.value}));
+    return database.get_changed_row_count() == 0 ? Result<>() : add_paid_amount(database, id, price);
+  };
+  state_->submit_mutation(std::move(update));
 }
 
 void UploadLog::record_payment(const ChunkAddress& address, Amount price, bool is_charged) const {
@@ -334,9 +383,11 @@ Task<Result<>> UploadLog::record_saved_chunk(const ChunkAddress& address, size_t
         " quotes = iif(length(quotes) = 0, excluded.quotes, quotes)",
         {address, id, size, chunk.price.value, Blob{chunk.proof.SerializeAsString()}, Blob{quotes},
          Blob{receipts}}));
-    RETURN_IF_ERROR(
-        database.execute("DELETE FROM unanswered_payments WHERE address = ?", {address}));
-    return database.execute("DELETE FROM prepaid_chunks WHERE address = ?", {address});
+    for (const char* table : {"unanswered_payments", "offered_chunks", "prepaid_chunks"}) {
+      RETURN_IF_ERROR(
+          database.execute(fmt::format("DELETE FROM {} WHERE address = ?", table), {address}));
+    }
+    return {};
   };
   return state_->submit_mutation(std::move(insert)).wait_for_result();
 }

@@ -29,8 +29,16 @@ struct UnfinishedUpload {
   std::optional<wire::UploadOptions> options{};
   std::string card_id{};        // See Source.
   std::string charge_key{};     // Of the run; see JobOptions.
-  std::string payment_label{};  // Of the run; see SaveOptions.
+  // Returns SaveOptions::payment_label for the token of the upload's wire::UploadCharge.
+  std::function<std::string(int64_t charge_token)> make_payment_label{};
 };
+
+// A payment request whose answer the home lacks, and the upload that has offered its chunk.
+struct UnansweredPayment {
+  int64_t upload_id = 0;
+  ChunkAddress address;
+};
+using UnansweredBatches = std::map<std::string, std::vector<UnansweredPayment>>;  // By batch id.
 
 // Records one upload. An unfinished upload with the same source path and size is continued; the
 // size tells apart the cards that are mounted on one path. Each stream is a new upload. Streams
@@ -54,6 +62,12 @@ class UploadLog {
   // Returns no bytes for an absent record.
   Task<Result<std::string>> read_stripe(uint64_t plan_id) const;
 
+  // It must precede the chunk's payment.
+  void record_offer(const ChunkAddress& address) const;
+  // Returns those of this upload and of the attempts that it may merge.
+  Task<Result<UnansweredBatches>> list_unanswered_offers() const;
+  // Adds to the cost of its upload the `price` that batch `batch_id` has charged for `payment`.
+  void record_late_charge(std::string batch_id, UnansweredPayment payment, Amount price) const;
   void record_payment(const ChunkAddress& address, Amount price, bool is_charged) const;
   // Returns once the chunk's payment is durable. If the home has no charge for it, returns the ids
   // of its unanswered payment requests.

@@ -2,6 +2,7 @@
 
 #include "archive/erasure_code.hpp"
 #include "session/account_entries.hpp"
+#include "upload/batch_charges.hpp"
 #include "upload/receipt_archive.hpp"
 
 namespace larkspur {
@@ -34,6 +35,21 @@ Task<Result<VariantPolicy>> load_variant_policy(Job& job) {
     return abandoned->contains(derive_key(key, address.get_view()).to_bytes());
   };
   co_return policy;
+}
+
+Task<Result<wire::UploadCharge>> collect_settled_charge(Job& job, const UploadLog& log,
+                                                        std::map<int64_t, Amount> counted_charges) {
+  CO_ASSIGN_OR_RETURN(const UnansweredBatches batches, co_await log.list_unanswered_offers());
+  for (const auto& [batch_id, payments] : batches) {
+    std::set<ChunkAddress> addresses;
+    for (const UnansweredPayment& payment : payments) addresses.insert(payment.address);
+    CO_ASSIGN_OR_RETURN(const auto prices, co_await fetch_batch_charges(job, batch_id, addresses));
+    for (const UnansweredPayment& payment : payments) {
+      if (const auto price = prices.find(payment.address); price != prices.end())
+        log.record_late_charge(batch_id, payment, price->second);
+    }
+  }
+  co_return co_await log.collect_charge(std::move(counted_charges));
 }
 
 SavingSink::SavingSink(Job& job, const VariantPolicy& variants, UploadLog log,
@@ -72,6 +88,7 @@ Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Paylo
 
 Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payload chunk,
                                                     ReferenceCallback on_paid) {
+  if (!get_log().find_saved_chunk(address)) get_log().record_offer(address);
   std::optional<ChunkReference> published;
   const SaveOptions options{
       .variants = variants_,
@@ -132,14 +149,9 @@ void SavingSink::archive_old_receipts() {
 Task<Result<>> SavingSink::settle_charge(ChunkAddress address) {
   CO_ASSIGN_OR_RETURN(const auto batch_ids, co_await get_log().list_unanswered_batches(address));
   for (const std::string& batch_id : batch_ids) {
-    // Without quotes, it pays nothing.
-    wire::PayRequest request;
-    request.set_batch_id(batch_id);
-    request.add_chunks()->set_address(address.to_bytes());
     const Semaphore::Permit slot = co_await query_slots_.acquire();
-    CO_ASSIGN_OR_RETURN(const auto response, co_await job_.call_ledger(request));
-    if (std::ranges::any_of(response.results(), &wire::PaymentResult::is_charged))
-      co_return co_await get_log().record_transfer(address);
+    CO_ASSIGN_OR_RETURN(const auto prices, co_await fetch_batch_charges(job_, batch_id, {address}));
+    if (!prices.empty()) co_return co_await get_log().record_transfer(address);
   }
   co_return {};
 }

@@ -10,6 +10,11 @@ namespace larkspur {
 // Derives the account's tag key, and reads the addresses that release 0.1.0 abandoned.
 Task<Result<VariantPolicy>> load_variant_policy(Job& job);
 
+// UploadLog::collect_charge, after asking the ledger about the payments whose answers are lost. No
+// later run may offer their chunks again, as with the manifest of an interrupted commit.
+Task<Result<wire::UploadCharge>> collect_settled_charge(Job& job, const UploadLog& log,
+                                                        std::map<int64_t, Amount> counted_charges);
+
 // What one run has saved of one source, and has spent on it.
 struct UploadSummary {
   bool has_started = false;          // False until the funds are checked and the source is locked.

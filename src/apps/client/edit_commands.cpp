@@ -21,7 +21,8 @@ std::string describe_edit(const std::string& name, const wire::CatalogEdit& edit
     return fmt::format("Moved '{}' to '{}'.", path, escape_text(name + "/" + edit.new_path()));
   if (has_numbered_entry(edit)) {
     return fmt::format(
-        "Restored what was removed at '{}'. A name that is in use got a number: '{}'.", path,
+        "{} '{}'. A name that is in use got a number: '{}'.",
+        edit.kind() == wire::CatalogEdit::KIND_RESTORATION ? "Restored what was removed at" : "Moved back", path,
         escape_text(name + "/" + edit.new_path()));
   }
   if (edit.is_undo()) return fmt::format("Restored what was removed at '{}'.", path);
@@ -32,8 +33,10 @@ std::string describe_edit(const std::string& name, const wire::CatalogEdit& edit
 }
 
 Task<Result<>> run_edit(CommandContext& context, Edit edit, EditArguments arguments) {
-  CO_ASSIGN_OR_RETURN(const EditOutcome outcome, co_await edit(context, arguments));
+  const Result<EditOutcome> result = co_await edit(context, arguments);
   CommandOutput& output = context.report.get_output();
+  output.json["paid_amount"] = context.job.get_budget()->paid_amount.value;
+  CO_ASSIGN_OR_RETURN(const EditOutcome outcome, result);
   output = {{{"link", outcome.project.link()}, {"paid_amount", outcome.paid_amount.value}},
             fmt::format("{}\nPaid {}. The project's link is now:\n{}",
                         describe_edit(outcome.project.name(), outcome.edit.value()),

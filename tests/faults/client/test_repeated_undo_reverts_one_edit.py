@@ -1,6 +1,5 @@
 """An `undo` that ends with a temporary error and is then repeated must revert only one edit."""
 
-import pytest
 
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
@@ -19,7 +18,6 @@ def count_records(network):
     return network.query_database("SELECT count(*) FROM catalog_records")[0][0]
 
 
-@pytest.mark.known_bug
 def test_repeated_undo_reverts_one_edit(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()

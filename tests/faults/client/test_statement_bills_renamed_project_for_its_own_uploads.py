@@ -12,7 +12,6 @@ from harness.footage import MIB
 
 
 @pytest.mark.parametrize("variant", ["card_label", "project"])
-@pytest.mark.known_bug
 def test_statement_bills_renamed_project_for_its_own_uploads(stack, directory, variant):
     client = stack.enter_context(run_devnet(directory / "network", 7)).client
     expected_amounts = {}

@@ -1,6 +1,5 @@
 """`undo` must get past a move whose old path a later upload has created again."""
 
-import pytest
 
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
@@ -12,7 +11,6 @@ def list_files(client):
     return sorted(entry["path"] for entry in entries if entry["type"] == "file")
 
 
-@pytest.mark.known_bug
 def test_undo_of_move_keeps_later_addition(stack, directory):
     client = start_network(stack, directory).create_client("client", BALANCE)
     for name in ("A001", "B001", "B002"):

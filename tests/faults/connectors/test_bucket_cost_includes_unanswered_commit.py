@@ -3,15 +3,12 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.programs import wait_until
 from harness.s3_endpoint import S3Endpoint
 
 
-@pytest.mark.known_bug
 def test_bucket_cost_includes_unanswered_commit(stack, directory, monkeypatch):
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     network = FaultNetwork(directory, stack)

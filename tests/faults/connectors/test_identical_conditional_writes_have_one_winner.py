@@ -8,8 +8,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.s3_requests import (
@@ -32,7 +30,6 @@ def create_conditional_client(endpoint):
     return s3
 
 
-@pytest.mark.known_bug
 def test_identical_conditional_writes_have_one_winner(stack, directory):
     network = start_network(stack, directory, 5)
     first_client = network.create_client("first", 10**9)
