@@ -79,7 +79,8 @@ Task<Result<>> restore_whole_entry(TreeEditor& editor, const Entry& entry,
     if (number > 1) numbered_path = join_path(path);
     CO_ASSIGN_OR_RETURN(const EditedEntry* const present, co_await editor.find_entry(path));
     if (present != nullptr) {
-      if (present->is_directory() || present->entry.metadata.link_target != entry.metadata.link_target)
+      if (present->is_directory() ||
+          present->entry.metadata.link_target != entry.metadata.link_target)
         continue;
       CO_ASSIGN_OR_RETURN(const bool is_same,
                           co_await has_same_content(editor.get_reader(), present->entry, entry));

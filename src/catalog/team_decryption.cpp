@@ -72,6 +72,8 @@ Result<bool> TeamDecryption::decrypt_record(const Team& team, const ChunkAddress
   item.entry = std::move(entry);
   item.absence = record.absence();
   item.is_unknown = is_unknown;
+  item.returned_sequences.assign(record.returned_sequences().begin(),
+                                 record.returned_sequences().end());
   return is_changed;
 }
 

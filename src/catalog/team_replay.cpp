@@ -75,6 +75,7 @@ TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
                        const ExtensionResults& results)
     : index(secret), results_(results) {
   collect_objections(entries);
+  collect_returns(entries);
   for (const auto& [key, item] : entries) {
     const int64_t sequence = key.first;
     for (const ChunkAddress& address : item.addresses) index.add_address(address);
@@ -91,12 +92,21 @@ TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
     wire::CatalogEntry entry = *item.entry;
     if (!bypass_detached_version(entry, item.role)) continue;
     if (item.role == wire::TEAM_ROLE_OWNER) {
-      if (!defer_entry(entry, item.role)) accept_entry(address, std::move(entry));
+      add_owner_entry(address, std::move(entry));
     } else if (!add_writer_entry(address, std::move(entry))) {
       ++counts.rejected_count;
     }
     counts.undecided_count += undecided_records.count(address);
     counts.detached_count += detached_addresses_.count(address);
+  }
+}
+
+void TeamReplay::add_owner_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  if (defer_entry(entry, wire::TEAM_ROLE_OWNER)) return;
+  if (const auto return_sequence = find_late_return(entry)) {
+    detach_version(address, std::move(entry), *return_sequence);
+  } else {
+    accept_entry(address, std::move(entry));
   }
 }
 
@@ -138,6 +148,33 @@ void TeamReplay::collect_objections(const TeamEntries& entries) {
   }
 }
 
+void TeamReplay::collect_returns(const TeamEntries& entries) {
+  for (const auto& [key, item] : entries) {
+    for (const int64_t sequence : item.returned_sequences)
+      return_sequences_.try_emplace(sequence, key.first);
+    if (item.entry && !item.entry->replaced_link().empty())
+      replacement_sequences_[item.entry->replaced_link()].insert(key.first);
+  }
+}
+
+// Only the records before the return count, so no later one can undo the version.
+std::optional<int64_t> TeamReplay::find_late_return(const wire::CatalogEntry& entry) const {
+  const auto sequence = static_cast<int64_t>(entry.revision());
+  const auto returned = return_sequences_.find(sequence);
+  const auto rivals = replacement_sequences_.find(entry.replaced_link());
+  if (returned == return_sequences_.end() || rivals == replacement_sequences_.end())
+    return std::nullopt;
+  const auto rival = rivals->second.upper_bound(sequence);
+  if (rival == rivals->second.end() || *rival > returned->second) return std::nullopt;
+  return returned->second;
+}
+
+void TeamReplay::detach_version(const ChunkAddress& address, wire::CatalogEntry entry,
+                                int64_t sequence) {
+  if (!index.find_entry(entry.link())) bypassed_links_[entry.link()] = entry.replaced_link();
+  detached_entries_.emplace(sequence, std::pair(address, std::move(entry)));
+}
+
 std::optional<bool> TeamReplay::evaluate_replacement(const ChunkAddress& address,
                                                      const wire::CatalogEntry& entry) {
   const auto sequence = static_cast<int64_t>(entry.revision());
@@ -165,6 +202,7 @@ void TeamReplay::list_detached_entry(const ChunkAddress& address, wire::CatalogE
   entry.set_revision(sequence);
   entry.set_marked_revision(sequence);
   entry.clear_replaced_link();
+  entry.clear_edit();
   entry.clear_verdict();
   // It includes the cost of all earlier versions.
   entry.clear_cost();
@@ -250,6 +288,10 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
 }
 
 Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry) {
+  if (const auto return_sequence = find_late_return(entry)) {
+    detach_version(address, std::move(entry), *return_sequence);
+    return {};
+  }
   const std::optional<bool> is_extension = evaluate_replacement(address, entry);
   if (!is_extension) {
     index.mark_undecided(entry.replaced_link());
@@ -266,8 +308,7 @@ Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::Catal
     return refuse_action("moving, changing or removing an entry of a project");
   // An honest writer's chunks may return.
   detached_addresses_.insert(address);
-  if (!index.find_entry(entry.link())) bypassed_links_[entry.link()] = entry.replaced_link();
-  detached_entries_.emplace(objection->second.first_sequence, std::pair(address, std::move(entry)));
+  detach_version(address, std::move(entry), objection->second.first_sequence);
   return {};
 }
 

@@ -36,6 +36,7 @@ struct TeamEntry {
   Result<wire::CatalogEntry> entry;
   wire::ChunkAbsence absence{};
   bool is_unknown = false;  // It may be under the secret of a roster that a restore has lost.
+  std::vector<int64_t> returned_sequences{};  // See wire::TeamRecord.
 };
 // By sequence and signature. After a restore, two records can have one sequence.
 using TeamEntries = std::map<std::pair<int64_t, std::string>, TeamEntry>;
@@ -81,9 +82,16 @@ class TeamReplay {
   };
 
   void collect_objections(const TeamEntries& entries);
+  void collect_returns(const TeamEntries& entries);
+  // Returns the sequence at which the version `entry` has returned after a restore, if another
+  // version has replaced its base meanwhile.
+  std::optional<int64_t> find_late_return(const wire::CatalogEntry& entry) const;
+  // The project continues without `entry`, which is listed by itself from `sequence` on.
+  void detach_version(const ChunkAddress& address, wire::CatalogEntry entry, int64_t sequence);
   // Gives an entry that builds on a detached version the link from which the project continues.
   // Returns false if nothing remains of it.
   bool bypass_detached_version(wire::CatalogEntry& entry, wire::TeamRole role) const;
+  void add_owner_entry(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns why no member accepts the entry. Its author may not have known all earlier records.
   Result<> add_writer_entry(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns the listed upload that `entry` amends or replaces.
@@ -110,7 +118,9 @@ class TeamReplay {
   // By the link of each of those: the link that it was to replace.
   std::map<std::string, std::string> bypassed_links_;
   std::set<ChunkAddress> detached_addresses_;
-  std::set<std::string> used_names_;                    // Folded, and without suffixes.
+  std::map<int64_t, int64_t> return_sequences_;  // By the sequence of the returned record.
+  std::map<std::string, std::set<int64_t>> replacement_sequences_;  // By replaced link.
+  std::set<std::string> used_names_;                                // Folded, and without suffixes.
   std::map<std::string, std::set<std::string>> links_;  // By folded name; also unlisted ones.
   std::map<std::string, int> last_numbers_;             // By name.
 };

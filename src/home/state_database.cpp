@@ -107,7 +107,8 @@ constexpr std::string_view kVersion5 = R"(
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4, kVersion5}));
+  RETURN_IF_ERROR(
+      database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4, kVersion5}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

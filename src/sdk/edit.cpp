@@ -93,7 +93,8 @@ Task<OptionalChange> revert_move(TreeEditor& editor, Link root, std::vector<std:
   OptionalChange change = co_await apply_move(editor, root, path, old_path);
   if (change || change.error().code != ErrorCode::kAlreadyExists) co_return change;
   // The refused move has taken the entry.
-  CO_ASSIGN_OR_RETURN(Entry entry, co_await editor.get_reader().open_entry({root, join_path(path)}));
+  CO_ASSIGN_OR_RETURN(Entry entry,
+                      co_await editor.get_reader().open_entry({root, join_path(path)}));
   CO_ASSIGN_OR_RETURN(const std::string numbered_path,
                       co_await merge_moved_entry(editor, std::move(entry), old_path));
   // No pair of paths describes a merge with new names, so earlier links must assume a removal.
@@ -157,7 +158,9 @@ Task<Result<EditOutcome>> Account::move_entry(Job& job, std::string source,
   }
   co_return co_await commit_project(
       job, get_catalog(), job.get_reader(),
-      {to.project, std::bind_front(compute_move, from.path, to.path), {},
+      {to.project,
+       std::bind_front(compute_move, from.path, to.path),
+       {},
        fmt::format("mv {} {}{}", from.path.size(), from.path, to.path)});
 }
 
@@ -183,7 +186,10 @@ Task<Result<EditOutcome>> Account::undo_edit(Job& job, std::string upload) {
   }
   co_return co_await commit_project(
       job, get_catalog(), job.get_reader(),
-      {target.project, std::bind_front(compute_undo, std::cref(get_catalog().get_index())), {}, "undo"});
+      {target.project,
+       std::bind_front(compute_undo, std::cref(get_catalog().get_index())),
+       {},
+       "undo"});
 }
 
 }  // namespace larkspur

@@ -102,26 +102,38 @@ TEST_F(EditTest, NextCommitTakesOverUnansweredPayment) {
   EXPECT_EQ(outcome.project.cost(), fetch_spent_amount().value);
 }
 
+// Another computer's record precedes the first attempt, and the second has nothing to change.
+Task<Result<std::optional<TreeChange>>> lose_first_attempt(Job& job, int& attempt_count,
+                                                           const wire::CatalogEntry& project,
+                                                           TreeEditor& editor) {
+  if (++attempt_count > 1) co_return std::nullopt;
+  wire::SyncCatalogRequest request;
+  request.add_values(encrypt_catalog_entry(job.get_secret().derive_catalog_key(), project));
+  CO_RETURN_IF_ERROR(co_await job.call_ledger(request));
+  const std::vector<std::string> path{"New"};
+  CO_RETURN_IF_ERROR(co_await editor.ensure_directory(path));
+  co_return TreeChange{"New"};
+}
+
 TEST_F(EditTest, CommitThatNeedsNoChangeAfterConflictKeepsItsCost) {
   add_card("A", 1, "Film");
   const auto job = laptop.account->create_job();
   int attempt_count = 0;
-  const auto change_tree = [&](const wire::CatalogEntry& project,
-                               TreeEditor& editor) -> Task<Result<std::optional<TreeChange>>> {
-    if (++attempt_count > 1) co_return std::nullopt;
-    // Another computer's record makes this attempt lose.
-    wire::SyncCatalogRequest request;
-    request.add_values(encrypt_catalog_entry(kit.secret.derive_catalog_key(), project) );
-    CO_RETURN_IF_ERROR(co_await job->call_ledger(request));
-    const std::vector<std::string> path{"New"};
-    CO_RETURN_IF_ERROR(co_await editor.ensure_directory(path));
-    co_return TreeChange{"New"};
-  };
+  const auto change_tree =
+      std::bind_front(lose_first_attempt, std::ref(*job), std::ref(attempt_count));
   const wire::CatalogEntry project = list_uploads(laptop).uploads.at(0);
-  ASSERT_TRUE(is_success(world.run_task(commit_project(*job, laptop.account->get_catalog(),
-                                                       job->get_reader(), {project, change_tree}))));
+  ASSERT_TRUE(is_success(world.run_task(commit_project(
+      *job, laptop.account->get_catalog(), job->get_reader(), {project, change_tree}))));
   EXPECT_EQ(attempt_count, 2);
   EXPECT_EQ(list_uploads(laptop).uploads.at(0).cost(), fetch_spent_amount().value);
+}
+
+TEST_F(EditTest, ProjectPathWithoutNameIsRefused) {
+  EXPECT_EQ(
+      get_outcome_name(
+          put_sources(laptop, {.paths = {write_card("A", 1)}, .project_path = "/Film"}).result),
+      "invalid_argument");
+  EXPECT_EQ(fetch_spent_amount(), Amount());
 }
 
 TEST_F(EditTest, UndoOfMoveMergesWithLaterDirectory) {
@@ -157,7 +169,8 @@ TEST_F(EditTest, StatementBillsEachUploadOfOneNameAndSize) {
     ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "CARD", name));
   }
   const auto job = laptop.account->create_job();
-  const AccountStatement statement = world.run_task(fetch_statement(*laptop.account, *job, {})).value();
+  const AccountStatement statement =
+      world.run_task(fetch_statement(*laptop.account, *job, {})).value();
   for (const wire::CatalogEntry& upload : list_uploads(laptop).uploads) {
     const auto row = std::ranges::find(statement.rows, upload.name(), &StatementRow::project);
     ASSERT_NE(row, statement.rows.end());

@@ -50,17 +50,20 @@ class LabelReader {
   // Returns the link that has listed what was paid at `unix_time_s` for the project `name`, or "".
   std::string find_version(const wire::PaymentLabel& label, const std::string& name,
                            int64_t unix_time_s) const {
-    if (std::string link = index_.find_charged_link(label.charge_token()); !link.empty()) return link;
+    if (std::string link = index_.find_charged_link(label.charge_token()); !link.empty())
+      return link;
     // The payment is of an earlier release, or of a run that another one has completed.
     const auto versions = versions_.find(fold_name(remove_name_suffixes(name)));
     if (versions == versions_.end()) return "";
     std::string first_link;
-    for (auto next = versions->second.lower_bound(unix_time_s); next != versions->second.end(); ++next) {
+    for (auto next = versions->second.lower_bound(unix_time_s); next != versions->second.end();
+         ++next) {
       const wire::CatalogEntry& entry = *next->second;
       // A writer's upload may have got a number.
       if (label.project_path().empty() && std::cmp_equal(entry.size(), label.token()))
         return entry.link();
-      if (first_link.empty() && fold_name(entry.name()) == fold_name(name)) first_link = entry.link();
+      if (first_link.empty() && fold_name(entry.name()) == fold_name(name))
+        first_link = entry.link();
     }
     return first_link;
   }

@@ -78,6 +78,28 @@ TEST_F(TeamRecoveryTest, ReturnedRemovalKeepsCardThatWasVerifiedSince) {
   EXPECT_THAT(list_cards(owner), ElementsAre("Film (2)/A001", "Film (2)/B001", "Film/B001"));
 }
 
+TEST_F(TeamRecoveryTest, ReturnedVersionTakesNoNameFromLaterOne) {
+  hide_record(writer, [&] { put_card(writer, write_card("B001", 2)).value(); });
+  admit_member(reader, wire::TEAM_ROLE_WRITER);
+  ASSERT_TRUE(is_success(put_card(reader, write_card("C001", 3))));
+  for (Member* member : {&writer, &owner}) {
+    EXPECT_THAT(list_cards(*member), ElementsAre("Film (detached)/A001", "Film (detached)/B001",
+                                                 "Film/A001", "Film/C001"));
+  }
+}
+
+TEST_F(TeamRecoveryTest, ReturnedVersionWithoutRivalContinuesProject) {
+  hide_record(writer, [&] { put_card(writer, write_card("B001", 2)).value(); });
+  ASSERT_TRUE(is_success(put_card(owner, write_card("C001", 3), "Trailer")));
+  const wire::CatalogEntry stale = fetch_entry(owner.get_team());
+  list_files(writer);
+  wire::CatalogEntry fork = stale;
+  fork.set_replaced_link(stale.link());
+  fork.set_link(fetch_entry(owner.get_team(), "Trailer").link());
+  ASSERT_TRUE(is_success(append_entry(writer, fork)));
+  EXPECT_THAT(list_cards(owner), ElementsAre("Film/A001", "Film/B001", "Trailer/C001"));
+}
+
 TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {
   replace_lost_roster();
   EXPECT_EQ(get_outcome_name(run_as(colleague.get_team(), &Account::resolve_location, "Film")),

@@ -27,6 +27,8 @@ std::optional<Error> RetryPolicy::get_offline_reason() const {
 RetryPolicy::SharedScope RetryPolicy::get_scope(Operation operation) {
   SharedScope& scope = scopes_[operation];
   if (!scope || has_independent_requests_) scope = std::make_shared<ProgressScope>();
+  // The renewal of a lease is no progress for an append.
+  scope->shares_progress = operation != Operation::kLedgerCall;
   return scope;
 }
 

@@ -34,6 +34,8 @@ class RetryPolicy {
   struct ProgressScope {
     Duration failure_duration{};  // For which any of them has been failing since the last success.
     Duration update_time{};
+    // False if a call also ends after its own timeout, whatever the others achieve.
+    bool shares_progress = true;
   };
   using SharedScope = std::shared_ptr<ProgressScope>;
 
@@ -60,16 +62,18 @@ class RetryPolicy {
                                                  std::optional<ErrorCode> final_code = {},
                                                  std::function<bool()> has_expired = {}) {
     const Duration start_time = clock_.read_elapsed_time();
+    ProgressScope own_scope;
     while (true) {
       auto result = co_await start_attempt();
       if (result) {
         record_success();
-        *scope = {.update_time = *last_success_time_};
+        *scope = {Duration(), *last_success_time_, scope->shares_progress};
         co_return result;
       }
       if (is_temporary(result.error().code)) record_failure(*scope, start_time);
+      if (!scope->shares_progress) record_failure(own_scope, start_time);
       if (result.error().code == final_code || (has_expired && has_expired()) ||
-          !should_retry(result.error(), *scope)) {
+          !should_retry(result.error(), *scope) || !has_remaining_time(own_scope)) {
         co_return result;
       }
       delay_reason_ = result.error();

@@ -123,6 +123,16 @@ TEST_F(ProgressScopeTest, OnlyWorkOfTheSameKindAndRequestIsProgress) {
   EXPECT_FALSE(survives_beside(Operation::kQuery, true));
 }
 
+TEST_F(ProgressScopeTest, OtherLedgerCallsAreNoProgress) {
+  RetryPolicy policy(loop, random, 1min);
+  TaskScope others(loop);
+  others.spawn(repeat_success(policy, Operation::kLedgerCall));
+  const TimePoint end_time = loop.get_time() + 10min;
+  EXPECT_FALSE(loop.run_task(policy.run_with_retries(policy.get_scope(Operation::kLedgerCall), [&] {
+    return fail_until(end_time, ErrorCode::kTimeout);
+  })));
+}
+
 TEST_F(ProgressScopeTest, LaterCallsGetNoNewTimeoutUntilOneSucceeds) {
   RetryPolicy policy(loop, random, 1min);
   EXPECT_FALSE(run_through_outage(policy, 1h));

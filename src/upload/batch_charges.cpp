@@ -19,8 +19,8 @@ Task<Result<std::map<ChunkAddress, Amount>>> fetch_batch_charges(Job& job, std::
   for (const ChunkAddress& address : addresses) {
     const wire::PaymentResult& result = response.results(index++);
     if (!result.is_charged()) continue;
-    CO_ASSIGN_OR_RETURN(
-        prices[address], job.get_session().get_codec().verify_payment_proof(result.proof(), address));
+    CO_ASSIGN_OR_RETURN(prices[address], job.get_session().get_codec().verify_payment_proof(
+                                             result.proof(), address));
   }
   co_return prices;
 }

@@ -122,8 +122,9 @@ class Committer {
   Task<Result<>> add_costs(wire::CatalogEntry& project) const {
     const auto& counted_charges = catalog_.get_index().get_counted_charges();
     for (const auto& upload : list_uploads()) {
-      CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge,
-                          co_await collect_settled_charge(job_, upload->get_log(), counted_charges));
+      CO_ASSIGN_OR_RETURN(
+          const wire::UploadCharge charge,
+          co_await collect_settled_charge(job_, upload->get_log(), counted_charges));
       const auto counted = counted_charges.find(charge.token());
       project.set_cost(project.cost() + charge.amount() -
                        (counted == counted_charges.end() ? 0 : counted->second.value));
@@ -139,7 +140,8 @@ class Committer {
       co_return co_await compute_cost_entry();
     CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
     if (const wire::CatalogEntry* const earlier = find_unreported_entry(project)) {
-      job_.log_notice("an earlier run of this command has made the change, so it is not made again");
+      job_.log_notice(
+          "an earlier run of this command has made the change, so it is not made again");
       outcome_ = {project, earlier->edit()};
       CO_RETURN_IF_ERROR(co_await open_sink(project.name(), {"", outcome_.edit}));
       co_return co_await compute_cost_entry();

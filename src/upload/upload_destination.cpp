@@ -113,6 +113,8 @@ Task<Result<std::optional<GraftPoint>>> UploadDestination::open_directory() {
 Result<wire::CatalogEntry> UploadDestination::find_project() {
   // A missing record may have a later link of the project, which an addition would fork.
   RETURN_IF_ERROR(catalog_.check_current());
+  if (project_name_->empty())
+    return make_error(ErrorCode::kInvalidArgument, "--into must start with the name of a project");
   const CatalogIndex& index = catalog_.get_index();
   // Once found, the project is followed by its link: its name or its ID may change during the run.
   const auto link = Link::from_text(*project_name_);

@@ -299,7 +299,8 @@ void UploadLog::record_late_charge(std::string batch_id, UnansweredPayment payme
         "INSERT INTO prepaid_chunks VALUES (?1, ?2, ?3, ?2)"
         " ON CONFLICT DO UPDATE SET payer_id = ?2, price = ?3 WHERE payer_id IS NULL",
         {address, id, price.value}));
-    return database.get_changed_row_count() == 0 ? Result<>() : add_paid_amount(database, id, price);
+    return database.get_changed_row_count() == 0 ? Result<>()
+                                                 : add_paid_amount(database, id, price);
   };
   state_->submit_mutation(std::move(update));
 }

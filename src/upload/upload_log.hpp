@@ -27,8 +27,8 @@ struct UnfinishedUpload {
   Amount prepaid_amount;  // For the chunks that are paid but not saved.
   // Absent if a home of version 3 or earlier has recorded the upload.
   std::optional<wire::UploadOptions> options{};
-  std::string card_id{};        // See Source.
-  std::string charge_key{};     // Of the run; see JobOptions.
+  std::string card_id{};     // See Source.
+  std::string charge_key{};  // Of the run; see JobOptions.
   // Returns SaveOptions::payment_label for the token of the upload's wire::UploadCharge.
   std::function<std::string(int64_t charge_token)> make_payment_label{};
 };

@@ -20,10 +20,11 @@ std::string describe_edit(const std::string& name, const wire::CatalogEdit& edit
   if (edit.kind() == wire::CatalogEdit::KIND_MOVE)
     return fmt::format("Moved '{}' to '{}'.", path, escape_text(name + "/" + edit.new_path()));
   if (has_numbered_entry(edit)) {
-    return fmt::format(
-        "{} '{}'. A name that is in use got a number: '{}'.",
-        edit.kind() == wire::CatalogEdit::KIND_RESTORATION ? "Restored what was removed at" : "Moved back", path,
-        escape_text(name + "/" + edit.new_path()));
+    return fmt::format("{} '{}'. A name that is in use got a number: '{}'.",
+                       edit.kind() == wire::CatalogEdit::KIND_RESTORATION
+                           ? "Restored what was removed at"
+                           : "Moved back",
+                       path, escape_text(name + "/" + edit.new_path()));
   }
   if (edit.is_undo()) return fmt::format("Restored what was removed at '{}'.", path);
   return fmt::format(

@@ -129,6 +129,11 @@ Result<std::optional<std::string>> store_team_values(Connection& connection, con
   }
   // Any member may restore a signed record, or add one of its few variants. Its author has used the
   // quota for all of them, so that no member can use that of another.
+  wire::TeamRecord marker;
+  ASSIGN_OR_RETURN(
+      const int64_t last_sequence,
+      connection.query_integer("SELECT last_sequence FROM team_counters WHERE account = $1",
+                               {actor.account.to_text()}));
   for (const std::string& value : request.values()) {
     const auto record = verify_team_record(signer.codec, actor.account, value);
     if (!record) {
@@ -139,6 +144,18 @@ Result<std::optional<std::string>> store_team_values(Connection& connection, con
     RETURN_IF_ERROR(restore_author(connection, actor.account, record->member_number()));
     ASSIGN_OR_RETURN(const bool is_known, restore_value(connection, actor.account, value));
     if (is_known) continue;
+    if (record->variant() == 0 && !record->ciphertext().empty() &&
+        record->sequence() < last_sequence)
+      marker.add_returned_sequences(record->sequence());
+    RETURN_IF_ERROR(
+        append_record(connection, actor.account.to_text(), compute_chunk_address(value), value));
+  }
+  if (!marker.returned_sequences().empty()) {
+    ASSIGN_OR_RETURN(const int64_t sequence,
+                     take_sequence(connection, actor.account, signer.unix_time_s));
+    marker.set_sequence(sequence);
+    const std::string value =
+        sign_team_record(signer.codec, signer.key_pair, actor.account, marker);
     RETURN_IF_ERROR(
         append_record(connection, actor.account.to_text(), compute_chunk_address(value), value));
   }

@@ -1,6 +1,5 @@
 """An `undo` that ends with a temporary error and is then repeated must revert only one edit."""
 
-
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.footage import write_random_file

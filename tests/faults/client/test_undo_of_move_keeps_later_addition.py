@@ -1,6 +1,5 @@
 """`undo` must get past a move whose old path a later upload has created again."""
 
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_random_file

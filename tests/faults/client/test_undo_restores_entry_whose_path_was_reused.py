@@ -3,7 +3,6 @@
 In the control, nothing is added after the removal.
 """
 
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_clips
