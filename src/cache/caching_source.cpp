@@ -7,8 +7,16 @@
 namespace larkspur::cache {
 
 CachingSource::CachingSource(EventLoop& loop, ChunkSource& inner, std::shared_ptr<DiskCache> disk)
-    : loop_(loop), inner_(inner), disk_(std::move(disk)) {
-  if (!disk_) return;
+    : loop_(loop), inner_(inner) {
+  if (disk) replace_disk(std::move(disk));
+}
+
+void CachingSource::replace_disk(std::shared_ptr<DiskCache> disk) {
+  disk_ = std::move(disk);
+  std::erase_if(read_disks_, [&](const auto& other) {
+    return other->get_settings().directory == disk_->get_settings().directory;
+  });
+  read_disks_.insert(read_disks_.begin(), disk_);
   eviction_ = evict_excess();
   eviction_.start();
 }
@@ -34,6 +42,16 @@ Task<Result<>> CachingSource::restore_chunk(ChunkAddress address, Payload chunk)
 
 Task<Result<Payload>> CachingSource::read_or_fetch_chunk(ChunkAddress address,
                                                          std::function<void()> on_overdue) {
+  while (true) {
+    const std::shared_ptr<DiskCache> disk = disk_;
+    Result<Payload> chunk = co_await try_read_or_fetch(address, on_overdue);
+    // A cache that was adopted meanwhile may have the chunk.
+    if (chunk || disk_ == disk) co_return chunk;
+  }
+}
+
+Task<Result<Payload>> CachingSource::try_read_or_fetch(ChunkAddress address,
+                                                       std::function<void()> on_overdue) {
   if (!disk_) co_return co_await fetch_and_write_chunk(address, std::move(on_overdue));
   Condition changed(loop_);
   std::optional<std::optional<Payload>> cached;
@@ -51,13 +69,18 @@ Task<Result<Payload>> CachingSource::read_or_fetch_chunk(ChunkAddress address,
       store_result(fetch_and_write_chunk(address, std::move(on_overdue)), fetched, changed);
   fetch.start();
   while (!fetched && !(cached && *cached)) co_await changed.wait();
+  if (!cached && !*fetched)
+    co_await wait_until(loop_, changed, kLastReadTimeout, [&] { return cached.has_value(); });
   if (cached && *cached) co_return **cached;
   co_return *fetched;
 }
 
 Task<std::optional<Payload>> CachingSource::read_chunk(ChunkAddress address) {
-  std::optional<Payload> chunk =
-      co_await reads_.run_call(std::bind_front(&DiskCache::read_chunk, disk_, address));
+  std::optional<Payload> chunk;
+  for (size_t index = 0; !chunk && index < read_disks_.size(); ++index) {
+    chunk = co_await reads_.run_call(
+        std::bind_front(&DiskCache::read_chunk, read_disks_[index], address));
+  }
   if (chunk) hit_bytes_ += chunk->get_size();
   co_return chunk;
 }

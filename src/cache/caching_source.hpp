@@ -7,11 +7,14 @@
 namespace larkspur::cache {
 
 // A read-through cache in front of `inner`. No failure of the cache fails a fetch, and one
-// that hangs delays it by at most twice CallQueue::kStallTimeout.
+// that hangs delays a successful one by at most twice CallQueue::kStallTimeout.
 class CachingSource final : public ChunkSource {
  public:
   // With a null `disk`, it only forwards. It starts to evict what exceeds the capacity.
   CachingSource(EventLoop& loop, ChunkSource& inner, std::shared_ptr<DiskCache> disk);
+
+  // Writes to `disk` from now on. The earlier cache is still read, since it may have pins.
+  void replace_disk(std::shared_ptr<DiskCache> disk);
 
   Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
   Task<Result<Payload>> fetch_redundant_chunk(ChunkAddress address,
@@ -29,8 +32,11 @@ class CachingSource final : public ChunkSource {
 
  private:
   static constexpr size_t kMaxReadCount = 4;
+  // How long a stalled read is awaited after the fetch has failed. A drive spins up within it.
+  static constexpr Duration kLastReadTimeout = 30s;
 
   Task<Result<Payload>> read_or_fetch_chunk(ChunkAddress address, std::function<void()> on_overdue);
+  Task<Result<Payload>> try_read_or_fetch(ChunkAddress address, std::function<void()> on_overdue);
   Task<std::optional<Payload>> read_chunk(ChunkAddress address);
   Task<Result<Payload>> fetch_and_write_chunk(ChunkAddress address,
                                               std::function<void()> on_overdue);
@@ -41,6 +47,7 @@ class CachingSource final : public ChunkSource {
   EventLoop& loop_;
   ChunkSource& inner_;
   std::shared_ptr<DiskCache> disk_;
+  std::vector<std::shared_ptr<DiskCache>> read_disks_;  // `disk_`, and then the earlier ones.
   CallQueue reads_{loop_, kMaxReadCount};
   CallQueue writes_{loop_, 1};
   uint64_t fetched_bytes_ = 0;

@@ -5,58 +5,106 @@
 namespace larkspur::cache {
 namespace {
 
-// Bounds the load on the ledger from requests for unknown names.
-constexpr Duration kMinPollInterval = 1s;
+// Also after a failure, which requests would otherwise repeat without a pause.
+constexpr Duration kRetryInterval = 1s;
+
+bool is_unreachable(const Result<>& exchange) {
+  return !exchange && is_temporary(exchange.error().code);
+}
 
 }  // namespace
 
-CatalogFollower::CatalogFollower(Session& session, Catalog& catalog)
-    : job_(session, {.on_message =
-                         [this](spdlog::level::level_enum level, const std::string& text) {
-                           if (std::exchange(last_warning_, text) != text) spdlog::log(level, text);
-                         }}),
-      catalog_(catalog),
-      poll_requested_(job_.get_loop()),
-      poll_ended_(job_.get_loop()),
-      tasks_(job_.get_loop()) {}
+CatalogFollower::CatalogFollower(Source source, Duration min_poll_interval,
+                                 SourceRenewal renew_source)
+    : state_(make_state(std::move(source))),
+      loop_(state_->job.get_loop()),
+      min_poll_interval_(min_poll_interval),
+      renew_source_(std::move(renew_source)),
+      requested_start_time_(loop_.get_time()),
+      poll_requested_(loop_),
+      poll_ended_(loop_),
+      tasks_(loop_) {}
+
+std::shared_ptr<CatalogFollower::State> CatalogFollower::make_state(Source source) {
+  const auto log_once = [this](spdlog::level::level_enum level, const std::string& text) {
+    if (std::exchange(last_warning_, text) != text) spdlog::log(level, text);
+  };
+  return std::make_shared<State>(std::move(source), JobOptions{.on_message = log_once});
+}
+
+bool CatalogFollower::is_synchronized() const {
+  return last_poll_ && last_poll_->result && last_poll_->has_reached_ledger;
+}
+
+Task<Result<>> CatalogFollower::wait_for_records(Duration max_age, Duration timeout) {
+  const TimePoint min_start_time = loop_.get_time() - max_age;
+  const auto has_answer = [&] {
+    return last_poll_ && (last_poll_->start_time >= min_start_time ||
+                          (is_ledger_unreachable_ && !last_poll_->has_reached_ledger));
+  };
+  requested_start_time_ = std::max(requested_start_time_, min_start_time);
+  poll_requested_.notify_all();
+  if (tasks_.get_task_count() == 0) tasks_.spawn(poll_ledger());
+  if (co_await wait_until(loop_, poll_ended_, timeout, has_answer)) co_return last_poll_->result;
+  co_return make_error(ErrorCode::kBusy,
+                       "the catalog's new records are still being read after {:.0f} s",
+                       to_seconds(timeout));
+}
 
 Task<Result<LinkPath>> CatalogFollower::resolve_name(std::string text) {
-  const auto is_known = [&] {
-    const auto upload = catalog_.get_index().find_name(text.substr(0, text.find('/')));
-    return !upload || upload->has_value();
-  };
-  if (!status_ || !*status_ || !is_known()) co_await wait_for_poll();
-  CO_RETURN_IF_ERROR(*status_);
-  if (!is_known()) CO_RETURN_IF_ERROR((*status_)->completeness);
-  co_return co_await resolve_in_catalog(job_, catalog_, std::move(text));
+  const std::shared_ptr<State> state = state_;
+  const auto upload = state->source.catalog.get_index().find_name(text.substr(0, text.find('/')));
+  if (upload && !*upload && !resembles_link(text)) {
+    if (!is_synchronized()) {
+      co_return make_error(
+          ErrorCode::kLedgerUnavailable,
+          "uploads from other computers may be missing: the ledger's catalog was not read");
+    }
+    CO_RETURN_IF_ERROR(state->source.catalog.get_index().check_all_decided());
+  }
+  co_return co_await resolve_in_catalog(state->job, state->source.catalog, std::move(text));
 }
 
 Link CatalogFollower::find_current_link(const Link& link) const {
-  const auto upload = catalog_.get_index().find_link(link.to_text());
+  const auto upload = get_catalog().get_index().find_link(link.to_text());
   return upload ? Link::from_text(upload->link()).value_or(link) : link;
 }
 
-Task<> CatalogFollower::wait_for_poll() {
-  if (tasks_.get_task_count() == 0) tasks_.spawn(poll_ledger());
-  is_poll_requested_ = true;
-  poll_requested_.notify_all();
-  co_await poll_ended_.wait();
+Task<CatalogFollower::Poll> CatalogFollower::run_poll() {
+  Poll poll{loop_.get_time()};
+  const auto record_exchange = [&](const Result<>& exchange) {
+    is_ledger_unreachable_ = is_unreachable(exchange);
+    poll.has_reached_ledger = !is_ledger_unreachable_;
+    if (poll.has_reached_ledger) poll.result = exchange;
+  };
+  std::shared_ptr<State> state = state_;
+  if (renew_source_) {
+    if (auto source = renew_source_()) state = make_state(*std::move(source));
+  }
+  const Result<> loaded = co_await state->source.catalog.poll_ledger(state->job, record_exchange);
+  if (!loaded) poll.result = std::unexpected(loaded.error());
+  // The new catalog was empty until now.
+  state_ = state;
+  co_return poll;
 }
 
 Task<> CatalogFollower::poll_ledger() {
   while (true) {
-    status_ = co_await catalog_.synchronize_for_listing(job_);
-    if (!*status_) {
-      job_.log_warning("projects no longer follow their changes: {}", status_->error().message);
-    } else if (!(*status_)->is_synchronized) {
-      job_.log_warning("the ledger does not answer, so projects show their last known version");
-    } else if (const Result<>& completeness = (*status_)->completeness; !completeness) {
-      job_.log_warning("a project may show an earlier version: {}", completeness.error().message);
-    }
-    is_poll_requested_ = false;
+    last_poll_ = co_await run_poll();
     poll_ended_.notify_all();
-    co_await sleep_for(job_.get_loop(), kMinPollInterval);
-    if (!is_poll_requested_) co_await poll_requested_.wait_for(kPollInterval - kMinPollInterval);
+    if (!last_poll_->result) {
+      state_->job.log_warning("projects cannot be read by name: {}",
+                              last_poll_->result.error().message);
+    } else if (is_ledger_unreachable_) {
+      state_->job.log_warning(
+          "the ledger does not answer, so projects show their last known version");
+    }
+    const TimePoint start_time = last_poll_->start_time;
+    co_await sleep_for(loop_, is_synchronized() ? min_poll_interval_ : kRetryInterval);
+    // The last known state must not outlast an outage.
+    co_await wait_until(loop_, poll_requested_, start_time + kPollInterval - loop_.get_time(), [&] {
+      return is_ledger_unreachable_ || requested_start_time_ > start_time;
+    });
   }
 }
 

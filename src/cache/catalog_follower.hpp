@@ -4,32 +4,65 @@
 
 namespace larkspur::cache {
 
-// Keeps a Catalog at most seconds behind the ledger, from its first use on. While the ledger does
-// not answer, the catalog is the home's copy.
+// Decides for all servers whether their catalog may answer. It follows the ledger from its first
+// use on, and gives the last known state only while the ledger cannot be reached.
 class CatalogFollower {
  public:
   static constexpr Duration kPollInterval = 8s;
 
-  CatalogFollower(Session& session, Catalog& catalog);
+  // A session and a catalog that no commit locks.
+  struct Source {
+    Session& session;
+    Catalog& catalog;
+    std::shared_ptr<void> owner{};
+  };
+  // Returns another Source if the home has a new secret.
+  using SourceRenewal = std::function<std::optional<Source>()>;
 
-  bool is_synchronized() const {
-    return status_ && *status_ && (*status_)->is_synchronized && (*status_)->completeness;
-  }
-  // Resolves "NAME[/PATH]". Only an unknown name waits for the ledger, after the first call.
+  // `min_poll_interval` bounds the load on the ledger that requests can cause.
+  CatalogFollower(Source source, Duration min_poll_interval, SourceRenewal renew_source = {});
+
+  // Returns once the catalog has all records that the ledger had `max_age` before the call, or the
+  // ledger cannot be reached. Fails if they cannot be read, or are still being read after
+  // `timeout`.
+  Task<Result<>> wait_for_records(Duration max_age, Duration timeout);
+  // The reference is valid until the caller suspends.
+  const Catalog& get_catalog() const { return state_->source.catalog; }
+  bool is_ledger_unreachable() const { return is_ledger_unreachable_; }
+  // Returns whether the last poll has read the ledger's whole catalog.
+  bool is_synchronized() const;
+
+  // Resolves "NAME[/PATH]", after wait_for_records.
   Task<Result<LinkPath>> resolve_name(std::string text);
   // Returns the link of the listed upload that has replaced `link`, or else `link`.
   Link find_current_link(const Link& link) const;
 
  private:
-  Task<> poll_ledger();
-  Task<> wait_for_poll();
+  struct State {
+    State(Source new_source, JobOptions options)
+        : source(std::move(new_source)), job(source.session, std::move(options)) {}
 
-  // It has no retry_duration, so that each poll is one short attempt.
-  Job job_;
-  Catalog& catalog_;
+    Source source;
+    Job job;  // It has no retry_duration, so that each poll is one short attempt.
+  };
+  struct Poll {
+    TimePoint start_time;
+    Result<> result{};
+    bool has_reached_ledger = false;
+  };
+
+  std::shared_ptr<State> make_state(Source source);
+  Task<Poll> run_poll();
+  Task<> poll_ledger();
+
   std::string last_warning_;
-  std::optional<Result<CatalogStatus>> status_;
-  bool is_poll_requested_ = false;
+  std::shared_ptr<State> state_;
+  EventLoop& loop_;
+  Duration min_poll_interval_;
+  SourceRenewal renew_source_;
+  std::optional<Poll> last_poll_;
+  bool is_ledger_unreachable_ = false;  // According to the running poll, or else to the last one.
+  TimePoint requested_start_time_;      // A waiter needs a poll that starts no earlier.
   Condition poll_requested_;
   Condition poll_ended_;
   TaskScope tasks_;

@@ -68,6 +68,10 @@ CacheSettings HomeRecords::read_settings(const CacheOptions& options) const {
           options.capacity_bytes.value_or(settings.capacity_bytes)};
 }
 
+std::string HomeRecords::read_settings_bytes() const {
+  return read_file(home_ / kSettingsFileName, kMaxRecordSize).value_or("");
+}
+
 Result<> HomeRecords::write_settings(const CacheSettings& settings) const {
   wire::CacheSettings record;
   record.set_directory(encode_directory(home_, settings.directory));
@@ -107,7 +111,11 @@ Result<> HomeRecords::write_pin(const PinRecord& pin) const {
                     Overwrite::kYes);
 }
 
-bool HomeRecords::has_pin(const PinRecord& pin) const { return !is_absent(get_pin_path(pin.id)); }
+Result<PinRecord> HomeRecords::reread_pin(const PinRecord& pin) const {
+  return read_pin(home_, get_pin_path(pin.id));
+}
+
+Result<LockFile> HomeRecords::lock_pins() const { return LockFile::acquire(home_ / "pins.lock"); }
 
 Result<> HomeRecords::remove_pin(const PinRecord& pin) const {
   std::error_code error;

@@ -2,6 +2,7 @@
 
 #include "archive/link.hpp"
 #include "cache/disk_cache.hpp"
+#include "home/home_locks.hpp"
 
 // What a home knows of its cache. Links and names are secret, so they are here and not in the
 // cache. All methods block.
@@ -36,12 +37,17 @@ class HomeRecords {
 
   // Returns the last settings, or the defaults, with the changes of `options`.
   CacheSettings read_settings(const CacheOptions& options) const;
+  // Returns what changes with the last settings, without an access of the cache.
+  std::string read_settings_bytes() const;
   Result<> write_settings(const CacheSettings& settings) const;
 
   // Warns of a damaged record, and omits it.
   std::vector<PinRecord> list_pins() const;
   Result<> write_pin(const PinRecord& pin) const;
-  bool has_pin(const PinRecord& pin) const;
+  // Fails with kNotFound if the pin was released.
+  Result<PinRecord> reread_pin(const PinRecord& pin) const;
+  // Excludes the other processes that change a pin's `offline_link`. Fails with kBusy.
+  Result<LockFile> lock_pins() const;
   Result<> remove_pin(const PinRecord& pin) const;
 
  private:

@@ -74,18 +74,25 @@ Task<Result<>> Pinner::create_pin(PinRecord pin, Progress& progress) {
 }
 
 Task<Result<>> Pinner::advance_pin(PinRecord pin, Link link) {
-  pin.offline_link = link;
+  const Link earlier_link = std::exchange(pin.offline_link, link);
   CO_ASSIGN_OR_RETURN(const ChunkSlices directories,
                       co_await list_slices({.link = link}, Extent::kDirectories));
   CO_RETURN_IF_ERROR(
       co_await pin_chunks(get_directory_list_name(pin), directories, [](uint64_t) {}));
-  co_return co_await disk_calls_.run_call([disk = disk_, records = records_, pin]() -> Result<> {
-    // Another process may have released it meanwhile.
-    if (!records.has_pin(pin)) return release_pin(records, pin);
-    RETURN_IF_ERROR(records.write_pin(pin));
-    return tolerate_damaged_list(
-        disk->remove_pin_lists(get_directory_list_prefix(pin), get_directory_list_name(pin)));
-  });
+  co_return co_await disk_calls_.run_call(
+      [disk = disk_, records = records_, pin, earlier_link]() -> Result<> {
+        ASSIGN_OR_RETURN(const LockFile lock, records.lock_pins());
+        // Another process may have released it meanwhile, or advanced it and removed the new list.
+        const Result<PinRecord> current = records.reread_pin(pin);
+        if (!current && current.error().code == ErrorCode::kNotFound)
+          return release_pin(records, pin);
+        RETURN_IF_ERROR(current);
+        if (current->offline_link != earlier_link)
+          return make_error(ErrorCode::kBusy, "another process has advanced the pin");
+        RETURN_IF_ERROR(records.write_pin(pin));
+        return tolerate_damaged_list(
+            disk->remove_pin_lists(get_directory_list_prefix(pin), get_directory_list_name(pin)));
+      });
 }
 
 Task<std::vector<PinRecord>> Pinner::list_complete_pins() {

@@ -19,7 +19,8 @@ class Pinner {
   // Returns once the chunks are durable. If they do not fit, it fails with kDiskFull before it
   // fetches any file. After an interruption the pin is incomplete, and a repetition resumes it.
   Task<Result<>> create_pin(PinRecord pin, Progress& progress);
-  // Pins the directories of `link` instead of those of `pin.offline_link`.
+  // Pins the directories of `link` instead of those of `pin.offline_link`. Fails with kBusy if
+  // another process advances it too.
   Task<Result<>> advance_pin(PinRecord pin, Link link);
   // Omits those of other caches.
   Task<std::vector<PinRecord>> list_complete_pins();

@@ -1,9 +1,8 @@
 #include "cache/workspace.hpp"
 
 #include "archive/mount_point_log.hpp"
-#include "catalog/edit_history.hpp"
+#include "cache/pin_replacement.hpp"
 #include "catalog/location.hpp"
-#include "core/unicode.hpp"
 #include "home/pasted_text.hpp"
 
 namespace larkspur::cache {
@@ -13,6 +12,13 @@ namespace {
 constexpr Duration kPinnedNameTimeout = 7s;
 // Longer than a drive takes to spin up.
 constexpr Duration kOpenTimeout = 15s;
+// With the kernel's cache, a name then follows its project within 15 s.
+constexpr Duration kMaxCatalogAge = CatalogFollower::kPollInterval + 1s;
+// Bounds the load on the ledger from requests for unknown names.
+constexpr Duration kMinPollInterval = 1s;
+constexpr Duration kMinCatalogTimeout = 20s;
+constexpr Duration kSettingsInterval = 1s;
+constexpr int kMaxAdvanceAttemptCount = 30;
 
 std::optional<HomeRecords> open_records(const std::optional<std::filesystem::path>& home) {
   return home.transform([](const std::filesystem::path& path) { return HomeRecords(path); });
@@ -25,10 +31,6 @@ CacheSettings update_settings(const std::optional<HomeRecords>& records,
             options.directory ? options.capacity_bytes.value_or(kDefaultCapacityBytes) : 0};
   }
   CacheSettings settings = records->read_settings(options);
-  if (options.directory || options.capacity_bytes) {
-    if (const Result<> written = records->write_settings(settings); !written)
-      spdlog::warn("{}", written.error().message);
-  }
   for (PinRecord& pin : records->list_pins()) {
     if (pin.cache_directory == settings.directory) continue;
     // The cache may have moved, and left a symbolic link.
@@ -45,9 +47,29 @@ Result<std::shared_ptr<DiskCache>> open_disk(const std::optional<HomeRecords>& r
                                              const std::filesystem::path& home,
                                              const CacheOptions& options) {
   const CacheSettings settings = update_settings(records, options);
-  if (settings.capacity_bytes == 0) return nullptr;
+  Result<std::shared_ptr<DiskCache>> disk = nullptr;
+  if (settings.capacity_bytes > 0) {
+    RETURN_IF_ERROR(MountPointLog(home).check_and_add_drive(settings.directory));
+    if (options.directory) RETURN_IF_ERROR(ensure_directory(settings.directory));
+    disk = DiskCache::open(settings);
+  }
+  // A mistyped directory must not take the pins out of later commands.
+  if (!disk && disk.error().code != ErrorCode::kDiskFull) return disk;
+  if (records && (options.directory || options.capacity_bytes)) {
+    if (const Result<> written = records->write_settings(settings); !written)
+      spdlog::warn("{}", written.error().message);
+  }
+  return disk;
+}
+
+// Returns null unless the home's settings name a cache that a server with `options` uses.
+Result<std::shared_ptr<DiskCache>> reopen_disk(const std::filesystem::path& home,
+                                               const CacheOptions& options) {
+  const HomeRecords records(home);
+  const CacheSettings settings = records.read_settings(options);
+  if (settings.capacity_bytes == 0 || settings.directory != records.read_settings({}).directory)
+    return nullptr;
   RETURN_IF_ERROR(MountPointLog(home).check_and_add_drive(settings.directory));
-  if (options.directory) RETURN_IF_ERROR(ensure_directory(settings.directory));
   return DiskCache::open(settings);
 }
 
@@ -55,40 +77,18 @@ std::string normalize_path(std::string_view path) {
   return fmt::to_string(fmt::join(split_path(path), "/"));
 }
 
-// The suffix keeps a pinned link from answering for a project that has the name of its root.
-std::string describe_link(const Entry& root, const LinkPath& location) {
-  wire::CatalogEntry upload;
-  upload.set_link(location.link.to_text());
-  return fmt::format("{}@{}/{}", root.metadata.name, compute_upload_id(upload), location.path);
-}
-
-bool is_at_or_below(const std::string& path, const std::string& ancestor) {
-  return ancestor.empty() || (path + "/").starts_with(ancestor + "/");
-}
-
-// Returns whether a move before `link` has taken files of `pinned` out of its path.
-bool has_moved_files(const CatalogIndex& index, const LinkPath& pinned, const Link& link) {
-  const std::string path = normalize_unicode(pinned.path);
-  return std::ranges::any_of(
-      list_edits(index, link.to_text(), pinned.link.to_text()),
-      [&](const wire::CatalogEntry& entry) {
-        const std::string source = normalize_unicode(entry.edit().path());
-        return entry.edit().kind() == wire::CatalogEdit::KIND_MOVE &&
-               (is_at_or_below(path, source) || is_at_or_below(source, path)) &&
-               !is_at_or_below(normalize_unicode(entry.edit().new_path()), path);
-      });
-}
-
 }  // namespace
 
 Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
                                                  std::optional<std::filesystem::path> home,
-                                                 Catalog* catalog, CacheOptions options) {
+                                                 Catalog* catalog, CacheOptions options,
+                                                 CatalogFollower::SourceRenewal renew_source) {
   std::optional<HomeRecords> records = open_records(home);
+  std::string settings_bytes = records ? records->read_settings_bytes() : "";
   auto disk = co_await run_with_timeout(
       job.get_loop(), kOpenTimeout,
       run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
-                    std::bind_front(open_disk, records, home.value_or(""), std::move(options))));
+                    std::bind_front(open_disk, records, home.value_or(""), options)));
   if (!disk && disk.error().code == ErrorCode::kTimeout)
     disk.error().message.insert(0, "the cache's directory does not answer: ");
   if (!disk) {
@@ -96,70 +96,150 @@ Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
   } else if (*disk == nullptr) {
     disk = make_error(ErrorCode::kInvalidArgument, "the cache is off; pass --cache-size");
   }
-  co_return std::make_unique<Workspace>(job, std::move(records), catalog, std::move(disk));
+  auto workspace =
+      std::make_unique<Workspace>(job, records, catalog, std::move(disk), std::move(renew_source));
+  if (records && job.get_options().is_server) {
+    workspace->tasks_.spawn(
+        workspace->follow_settings(*home, std::move(options), std::move(settings_bytes)));
+  }
+  co_return workspace;
 }
 
 Workspace::Workspace(Job& job, std::optional<HomeRecords> records, Catalog* catalog,
-                     Result<std::shared_ptr<DiskCache>> disk)
+                     Result<std::shared_ptr<DiskCache>> disk,
+                     CatalogFollower::SourceRenewal renew_source)
     : job_(job),
       catalog_(catalog),
       records_(std::move(records)),
       disk_(std::move(disk)),
-      source_(job.get_loop(), job, disk_.value_or(nullptr)),
+      source_(job.get_loop(), job, nullptr),
       reader_(job.get_loop(), source_) {
-  if (catalog != nullptr) follower_.emplace(job.get_session(), *catalog);
-  if (!disk_ || !records_) return;
-  pinner_.emplace(job.get_loop(), source_, *disk_, *records_);
-  if (follower_) versions_.emplace(job.get_reader(), *follower_, *pinner_);
+  if (catalog != nullptr) {
+    follower_.emplace(CatalogFollower::Source{job.get_session(), *catalog}, kMinPollInterval,
+                      std::move(renew_source));
+  }
+  if (disk_) use_disk(*disk_);
+}
+
+void Workspace::use_disk(std::shared_ptr<DiskCache> disk) {
+  disk_ = disk;
+  source_.replace_disk(disk);
+  if (!records_) return;
+  pinner_ = std::make_shared<Pinner>(job_.get_loop(), source_, std::move(disk), *records_);
+  if (follower_)
+    versions_ = std::make_shared<VersionSelector>(job_.get_loop(), job_, *follower_, pinner_);
+}
+
+Task<> Workspace::follow_settings(std::filesystem::path home, CacheOptions options,
+                                  std::string settings_bytes) {
+  EventLoop& loop = job_.get_loop();
+  while (true) {
+    co_await sleep_for(loop, kSettingsInterval);
+    const std::string bytes = co_await run_offloaded(
+        loop, WorkKind::kBlockingIo, std::bind_front(&HomeRecords::read_settings_bytes, *records_));
+    if (std::exchange(settings_bytes, bytes) == bytes) continue;
+    const auto disk = co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                             std::bind_front(reopen_disk, home, options));
+    if (!disk) {
+      spdlog::warn("the home's new cache is unusable: {}", disk.error().message);
+    } else if (*disk && (!disk_ || (*disk_)->get_settings() != (*disk)->get_settings())) {
+      use_disk(*disk);
+      // The pins of the new cache advance without a further request.
+      if (follower_ && follower_->is_synchronized()) versions_->start_advancing();
+    }
+  }
 }
 
 bool Workspace::is_name(const std::string& text) const {
-  return follower_ && !parse_pasted_link(text) && !resembles_link(text);
+  return follower_ && !parse_pasted_link(text);
 }
 
 Task<Result<LinkPath>> Workspace::resolve_text(std::string text) {
   if (!is_name(text)) co_return co_await resolve_link(reader_, std::move(text));
   CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_name(std::move(text)));
-  location.link = co_await find_readable_version(location.link);
+  location.link = co_await select_version(location.link);
   co_return location;
+}
+
+Task<Result<>> Workspace::wait_for_records(Duration max_age) {
+  return follower_->wait_for_records(
+      max_age, std::max(job_.get_options().retry_duration.value_or(0s), kMinCatalogTimeout));
+}
+
+Task<Result<LinkPath>> Workspace::resolve_listed_name(std::string text) {
+  const TimePoint start_time = job_.get_loop().get_time();
+  CO_RETURN_IF_ERROR(co_await wait_for_records(kMaxCatalogAge));
+  if (const auto location = co_await follower_->resolve_name(text)) co_return location;
+  // Another computer may just have created the project.
+  CO_RETURN_IF_ERROR(co_await wait_for_records(job_.get_loop().get_time() - start_time));
+  co_return co_await follower_->resolve_name(std::move(text));
 }
 
 // Without the network, a catalog may be unable to validate the home's records.
 Task<Result<LinkPath>> Workspace::resolve_name(std::string text) {
-  if (follower_->is_synchronized()) co_return co_await follower_->resolve_name(std::move(text));
+  EventLoop& loop = job_.get_loop();
+  std::optional<Result<LinkPath>> location;
+  Condition resolved(loop);
+  Task<> resolution = store_result(resolve_listed_name(text), location, resolved);
+  resolution.start();
+  // Only the first requests wait for the catalog before they use a pin.
+  if (!first_name_time_) first_name_time_ = loop.get_time();
+  for (Duration timeout = *first_name_time_ + kPinnedNameTimeout - loop.get_time();; timeout = 1s) {
+    const bool has_ended =
+        co_await wait_until(loop, resolved, timeout, [&] { return location.has_value(); });
+    if (has_ended && (*location || !is_temporary(location->error().code))) co_return *location;
+    if (follower_->is_ledger_unreachable()) {
+      if (const auto pinned = co_await find_pinned_name(text)) co_return *pinned;
+    }
+    if (has_ended) co_return *location;
+  }
+}
+
+Task<std::optional<LinkPath>> Workspace::find_pinned_name(std::string text) {
   const std::string name = text.substr(0, text.find('/'));
-  const std::vector<PinRecord> pins = co_await list_pins();
-  const auto pin = std::ranges::find_if(pins, [&](const PinRecord& record) {
-    return record.is_complete && record.account == get_account() && !name.empty() &&
-           is_at_or_below(record.name, name);
-  });
-  if (pin == pins.end()) co_return co_await follower_->resolve_name(std::move(text));
-  const auto location =
-      co_await run_with_timeout(job_.get_loop(), kPinnedNameTimeout, follower_->resolve_name(text));
-  if (location || !is_temporary(location.error().code)) co_return location;
-  co_return LinkPath::from_text(pin->offline_link.to_text() + text.substr(name.size()));
+  for (const PinRecord& pin : co_await list_pins()) {
+    if (!pin.is_complete || pin.account != get_account() || name.empty() ||
+        !is_at_or_below(pin.name, name))
+      continue;
+    const Link link = follower_->find_current_link(pin.offline_link);
+    if (const auto location = LinkPath::from_text(link.to_text() + text.substr(name.size())))
+      co_return *location;
+  }
+  co_return std::nullopt;
+}
+
+Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
+  if (name.confirmed_link) {
+    CO_RETURN_IF_ERROR(co_await wait_for_records(kMaxCatalogAge));
+    const Catalog& catalog = follower_->get_catalog();
+    if (const auto project = catalog.get_index().find_link(name.confirmed_link->to_text())) {
+      if (!follower_->is_ledger_unreachable()) {
+        CO_RETURN_IF_ERROR(catalog.check_current());
+        CO_RETURN_IF_ERROR(catalog.get_index().check_decided(project->link()));
+      }
+      co_return LinkPath::from_text(
+          project->link() + name.text.substr(std::min(name.text.find('/'), name.text.size())));
+    }
+  }
+  CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_name(name.text));
+  if (follower_->is_synchronized()) name.confirmed_link = location.link;
+  co_return location;
+}
+
+Task<Result<Entry>> Workspace::open_current_entry(FollowedName& name) {
+  CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_followed_name(name));
+  location.link = co_await select_version(location.link);
+  co_return co_await reader_.open_entry(std::move(location));
 }
 
 std::string Workspace::get_account() const {
   return job_.get_secret().derive_account_id().to_text();
 }
 
-Task<Entry> Workspace::wait_for_change(LinkPath& location) {
-  while (true) {
-    co_await sleep_for(job_.get_loop(), 1s);
-    const Link link = co_await find_readable_version(location.link);
-    if (link == location.link) continue;
-    const Result<Entry> entry = co_await reader_.open_entry({link, location.path});
-    if (!entry && entry.error().code != ErrorCode::kNotFound) continue;
-    location.link = link;
-    co_return entry.value_or(Entry{.metadata = {.type = EntryType::kDirectory, .mode = 0555}});
-  }
-}
-
-Task<Link> Workspace::find_readable_version(Link link) {
-  if (follower_) link = follower_->find_current_link(link);
-  if (versions_) link = co_await versions_->select_version(link);
-  co_return link;
+Task<Link> Workspace::select_version(Link current_link) {
+  const std::shared_ptr<VersionSelector> versions = versions_;
+  if (!versions) co_return current_link;
+  co_return co_await versions->select_version(current_link);
 }
 
 Task<std::vector<PinRecord>> Workspace::list_pins() const {
@@ -183,23 +263,44 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
                 .size = entry.get_totals().size};
   std::vector<PinRecord> replaced_pins;
   for (const PinRecord& other : co_await list_pins()) {
-    if (other.location.path != location.path || !is_same_upload(other.location.link, location.link))
+    if (other.location.path != location.path || is_link_pin(other) != is_link_pin(pin) ||
+        !is_same_upload(other.location.link, location.link))
       continue;
     if (other.location.link == location.link && other.cache_directory == pin.cache_directory) {
       pin.id = other.id;
       pin.is_complete = other.is_complete;
-    } else if (!has_moved_files(catalog_->get_index(), other.location, location.link)) {
+    } else if (other.location.link == location.link || !is_link_pin(other)) {
       replaced_pins.push_back(other);
     }
   }
   CO_RETURN_IF_ERROR(co_await pinner_->create_pin(pin, job_.get_progress()));
-  CO_RETURN_IF_ERROR(co_await release_pins(std::move(replaced_pins)));
-  CO_RETURN_IF_ERROR(co_await advance_pins(location.link));
+  for (const PinRecord& other : replaced_pins) {
+    if (co_await has_moved_files(reader_, catalog_->get_index(), other.location, location.link))
+      continue;
+    CO_RETURN_IF_ERROR(co_await release_pins(std::vector(1, other)));
+    job_.log_notice("this pin replaces the earlier pin of '{}'", other.name);
+  }
+  // The project may have changed while the files were fetched.
+  // Without the ledger, the pin is complete at the version that the home knows.
+  if (is_name(text)) {
+    CO_RETURN_IF_ERROR(co_await wait_for_records(0s));
+  }
+  CO_RETURN_IF_ERROR(co_await advance_pins(follower_->find_current_link(location.link)));
   pin.is_complete = true;
   co_return pin;
 }
 
 Task<Result<>> Workspace::advance_pins(Link link) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Result<> result = co_await try_advance_pins(link);
+    if (result || result.error().code != ErrorCode::kBusy ||
+        attempt_count == kMaxAdvanceAttemptCount)
+      co_return result;
+    co_await sleep_for(job_.get_loop(), 1s);
+  }
+}
+
+Task<Result<>> Workspace::try_advance_pins(Link link) {
   for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
     if (pin.offline_link != link && follower_->find_current_link(pin.offline_link) == link)
       CO_RETURN_IF_ERROR(co_await pinner_->advance_pin(pin, link));

@@ -9,13 +9,22 @@ namespace larkspur::cache {
 // docs/design/cache.md.
 class Workspace {
  public:
+  // What a mount shows. Once the ledger has confirmed the name's project, it follows that through
+  // renames, for as long as that is listed.
+  struct FollowedName {
+    std::string text;
+    std::optional<Link> confirmed_link{};
+  };
+
   // Uses the home's last cache with the changes of `options`, which the home then keeps. Without a
   // home, only options.directory enables a cache. If the cache is unusable or does not answer, it
-  // warns and reads without one. Without a `catalog`, it accepts only links.
+  // warns and reads without one. Without a `catalog`, it accepts only links. A server adopts the
+  // home's later settings, where `options` has none.
   static Task<std::unique_ptr<Workspace>> open(Job& job, std::optional<std::filesystem::path> home,
-                                               Catalog* catalog, CacheOptions options);
+                                               Catalog* catalog, CacheOptions options,
+                                               CatalogFollower::SourceRenewal renew_source = {});
   Workspace(Job& job, std::optional<HomeRecords> records, Catalog* catalog,
-            Result<std::shared_ptr<DiskCache>> disk);
+            Result<std::shared_ptr<DiskCache>> disk, CatalogFollower::SourceRenewal renew_source);
 
   ArchiveReader& get_reader() { return reader_; }
   const CachingSource& get_source() const { return source_; }
@@ -24,25 +33,31 @@ class Workspace {
   bool is_name(const std::string& text) const;
   // Accepts what resolve_location does. A name gives its project's newest readable version.
   Task<Result<LinkPath>> resolve_text(std::string text);
-  // Waits for the next version of the project of `location`, updates that, and returns its entry. A
-  // path that has vanished is an empty directory.
-  Task<Entry> wait_for_change(LinkPath& location);
+  // Returns the present entry of `name`. Fails with kNotFound if the project lacks its path.
+  Task<Result<Entry>> open_current_entry(FollowedName& name);
 
-  // These three require a home. A pin of a path replaces those of the project's earlier versions.
+  // These three require a home. A pin by name replaces those by name of the path's earlier
+  // versions.
   Task<Result<PinRecord>> pin_path(std::string text);
   // Releases the pins at or below the path. Fails with kNotFound if there is none.
   Task<Result<std::vector<PinRecord>>> unpin_path(std::string text);
   Task<std::vector<PinRecord>> list_pins() const;
 
  private:
-  // Returns the newest version of the project of `link`, or the pinned one while that is
-  // unreadable.
-  Task<Link> find_readable_version(Link link);
+  void use_disk(std::shared_ptr<DiskCache> disk);
+  Task<> follow_settings(std::filesystem::path home, CacheOptions options,
+                         std::string settings_bytes);
+  Task<Link> select_version(Link current_link);
+  Task<Result<>> wait_for_records(Duration max_age);
   Task<Result<LinkPath>> resolve_name(std::string text);
+  Task<Result<LinkPath>> resolve_listed_name(std::string text);
+  Task<std::optional<LinkPath>> find_pinned_name(std::string text);
+  Task<Result<LinkPath>> resolve_followed_name(FollowedName& name);
   std::string get_account() const;
   bool is_same_upload(const Link& left, const Link& right) const;
   // Without a network a project shows the version of any one of its pins, so all need the latest.
   Task<Result<>> advance_pins(Link link);
+  Task<Result<>> try_advance_pins(Link link);
   Task<Result<>> release_pins(std::vector<PinRecord> pins);
 
   Job& job_;
@@ -52,8 +67,10 @@ class Workspace {
   CachingSource source_;
   ArchiveReader reader_;
   std::optional<CatalogFollower> follower_;
-  std::optional<Pinner> pinner_;
-  std::optional<VersionSelector> versions_;
+  std::shared_ptr<Pinner> pinner_;
+  std::shared_ptr<VersionSelector> versions_;
+  std::optional<TimePoint> first_name_time_;
+  TaskScope tasks_{job_.get_loop()};
 };
 
 }  // namespace larkspur::cache

@@ -117,7 +117,14 @@ Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
           error->message)};
 }
 
-Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger) {
+Task<Result<>> Catalog::poll_ledger(Job& job, ExchangeObserver on_exchange) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await load_records(job, false, std::move(on_exchange)));
+  co_return {};
+}
+
+Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger,
+                                                         ExchangeObserver on_exchange) {
   if (!log_) {
     CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
     // A team's records may need a later roster than the session has.
@@ -128,11 +135,12 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   const bool is_retried = needs_ledger || job.get_options().retry_duration;
   const Result<> exchange = co_await exchange_records(
       job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
+  if (on_exchange) on_exchange(exchange);
   CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_RETURN_IF_ERROR(add_missing_keys(job));
   if (exchange) {
     CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
-    replication_ = co_await replicate_backlog(job);
+    if (!on_exchange) replication_ = co_await replicate_backlog(job);
     if (!replication_) job.log_warning("{}", replication_.error().message);
     CO_RETURN_IF_ERROR(co_await update_index(job));
   } else if (needs_ledger || exchange.error().code == ErrorCode::kPermissionDenied) {

@@ -20,9 +20,10 @@ class Catalog {
  public:
   // The entry to write, or nullopt if the catalog needs no change.
   using Change = Result<std::optional<wire::CatalogEntry>>;
+  using ExchangeObserver = std::function<void(const Result<>&)>;
   using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
-  // It is empty until one of the next two calls has succeeded, which all others require.
+  // It is empty until one of the next three calls has succeeded, which all others require.
   Catalog(EventLoop& loop, const RecoveryKit& secrets);
 
   // Both also store on the nodes the records that an interrupted command or an earlier release did
@@ -31,6 +32,9 @@ class Catalog {
   // Uses the home's copy if the ledger does not answer promptly. The copy may lack an upload or
   // give a project's earlier link, so the caller only shows it.
   Task<Result<CatalogStatus>> synchronize_for_listing(Job& job);
+  // The same for a server, which stores nothing on the nodes. `on_exchange` gets the result of the
+  // exchange with the ledger, before the new records are validated.
+  Task<Result<>> poll_ledger(Job& job, ExchangeObserver on_exchange);
 
   const CatalogIndex& get_index() const { return index_; }
   // Fails if the index may lack an upload.
@@ -104,7 +108,8 @@ class Catalog {
   //
   // Returns any error of the exchange with the ledger, and fails if the home's copy is unusable
   // too.
-  Task<Result<std::optional<Error>>> load_records(Job& job, bool needs_ledger);
+  Task<Result<std::optional<Error>>> load_records(Job& job, bool needs_ledger,
+                                                  ExchangeObserver on_exchange = {});
   Task<Result<>> update_index(Job& job);
   // Asks the ledger whether the manifests of a team's undecided records are withheld. Its
   // attestation decides them for all members.

@@ -33,21 +33,30 @@ http::Response make_file_response(const Entry& file, const std::string& entity_t
 }  // namespace
 
 Task<Result<>> FileSender::send_file(http::Connection& connection, const http::Request& request,
-                                     const LinkPath& location, const Entry& file) {
+                                     const LinkPath& location, const Entry& file, bool is_mutable) {
   const uint64_t size = file.get_totals().size;
   const std::string entity_tag = compute_entity_tag(file);
-  const auto time_s = get_modification_time(file, reader_.get_loop().get_unix_time());
+  const UnixTime now = reader_.get_loop().get_unix_time();
+  const auto time_s = get_modification_time(file, now);
   const auto date = time_s.and_then(http::format_http_date);
   http::Response response = make_file_response(file, entity_tag, date);
   const bool is_download = http::find_parameter(request.query, "format") == "download";
   response.headers.push_back(
       make_disposition_header(is_download ? "attachment" : "inline", file.metadata.name));
   response.content_length = size;
-  response.status = http::evaluate_preconditions(request, entity_tag, time_s);
+  // A mutable path can get a file whose own time is earlier than that of the one before.
+  const auto has_changed_since = [&](int64_t date_s) {
+    return date_s != time_s && date_s <= to_unix_seconds(now);
+  };
+  response.status = is_mutable && time_s
+                        ? http::evaluate_preconditions(request, entity_tag, has_changed_since)
+                        : http::evaluate_preconditions(request, entity_tag, time_s);
   if (response.status == 412) return send_status(connection, 412, "the file is another version");
   if (response.status == 304 || request.method == "HEAD") return connection.write_header(response);
 
-  const auto range = http::select_range(request, size, entity_tag, date);
+  // There it can also get one with the same time, so a date is no strong validator.
+  const auto range =
+      http::select_range(request, size, entity_tag, is_mutable ? std::nullopt : date);
   if (!range) return send_range(connection, std::move(response), location, file, 0);
   if (range->length == 0) {
     return send_status(connection, 416, fmt::format("the file has {} bytes", size),

@@ -11,8 +11,9 @@ class FileSender {
   FileSender(ArchiveReader& reader, playback::FileReader& files) : reader_(reader), files_(files) {}
 
   // `file` is the entry at `location`.
+  // `is_mutable` holds if the request has named a project, and not a link.
   Task<Result<>> send_file(http::Connection& connection, const http::Request& request,
-                           const LinkPath& location, const Entry& file);
+                           const LinkPath& location, const Entry& file, bool is_mutable);
 
  private:
   Task<Result<playback::InodePtr>> make_inode(LinkPath location, const Entry& file);

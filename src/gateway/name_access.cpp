@@ -10,8 +10,8 @@ bool is_loopback_host(std::string_view host) {
 }
 
 Result<> check_own_request(const http::Request& request) {
-  for (const char* header : {"forwarded", "via", "x-forwarded-for", "x-forwarded-prefix"}) {
-    if (!request.get_header(header).empty())
+  for (const auto& [name, value] : request.headers) {
+    if (name.contains("forwarded") || name.ends_with("-ip") || name == "via")
       return make_error(ErrorCode::kPermissionDenied, "through a proxy, names need --names");
   }
   // Only toward these hosts does a browser say which site has made the request.
@@ -22,6 +22,8 @@ Result<> check_own_request(const http::Request& request) {
   }
   const Endpoint& peer = request.peer_endpoint;
   const Endpoint& server = request.server_endpoint;
+  if (host && host->port != server.port)
+    return make_error(ErrorCode::kPermissionDenied, "through a tunnel, names need --names");
   if (platform::is_own_connection({peer.address.bytes, peer.port},
                                   {server.address.bytes, server.port}))
     return {};

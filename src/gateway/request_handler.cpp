@@ -170,7 +170,8 @@ Task<Result<>> RequestHandler::serve_link(http::Connection& connection,
   if (!format && has_player(entry->metadata.name) && is_browser_navigation(request)) {
     co_return co_await serve_page(connection, request, *location, *entry);
   }
-  co_return co_await files_.send_file(connection, request, *location, *entry);
+  const bool is_mutable = !LinkPath::from_text(path->substr(1));
+  co_return co_await files_.send_file(connection, request, *location, *entry, is_mutable);
 }
 
 Task<Result<>> RequestHandler::serve_directory(http::Connection& connection,

@@ -75,9 +75,15 @@ Task<Result<>> send_error(http::Connection& connection, const Error& error,
                       error.code, parent_url);
 }
 
+std::string compute_content_digest(const Entry& entry) {
+  // A span's key depends on the content below it.
+  std::string keys;
+  for (const Span& span : entry.spans) keys += span.slice.key.get_view();
+  return std::string(compute_sha256({"entity tag", keys}).get_view().substr(0, 16));
+}
+
 std::string compute_entity_tag(const Entry& file) {
-  return fmt::format("\"{}\"",
-                     compute_sha256({Link{file.record}.to_text()}).to_hex().substr(0, 32));
+  return fmt::format("\"{}\"", encode_hex(compute_content_digest(file)));
 }
 
 // A camera's clock may be ahead, and Last-Modified must not be later than Date. The current time

@@ -26,6 +26,8 @@ Task<Result<>> send_error(http::Connection& connection, const Error& error,
                           std::string_view parent_url = "");
 
 // The validators of a file. The time is in Unix seconds, and absent if it is after `now`.
+// Returns 16 bytes, which stay equal when the entry's directory changes.
+std::string compute_content_digest(const Entry& entry);
 std::string compute_entity_tag(const Entry& file);
 std::optional<int64_t> get_modification_time(const Entry& file, UnixTime now);
 

@@ -6,10 +6,18 @@ namespace larkspur::http {
 
 unsigned evaluate_preconditions(const Request& request, const std::string& entity_tag,
                                 std::optional<int64_t> modification_time_s) {
+  std::function<bool(int64_t)> has_changed_since;
+  if (modification_time_s)
+    has_changed_since = [&](int64_t time_s) { return *modification_time_s > time_s; };
+  return evaluate_preconditions(request, entity_tag, has_changed_since);
+}
+
+unsigned evaluate_preconditions(const Request& request, const std::string& entity_tag,
+                                const std::function<bool(int64_t time_s)>& has_changed_since) {
   const auto is_modified_since = [&](const std::string& header) -> std::optional<bool> {
     const std::optional<int64_t> time_s = parse_http_date(header);
-    if (!time_s || !modification_time_s) return std::nullopt;
-    return *modification_time_s > *time_s;
+    if (!time_s || !has_changed_since) return std::nullopt;
+    return has_changed_since(*time_s);
   };
   if (request.get_header("if-match").empty()
           ? is_modified_since(request.get_header("if-unmodified-since")).value_or(false)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "http/message.hpp"
 #include "http/syntax.hpp"
 
@@ -9,6 +11,10 @@ namespace larkspur::http {
 // Returns 412, 304 or 200, in the order of section 13.2.2.
 unsigned evaluate_preconditions(const Request& request, const std::string& entity_tag,
                                 std::optional<int64_t> modification_time_s);
+
+// The same for a resource at a mutable path, whose own time does not tell when it has changed.
+unsigned evaluate_preconditions(const Request& request, const std::string& entity_tag,
+                                const std::function<bool(int64_t time_s)>& has_changed_since);
 
 // Returns nullopt if all `size` bytes are to be sent. `date` is that of Last-Modified.
 std::optional<ByteRange> select_range(const Request& request, uint64_t size,

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/utf8.hpp"
 #include "platform/server_process.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 // Nothing behind a link ever changes.
 constexpr double kImmutableCacheTimeoutSeconds = 1e9;
 constexpr double kMutableCacheTimeoutSeconds = 3;
+constexpr Duration kRootInterval = 1s;
+constexpr Duration kMaxRootAge = 2s;
 constexpr uint64_t kSectorSize = 512;
 // More than one reply holds, of which the kernel may use only a part.
 constexpr size_t kMaxRetainedEntryCount = 256;
@@ -74,15 +77,39 @@ void reply_usage(fuse_req_t request, const Totals& totals) {
 
 }  // namespace
 
-FileSystem::FileSystem(ArchiveReader& reader, Entry root, bool is_mutable)
+FileSystem::FileSystem(ArchiveReader& reader, Entry root, RootLoader load_root)
     : reader_(reader),
-      cache_timeout_s_(is_mutable ? kMutableCacheTimeoutSeconds : kImmutableCacheTimeoutSeconds),
+      load_root_(std::move(load_root)),
+      cache_timeout_s_(load_root_ ? kMutableCacheTimeoutSeconds : kImmutableCacheTimeoutSeconds),
+      root_time_(reader.get_loop().get_time()),
+      root_loaded_(reader.get_loop()),
       files_(reader),
       tasks_(reader.get_loop()) {
   set_root(std::move(root));
+  if (load_root_) tasks_.spawn(follow_root());
+}
+
+Task<> FileSystem::follow_root() {
+  EventLoop& loop = reader_.get_loop();
+  while (true) {
+    co_await sleep_for(loop, kRootInterval);
+    const TimePoint start_time = loop.get_time();
+    const Result<Entry> root = co_await load_root_();
+    if (root && root->record != root_record_) set_root(*root);
+    root_status_ = root ? Result<>() : std::unexpected(root.error());
+    root_time_ = root ? start_time : loop.get_time();
+    root_loaded_.notify_all();
+  }
+}
+
+Task<Result<>> FileSystem::wait_for_root() {
+  const TimePoint min_time = reader_.get_loop().get_time() - kMaxRootAge;
+  while (load_root_ && root_time_ < min_time) co_await root_loaded_.wait();
+  co_return root_status_;
 }
 
 void FileSystem::set_root(Entry root) {
+  root_record_ = root.record;
   only_entry_.reset();
   if (root.metadata.type != EntryType::kDirectory) {
     only_entry_ = std::exchange(root, {.metadata = {.type = EntryType::kDirectory, .mode = 0555}});
@@ -154,20 +181,33 @@ void FileSystem::reply_error(Request request, const Inode& inode, const Error& e
     fuse_reply_err(request.release(), EINTR);
     return;
   }
+  // The C library takes ENOENT for the end of a listing.
+  if (error.code == ErrorCode::kNotFound) {
+    fuse_reply_err(request.release(), ESTALE);
+    return;
+  }
   spdlog::warn("cannot read '{}': {}", escape_text(inode.entry.metadata.name), error.message);
   fuse_reply_err(request.release(), EIO);
 }
 
-Task<Result<InodePtr>> FileSystem::update_directory(InodePtr directory) {
-  const InodePtr root = get_inode(FUSE_ROOT_ID);
-  const Inode* ancestor = directory.get();
+bool FileSystem::is_below_present_root(const Inode& inode) const {
+  const Inode* ancestor = &inode;
   while (ancestor->parent) ancestor = ancestor->parent.get();
-  if (ancestor == root.get()) co_return directory;
-  if (!directory->parent) co_return root;
+  return ancestor == get_inode(FUSE_ROOT_ID).get();
+}
+
+double FileSystem::get_cache_timeout(const Inode& directory) const {
+  return root_status_ && is_below_present_root(directory) ? cache_timeout_s_ : 0;
+}
+
+Task<Result<InodePtr>> FileSystem::update_directory(InodePtr directory) {
+  if (is_below_present_root(*directory)) co_return directory;
+  if (!directory->parent) co_return get_inode(FUSE_ROOT_ID);
   CO_ASSIGN_OR_RETURN(const InodePtr parent, co_await update_directory(directory->parent));
   const Metadata& metadata = directory->entry.metadata;
   CO_ASSIGN_OR_RETURN(auto entry, co_await reader_.find_child(parent->entry, metadata.name));
-  if (!entry || entry->metadata.type != EntryType::kDirectory) entry = Entry{.metadata = metadata};
+  if (!entry || entry->metadata.type != EntryType::kDirectory)
+    co_return make_error(ErrorCode::kNotFound, "the directory was moved or removed");
   InodePtr updated = make_child_inode(parent, *std::move(entry));
   if (const auto known = inodes_.find(updated->number); known != inodes_.end())
     known->second.inode = updated;
@@ -175,6 +215,7 @@ Task<Result<InodePtr>> FileSystem::update_directory(InodePtr directory) {
 }
 
 Task<Result<InodePtr>> FileSystem::open_directory(InodePtr directory) {
+  CO_RETURN_IF_ERROR(co_await wait_for_root());
   CO_ASSIGN_OR_RETURN(directory, co_await update_directory(directory));
   CO_RETURN_IF_ERROR(check_depth(*directory));
   co_return directory;
@@ -189,7 +230,7 @@ Task<> FileSystem::look_up_name(Request request, InodePtr parent, std::string na
   if (only_entry_ && only_entry_->metadata.name == name) *child = only_entry_;
   const InodePtr inode = *child ? make_child_inode(parent, std::move(**child)) : nullptr;
   if (inode) count_lookup(inode);
-  const fuse_entry_param reply = make_entry(inode, cache_timeout_s_);
+  const fuse_entry_param reply = make_entry(inode, get_cache_timeout(*parent));
   fuse_reply_entry(request.release(), &reply);
 }
 
@@ -242,11 +283,14 @@ Task<> FileSystem::read_file(Request request, InodePtr file, uint64_t handle, ui
 
 Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t handle,
                                   off_t offset, size_t size) {
-  const Result<InodePtr> opened = co_await request.run_interruptibly(open_directory(directory));
-  if (!opened) co_return reply_error(std::move(request), *directory, opened.error());
-  directory = *opened;
-  // A listing continues in the version in which it has started.
   if (offset == 0) directories_.erase(handle);
+  if (!directories_.contains(handle)) {
+    const Result<InodePtr> opened = co_await request.run_interruptibly(open_directory(directory));
+    if (!opened) co_return reply_error(std::move(request), *directory, opened.error());
+    directories_[handle].directory = *opened;
+  }
+  OpenDirectory& state = directories_.at(handle);
+  directory = state.directory;
   // An entry takes more than 128 bytes.
   std::string buffer(std::min(size, 128 * kMaxRetainedEntryCount), '\0');
   size_t used_size = 0;
@@ -254,18 +298,17 @@ Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t 
   for (;; ++offset) {
     Result<InodePtr> child = offset == 1 && directory->parent ? directory->parent : directory;
     if (offset >= kDotEntryCount) {
-      child = co_await request.run_interruptibly(
-          get_child(directory, directories_[handle], offset - kDotEntryCount));
+      child = co_await request.run_interruptibly(get_child(state, offset - kDotEntryCount));
     }
     if (!child) {
       // The cursor would continue behind the unreadable entries.
-      directories_.erase(handle);
+      state.cursor.reset();
       co_return reply_error(std::move(request), *directory, child.error());
     }
     if (!*child) break;
     const std::string name =
         offset < kDotEntryCount ? std::string(offset + 1, '.') : (*child)->entry.metadata.name;
-    const fuse_entry_param entry = make_entry(*child, cache_timeout_s_);
+    const fuse_entry_param entry = make_entry(*child, get_cache_timeout(*directory));
     const size_t free_size = buffer.size() - used_size;
     const size_t entry_size = fuse_add_direntry_plus(request.get(), &buffer[used_size], free_size,
                                                      name.c_str(), &entry, offset + 1);
@@ -277,8 +320,8 @@ Task<> FileSystem::read_directory(Request request, InodePtr directory, uint64_t 
   fuse_reply_buf(request.release(), buffer.data(), used_size);
 }
 
-Task<Result<InodePtr>> FileSystem::get_child(InodePtr directory, OpenDirectory& state,
-                                             off_t index) {
+Task<Result<InodePtr>> FileSystem::get_child(OpenDirectory& state, off_t index) {
+  const InodePtr& directory = state.directory;
   if (only_entry_) co_return index == 0 ? make_child_inode(directory, *only_entry_) : nullptr;
   if (!state.cursor || index < state.end_offset - std::ssize(state.entries)) {
     state.cursor.emplace(reader_, directory->entry);

@@ -17,11 +17,12 @@ using playback::InodePtr;
 // the only entry of one.
 class FileSystem {
  public:
-  FileSystem(ArchiveReader& reader, Entry root, bool is_mutable);
+  using RootLoader = std::function<Task<Result<Entry>>()>;
 
-  // Requires `is_mutable`, with which the kernel asks for each name again within seconds. An open
-  // file keeps its content.
-  void set_root(Entry root);
+  // With `load_root`, the tree follows its results, and the kernel asks for each name again within
+  // seconds. Names wait while it is overdue, and fail while it does. An open file keeps its
+  // content.
+  FileSystem(ArchiveReader& reader, Entry root, RootLoader load_root);
 
   // The session's user data must be a FileSystem.
   static fuse_lowlevel_ops get_operations();
@@ -34,6 +35,7 @@ class FileSystem {
     uint64_t lookup_count = 0;
   };
   struct OpenDirectory {
+    InodePtr directory;  // A listing continues in the version in which it has started.
     std::optional<DirectoryCursor> cursor;
     // The entries before `end_offset` that the kernel may not have received.
     std::deque<InodePtr> entries;
@@ -50,7 +52,14 @@ class FileSystem {
   static void reply_error(Request request, const Inode& inode, const Error& error);
   const InodePtr& get_inode(fuse_ino_t number) const { return inodes_.at(number).inode; }
 
-  // Returns the directory at the same path below the present root. One that has vanished is empty.
+  void set_root(Entry root);
+  Task<> follow_root();
+  Task<Result<>> wait_for_root();
+  bool is_below_present_root(const Inode& inode) const;
+  // Returns for how many seconds the kernel may keep the entries of `directory`.
+  double get_cache_timeout(const Inode& directory) const;
+  // Returns the directory at the same path below the present root. Fails with kNotFound if that has
+  // none.
   Task<Result<InodePtr>> update_directory(InodePtr directory);
   // The same, within the limit on the depth.
   Task<Result<InodePtr>> open_directory(InodePtr directory);
@@ -62,10 +71,15 @@ class FileSystem {
   Task<> read_directory(Request request, InodePtr directory, uint64_t handle, off_t offset,
                         size_t size);
   // Returns null after the last entry.
-  Task<Result<InodePtr>> get_child(InodePtr directory, OpenDirectory& state, off_t index);
+  Task<Result<InodePtr>> get_child(OpenDirectory& state, off_t index);
 
   ArchiveReader& reader_;
+  RootLoader load_root_;
   const double cache_timeout_s_;
+  Slice root_record_;
+  Result<> root_status_;
+  TimePoint root_time_;  // At which `root_status_` was true.
+  Condition root_loaded_;
   playback::FileReader files_;
   std::optional<Entry> only_entry_;
   std::unordered_map<fuse_ino_t, KnownInode> inodes_;

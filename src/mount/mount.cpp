@@ -78,10 +78,6 @@ Task<Result<>> wait_for_signal(EventLoop& loop, boost::asio::signal_set& signals
   return arrival.wait_for_result();
 }
 
-Task<> follow_root(mount::FileSystem& file_system, const MountOptions& options) {
-  while (options.wait_for_root) file_system.set_root(co_await options.wait_for_root());
-}
-
 }  // namespace
 
 Task<Result<>> serve_mount(AsioLoop& loop, ArchiveReader& reader, Entry root,
@@ -91,9 +87,7 @@ Task<Result<>> serve_mount(AsioLoop& loop, ArchiveReader& reader, Entry root,
   // Closing the terminal must unmount too, except under nohup.
   boost::asio::signal_set hangup(loop.get_io_context());
   if (!platform::is_signal_ignored(SIGHUP)) hangup.add(SIGHUP);
-  mount::FileSystem file_system(reader, std::move(root), options.wait_for_root != nullptr);
-  TaskScope follower(loop);
-  follower.spawn(follow_root(file_system, options));
+  mount::FileSystem file_system(reader, std::move(root), options.load_root);
   const Session session = create_session(file_system, options);
   if (!session || fuse_session_mount(session.get(), directory.c_str()) != 0) {
     co_return make_error(

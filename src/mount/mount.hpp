@@ -10,8 +10,8 @@ namespace larkspur {
 struct MountOptions {
   std::filesystem::path directory;
   bool allows_other_users = false;
-  // Returns each later version of the root. Empty if that never changes.
-  std::function<Task<Entry>()> wait_for_root{};
+  // For a tree that can change: returns its present root.
+  std::function<Task<Result<Entry>>()> load_root{};
 };
 
 // Serves `root` as a read-only file system on an empty directory, which it creates if necessary.

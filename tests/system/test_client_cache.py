@@ -5,6 +5,7 @@ import os
 import subprocess
 import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -48,6 +49,14 @@ def play_clip(client, upload, clip, *options):
 
 def list_names(directory):
     return sorted(path.name for path in directory.iterdir())
+
+
+def is_listable(directory):
+    try:
+        list_names(directory)
+    except OSError:
+        return False
+    return True
 
 
 def list_files(directory):
@@ -194,9 +203,14 @@ def test_gateway_reveals_no_link_and_shares_no_name_by_default(client, tmp_path)
         assert site.send_request("/day1/A/clip.mov", Sec_Fetch_Site="cross-site")[0] == 403
         assert site.send_request("/day1/A/clip.mov", X_Forwarded_For="192.0.2.1")[0] == 403
         # A browser sends no Sec-Fetch-Site to the last two, which also reach the loopback address.
-        hosts = {"localhost": 200, "[::1]:80": 200, "0.0.0.0:80": 403, "[::ffff:7f00:1]:80": 403}
+        port = urlsplit(site.get_url("")).port
+        hosts = {"localhost": 200, "[::1]": 200, "0.0.0.0": 403, "[::ffff:7f00:1]": 403}
         for host, status in hosts.items():
-            assert site.send_request("/day1/A/clip.mov", Host=host)[0] == status
+            assert site.send_request("/day1/A/clip.mov", Host=f"{host}:{port}")[0] == status
+        assert site.send_request("/day1/A/clip.mov", Host="localhost")[0] == 200
+        # A tunnel from another port, and proxies with other headers.
+        for header in ({"Host": "localhost:1"}, {"X_Real_IP": "::1"}, {"X_Forwarded_Host": "a"}):
+            assert site.send_request("/day1/A/clip.mov", **header)[0] == 403
     with serve_link(client, tmp_path, "Film", "--allow-host=gateway.example.org") as site:
         assert site.send_request("/day1/A/clip.mov")[0] == 400
 
@@ -281,4 +295,4 @@ def test_reader_follows_project_of_team_until_removal(devnet, client, tmp_path):
         client.run_command("team", "remove", "Crew", reader.get_account())
         add_card(client, tmp_path / "C", 1000, "--team=Crew")
         wait_until(lambda: site.send_request("/day1/C/clip.mov")[0] == 403, 30, "C is refused")
-        assert list_names(mount / "day1") == ["A", "B"]
+        wait_until(lambda: not is_listable(mount / "day1"), 30, "the mount fails its listings")

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/location.hpp"
 #include "gateway/name_access.hpp"
 #include "gateway/request_handler.hpp"
 #include "home/pasted_text.hpp"
@@ -13,7 +14,10 @@ namespace {
 Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, bool allows_anyone,
                                     const http::Request& request, std::string text) {
   if (!workspace.is_name(text)) co_return LinkPath::from_text(text);
-  if (!allows_anyone) CO_RETURN_IF_ERROR(gateway::check_own_request(request));
+  if (const Result<> access = allows_anyone ? Result<>() : gateway::check_own_request(request);
+      !access) {
+    co_return resembles_link(text) ? LinkPath::from_text(text) : std::unexpected(access.error());
+  }
   co_return co_await workspace.resolve_text(std::move(text));
 }
 

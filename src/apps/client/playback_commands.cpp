@@ -23,6 +23,18 @@ struct Arguments {
   MountArguments mount;
 };
 
+// Only names need the new secret, so open files and connections outlast a rotation.
+cache::CatalogFollower::SourceRenewal make_source_renewal(CommandContext& context) {
+  return [&context, renewed = std::shared_ptr<Account>()]() mutable
+             -> std::optional<cache::CatalogFollower::Source> {
+    if (!(renewed ? *renewed : context.account).is_secret_outdated()) return std::nullopt;
+    auto account = context.reopen_account();
+    if (!account) return std::nullopt;
+    renewed = *std::move(account);
+    return {{renewed->create_job()->get_session(), renewed->get_catalog(), renewed}};
+  };
+}
+
 Task<Result<>> run_in_workspace(const cache::CacheOptions& options, const WorkspaceCommand& command,
                                 CommandContext& context) {
   const bool has_account = context.job.get_session().has_secret();
@@ -35,7 +47,8 @@ Task<Result<>> run_in_workspace(const cache::CacheOptions& options, const Worksp
                          "with --network, --cache-size needs --cache-dir");
   }
   const auto workspace = co_await Workspace::open(
-      context.job, home_directory, has_account ? &context.account.get_catalog() : nullptr, options);
+      context.job, home_directory, has_account ? &context.account.get_catalog() : nullptr, options,
+      make_source_renewal(context));
   // A server ends by its cancellation.
   const ScopeExit report_traffic([&] {
     Json& json = context.report.get_output().json;

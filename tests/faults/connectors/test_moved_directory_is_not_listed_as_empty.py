@@ -5,8 +5,6 @@ In the control, another directory is moved.
 
 import subprocess
 
-import pytest
-
 from harness.connectors import run_server
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -16,7 +14,6 @@ from harness.programs import wait_until
 CLIP_NAMES = ["A001.mov", "A002.mov"]
 
 
-@pytest.mark.known_bug
 def test_moved_directory_is_not_listed_as_empty(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

@@ -1,0 +1,16 @@
+# A gateway gave names to the users of its owner's proxy or tunnel
+
+**Found by:** a review, and an independent tester (a model), clients.
+
+**Symptom:** Requests with only `X-Real-IP` or `X-Forwarded-Host`, and those through a plain tunnel, read every project by name.
+
+**Cause:** The check knew four headers, and ignored the port in `Host`.
+
+**Fix:** Names need `--names` for any header with `forwarded` or ending in `-ip`, and for another port than the gateway's.
+
+**Cost:** The owner's own tunnel from another port needs `--names`.
+
+**Tests:** `test_gateway_reveals_no_link_and_shares_no_name_by_default`.
+
+**Remains:** A tunnel's user who sends the gateway's own port, or none, is the same to it as a local player. Only a secret in each address
+would tell them apart, and that would end the documented addresses by name.
