@@ -1,4 +1,4 @@
 find_package(ZLIB REQUIRED)
 larkspur_add_module(s3
-  PUBLIC larkspur_gateway larkspur_upload PkgConfig::pugixml
+  PUBLIC larkspur_cache larkspur_gateway larkspur_upload PkgConfig::pugixml
   PRIVATE OpenSSL::Crypto ZLIB::ZLIB)

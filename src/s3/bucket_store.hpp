@@ -1,15 +1,23 @@
 #pragma once
 
+#include "cache/catalog_follower.hpp"
 #include "s3/commit_queue.hpp"
 #include "s3/manifest_cache.hpp"
 
 namespace larkspur::s3 {
 
+// Which changes of other programs a read must see. kRecent omits those of the last second, and
+// those of an outage of the ledger. kCurrent omits none, and is for all reads that a change depends
+// on.
+enum class Freshness { kRecent, kCurrent };
+
 // The uploads of a catalog, as buckets. A read sees every change that this store has confirmed.
 class BucketStore {
  public:
-  // `catalog` must be synchronized.
   BucketStore(Job& job, Catalog& catalog);
+
+  // Fails if the ledger refuses the account, but not if it cannot be reached.
+  Task<Result<>> load_catalog();
 
   Job& get_job() const { return job_; }
   // For manifests only. Job::get_reader reads content.
@@ -18,8 +26,15 @@ class BucketStore {
 
   Task<Outcome<std::vector<wire::CatalogEntry>>> list_buckets();
   // Returns its root.
-  Task<Outcome<Entry>> open_bucket(std::string name);
-  Task<Outcome<Entry>> open_object(std::string bucket_name, std::string key);
+  Task<Outcome<Entry>> open_bucket(std::string name, Freshness freshness = Freshness::kRecent);
+  Task<Outcome<Entry>> open_object(std::string bucket_name, std::string key,
+                                   Freshness freshness = Freshness::kRecent);
+  // Returns the object of `key` in the version `link` of a bucket, or nullopt if that lacks it.
+  Task<Outcome<std::optional<Entry>>> find_object(std::string link, std::string key);
+  // Returns the link that the bucket had at `unix_time_s`, or "" if it did not exist yet.
+  Task<Outcome<std::string>> find_earlier_link(std::string bucket_name, int64_t unix_time_s);
+  // Returns the latest index that the store has. It is valid until the caller suspends.
+  const CatalogIndex& get_index() const { return get_latest_catalog().get_index(); }
   // Succeeds if the bucket exists.
   Task<Outcome<>> create_bucket(std::string name);
   // Forgets an empty one.
@@ -28,28 +43,30 @@ class BucketStore {
   // Fails if apply_change would do so now, so that nothing is paid first.
   Task<Outcome<>> check_change(std::string bucket_name, ObjectChange change);
   Task<Outcome<>> apply_change(std::string bucket_name, ObjectChange change);
+  Task<> wait_for_changes(ObjectKey key) { return commits_.wait_for_changes(std::move(key)); }
   // Returns once the nodes have the catalog record of the bucket's present state.
   Task<Outcome<>> replicate_bucket(std::string name);
 
  private:
-  Task<Outcome<>> refresh_catalog();
-  Task<> synchronize_catalog();
-  Task<Outcome<wire::CatalogEntry>> find_bucket(std::string name);
+  const Catalog& get_latest_catalog() const;
+  Task<Result<>> wait_for_ledger();
+  Task<Outcome<>> refresh_catalog(Freshness freshness);
+  Task<Outcome<wire::CatalogEntry>> find_bucket(std::string name, Freshness freshness);
+  Outcome<wire::CatalogEntry> find_known_bucket(const std::string& name);
+  Task<Outcome<>> check_known_change(std::string bucket_name, const ObjectChange& change,
+                                     Freshness freshness);
   Task<Outcome<Entry>> open_root(const wire::CatalogEntry& bucket);
 
   Job& job_;
-  Catalog& catalog_;
+  Catalog& catalog_;  // For changes. A commit locks it while its content is saved.
+  Catalog followed_catalog_;
+  cache::CatalogFollower follower_;
   ManifestCache cache_;
   ArchiveReader reader_;
   // A lookup by name is linear in the catalog's records.
   std::map<std::string, wire::CatalogEntry> found_buckets_;
-  size_t found_record_count_ = 0;
-  TimePoint refresh_time_;
-  Result<> refresh_result_;
-  Condition refresh_finished_;
-  bool is_refreshing_ = false;
+  std::pair<const CatalogIndex*, size_t> found_version_;  // With its count of records.
   CommitQueue commits_;
-  TaskScope tasks_;
 };
 
 }  // namespace larkspur::s3

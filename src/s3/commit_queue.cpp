@@ -15,6 +15,8 @@ constexpr size_t kMaxBatchUploadCount = 16;
 constexpr Duration kShortIdleTime = 20ms;
 constexpr Duration kLongIdleTime = 250ms;
 constexpr Duration kMaxBatchDelay = 2s;
+// A commit that follows another within this time reads the new records with its lease alone.
+constexpr Duration kSynchronizationInterval = 1s;
 
 // A directory without attributes exists only through the keys below it.
 Task<Result<>> remove_object(TreeEditor& editor, PathNames path) {
@@ -83,12 +85,23 @@ CommitQueue::CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader,
 }
 
 Task<Outcome<>> CommitQueue::apply_change(wire::CatalogEntry bucket, ObjectChange change) {
-  const auto item = std::make_shared<Item>(std::move(bucket), std::move(change));
+  const auto item =
+      std::make_shared<Item>(std::move(bucket), std::move(change), job_.get_loop().get_time());
   items_.push_back(item);
   item_added_.notify_all();
   while (!item->is_finished) co_await batch_finished_.wait();
   if (item->failure) co_return std::unexpected(*item->failure);
   co_return {};
+}
+
+Task<> CommitQueue::wait_for_changes(ObjectKey key) {
+  Batch earlier_items;
+  const auto has_key = [&](const auto& item) { return item->change.key.names == key.names; };
+  std::ranges::copy_if(running_batch_, std::back_inserter(earlier_items), has_key);
+  std::ranges::copy_if(items_, std::back_inserter(earlier_items), has_key);
+  for (const auto& item : earlier_items) {
+    while (!item->is_finished) co_await batch_finished_.wait();
+  }
 }
 
 // A tool sends its next requests when it gets the answers of a batch. Without this wait they would
@@ -111,27 +124,34 @@ CommitQueue::Batch CommitQueue::take_batch() {
     return catalog_.get_index().find_link(item.bucket.link()).value_or(item.bucket).link();
   };
   const std::string link = find_present_link(*items_.front());
+  // A second change of a key would drop the first one's object before it is saved.
+  std::set<std::vector<std::string>> written_keys;
   for (const auto& item : std::exchange(items_, {})) {
     if (size >= kMaxBatchSize || upload_count == kMaxBatchUploadCount ||
-        find_present_link(*item) != link) {
+        find_present_link(*item) != link || written_keys.contains(item->change.key.names)) {
       items_.push_back(item);
       continue;
     }
     const ObjectChange& change = item->change;
     if (change.object && change.object->content) size += change.object->content->get_size();
     if (change.upload) ++upload_count;
+    if (change.object) written_keys.insert(change.key.names);
     batch.push_back(item);
   }
   return batch;
 }
 
 Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& batch,
+                                                                 const wire::CatalogEntry& bucket,
                                                                  TreeEditor& editor) {
   std::optional<TreeChange> total;
   for (const auto& item : batch) {
     const ObjectChange& change = item->change;
-    const Outcome<bool> exists =
-        co_await check_permitted_change(job_.get_session(), editor, change);
+    Outcome<bool> exists = co_await check_permitted_change(job_.get_session(), editor, change);
+    if (exists && change.check_base) {
+      const Outcome<> checked = co_await change.check_base({catalog_.get_index(), bucket, editor});
+      if (!checked) exists = std::unexpected(checked.error());
+    }
     item->failure = exists ? std::nullopt : std::optional(exists.error());
     if (!exists || (!*exists && !change.object)) continue;
     CO_RETURN_IF_ERROR(co_await write_object(editor, change));
@@ -146,17 +166,35 @@ Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& ba
   co_return total;
 }
 
+// Otherwise each queued batch would wait through the outage in turn.
+void CommitQueue::take_overdue_items(Batch& batch) {
+  const TimePoint time = job_.get_loop().get_time() -
+                         job_.get_options().retry_duration.value_or(RetryPolicy::kDefaultDuration);
+  for (; !items_.empty() && items_.front()->arrival_time <= time; items_.pop_front())
+    batch.push_back(items_.front());
+}
+
+Task<Result<>> CommitQueue::commit_batch(const Batch& batch) {
+  if (!synchronization_time_ ||
+      job_.get_loop().get_time() - *synchronization_time_ >= kSynchronizationInterval) {
+    CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
+  }
+  const auto apply_batch = [&](const wire::CatalogEntry& bucket, TreeEditor& editor) {
+    return change_tree(batch, bucket, editor);
+  };
+  CO_RETURN_IF_ERROR(co_await commit_project(job_, catalog_, reader_,
+                                             {batch.front()->bucket, apply_batch, on_saved_}));
+  synchronization_time_ = job_.get_loop().get_time();
+  co_return {};
+}
+
 Task<> CommitQueue::run_commits() {
   for (size_t expected_count = 0;;) {
     co_await wait_for_batch(expected_count);
-    const Batch batch = take_batch();
-    const auto apply_batch = [&](const wire::CatalogEntry& /*bucket*/, TreeEditor& editor) {
-      return change_tree(batch, editor);
-    };
-    is_committing_ = true;
-    const Result<EditOutcome> outcome = co_await commit_project(
-        job_, catalog_, reader_, {batch.front()->bucket, apply_batch, on_saved_});
-    is_committing_ = false;
+    running_batch_ = take_batch();
+    const Result<> outcome = co_await commit_batch(running_batch_);
+    Batch batch = std::exchange(running_batch_, {});
+    if (!outcome && is_temporary(outcome.error().code)) take_overdue_items(batch);
     for (const auto& item : batch) {
       if (!outcome) item->failure = outcome.error();
       item->is_finished = true;

@@ -7,11 +7,21 @@
 
 namespace larkspur::s3 {
 
+// What a change is about to be applied to. No other change of the catalog can intervene.
+struct CommitBase {
+  const CatalogIndex& index;
+  const wire::CatalogEntry& bucket;
+  TreeEditor& editor;
+};
+
 struct ObjectChange {
   ObjectKey key;
   std::optional<EditedEntry> object{};  // Absent for a deletion.
   WriteCondition condition{};
   std::shared_ptr<StreamSink> upload{};  // It has saved the content of `object`.
+  // Runs in each attempt of the commit, once `condition` holds, and can refuse the change. It may
+  // outlive the request.
+  std::function<Task<Outcome<>>(CommitBase)> check_base{};
 };
 
 // Checks that `change` can be applied to the tree, and returns whether its key exists.
@@ -27,28 +37,35 @@ class CommitQueue {
 
   // Returns once the change is saved and in the catalog. Cancelling does not withdraw it.
   Task<Outcome<>> apply_change(wire::CatalogEntry bucket, ObjectChange change);
-  bool is_committing() const { return is_committing_; }
+  // Returns once the changes of `key` that were submitted before, in any bucket, have ended.
+  Task<> wait_for_changes(ObjectKey key);
 
  private:
   struct Item {
     wire::CatalogEntry bucket;
     ObjectChange change;
+    TimePoint arrival_time;
     std::optional<Failure> failure{};
     bool is_finished = false;
   };
   using Batch = std::vector<std::shared_ptr<Item>>;
 
   Task<> run_commits();
+  Task<Result<>> commit_batch(const Batch& batch);
   Task<> wait_for_batch(size_t expected_count);
   Batch take_batch();
-  Task<Result<std::optional<TreeChange>>> change_tree(const Batch& batch, TreeEditor& editor);
+  void take_overdue_items(Batch& batch);
+  Task<Result<std::optional<TreeChange>>> change_tree(const Batch& batch,
+                                                      const wire::CatalogEntry& bucket,
+                                                      TreeEditor& editor);
 
   Job& job_;
   Catalog& catalog_;
   ArchiveReader& reader_;
   StreamSink::Observer on_saved_;
   std::deque<std::shared_ptr<Item>> items_;
-  bool is_committing_ = false;
+  Batch running_batch_;
+  std::optional<TimePoint> synchronization_time_;  // The end of the last successful commit.
   Condition item_added_;
   Condition batch_finished_;
   TaskScope tasks_;

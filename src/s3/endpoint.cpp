@@ -19,6 +19,8 @@ class Endpoint final : public http::Handler {
                .stream_slots{job.get_loop(), kMaxStreamCount},
                .store{job, catalog}} {}
 
+  Task<Result<>> load_catalog() { return state_.store.load_catalog(); }
+
   Result<> open_spool(const EndpointOptions& options) {
     ASSIGN_OR_RETURN(state_.spool,
                      Spool::open(state_.store, options.spool_directory, options.spool_size));
@@ -47,6 +49,7 @@ class Endpoint final : public http::Handler {
     CO_ASSIGN_OR_RETURN(exchange.request, Request::from_http(std::move(request)));
     CO_ASSIGN_OR_RETURN(exchange.signatures, authenticate_request(exchange.request, credentials_,
                                                                   exchange.get_unix_time_s()));
+    CO_RETURN_IF_ERROR(exchange.request.move_signed_parameters());
     CO_ASSIGN_OR_RETURN(const Operation operation, find_operation(exchange.request));
     co_return co_await operation(exchange);
   }
@@ -69,8 +72,8 @@ Task<Result<std::unique_ptr<http::Handler>>> open_endpoint(Job& job, Catalog& ca
   if (!Hasher::create("md5"))
     co_return make_error(ErrorCode::kInvalidArgument,
                          "OpenSSL's configuration disables MD5, which ETags need");
-  CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   auto endpoint = std::make_unique<Endpoint>(job, catalog, options.credentials);
+  CO_RETURN_IF_ERROR(co_await endpoint->load_catalog());
   CO_RETURN_IF_ERROR(endpoint->open_spool(options));
   co_return endpoint;
 }

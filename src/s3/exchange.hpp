@@ -1,6 +1,7 @@
 #pragma once
 
 #include "s3/body_reader.hpp"
+#include "s3/content_checker.hpp"
 #include "s3/spool.hpp"
 #include "s3/xml.hpp"
 
@@ -12,6 +13,7 @@ struct EndpointState {
   Semaphore stream_slots;  // For the other objects.
   size_t download_count = 0;
   BucketStore store;
+  ContentChecker checker{store.get_job()};
   std::unique_ptr<Spool> spool;
 };
 

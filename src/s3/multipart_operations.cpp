@@ -6,20 +6,6 @@ namespace {
 
 constexpr uint64_t kMaxPartNumber = 10'000;
 
-Outcome<std::shared_ptr<MultipartUpload>> find_upload(const Exchange& exchange) {
-  const Spool::Uploads& uploads = exchange.state.spool->get_uploads();
-  const auto found = uploads.find(exchange.request.get_parameter("uploadId"));
-  if (found == uploads.end() || found->second->get_record().bucket() != exchange.request.bucket ||
-      found->second->get_record().key() != exchange.request.key) {
-    return make_failure(kNoSuchUpload, "the key has no unfinished upload with that id");
-  }
-  return found->second;
-}
-
-std::string format_location(const Request& request) {
-  return format_element("Bucket", request.bucket) + format_element("Key", request.key);
-}
-
 Task<Outcome<Payload>> read_hashed(EventLoop& loop, const ByteSource& source,
                                    const Hashers& hashers) {
   CO_ASSIGN_OR_RETURN(Payload bytes, co_await source());
@@ -28,7 +14,8 @@ Task<Outcome<Payload>> read_hashed(EventLoop& loop, const ByteSource& source,
 }
 
 Task<Outcome<std::string>> copy_part(Exchange& exchange, MultipartUpload& upload, uint32_t number) {
-  CO_ASSIGN_OR_RETURN(const Entry object, co_await open_copy_source(exchange));
+  CO_ASSIGN_OR_RETURN(const CopySource copy_source, co_await open_copy_source(exchange));
+  const Entry& object = copy_source.object;
   const uint64_t size = object.get_totals().size;
   const std::string header = exchange.request.get_header("x-amz-copy-source-range");
   const http::ByteRange range = http::parse_range(header, size).value_or(http::ByteRange{0, size});
@@ -52,80 +39,21 @@ Task<Outcome<std::string>> copy_part(Exchange& exchange, MultipartUpload& upload
           format_element("ETag", format_entity_tag(compute_md5())));
 }
 
-Outcome<std::vector<MultipartUpload::PartPointer>> select_parts(const MultipartUpload& upload,
-                                                                pugi::xml_node list) {
-  std::vector<MultipartUpload::PartPointer> parts;
-  for (const pugi::xml_node item : list.children("Part")) {
-    const uint32_t number = item.child("PartNumber").text().as_uint();
-    if (!parts.empty() && number <= parts.back()->number)
-      return make_failure(kInvalidPartOrder, "part {} follows part {}", number,
-                          parts.back()->number);
-    const auto part = upload.get_parts().find(number);
-    if (part == upload.get_parts().end() || format_entity_tag(part->second->record.md5()) !=
-                                                quote_entity_tag(item.child_value("ETag"))) {
-      return make_failure(kInvalidPart, "the upload has no part {} with that ETag", number);
-    }
-    parts.push_back(part->second);
-  }
-  if (parts.empty()) return make_failure(kMalformedXml, "the request lists no part");
-  return parts;
-}
-
-// Returns the object if an earlier request, whose answer was lost, has completed the upload.
-Task<Outcome<std::optional<Entry>>> find_completed_object(Exchange& exchange) {
-  const Request& request = exchange.request;
-  const std::string id = request.get_parameter("uploadId");
-  const Outcome<Entry> object =
-      co_await exchange.state.store.open_object(request.bucket, request.key);
-  if (!object && object.error().code.name != kNoSuchKey.name)
-    co_return std::unexpected(object.error());
-  if (object && !id.empty() && read_attributes(*object).multipart_upload_id() == id)
-    co_return *object;
-  co_return std::nullopt;
-}
-
-Task<Outcome<Entry>> store_object(Exchange& exchange, pugi::xml_node part_list) {
-  CO_ASSIGN_OR_RETURN(const auto upload, find_upload(exchange));
-  CO_ASSIGN_OR_RETURN(const auto parts, select_parts(*upload, part_list));
-  const std::shared_ptr<Hasher> md5 = Hasher::create("md5");
-  uint64_t size = 0;
-  for (const auto& part : parts) {
-    md5->add_bytes(part->record.md5());
-    size += part->record.size();
-  }
-  if (parse_number(exchange.request.get_header("x-amz-mp-object-size")).value_or(size) != size)
-    co_return make_failure(kInvalidRequest, "the parts have {} bytes, unlike x-amz-mp-object-size",
-                           size);
-  CO_ASSIGN_OR_RETURN(ObjectChange change, co_await prepare_change(exchange));
-  CO_ASSIGN_OR_RETURN(SavedContent content, co_await upload->save_parts(parts));
-  wire::EntryAttributes attributes = upload->get_record().attributes();
-  attributes.set_md5(md5->compute_digest());
-  attributes.set_part_count(parts.size());
-  attributes.set_multipart_upload_id(upload->get_id());
-  content.file.metadata = make_metadata(change.key, attributes, exchange.get_unix_time_s());
-  change.object = EditedEntry::from_stored(content.file);
-  change.upload = content.upload;
-  CO_RETURN_IF_ERROR(
-      co_await exchange.state.store.apply_change(exchange.request.bucket, std::move(change)));
-  co_return content.file;
-}
-
-Task<Outcome<std::string>> complete_upload(Exchange& exchange, pugi::xml_node part_list) {
-  CO_ASSIGN_OR_RETURN(std::optional<Entry> object, co_await find_completed_object(exchange));
-  if (object) {
-    CO_RETURN_IF_ERROR(co_await exchange.state.store.replicate_bucket(exchange.request.bucket));
-  } else {
-    CO_ASSIGN_OR_RETURN(object, co_await store_object(exchange, part_list));
-  }
-  // The object is saved even if its parts stay on disk until they expire.
-  co_await exchange.state.spool->remove_upload(exchange.request.get_parameter("uploadId"));
-  co_return format_root("CompleteMultipartUploadResult",
-                        format_element("Location", exchange.request.path) +
-                            format_location(exchange.request) +
-                            format_element("ETag", compute_entity_tag(*object)));
-}
-
 }  // namespace
+
+Outcome<std::shared_ptr<MultipartUpload>> find_upload(const Exchange& exchange) {
+  const Spool::Uploads& uploads = exchange.state.spool->get_uploads();
+  const auto found = uploads.find(exchange.request.get_parameter("uploadId"));
+  if (found == uploads.end() || found->second->get_record().bucket() != exchange.request.bucket ||
+      found->second->get_record().key() != exchange.request.key) {
+    return make_failure(kNoSuchUpload, "the key has no unfinished upload with that id");
+  }
+  return found->second;
+}
+
+std::string format_location(const Request& request) {
+  return format_element("Bucket", request.bucket) + format_element("Key", request.key);
+}
 
 Task<Outcome<>> handle_create_multipart_upload(Exchange& exchange) {
   CO_ASSIGN_OR_RETURN(const ObjectChange change, co_await prepare_change(exchange));
@@ -158,25 +86,6 @@ Task<Outcome<>> handle_upload_part(Exchange& exchange) {
   std::vector<http::Header> headers(body.get_checksums().begin(), body.get_checksums().end());
   headers.emplace_back("ETag", format_entity_tag(body.compute_md5()));
   co_return co_await exchange.send_status(200, std::move(headers));
-}
-
-Task<Outcome<>> handle_complete_multipart_upload(Exchange& exchange) {
-  for (const auto& [name, value] : exchange.request.headers) {
-    if (is_checksum_header(name))
-      co_return make_failure(kNotImplemented,
-                             "{} is supported on parts, but not on their whole object", name);
-  }
-  CO_ASSIGN_OR_RETURN(const pugi::xml_document document,
-                      co_await exchange.read_document("CompleteMultipartUpload"));
-  co_return co_await exchange.send_slow_document(
-      complete_upload(exchange, document.document_element()));
-}
-
-Task<Outcome<>> handle_abort_multipart_upload(Exchange& exchange) {
-  CO_RETURN_IF_ERROR(find_upload(exchange));
-  CO_RETURN_IF_ERROR(
-      co_await exchange.state.spool->remove_upload(exchange.request.get_parameter("uploadId")));
-  co_return co_await exchange.send_status(204);
 }
 
 Task<Outcome<>> handle_list_parts(Exchange& exchange) {

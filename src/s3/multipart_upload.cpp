@@ -7,6 +7,9 @@ namespace {
 
 // A stream that has waited this long for a part gives its slot to another upload.
 constexpr Duration kIdleStreamTimeout = 1min;
+// How long a resent part waits for the stream's check of its earlier copy. Replacing that copy
+// restarts the stream.
+constexpr Duration kCheckTimeout = 10s;
 
 Task<Result<>> run_locked(Semaphore& mutex, Task<Result<>> task) {
   const Semaphore::Permit lock = co_await mutex.acquire();
@@ -57,11 +60,12 @@ Task<Outcome<>> MultipartUpload::add_part(uint32_t number, uint64_t size, ByteSo
     if (failed && failed->result->error().code.status == kAccessDenied.status)
       co_return std::unexpected(failed->result->error());
   }
-  const auto extends_prefix = [&] {
-    return std::cmp_equal(std::distance(parts_.begin(), parts_.lower_bound(number)), number - 1);
-  };
+  const auto arrival = arriving_numbers_.insert(number);
+  const ScopeExit end_arrival([&] { arriving_numbers_.erase(arrival); });
+  changed_.notify_all();
   const auto part = std::make_shared<Part>(number);
-  CO_ASSIGN_OR_RETURN(part->space, co_await services_.space.reserve_bytes(size, extends_prefix));
+  CO_ASSIGN_OR_RETURN(part->space, co_await services_.space.reserve_bytes(
+                                       size, [&] { return compute_headroom(number, size); }));
   Random& random = services_.store.get_job().get_random();
   std::filesystem::path unrecorded_path =
       directory_.path / (encode_hex(random.generate_bytes(8)) + ".part");
@@ -75,25 +79,81 @@ Task<Outcome<>> MultipartUpload::add_part(uint32_t number, uint64_t size, ByteSo
   CO_ASSIGN_OR_RETURN(part->record, written);
   part->record.set_md5(compute_md5());
   part->record.set_unix_time_s(to_unix_seconds(loop_.get_unix_time()));
+  co_await wait_until(loop_, changed_, kCheckTimeout,
+                      [&] { return !stream_ || find_read_index(*part) != stream_->checked_count; });
+  if (is_removed_) co_return make_failure(kNoSuchUpload, "the upload has ended");
   unrecorded_path.clear();
   CO_RETURN_IF_ERROR(co_await run_in_turn(record_part(part)));
   co_return {};
 }
 
-Task<Result<>> MultipartUpload::record_part(PartPointer part) {
-  const PartPointer earlier = parts_.contains(part->number) ? parts_[part->number] : nullptr;
-  // The stream has checked these bytes, or is reading their file.
-  if (earlier && has_same_content(earlier->record, part->record) && stream_ &&
-      (!stream_->result || *stream_->result) &&
-      std::ranges::count(stream_->read_parts, earlier) > 0) {
-    co_return {};
+// Only the parts from 1 without a gap drain, and only with a stream's slot. One that ends inside a
+// piece also stays until its successor arrives. So an upload takes the spool's reserve only while
+// it is sure to have room for those two.
+uint64_t MultipartUpload::compute_headroom(uint32_t number, uint64_t size) const {
+  uint64_t end_offset = size;
+  uint64_t max_size = size;
+  uint64_t spooled_size = 0;
+  uint32_t next_number = 1;
+  for (const auto& [other_number, other] : parts_) {
+    if (other_number >= number || other_number != next_number) break;
+    ++next_number;
+    end_offset += other->record.size();
+    max_size = std::max(max_size, other->record.size());
+    if (!other->record.file_name().empty()) spooled_size += other->record.size();
   }
+  if (next_number != number || !stream_ || !stream_->has_slot)
+    return services_.space.get_reserve_size();
+  if (end_offset % kPieceSize == 0) return 0;
+  return 2 * max_size - std::min(spooled_size + size, 2 * max_size);
+}
+
+std::optional<size_t> MultipartUpload::find_read_index(const Part& part) const {
+  const auto earlier = parts_.find(part.number);
+  if (earlier == parts_.end() || !has_same_content(earlier->second->record, part.record) ||
+      !stream_ || (stream_->result && !*stream_->result))
+    return std::nullopt;
+  const auto position = std::ranges::find(stream_->read_parts, earlier->second);
+  if (position == stream_->read_parts.end()) return std::nullopt;
+  return position - stream_->read_parts.begin();
+}
+
+Task<Result<>> MultipartUpload::record_part(PartPointer part) {
+  const Result<bool> is_recorded = co_await replace_part(part);
+  if (is_recorded.value_or(false)) co_return {};
+  std::error_code ignored;
+  std::filesystem::remove(directory_.path / part->record.file_name(), ignored);
+  CO_RETURN_IF_ERROR(is_recorded);
+  co_return {};
+}
+
+// Returns false if the stream has checked an earlier copy of the same bytes.
+Task<Result<bool>> MultipartUpload::replace_part(PartPointer part) {
+  if (const auto index = find_read_index(*part); index && *index < stream_->checked_count)
+    co_return false;
+  const PartPointer earlier = parts_.contains(part->number) ? parts_[part->number] : nullptr;
   CO_RETURN_IF_ERROR(co_await write_record(part->number, part->record,
                                            earlier ? earlier->record.file_name() : ""));
   parts_[part->number] = part;
   if (stream_ && (stream_->final_parts || std::ranges::count(stream_->read_parts, earlier) > 0))
     restart_stream();
   changed_.notify_all();
+  services_.space.notify_waiters();
+  co_return true;
+}
+
+Task<Result<>> MultipartUpload::record_base_link(std::string link) {
+  return run_in_turn(write_base_link(std::move(link)));
+}
+
+Task<Result<>> MultipartUpload::write_base_link(std::string link) {
+  if (std::ranges::count(record_.base_links(), link) > 0) co_return {};
+  wire::SpooledUpload record = record_;
+  record.add_base_links(std::move(link));
+  CO_RETURN_IF_ERROR(
+      co_await run_offloaded(loop_, WorkKind::kBlockingIo,
+                             std::bind_front(&SpoolDirectory::create_upload, directory_, record)));
+  record_ = std::move(record);
   co_return {};
 }
 
@@ -118,8 +178,11 @@ void MultipartUpload::restart_stream() {
 }
 
 Task<> MultipartUpload::run_stream(std::shared_ptr<Stream> stream) {
-  while (!stream->final_parts && !parts_.contains(1)) co_await changed_.wait();
+  while (!stream->final_parts && !parts_.contains(1) && !arriving_numbers_.contains(1))
+    co_await changed_.wait();
   const Semaphore::Permit slot = co_await services_.stream_slots.acquire();
+  stream->has_slot = true;
+  services_.space.notify_waiters();
   const ObjectKey key{split_path(record_.key())};
   const auto add_piece = [&](const Slice& piece) {
     if (piece.length == kPieceSize) stream->pieces.push_back(piece);
@@ -129,6 +192,7 @@ Task<> MultipartUpload::run_stream(std::shared_ptr<Stream> stream) {
       services_.store, record_.bucket(), key, [&] { return read_stream(*stream); }, add_piece,
       &logs_);
   stream->reader.reset();
+  stream->has_slot = false;
   changed_.notify_all();
 }
 
@@ -136,7 +200,7 @@ Task<Outcome<MultipartUpload::PartPointer>> MultipartUpload::wait_for_next_part(
   const size_t index = stream.read_parts.size();
   const auto is_known = [&] { return stream.final_parts || parts_.contains(index + 1); };
   while (!co_await wait_until(loop_, changed_, kIdleStreamTimeout, is_known)) {
-    if (services_.stream_slots.get_waiter_count() > 0)
+    if (services_.stream_slots.get_waiter_count() > 0 && !arriving_numbers_.contains(index + 1))
       co_return make_failure(kSlowDown, "other uploads needed the stream");
   }
   if (!stream.final_parts) co_return parts_.at(index + 1);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "s3/content_writer.hpp"
 #include "s3/part.hpp"
 #include "s3/spool_directory.hpp"
@@ -25,11 +27,15 @@ class MultipartUpload {
   const wire::SpooledUpload& get_record() const { return record_; }
   const std::map<uint32_t, PartPointer>& get_parts() const { return parts_; }
 
+  bool is_removed() const { return is_removed_; }
+
   // Returns once the part is durable in the spool. `compute_md5` follows the end of `source`.
   Task<Outcome<>> add_part(uint32_t number, uint64_t size, ByteSource source,
                            std::function<std::string()> compute_md5);
   // Saves the concatenation of `parts`. That continues if the Task is cancelled.
   Task<Outcome<SavedContent>> save_parts(std::vector<PartPointer> parts);
+  // Durably adds `link` to the record's `base_links`.
+  Task<Result<>> record_base_link(std::string link);
   // Starts the stream unless this process has done so before.
   void resume_stream();
   Task<Result<>> remove_files();
@@ -44,8 +50,15 @@ class MultipartUpload {
     size_t released_count = 0;
     uint64_t first_offset = 0;
     size_t checked_count = 0;  // Of the parts that were read to their end.
+    bool has_slot = false;
     std::optional<Outcome<SavedContent>> result;
   };
+
+  // Returns the bytes of the spool that must be free besides the new part `number` of `size` bytes.
+  uint64_t compute_headroom(uint32_t number, uint64_t size) const;
+  // Returns the index of `part` in a stream that has not failed, if that has begun to read it.
+  std::optional<size_t> find_read_index(const Part& part) const;
+  Task<Result<>> write_base_link(std::string link);
 
   void restart_stream();
   void stop_stream();
@@ -56,7 +69,9 @@ class MultipartUpload {
   Task<> release_parts(std::shared_ptr<Stream> stream);
   // Changes the files and then `parts_`. It runs to its end even if the Task is cancelled.
   Task<Result<>> run_in_turn(Task<Result<>> change);
+  // Removes the part's file unless it records the part.
   Task<Result<>> record_part(PartPointer part);
+  Task<Result<bool>> replace_part(PartPointer part);
   Task<Result<>> release_part(PartPointer part, wire::SpooledPart record);
   Task<Result<>> write_record(uint32_t number, wire::SpooledPart record, std::string obsolete_name);
 
@@ -65,6 +80,7 @@ class MultipartUpload {
   SpoolDirectory directory_;
   wire::SpooledUpload record_;
   std::map<uint32_t, PartPointer> parts_;
+  std::multiset<uint32_t> arriving_numbers_;  // Of the running calls of add_part.
   std::shared_ptr<Stream> stream_;
   std::vector<UploadLog> logs_;  // Of all streams.
   bool is_removed_ = false;

@@ -1,7 +1,7 @@
 #include "s3/object.hpp"
 
 #include "archive/tree_update.hpp"
-#include "core/hash.hpp"
+#include "gateway/responses.hpp"
 #include "protocol/signing.hpp"
 
 namespace larkspur::s3 {
@@ -104,10 +104,7 @@ std::string compute_entity_tag(const Entry& entry) {
   const wire::EntryAttributes attributes = read_attributes(entry);
   if (!attributes.md5().empty())
     return format_entity_tag(attributes.md5(), attributes.part_count());
-  // A span's key depends on the content below it.
-  std::string keys;
-  for (const Span& span : entry.spans) keys += span.slice.key.get_view();
-  return format_entity_tag(compute_sha256({"entity tag", keys}).get_view().substr(0, 16), 1);
+  return format_entity_tag(gateway::compute_content_digest(entry), 1);
 }
 
 int64_t get_modification_time_s(const Entry& entry) {

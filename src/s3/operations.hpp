@@ -30,10 +30,21 @@ Task<Outcome<>> handle_abort_multipart_upload(Exchange& exchange);
 Task<Outcome<>> handle_list_parts(Exchange& exchange);
 Task<Outcome<>> handle_list_multipart_uploads(Exchange& exchange);
 
-// Returns the object of x-amz-copy-source, if it meets the conditions on it.
-Task<Outcome<Entry>> open_copy_source(Exchange& exchange);
+struct CopySource {
+  std::string bucket;
+  std::string key;
+  Entry object;
+};
+
+// Returns the current object of x-amz-copy-source, if it meets the conditions on it.
+Task<Outcome<CopySource>> open_copy_source(Exchange& exchange);
 // Returns the change that gives the request's key an object, if the bucket accepts that now.
 Task<Outcome<ObjectChange>> prepare_change(Exchange& exchange);
+
+// Returns the unfinished multipart upload of the request's key and uploadId.
+Outcome<std::shared_ptr<MultipartUpload>> find_upload(const Exchange& exchange);
+// Returns the elements Bucket and Key.
+std::string format_location(const Request& request);
 
 // Returns the element with a key of a listing, encoded as the request asks.
 std::string format_key(const Request& request, const char* name, const std::string& key);

@@ -54,7 +54,7 @@ Task<Outcome<Payload>> PartReader::read_next() {
   Result<Payload> bytes;
   if (stored_bytes_) {
     bytes = co_await stored_bytes_->read_next(kReadAheadPieceCount);
-    CO_RETURN_IF_ERROR(bytes);
+    if (!bytes && !is_missing_chunk(bytes.error().code)) co_return std::unexpected(bytes.error());
   } else if (offset_ < size_) {
     const auto read_bytes = [path = path_, offset = offset_,
                              size = std::min(size_ - offset_, kPieceSize)]() -> Result<Payload> {

@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/replace.hpp>
+
 #include "gateway/media_type.hpp"
 #include "http/conditional_request.hpp"
 #include "s3/operations.hpp"
@@ -5,16 +7,37 @@
 namespace larkspur::s3 {
 namespace {
 
-// Evaluates the conditional headers whose names start with `prefix`.
-unsigned evaluate_conditions(const Request& request, const std::string& prefix,
-                             const Entry& object) {
+// A key can get an object whose own time is earlier than that of the one before, so only the
+// bucket's version at `unix_time_s` tells whether the key has changed since.
+Task<Outcome<bool>> is_modified_since(BucketStore& store, const Request& location,
+                                      const Entry& object, int64_t unix_time_s) {
+  const int64_t own_time_s = get_modification_time_s(object);
+  if (unix_time_s <= own_time_s) co_return unix_time_s < own_time_s;
+  CO_ASSIGN_OR_RETURN(const std::string link,
+                      co_await store.find_earlier_link(location.bucket, unix_time_s));
+  if (link.empty()) co_return true;
+  CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
+  co_return !earlier || compute_entity_tag(*earlier) != compute_entity_tag(object);
+}
+
+// Evaluates the conditional headers whose names start with `prefix`, for the `object` at
+// `location`.
+Task<Outcome<unsigned>> evaluate_conditions(Exchange& exchange, std::string prefix,
+                                            const Request& location, const Entry& object) {
   http::Request conditions;
   for (const std::string name : {"if-match", "if-none-match"})
-    conditions.headers[name] = quote_entity_tag(request.get_header(prefix + name));
-  for (const std::string name : {"if-modified-since", "if-unmodified-since"})
-    conditions.headers[name] = request.get_header(prefix + name);
-  return http::evaluate_preconditions(conditions, compute_entity_tag(object),
-                                      get_modification_time_s(object));
+    conditions.headers[name] = quote_entity_tag(exchange.request.get_header(prefix + name));
+  std::map<int64_t, bool> modifications;
+  for (const std::string name : {"if-modified-since", "if-unmodified-since"}) {
+    conditions.headers[name] = exchange.request.get_header(prefix + name);
+    if (const auto time_s = http::parse_http_date(conditions.headers[name])) {
+      CO_ASSIGN_OR_RETURN(
+          modifications[*time_s],
+          co_await is_modified_since(exchange.state.store, location, object, *time_s));
+    }
+  }
+  co_return http::evaluate_preconditions(conditions, compute_entity_tag(object),
+                                         [&](int64_t time_s) { return modifications.at(time_s); });
 }
 
 std::map<std::string, std::string> list_object_headers(const Request& request, const Entry& object,
@@ -44,7 +67,8 @@ Task<Outcome<>> handle_get_object(Exchange& exchange) {
   CO_ASSIGN_OR_RETURN(const Entry object,
                       co_await exchange.state.store.open_object(request.bucket, request.key));
   const uint64_t size = object.metadata.type == EntryType::kFile ? object.get_totals().size : 0;
-  const unsigned status = evaluate_conditions(request, "", object);
+  CO_ASSIGN_OR_RETURN(const unsigned status,
+                      co_await evaluate_conditions(exchange, "", request, object));
   if (status == 412) co_return make_failure(kPreconditionFailed, "the object is another version");
   const auto date = http::format_http_date(get_modification_time_s(object));
   const auto range = status == 200
@@ -77,18 +101,22 @@ Task<Outcome<>> handle_get_object_tagging(Exchange& exchange) {
   co_return co_await exchange.send_document(format_root("Tagging", format_parent("TagSet", "")));
 }
 
-Task<Outcome<Entry>> open_copy_source(Exchange& exchange) {
-  const std::string header = exchange.request.get_header("x-amz-copy-source");
+Task<Outcome<CopySource>> open_copy_source(Exchange& exchange) {
+  std::string header = exchange.request.get_header("x-amz-copy-source");
   if (header.contains('?')) co_return make_failure(kNotImplemented, "objects have no version ids");
+  // S3 decodes this header as a query's value, unlike the request's path.
+  boost::replace_all(header, "+", "%20");
   CO_ASSIGN_OR_RETURN(
       const Request source,
       Request::from_http({.path = header.starts_with('/') ? header : "/" + header}));
-  CO_ASSIGN_OR_RETURN(Entry object,
-                      co_await exchange.state.store.open_object(source.bucket, source.key));
-  if (evaluate_conditions(exchange.request, "x-amz-copy-source-", object) != 200)
-    co_return make_failure(kPreconditionFailed, "the source is another version");
+  CO_ASSIGN_OR_RETURN(Entry object, co_await exchange.state.store.open_object(
+                                        source.bucket, source.key, Freshness::kCurrent));
+  CO_ASSIGN_OR_RETURN(const unsigned status,
+                      co_await evaluate_conditions(exchange, "x-amz-copy-source-", source, object));
+  if (status != 200) co_return make_failure(kPreconditionFailed, "the source is another version");
   // The object of a directory has no content.
-  co_return object.metadata.type == EntryType::kFile ? object : Entry{.metadata = object.metadata};
+  if (object.metadata.type != EntryType::kFile) object = Entry{.metadata = object.metadata};
+  co_return CopySource{source.bucket, source.key, std::move(object)};
 }
 
 }  // namespace larkspur::s3

@@ -10,6 +10,10 @@ namespace larkspur::s3 {
 struct Request : http::Request {
   static Outcome<Request> from_http(http::Request message);
 
+  // Turns the x-amz-* parameters of a presigned URL into the headers that they stand for. It
+  // follows the check of the signature.
+  Outcome<> move_signed_parameters();
+
   // Returns "" for an absent parameter.
   std::string get_parameter(std::string_view name) const;
   Outcome<uint64_t> get_number(std::string_view name, uint64_t default_value) const;

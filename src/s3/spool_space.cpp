@@ -13,10 +13,8 @@ constexpr Duration kSpaceTimeout = 1min;
 uint64_t SpoolSpace::get_max_part_size() const { return std::min(capacity_ / 4, 5 * kGiB); }
 
 Task<Outcome<SpoolSpace::Reservation>> SpoolSpace::reserve_bytes(
-    uint64_t size, std::function<bool()> extends_prefix) {
-  // A part stays until the piece with its last byte is saved, which can need the next part.
-  const uint64_t kept_size = 2 * get_max_part_size();
-  while (used_size_ + size + (extends_prefix() ? 0 : kept_size) > capacity_) {
+    uint64_t size, std::function<uint64_t()> compute_headroom) {
+  while (used_size_ + size + compute_headroom() > capacity_) {
     on_shortage_();
     if (!co_await changed_.wait_for(kSpaceTimeout)) {
       co_return make_failure(kSlowDown,

@@ -21,9 +21,15 @@ class SpoolSpace {
   uint64_t get_max_part_size() const;
   uint64_t get_used_size() const { return used_size_; }
 
-  // Only the contiguous prefix of an upload drains. So the last of the space is kept for a part for
-  // which `extends_prefix` holds. Fails with kSlowDown if no space is freed for a minute.
-  Task<Outcome<Reservation>> reserve_bytes(uint64_t size, std::function<bool()> extends_prefix);
+  // What a part that cannot drain yet must leave free for those that can.
+  uint64_t get_reserve_size() const { return 2 * get_max_part_size(); }
+
+  // Waits until the spool has room for `size` bytes and for the result of `compute_headroom`. Fails
+  // with kSlowDown if nothing changes for a minute.
+  Task<Outcome<Reservation>> reserve_bytes(uint64_t size,
+                                           std::function<uint64_t()> compute_headroom);
+  // Follows a change that can lower the result of a `compute_headroom`.
+  void notify_waiters() { changed_.notify_all(); }
   // For bytes that are on disk already.
   Reservation count_bytes(uint64_t size);
 

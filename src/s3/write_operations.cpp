@@ -11,9 +11,38 @@ constexpr uint64_t kMaxPutSize = 5 * kGiB;
 constexpr uint64_t kMaxBufferedSize = 8 * kMiB;
 constexpr size_t kMaxDeletionCount = 1000;
 
+// Each repetition follows another request's change of the source.
+constexpr int kMaxCopyAttemptCount = 8;
+constexpr FailureCode kSourceChanged{kSlowDown.status, "OperationAborted"};
+
+bool is_same_object(const Entry& current, const Entry& expected) {
+  return current.metadata == expected.metadata &&
+         (expected.metadata.type == EntryType::kDirectory ||
+          std::ranges::equal(current.spans, expected.spans, {}, &Span::slice, &Span::slice));
+}
+
+// Fails with kSourceChanged unless the commit's catalog and tree have `source`.
+Task<Outcome<>> check_copy_source(BucketStore& store, CopySource source, CommitBase base) {
+  CO_ASSIGN_OR_RETURN(const auto bucket, base.index.find_name(source.bucket));
+  const Outcome<ObjectKey> key = ObjectKey::from_text(source.key);
+  std::optional<Entry> current;
+  if (bucket && key && bucket->link() == base.bucket.link()) {
+    // An earlier change of the same commit counts too.
+    CO_ASSIGN_OR_RETURN(const EditedEntry* const entry,
+                        co_await base.editor.find_entry(key->names));
+    if (entry != nullptr && !entry->content) current = entry->entry;
+  } else if (bucket) {
+    CO_ASSIGN_OR_RETURN(current, co_await store.find_object(bucket->link(), source.key));
+  }
+  if (current && is_same_object(*current, source.object)) co_return {};
+  co_return make_failure(kSourceChanged, "other requests keep changing the source '{}'",
+                         source.key);
+}
+
 // The copy shares the chunks of its source.
-Task<Outcome<std::string>> copy_object(Exchange& exchange, ObjectChange change) {
-  CO_ASSIGN_OR_RETURN(Entry object, co_await open_copy_source(exchange));
+Task<Outcome<std::string>> try_copy_object(Exchange& exchange, ObjectChange change) {
+  CO_ASSIGN_OR_RETURN(const CopySource source, co_await open_copy_source(exchange));
+  Entry object = source.object;
   if (change.key.is_directory && !object.spans.empty())
     co_return make_failure(kInvalidArgument, "a key that ends with a slash cannot have content");
   wire::EntryAttributes attributes = read_attributes(object);
@@ -23,7 +52,9 @@ Task<Outcome<std::string>> copy_object(Exchange& exchange, ObjectChange change) 
     attributes.mutable_headers()->Swap(replacement.mutable_headers());
   }
   object.metadata = make_metadata(change.key, attributes, exchange.get_unix_time_s());
+  CO_RETURN_IF_ERROR(co_await exchange.state.checker.check_readable(source.object));
   change.object = EditedEntry::from_stored(object);
+  change.check_base = std::bind_front(check_copy_source, std::ref(exchange.state.store), source);
   CO_RETURN_IF_ERROR(
       co_await exchange.state.store.apply_change(exchange.request.bucket, std::move(change)));
   co_return format_root(
@@ -32,12 +63,46 @@ Task<Outcome<std::string>> copy_object(Exchange& exchange, ObjectChange change) 
           format_element("ETag", compute_entity_tag(object)));
 }
 
+Task<Outcome<std::string>> copy_object(Exchange& exchange, ObjectChange change) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Outcome<std::string> result = co_await try_copy_object(exchange, change);
+    if (result || result.error().code.name != kSourceChanged.name ||
+        attempt_count == kMaxCopyAttemptCount)
+      co_return result;
+  }
+}
+
+// Returns the request's present object if that has `content`. Packs depend on which requests share
+// a commit, so saving the same bytes again would pay again.
+Task<Outcome<std::optional<Entry>>> find_equal_object(Exchange& exchange, Payload content,
+                                                      std::string md5) {
+  if (content.get_size() == 0) co_return std::nullopt;
+  Outcome<Entry> object =
+      co_await exchange.state.store.open_object(exchange.request.bucket, exchange.request.key);
+  if (!object && object.error().code.name == kNoSuchKey.name) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(object);
+  const wire::EntryAttributes attributes = read_attributes(*object);
+  if (!attributes.md5().empty() && attributes.part_count() == 0 && attributes.md5() != md5)
+    co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const bool is_equal,
+                      co_await exchange.state.checker.has_content(*object, std::move(content)));
+  co_return is_equal ? std::optional(*std::move(object)) : std::nullopt;
+}
+
 Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChange& change) {
   if (body.get_size() <= kMaxBufferedSize) {
     const auto permit = std::make_shared<Semaphore::Permit>(
         co_await exchange.state.buffer_space.acquire(body.get_size()));
     CO_ASSIGN_OR_RETURN(const Payload content, co_await body.read_all());
-    change.object->content = content.attach_resource(permit);
+    // A tool whose request has timed out repeats it while the first one is still being saved.
+    co_await exchange.state.store.wait_for_changes(change.key);
+    CO_ASSIGN_OR_RETURN(std::optional<Entry> equal_object,
+                        co_await find_equal_object(exchange, content, body.compute_md5()));
+    if (equal_object) {
+      change.object = EditedEntry::from_stored(*std::move(equal_object));
+    } else {
+      change.object->content = content.attach_resource(permit);
+    }
     co_return {};
   }
   const Semaphore::Permit slot = co_await exchange.state.stream_slots.acquire();
@@ -71,6 +136,8 @@ Task<Outcome<ObjectChange>> prepare_change(Exchange& exchange) {
 }
 
 Task<Outcome<>> handle_put_object(Exchange& exchange) {
+  // A sync tool must find a file newer than its object if it was edited during the request.
+  const int64_t arrival_time_s = exchange.get_unix_time_s();
   CO_ASSIGN_OR_RETURN(ObjectChange change, co_await prepare_change(exchange));
   if (exchange.request.headers.contains("x-amz-copy-source"))
     co_return co_await exchange.send_slow_document(copy_object(exchange, std::move(change)));
@@ -84,7 +151,7 @@ Task<Outcome<>> handle_put_object(Exchange& exchange) {
     add_header(attributes, name, value);
     headers.emplace_back(name, value);
   }
-  change.object->entry.metadata = make_metadata(change.key, attributes, exchange.get_unix_time_s());
+  change.object->entry.metadata = make_metadata(change.key, attributes, arrival_time_s);
   CO_RETURN_IF_ERROR(
       co_await exchange.state.store.apply_change(exchange.request.bucket, std::move(change)));
   co_return co_await exchange.send_status(200, std::move(headers));

@@ -37,7 +37,6 @@ def upload_object(s3, key, part):
     [(24, 5 * MIB), (8, 6_000_000)],
     ids=["more_uploads_than_streams", "unaligned_parts"],
 )
-@pytest.mark.known_bug
 def test_concurrent_multipart_uploads_exceed_spool(stack, directory, upload_count, part_size):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

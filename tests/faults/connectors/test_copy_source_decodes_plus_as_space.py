@@ -4,7 +4,6 @@ s5cmd encodes x-amz-copy-source as a query value, so a space is "+" and a plus s
 the control, the space is "%20".
 """
 
-import pytest
 from botocore.exceptions import ClientError
 
 from harness.fault_network import start_network
@@ -28,7 +27,6 @@ def copy_and_read(sdk, key):
     return sdk.get_object(Bucket="film", Key=key)["Body"].read().decode()
 
 
-@pytest.mark.known_bug
 def test_copy_source_decodes_plus_as_space(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", 10**9)
     sdk = stack.enter_context(run_s3_endpoint(client)).create_sdk_client()

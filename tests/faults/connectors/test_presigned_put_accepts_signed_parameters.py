@@ -8,7 +8,6 @@ import http.client
 from contextlib import closing
 from urllib.parse import urlsplit
 
-import pytest
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
@@ -29,7 +28,6 @@ def send_presigned_put(url):
         return connection.getresponse().status
 
 
-@pytest.mark.known_bug
 def test_presigned_put_accepts_signed_parameters(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", 10**9)
     endpoint = stack.enter_context(run_s3_endpoint(client))

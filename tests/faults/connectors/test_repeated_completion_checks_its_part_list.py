@@ -5,15 +5,12 @@ In the control, the second request repeats the list of the first one.
 
 import os
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
 from harness.s3_requests import BUCKET, create_sdk_client, read_object, start_endpoint, try_request
 
 
-@pytest.mark.known_bug
 def test_repeated_completion_checks_its_part_list(stack, directory):
     network = start_network(stack, directory, 5)
     s3 = create_sdk_client(start_endpoint(stack, network.create_client("client", 10**9)))

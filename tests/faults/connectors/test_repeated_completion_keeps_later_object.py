@@ -9,7 +9,6 @@ import contextlib
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from botocore.exceptions import ClientError
 
 from harness.fault_network import BALANCE, FaultNetwork
@@ -21,7 +20,6 @@ from harness.s3_endpoint import S3Endpoint
 LOCATION = {"Bucket": "film", "Key": "clip"}
 
 
-@pytest.mark.known_bug
 def test_repeated_completion_keeps_later_object(stack, directory):
     network = FaultNetwork(directory, stack)
     network.start_proxied_ledger()

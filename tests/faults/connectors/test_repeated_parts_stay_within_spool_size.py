@@ -6,8 +6,6 @@ In the control, each part is sent once.
 import contextlib
 import os
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
@@ -27,7 +25,6 @@ def measure_parts(spool):
     return total_size
 
 
-@pytest.mark.known_bug
 def test_repeated_parts_stay_within_spool_size(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

@@ -6,8 +6,6 @@ In the control, each object has exactly 1 MiB, so none is part of a pack.
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB
@@ -18,7 +16,6 @@ OBJECT_COUNT = 64
 OBJECT_SIZE = MIB if IS_CONTROL else 900_000
 
 
-@pytest.mark.known_bug
 def test_repeated_small_objects_are_not_paid_again(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

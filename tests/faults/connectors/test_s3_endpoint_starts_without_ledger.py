@@ -2,14 +2,11 @@
 
 import os
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.s3_endpoint import S3Endpoint
 
 
-@pytest.mark.known_bug
 def test_s3_endpoint_starts_without_ledger(stack, directory, monkeypatch):
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     network = start_network(stack, directory)

@@ -5,7 +5,6 @@ A refusal or a longer wait also passes. In the control, the owner's downlink has
 
 import time
 
-import pytest
 from botocore.exceptions import ClientError
 
 from harness.fault_network import start_network
@@ -17,7 +16,6 @@ OBJECT_COUNT = 150
 DELAY_S = 10
 
 
-@pytest.mark.known_bug
 def test_s3_listing_waits_for_slow_refresh(stack, directory):
     network = start_network(stack, directory, 5)
     owner = network.create_client("owner", 10**9)

@@ -6,8 +6,6 @@ In the control, the endpoint saves nothing.
 import os
 import time
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_clips
@@ -23,7 +21,6 @@ from harness.s3_requests import (
 MAX_DELAY_S = 15
 
 
-@pytest.mark.known_bug
 def test_s3_reads_stay_current_during_commit(stack, directory):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)

@@ -4,7 +4,6 @@ import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
 from botocore.exceptions import ClientError
 
 from harness.fault_network import BALANCE, start_network
@@ -25,7 +24,6 @@ def read_object(sdk, bucket, key):
         return error.response["Error"]["Code"]
 
 
-@pytest.mark.known_bug
 def test_s3_reads_stay_current_during_own_commit(stack, directory, monkeypatch):
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     network = start_network(stack, directory)

@@ -7,8 +7,6 @@ multipart object by the start of its upload. In the control, the edit follows th
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
@@ -27,7 +25,6 @@ def count_parts(sdk):
     return len(listing.get("Parts", []))
 
 
-@pytest.mark.known_bug
 def test_sync_uploads_file_edited_during_multipart_upload(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", 10**9)
     endpoint = stack.enter_context(run_s3_endpoint(client, "--bwlimit", "2M"))

@@ -1,0 +1,18 @@
+# By name, a replaced clip passed date conditions, and an unchanged one changed its ETag
+
+**Found by:** an independent tester (a model), clients.
+
+**Symptom:** After `rm` and `mv`, an older clip got 304 and 206 for the date of the one before. An addition beside a clip made its
+resumption fail.
+
+**Cause:** The date was the camera's, which can fall at a mutable path. The ETag hashed the location of the record.
+
+**Fix:** By name, the gateway counts each past date but the file's own as modified, and ignores a date in `If-Range`. S3 compares the object
+with the one in the bucket's version at that date. Both derive the ETag from the content's keys.
+
+**Cost:** The gateway's ETags change once.
+
+**Tests:** `tests/faults/connectors/test_replaced_clip_fails_date_conditions.py`,
+`tests/faults/connectors/test_unchanged_clip_keeps_its_entity_tag.py`, `tests/faults/connectors/test_s3_changes_take_effect_once.py`.
+
+**Remains:** A date cannot tell apart two clips of the same second in `If-Modified-Since`.

@@ -1,0 +1,137 @@
+"""Repeated and concurrent S3 changes neither lose a confirmed write nor pay twice."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from email.utils import formatdate
+
+import pytest
+
+from harness.devnet import run_devnet
+from harness.fault_network import BALANCE, FaultNetwork
+from harness.footage import MIB
+from harness.formats import corrupt_all_copies, list_full_chunks
+from harness.programs import wait_until
+from harness.s3_endpoint import count_paid_chunks
+from harness.s3_requests import (
+    BUCKET,
+    create_sdk_client,
+    list_keys,
+    read_object,
+    start_endpoint,
+    start_thread,
+    try_request,
+)
+
+
+@pytest.fixture
+def devnet(stack, directory):
+    return stack.enter_context(run_devnet(directory / "network", 3, group_size=3, standby_count=0))
+
+
+def open_bucket(stack, client, *options):
+    s3 = create_sdk_client(start_endpoint(stack, client, *options))
+    s3.create_bucket(Bucket=BUCKET)
+    return s3
+
+
+def complete_without_answer(stack, directory):
+    """Returns the client of the restarted endpoint, and the arguments of the completion."""
+    network = FaultNetwork(directory, stack)
+    network.start_proxied_ledger()
+    network.add_nodes(5, "--positions", 16)
+    endpoint = start_endpoint(stack, network.create_client("client", BALANCE))
+    s3 = create_sdk_client(endpoint)
+    s3.create_bucket(Bucket=BUCKET)
+    upload = {"Key": "clip"}
+    upload["UploadId"] = s3.create_multipart_upload(Bucket=BUCKET, **upload)["UploadId"]
+    tag = s3.upload_part(Bucket=BUCKET, PartNumber=1, Body=b"clip", **upload)["ETag"]
+    upload["MultipartUpload"] = {"Parts": [{"PartNumber": 1, "ETag": tag}]}
+
+    def count_records():
+        return network.query_database("SELECT count(*) FROM catalog_records")[0][0]
+
+    record_count = count_records()
+    network.proxy.hold_replies = lambda: count_records() > record_count
+    start_thread(try_request, s3.complete_multipart_upload, **upload)
+    wait_until(lambda: count_records() > record_count, 60, "the ledger has the commit")
+    endpoint.process.kill()
+    network.proxy.hold_replies = lambda: False
+    endpoint.kill_and_restart()
+    assert list_keys(s3) == ["clip"]
+    return s3, upload
+
+
+def test_abort_does_not_succeed_after_unanswered_completion(stack, directory):
+    s3, upload = complete_without_answer(stack, directory)
+    result = try_request(s3.abort_multipart_upload, Key="clip", UploadId=upload["UploadId"])
+    assert result.startswith("NoSuchUpload")
+
+
+def test_repeated_completion_returns_no_deleted_object(stack, directory):
+    s3, upload = complete_without_answer(stack, directory)
+    s3.delete_object(Bucket=BUCKET, Key="clip")
+
+    assert try_request(s3.complete_multipart_upload, **upload) == "ok"
+    assert list_keys(s3) == []
+
+
+def test_each_concurrent_write_of_key_is_saved(stack, devnet):
+    s3 = open_bucket(stack, devnet.client)
+    bodies = [os.urandom(8) for _ in range(3)]
+    with ThreadPoolExecutor(len(bodies)) as pool:
+        list(pool.map(lambda body: s3.put_object(Bucket=BUCKET, Key="clip", Body=body), bodies))
+
+    for _ in bodies[1:]:
+        devnet.client.run_command("undo", BUCKET)
+    wait_until(lambda: len(list_keys(s3)) == len(bodies), 30, "the restored objects appear")
+    assert sorted(read_object(s3, key) for key in list_keys(s3)) == sorted(bodies)
+
+
+def test_request_that_is_repeated_during_its_commit_pays_for_no_content(stack, devnet):
+    s3 = open_bucket(stack, devnet.client, "--bwlimit", "2M:100M")
+    bodies = {f"frame{index}": os.urandom(900_000) for index in range(12)}
+
+    def put_objects(keys):
+        with ThreadPoolExecutor(len(keys)) as pool:
+            list(
+                pool.map(lambda key: s3.put_object(Bucket=BUCKET, Key=key, Body=bodies[key]), keys)
+            )
+
+    initial_count = count_paid_chunks(devnet.client)
+    first_requests = start_thread(put_objects, list(bodies))
+    wait_until(lambda: count_paid_chunks(devnet.client) > initial_count, 60, "a commit pays")
+    repeated_keys = list(bodies)[1::2]
+    put_objects(repeated_keys)
+    first_requests.result(120)
+
+    full_chunk_count = len(list_full_chunks(devnet.client.home))
+    # The content fills 10 chunks, and the repeated half would fill 5 more.
+    assert full_chunk_count < 15
+    assert all(read_object(s3, key) == body for key, body in bodies.items())
+
+
+def test_repeated_object_replaces_its_lost_chunks(stack, devnet):
+    s3 = open_bucket(stack, devnet.client, "--retry-for", "5s")
+    body = os.urandom(4 * MIB)
+    s3.put_object(Bucket=BUCKET, Key="clip", Body=body)
+    assert read_object(s3, "clip") == body
+    corrupt_all_copies(devnet.directory, list_full_chunks(devnet.client.home)[:3])
+
+    s3.put_object(Bucket=BUCKET, Key="clip", Body=body)
+    output = devnet.directory.parent / "clip"
+    devnet.client.run_command("get", f"{BUCKET}/clip", output)
+    assert output.read_bytes() == body
+
+
+def test_date_condition_ignores_changes_of_other_keys(stack, devnet):
+    s3 = open_bucket(stack, devnet.client)
+    s3.put_object(Bucket=BUCKET, Key="clip", Body=b"clip")
+    time.sleep(2)
+    date = formatdate(time.time(), usegmt=True)
+    time.sleep(2)
+    s3.put_object(Bucket=BUCKET, Key="other", Body=b"other")
+
+    assert try_request(s3.get_object, Key="clip", IfUnmodifiedSince=date) == "ok"
+    assert try_request(s3.get_object, Key="clip", IfModifiedSince=date).startswith("304")
+    assert try_request(s3.get_object, Key="other", IfModifiedSince=date) == "ok"
