@@ -1,4 +1,4 @@
-"""A gateway or a mount without a home, which may hang or crash without failing the set-up."""
+"""A gateway or a mount, which may hang or crash without failing the set-up."""
 
 import http.client
 import os
@@ -7,12 +7,12 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness.devnet import Devnet
+from harness.devnet import Client, Devnet
 from harness.programs import Json, build_command, wait_until
 
 
@@ -61,6 +61,16 @@ def run_mount(
     with run_server(command, log_path) as process:
         wait_until(mount_point.is_mount, 60, "the link is mounted")
         yield process
+
+
+def start_gateway(
+    stack: ExitStack, client: Client, log_path: Path, retry_duration: str = "5s"
+) -> str:
+    """Returns the address of a gateway that serves the names of the client's home."""
+    options = ("--listen", "127.0.0.1:0", "--retry-for", retry_duration)
+    stack.enter_context(run_server(client.build_command("gateway", *options), log_path))
+    addresses = wait_until(lambda: re.findall("http://([^/]+)/", log_path.read_text()), 30, "start")
+    return str(addresses[0])
 
 
 def send_request(

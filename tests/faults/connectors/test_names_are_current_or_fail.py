@@ -1,17 +1,23 @@
 """While the ledger answers, a name gives the current version of its project, or an error."""
 
 import os
-import re
 import time
 
 import pytest
 
-from harness.connectors import run_server, send_request
+from harness.connectors import run_server, send_request, start_gateway
 from harness.fault_network import start_network
 from harness.footage import MIB, write_random_file
 from harness.fuse_drive import mount_drive
 from harness.programs import wait_until
-from harness.s3_requests import BUCKET, create_sdk_client, start_endpoint, start_thread, try_request
+from harness.s3_requests import (
+    BUCKET,
+    create_sdk_client,
+    read_object,
+    start_endpoint,
+    start_thread,
+    try_request,
+)
 
 
 @pytest.fixture
@@ -22,12 +28,6 @@ def network(stack, directory):
 @pytest.fixture
 def client(network):
     return network.create_client("client", 10**9)
-
-
-def start_gateway(stack, client, log_path, retry_duration="5s"):
-    options = ("--listen", "127.0.0.1:0", "--retry-for", retry_duration)
-    stack.enter_context(run_server(client.build_command("gateway", *options), log_path))
-    return wait_until(lambda: re.findall("http://([^/]+)/", log_path.read_text()), 30, "start")[0]
 
 
 def start_mount(stack, client, name, mount_point):
@@ -60,6 +60,25 @@ def test_gateway_and_mount_follow_project_after_key_rotation(stack, directory, c
     wait_until(lambda: send_request(address, "/Harbour/second.mov")[1] == expected, 45, "the clip")
     wait_until(lambda: try_list(mount_point) == ["first.mov", "second.mov"], 45, "the listing")
     assert (mount_point / "second.mov").read_bytes() == expected
+
+
+def test_s3_endpoint_continues_after_key_rotation_within_max_total(stack, client):
+    s3 = create_sdk_client(start_endpoint(stack, client))
+    s3.create_bucket(Bucket=BUCKET)
+    balance = client.get_balance()
+    s3.put_object(Bucket=BUCKET, Key="first", Body=os.urandom(6 * MIB))
+    max_total = (balance - client.get_balance()) * 5 // 2
+    spool_options = ("--spool-dir", client.home.parent / "spool")
+    s3 = create_sdk_client(start_endpoint(stack, client, "--max-total", max_total, *spool_options))
+    s3.put_object(Bucket=BUCKET, Key="second", Body=os.urandom(6 * MIB))
+
+    client.run_command("key", "rotate")
+    expected = add_clip(client, client.home.parent / "third", BUCKET)
+    wait_until(lambda: try_request(s3.head_object, Key="third") == "ok", 60, "the new object")
+    assert read_object(s3, "third") == expected
+    s3.put_object(Bucket=BUCKET, Key="fourth", Body=os.urandom(6 * MIB))
+    result = try_request(s3.put_object, Key="fifth", Body=os.urandom(6 * MIB))
+    assert result.startswith("AccessDenied")
 
 
 def test_pin_does_not_stand_in_for_unreadable_version(stack, directory, network, client):

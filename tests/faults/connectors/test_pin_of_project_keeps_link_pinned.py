@@ -3,19 +3,10 @@
 In the control, the project is not pinned by name.
 """
 
-import re
-
-from harness.connectors import run_server, send_request
+from harness.connectors import send_request, start_gateway
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB, write_random_file
-from harness.programs import wait_until
-
-
-def start_gateway(stack, client, log_path):
-    command = client.build_command("gateway", "--listen", "127.0.0.1:0", "--retry-for", "5s")
-    stack.enter_context(run_server(command, log_path))
-    return wait_until(lambda: re.findall("http://([^/]+)/", log_path.read_text()), 30, "start")[0]
 
 
 def test_pin_of_project_keeps_link_pinned(stack, directory):

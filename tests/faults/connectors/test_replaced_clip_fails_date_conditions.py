@@ -4,13 +4,12 @@ In the control, the clip that takes the name has a later modification time.
 """
 
 import os
-import re
 import time
 from email.utils import formatdate
 
 from botocore.exceptions import ClientError
 
-from harness.connectors import run_server, send_request
+from harness.connectors import send_request, start_gateway
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import write_clips
@@ -19,12 +18,6 @@ from harness.s3_endpoint import run_s3_endpoint
 
 FIRST_TIME_S = 1_700_000_000
 PATH = "/film/edit/cut.mov"
-
-
-def start_gateway(stack, client, log_path):
-    command = client.build_command("gateway", "--listen", "127.0.0.1:0", "--retry-for", "5s")
-    stack.enter_context(run_server(command, log_path))
-    return wait_until(lambda: re.findall("http://([^/]+)/", log_path.read_text()), 30, "start")[0]
 
 
 def test_replaced_clip_fails_date_conditions(stack, directory):
