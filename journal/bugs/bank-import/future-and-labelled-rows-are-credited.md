@@ -14,3 +14,6 @@ Five tests had dates in the future. They keep them, and import with a clock in t
 **A second tester (a model) broke the first fix.** With DD/MM/YYYY and no day above 12, it took the earliest reading, and gave the file no period. The reader now chooses one reading for the file, and a profile remembers which its files have excluded.
 Payers' names before a colon counted as labels, so four labels now end the check. A profile of version 1 held back all its labels; it now holds only "pending" until it is saved again, and finds a date among its reference columns.
 Tests: `test_ambiguous_dates_keep_import_checks`, `test_ordinary_text_holds_back_no_deposit`, `test_earlier_profile_works_after_upgrade`.
+
+**A third tester (a model) broke the choice of a reading.** The shortest period takes 01/01 and 01/02 for two days of January. No rule can tell 04/01 in the past from 01/02 in the future on 10 January,
+so the profile now states `--date-order`, which the proposal guesses and the treasurer confirms. Test: `test_ambiguous_future_row_is_not_credited`.

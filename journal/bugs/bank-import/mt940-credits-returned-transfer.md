@@ -13,3 +13,6 @@ Importing an old file again names the rows whose deposits need `reverse`.
 
 **A second tester (a model) broke the first fix.** It took `109/2027`, an invoice number, for the code 109; a subfield marker must now follow. It paired only debits with a payment code, and only exact amounts of later credits,
 so a payout that bounced on its own day or with a fee was credited, and so was a returned deposit that quoted the account. All debits are now paired. Tests: `test_return_pairs_by_account_in_any_form`, `test_ordinary_text_holds_back_no_deposit`.
+
+**A third tester (a model) found two more.** A payout that had held back a deposit no longer held back its own bounce, and a fee can exceed a small deposit.
+Tests: `test_bounced_payout_after_deposit_is_not_credited`, `test_return_with_large_fee_holds_its_transfer`.

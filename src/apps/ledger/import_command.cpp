@@ -48,9 +48,8 @@ Result<CommandOutput> import_csv(AdminClient& client, const LedgerDirectory& dir
   if (file->profile && !saves_profile) {
     ASSIGN_OR_RETURN(
         CommandOutput output,
-        import_export(
-            client, bank::read_csv_export(file->table, *file->profile, currency, get_local_date()),
-            options.import));
+        import_export(client, bank::read_csv_export(file->table, *file->profile, currency),
+                      options.import));
     output.json["profile"] = file->profile->name;
     return output;
   }
@@ -66,9 +65,8 @@ Result<CommandOutput> import_csv(AdminClient& client, const LedgerDirectory& dir
   preview.is_dry_run = true;
   ASSIGN_OR_RETURN(
       CommandOutput output,
-      import_export(
-          client, bank::read_csv_export(file->table, proposal.profile, currency, get_local_date()),
-          preview));
+      import_export(client, bank::read_csv_export(file->table, proposal.profile, currency),
+                    preview));
   if (!options.import.is_dry_run) {
     RETURN_IF_ERROR(directory.check_owner());
     RETURN_IF_ERROR(bank::save_profile(directory.get_bank_profile_file(), proposal.profile));
@@ -124,6 +122,9 @@ void add_profile_options(CLI::App& command, CLI::Option* csv, bank::ProfileOptio
   add_option("--reference-column", "COLUMN", options.reference_columns,
              "The column with the bank's unique id, or several that are unique together");
   add_option("--date-column", "COLUMN", options.date_column, "The column with the booking date");
+  add_option("--date-order", "ORDER", options.date_order, "How to read a date such as 01/02/27")
+      ->check(CLI::IsMember(
+          std::vector<std::string>(bank::kDateOrderNames.begin(), bank::kDateOrderNames.end())));
   add_parsed_option(command, "--decimal-separator", options.decimal_separator,
                     parse_decimal_separator, "A period or a comma (default: as the amounts show)")
       ->type_name("CHARACTER")

@@ -20,11 +20,8 @@ void find_titles(std::span<const CsvRow> rows, const CsvProfile& profile,
 
 class ExportReader {
  public:
-  ExportReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency,
-               Date today)
-      : header_number_(table.header.number),
-        profile_(profile),
-        reader_(table, profile, currency, today) {
+  ExportReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency)
+      : header_number_(table.header.number), profile_(profile), reader_(table, profile, currency) {
     find_titles(table.preamble, profile, title_numbers_);
     for (const size_t number : table.repeated_header_numbers) {
       const auto end = std::ranges::lower_bound(table.rows, number, {}, &CsvRow::number);
@@ -87,8 +84,8 @@ class ExportReader {
 }  // namespace
 
 BankExport read_csv_export(const CsvTable& table, const CsvProfile& profile,
-                           const Currency& currency, Date today) {
-  ExportReader reader(table, profile, currency, today);
+                           const Currency& currency) {
+  ExportReader reader(table, profile, currency);
   for (const CsvRow& row : table.preamble) reader.read_row(row);
   for (const CsvRow& row : table.rows) reader.read_row(row);
   return make_bank_export(reader.take_entries(), currency);

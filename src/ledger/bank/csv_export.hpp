@@ -9,6 +9,6 @@ namespace larkspur::bank {
 // cells. A line that `profile` does not cover holds back the rows below it, up to one of the
 // profile's settled headings.
 BankExport read_csv_export(const CsvTable& table, const CsvProfile& profile,
-                           const Currency& currency, Date today = Date::max());
+                           const Currency& currency);
 
 }  // namespace larkspur::bank

@@ -18,8 +18,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CsvProfile, name, columns, has_header, amount
                                    notes, settled_headings, known_values, known_patterns,
                                    text_indexes, titles, last_titles, min_decimal_place_count,
                                    max_decimal_place_count, min_cell_count, max_cell_count,
-                                   has_rows_without_id, known_labels, checks_labels,
-                                   excluded_date_orders)
+                                   has_rows_without_id, known_labels, checks_labels, date_order)
 
 namespace {
 
@@ -91,7 +90,8 @@ Result<std::vector<CsvProfile>> parse_profiles(std::string_view text) try {
   auto document = nlohmann::json::parse(text);
   if (document.at("format_version") == 1) {
     for (auto& profile : document.at("profiles")) {
-      profile["known_labels"] = profile["excluded_date_orders"] = nlohmann::json::array();
+      profile["known_labels"] = nlohmann::json::array();
+      profile["date_order"] = "";
       profile["checks_labels"] = false;
     }
   } else if (document.at("format_version") != kFormatVersion) {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "ledger/bank/csv_table.hpp"
-#include "ledger/bank/date.hpp"
 
 namespace larkspur::bank {
 
@@ -26,8 +25,9 @@ struct CsvProfile {
   bool has_amounts_in_units = false;
   std::vector<size_t> reference_indexes{};
   std::vector<size_t> date_indexes{};  // At most one.
-  ColumnValues settled_values{};       // A row needs one of them in each of these columns.
-  ColumnValues outgoing_values{};      // Each marks a row as outgoing.
+  std::string date_order{};        // Of kDateOrderNames, or empty if no date has depended on it.
+  ColumnValues settled_values{};   // A row needs one of them in each of these columns.
+  ColumnValues outgoing_values{};  // Each marks a row as outgoing.
   std::set<size_t> ignored_indexes{};
   // Results of make_line_pattern.
   std::set<std::string> notes{};
@@ -41,7 +41,6 @@ struct CsvProfile {
   std::set<std::string> known_labels{};  // Results of find_label.
   // False for a profile of version 1, and where so many labels vary that they are free text.
   bool checks_labels = true;
-  std::set<DateOrder> excluded_date_orders{};
   std::set<std::string> titles{};       // Patterns of the lines above the header.
   std::set<std::string> last_titles{};  // Of those directly above it.
   size_t min_decimal_place_count = 2;

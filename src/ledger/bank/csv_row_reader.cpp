@@ -33,20 +33,15 @@ std::optional<size_t> find_booking_index(const CsvTable& table, const CsvProfile
   return std::nullopt;
 }
 
-// Returns the likeliest reading of column `index`: one that the profile has not excluded, and by
-// which the file has begun, covers the shortest period, and ends nearest to `today`.
+// Returns the reading of column `index`: what its cells show, or else the profile's, or else the
+// custom of the currency's country.
 DateOrder choose_date_order(const CsvTable& table, const CsvProfile& profile, size_t index,
-                            Date today) {
-  const auto get_rank = [&](DateOrder order) {
-    std::set<Date> dates;
-    for (const CsvRow& row : table.rows) {
-      if (const auto date = parse_date(row.get_cell(index), order)) dates.insert(*date);
-    }
-    if (dates.empty()) dates.insert(today);
-    return std::tuple(profile.excluded_date_orders.contains(order), *dates.begin() > today,
-                      *dates.rbegin() - *dates.begin(), std::chrono::abs(*dates.rbegin() - today));
-  };
-  return std::ranges::min(find_date_orders(table, index), {}, get_rank);
+                            const Currency& currency) {
+  const std::vector<DateOrder> orders = find_date_orders(table, index);
+  const DateOrder stated =
+      parse_date_order(profile.date_order)
+          .value_or(currency.code == "USD" ? DateOrder::kMonthFirst : DateOrder::kDayFirst);
+  return std::ranges::count(orders, stated) > 0 ? stated : orders[0];
 }
 
 // Returns the first of `columns` in which `row` has none of the values.
@@ -89,7 +84,7 @@ bool is_plain_id(std::string_view text) {
 }
 
 CsvRowReader::CsvRowReader(const CsvTable& table, const CsvProfile& profile,
-                           const Currency& currency, Date today)
+                           const Currency& currency)
     : header_(table.header),
       profile_(profile),
       currency_(currency),
@@ -100,7 +95,7 @@ CsvRowReader::CsvRowReader(const CsvTable& table, const CsvProfile& profile,
                   .to_hex()) {
   if (!profile.date_indexes.empty())
     date_orders_ = find_date_orders(table, profile.date_indexes[0]);
-  if (booking_index_) booking_order_ = choose_date_order(table, profile, *booking_index_, today);
+  if (booking_index_) booking_order_ = choose_date_order(table, profile, *booking_index_, currency);
 }
 
 bool CsvRowReader::is_transfer(const CsvRow& row) const {

@@ -13,12 +13,10 @@ std::string join_cells(const CsvRow& row);
 // Returns whether `text` looks like an id, and not like a part of a heading.
 bool is_plain_id(std::string_view text);
 
-// Reads single rows of `table` as `profile` describes them. `today` helps to tell days from months.
-// Its arguments must outlive it.
+// Reads single rows of `table` as `profile` describes them. Its arguments must outlive it.
 class CsvRowReader {
  public:
-  CsvRowReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency,
-               Date today = Date::max());
+  CsvRowReader(const CsvTable& table, const CsvProfile& profile, const Currency& currency);
 
   // Returns whether `row` names an account, or has all that the profile expects of a transfer. Any
   // other row may be a heading.
@@ -33,8 +31,7 @@ class CsvRowReader {
   std::optional<Money> read_amount(const CsvRow& row) const;
   // Returns several dates if the file does not show whether the day or the month comes first.
   std::vector<Date> read_dates(const CsvRow& row) const;
-  // Returns the readings of the date column that the file allows.
-  const std::vector<DateOrder>& get_date_orders() const { return date_orders_; }
+  DateOrder get_booking_order() const { return booking_order_; }
   // A row without reference columns has no id.
   bool has_id(const CsvRow& row) const;
   bool has_excess_cells(const CsvRow& row) const;

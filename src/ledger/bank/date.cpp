@@ -75,6 +75,13 @@ std::optional<Date> parse_date(std::string_view text, DateOrder order) {
   return parse_numeric_date(clean, order);
 }
 
+std::optional<DateOrder> parse_date_order(std::string_view name) {
+  for (const DateOrder order : kDateOrders) {
+    if (name == kDateOrderNames.at(static_cast<size_t>(order))) return order;
+  }
+  return std::nullopt;
+}
+
 bool is_date(std::string_view text) {
   return std::ranges::any_of(kDateOrders,
                              [&](DateOrder order) { return parse_date(text, order).has_value(); });

@@ -14,6 +14,11 @@ enum class DateOrder { kDayFirst, kMonthFirst, kYearFirst };
 inline constexpr std::array kDateOrders = {DateOrder::kDayFirst, DateOrder::kMonthFirst,
                                            DateOrder::kYearFirst};
 
+// By the value of DateOrder.
+inline constexpr std::array kDateOrderNames = {"day-first", "month-first", "year-first"};
+
+std::optional<DateOrder> parse_date_order(std::string_view name);
+
 // A `year` below 100 counts from 2000. Returns nothing for a date that does not exist.
 std::optional<Date> make_date(int year, int month, int day);
 

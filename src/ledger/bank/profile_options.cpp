@@ -89,6 +89,7 @@ Result<> apply_options(const ProfileOptions& options, const CsvRow& header, CsvP
   if (!options.date_column.empty()) {
     ASSIGN_OR_RETURN(profile.date_indexes, find_columns(header, {&options.date_column, 1}));
   }
+  if (!options.date_order.empty()) profile.date_order = options.date_order;
   if (!options.decimal_separator.empty()) profile.decimal_separator = options.decimal_separator;
   if (options.amounts_in) profile.has_amounts_in_units = options.amounts_in == BareNumber::kUnits;
   if (options.is_all_settled || !options.settled_cells.empty()) {
@@ -128,6 +129,7 @@ std::string format_options(const CsvProfile& profile, const CsvTable& table) {
   add_columns("--amount-column", std::array{profile.amount_index});
   add_columns("--reference-column", profile.reference_indexes);
   add_columns("--date-column", profile.date_indexes);
+  if (!profile.date_order.empty()) add_option("--date-order", profile.date_order);
   if (!profile.decimal_separator.empty()) {
     add_option("--decimal-separator", profile.decimal_separator);
   }

@@ -12,6 +12,7 @@ struct ProfileOptions {
   std::string amount_column{};
   std::vector<std::string> reference_columns{};
   std::string date_column{};
+  std::string date_order{};  // One of kDateOrderNames.
   std::string decimal_separator{};
   std::optional<BareNumber> amounts_in{};
   std::vector<std::string> settled_cells{};  // Each is "COLUMN=VALUE".

@@ -117,6 +117,17 @@ class ProfileBuilder {
     }
   }
 
+  // States the order that an import would use, if it matters for a date of the file.
+  void choose_date_order() {
+    if (profile_.date_indexes.empty()) return;
+    const DateOrder order = CsvRowReader(table_, profile_, currency_).get_booking_order();
+    for (const CsvRow& row : table_.rows) {
+      const std::string cell = row.get_cell(profile_.date_indexes[0]);
+      if (parse_date(cell, DateOrder::kDayFirst) != parse_date(cell, DateOrder::kMonthFirst))
+        profile_.date_order = kDateOrderNames.at(static_cast<size_t>(order));
+    }
+  }
+
   Result<> check_header_currency() const {
     const bool is_stated = names_own_currency(profile_.columns[profile_.amount_index]);
     for (size_t index = 0; index < profile_.columns.size(); ++index) {
@@ -181,11 +192,6 @@ class ProfileBuilder {
       }
     }
     profile_.checks_labels = profile_.known_labels.size() <= kMaxCategoryCount;
-    for (const DateOrder order : kDateOrders) {
-      if (!profile_.date_indexes.empty() &&
-          std::ranges::count(reader.get_date_orders(), order) == 0)
-        profile_.excluded_date_orders.insert(order);
-    }
   }
 
   // Where the header repeats, the lines above it may be the heading of the first section.
@@ -377,6 +383,7 @@ Result<ProfileProposal> propose_profile(const CsvExport& sample, const ProfileOp
   RETURN_IF_ERROR(apply_options(options, header, profile));
   ProfileBuilder builder(sample.table, currency, proposal);
   if (is_new) builder.choose_defaults(options);
+  if (options.date_order.empty()) builder.choose_date_order();
   if (options.decimal_separator.empty()) builder.choose_decimal_separator();
   if (!options.is_all_settled && profile.settled_values.empty()) builder.choose_settled_values();
   if (options.outgoing_cells.empty()) builder.choose_outgoing_values();

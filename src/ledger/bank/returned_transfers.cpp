@@ -106,7 +106,9 @@ class ReturnMatcher {
       credit->defect = fmt::format("the bank may take it back in row {}; if not, enter it by hand",
                                    debit.number);
     }
-    if (credits.empty() && !debit.is_reversal) debits_.add_transfer(debit, keys);
+    // A debit without a payment code may be a payout, whatever it has matched.
+    if (!debit.is_reversal && (credits.empty() || !has_payment_code(debit.accounts)))
+      debits_.add_transfer(debit, keys);
   }
 
  private:
@@ -124,6 +126,8 @@ class ReturnMatcher {
     if (credits.empty()) credits = credits_.take_latest(keys.accounts, amounts);
     if (!credits.empty()) return credits;
     // An unmarked debit below a credit is a refund of a part.
+    if (!debit.is_reversal && has_payment_code(debit.accounts))
+      return credits_.take_all(keys.accounts, 0, amount);
     if (!debit.is_reversal) return credits_.take_all(keys.texts, amount / kMaxAmountFactor, amount);
     if (!debit.accounts.empty())
       return credits_.take_all(keys.accounts, 0, amount * kMaxAmountFactor);
