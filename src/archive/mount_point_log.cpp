@@ -76,9 +76,13 @@ const platform::MountConfiguration& MountPointLog::get_configuration() const {
 }
 
 bool MountPointLog::is_mount_point(const fs::path& directory) const {
-  return get_configuration().administrator_targets.contains(directory) ||
+  return is_declared_mount_point(directory) ||
          get_configuration().vendor_targets.contains(directory) ||
-         platform::is_designated_mount_point(directory) || contains(directory);
+         platform::is_designated_mount_point(directory);
+}
+
+bool MountPointLog::is_declared_mount_point(const fs::path& directory) const {
+  return get_configuration().administrator_targets.contains(directory) || contains(directory);
 }
 
 Result<> MountPointLog::check_drive_present(const fs::path& path, Entries entries) const {
@@ -92,8 +96,7 @@ Result<> MountPointLog::check_drive_present(const fs::path& path, Entries entrie
     if (contains(directory) && !get_configuration().administrator_targets.contains(directory)) {
       remedy += fmt::format(", or delete '{}' if no drive belongs there any more",
                             get_entry_path(directory).string());
-    } else if (!get_configuration().administrator_targets.contains(directory) &&
-               entries == Entries::kShowOrdinaryDirectory) {
+    } else if (!is_declared_mount_point(directory) && entries == Entries::kShowOrdinaryDirectory) {
       if (has_user_entries(directory)) continue;
       remedy += ", or create a file in that directory if no drive belongs there";
     }

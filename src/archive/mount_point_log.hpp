@@ -28,6 +28,8 @@ class MountPointLog {
   // Returns whether the log, the system's configuration, a convention or its attributes reserve
   // `directory` for a drive.
   bool is_mount_point(const std::filesystem::path& directory) const;
+  // The same for the log and the administrator's configuration, which no entry disproves.
+  bool is_declared_mount_point(const std::filesystem::path& directory) const;
 
   // What the entries of a directory show if only a convention or its attributes reserve it.
   enum class Entries { kShowOrdinaryDirectory, kShowNothing };

@@ -20,7 +20,7 @@ std::string describe_reason(const Omission& omission) {
       return fmt::format("is a symbolic link to '{}', which is outside the source",
                          omission.link_target);
     case OmissionReason::kEmptyMountPoint:
-      return "is an empty directory where a drive is expected";
+      return "is a directory where a drive is expected, but none is mounted";
     case OmissionReason::kRepeatedName:
       return "is listed more than once by its directory, and only one of the entries can be read";
     case OmissionReason::kReparsePoint:

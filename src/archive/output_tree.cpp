@@ -187,6 +187,7 @@ Result<> OutputTree::examine_partial(Target& target) const {
     RETURN_IF_ERROR(staging_.migrate_partial_file(target.path, target.partial_name));
   }
   ASSIGN_OR_RETURN(const Location location, locate_partial(target));
+  if (staging_.is_tree()) RETURN_IF_ERROR(remove_linked_partial(location.get_path()));
   // An earlier run may have made the file read-only. If this fails, an open reports it.
   std::ignore = platform::make_writable(location.directory.get_handle(), location.name);
   const Result<File> file = open_child(location.directory, location.name, FileAccess::kReadRegular);

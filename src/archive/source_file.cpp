@@ -62,6 +62,11 @@ std::unexpected<Error> make_unreadable_error(const std::string& path, std::error
   return make_error(ErrorCode::kSourceUnreadable, "cannot read '{}': {}", path, error.message());
 }
 
+bool names_denied_path(const Error& error) {
+  return error.message.contains("': " +
+                                std::make_error_code(std::errc::permission_denied).message());
+}
+
 Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<char> buffer) {
   if (file.read_range) {
     ASSIGN_OR_RETURN(const Payload bytes, file.read_range(offset, buffer.size()));
@@ -105,8 +110,9 @@ Result<> CacheEvictor::evict_file(const SourceEntry& file) {
   auto devices = platform::list_cached_devices(input.get_handle());
   if (!devices && devices.error() == std::errc::not_supported) {
     // Above the layer that cannot be emptied, a FUSE driver's device keeps its failed writes.
+    if (const auto path = platform::find_fuse_device(input.get_handle()))
+      std::ignore = evict_device(file, *path);
     devices.emplace();
-    if (auto path = platform::find_fuse_device(input.get_handle())) devices->push_back(*path);
   }
   if (!devices) return make_unreadable_error(file.path, devices.error());
   for (const std::filesystem::path& path : *devices) RETURN_IF_ERROR(evict_device(file, path));

@@ -289,6 +289,11 @@ SystemResult<> SourceTraversal::enter_directory(SourceEntry& entry, uint64_t fil
       } else {
         empty_directories_.emplace_back(Level(entry.depth, file_system_id), entry.relative_path);
       }
+    } else if (const fs::path path = (*canonical_root_ / entry.relative_path).make_preferred();
+               mount_points_.is_declared_mount_point(path) &&
+               !mount_points_.check_drive_present(path)) {
+      // Its entries are saved, but they are not those of the card.
+      findings_.omissions.push_back({entry.relative_path, OmissionReason::kEmptyMountPoint, ""});
     }
   }
   stack_.push_back({entry.path, prefix, std::move(names), file_system_id});

@@ -186,6 +186,13 @@ bool has_unfinished_restore(const fs::path& output_path) {
   });
 }
 
+Result<> remove_linked_partial(const fs::path& path) {
+  const auto status = platform::get_status(path, platform::FollowLink::kNo);
+  const bool is_linked =
+      status && status->type == platform::FileType::kRegular && status->link_count > 1;
+  return is_linked ? remove_path(path) : Result<>();
+}
+
 Result<> remove_path(const fs::path& path) {
   return describe_failure(platform::remove_tree(path), "remove", path);
 }
@@ -231,7 +238,8 @@ Result<StagingArea> StagingArea::open(const StagingRequest& request) {
   if (is_protected && has_output) {
     ASSIGN_OR_RETURN(is_protected, grant_owner_access(base));
   }
-  if (is_tree) RETURN_IF_ERROR(create_staging_directory(base, name));
+  RETURN_IF_ERROR(is_tree ? create_staging_directory(base, name)
+                          : remove_linked_partial(base_path / name));
   ASSIGN_OR_RETURN(File lock, open_lock(base, is_tree ? name + "/journal" : name));
   StagingArea area{std::move(base), root_name,  name, std::move(lock),
                    is_resumed,      has_output, owner};

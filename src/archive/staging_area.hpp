@@ -65,6 +65,9 @@ struct StagingArea {
 
 // Returns false if no restore owns the staging directory of the tree `output_path`. Blocks.
 bool has_unfinished_restore(const std::filesystem::path& output_path);
+// A crash in platform::rename_child may leave a partial file as a second name of the published one,
+// which its user may have edited since. This removes such a name.
+Result<> remove_linked_partial(const std::filesystem::path& path);
 // Opens an entry of `directory` without following a symbolic link.
 Result<File> open_child(const File& directory, const std::string& name, FileAccess access);
 // Removes a file or a tree. An absent `path` is no error.

@@ -77,6 +77,21 @@ TEST_F(EraseVerdictTest, SourceWithTheRecoveryKitIsRefusedByName) {
   save_source({.paths = {card}, .excluded = {"notes"}});
 }
 
+TEST_F(EraseVerdictTest, StrayFileInTheMountPointOfAnAbsentCardGetsNoVerdict) {
+  const std::filesystem::path day = std::filesystem::canonical(drive.get_path());
+  write_clip(card / "NOT_MOUNTED", 1);
+  MountPointLog(laptop.home.get_path()).add_path(day / "A001");
+  for (const std::filesystem::path& path : {card, day}) {
+    const PutOutcome outcome = put_sources(laptop, {.paths = {path}, .should_verify = true});
+    EXPECT_EQ(get_outcome_name(outcome.result), "source_unreadable");
+  }
+  save_source({.paths = {card}});
+  const EraseCheckOptions check{.source_path = card, .trusts_cache = true};
+  EXPECT_FALSE(run_job(laptop, &Account::verify_source, "A001", check, ProbeObserver())
+                   .value()
+                   .outcome.has_passed());
+}
+
 TEST_F(EraseVerdictTest, VerdictCountsTheExcludedFiles) {
   write_card("A001", 1, 2 * kKiB);
   write_clip(card / "CLIPS/b.mov", 2, kKiB);

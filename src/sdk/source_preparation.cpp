@@ -20,9 +20,10 @@ SourceRecordStore open_store(Job& job, const PutOptions& options, const fs::path
   return open_record_store(job, encode_put_options(options), root);
 }
 
-// The path is absent, or is the bare mount point of the card, which may be unreadable.
-bool is_card_absent(Job& job, const fs::path& path) {
-  return !is_reachable(path) ||
+// Explains a failed scan: the path is absent, or is the bare mount point of the card. An expected
+// card has passed a scan before, so one that denies access is another.
+bool is_card_absent(Job& job, const PutOptions& options, const fs::path& path, const Error& error) {
+  return !is_reachable(path) || (options.expected_identity && names_denied_path(error)) ||
          MountPointLog(job.get_session().get_home().get_directory()).is_bare_mount_point(path);
 }
 
@@ -307,7 +308,7 @@ class SourceOpener {
     CO_RETURN_IF_ERROR(co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(),
                                                      resolve_existing_prefix(item_.argument)));
     if (!result) {
-      item_.is_device_absent = is_card_absent(job_, item_.argument);
+      item_.is_device_absent = is_card_absent(job_, options_, item_.argument, result.error());
       co_return result;
     }
     CO_RETURN_IF_ERROR(co_await identify_card());
@@ -337,11 +338,14 @@ class SourceOpener {
       job_.log_warning("{}: {}", item_.argument, uncached.error().message);
     }
 
-    const Result<> self_contained = check_self_contained(*source_.snapshot);
+    const bool has_user_data = source_.snapshot->has_user_data();
+    Result<> mounted;
+    if (has_user_data) mounted = co_await check_source_mounted(job_, *source_.snapshot);
+    const Result<> self_contained = mounted ? check_self_contained(*source_.snapshot) : mounted;
     if (self_contained) co_return {};
     // A path with an unfinished upload had data before, so its card has been removed.
     item_.is_device_absent =
-        !source_.snapshot->has_user_data() && !options_.selection &&
+        (!has_user_data || !mounted) && !options_.selection &&
         (options_.should_verify || makes_copies ||
          std::ranges::count(unfinished, source_.path, &UnfinishedUpload::source) > 0);
     if (item_.is_device_absent) co_return self_contained;
@@ -408,7 +412,7 @@ Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOut
   if (!options.expected_identity) co_return false;
   const auto present = co_await scan_source_tree(job, item.argument, options.excluded,
                                                  MetadataPolicy::kOmit, options.selection);
-  if (!present) co_return is_card_absent(job, item.argument);
+  if (!present) co_return is_card_absent(job, options, item.argument, present.error());
   const auto identity = co_await identify_source(job.get_loop(), *present);
   co_return !present->has_user_data() ||
       (identity && !identity->matches(*options.expected_identity));

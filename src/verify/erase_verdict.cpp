@@ -86,6 +86,14 @@ Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
       kMaxSourceDepth, metadata_policy, std::move(selection));
 }
 
+Task<Result<>> check_source_mounted(Job& job, const SourceSnapshot& source) {
+  auto check = [log = MountPointLog(job.get_session().get_home().get_directory()),
+                root = source.get_resolved_root()] { return log.check_drive_present(root); };
+  Result<> result = co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, std::move(check));
+  if (!result) result.error().code = ErrorCode::kSourceUnreadable;
+  co_return result;
+}
+
 Result<> check_uncached(const SourceSnapshot& source) {
   const auto& path = source.get_findings().cached_path;
   if (!path) return {};
@@ -181,6 +189,7 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
 
 Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   CO_RETURN_IF_ERROR(check_self_contained(source_));
+  if (!source_.is_recorded()) CO_RETURN_IF_ERROR(co_await check_source_mounted(job_, source_));
   SourceHashes hashes(job_.get_state());
   const auto add_hash = [&](const std::string& path, const mhl::HashedFile& file) {
     hashes.add_file(options_.stored_names ? get_stored_path(*options_.stored_names, path) : path,

@@ -15,6 +15,10 @@ Task<Result<SourceSnapshot>> scan_source_tree(
     MetadataPolicy metadata_policy = MetadataPolicy::kOmit,
     std::shared_ptr<const PathSelection> selection = {});
 
+// Fails if `source` is at or below the mount point of an absent drive, so that its files are not
+// those of the card.
+Task<Result<>> check_source_mounted(Job& job, const SourceSnapshot& source);
+
 // Fails if a read of `source` may come from a cache instead of its device.
 Result<> check_uncached(const SourceSnapshot& source);
 

@@ -12,6 +12,9 @@ configuration was read once per process.
 every ancestor up to the nearest mount. A recorded or configured mount point counts whatever it contains. The configuration is
 read for each scan or check.
 
+A job also waits, instead of failing, while its path has a card with an entry that this user may not read
+(`test_job_waits_beside_unreadable_card.py`).
+
 **Cost:** A former mount point that is now an ordinary directory is refused until the file that the error names is deleted.
 
 **Considered:** The units of `/usr/lib/systemd` count only while their directory is empty, because `tmp.mount` is often there but

@@ -106,7 +106,9 @@ def test_put(stack, directory, mode):
         process = network.start_command(client, *arguments, *BANDWIDTH_LIMIT, "--retry-for", "5m")
         time.sleep(reader.random.uniform(0, MAX_DELAY_S))
         process.send_signal(signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
-        names = {entry["name"] for entry in client.try_command("ls").output.get("entries", [])}
+        # The stopped command may hold the home's lock, so that this fails.
+        entries = client.try_command("ls").output.get("entries", [{"name": project}])
+        precedes_verdict = fault != "none" or project not in {entry["name"] for entry in entries}
         reader.apply_event(event)
         present = hash_files(reader.path)
         if fault == "outage":
@@ -124,8 +126,7 @@ def test_put(stack, directory, mode):
             saved = reader.fetch_hashes(f"{project}/{outcome.output['path']}")
             # After a kill, an update adds the next card to the first.
             assert saved in (own, present, own | present if fault == "kill" else own), context
-            # Unless the project was listed, the event has preceded the verdict.
-            if outcome.output["safe_to_erase"] and (fault == "kill" or project not in names):
+            if outcome.output["safe_to_erase"] and precedes_verdict:
                 assert (present or own) <= saved, context
 
 
