@@ -4,6 +4,7 @@
 #include "core/scope_exit.hpp"
 #include "sdk/account.hpp"
 #include "sdk/source_preparation.hpp"
+#include "upload/card_check.hpp"
 #include "upload/project_replay.hpp"
 #include "upload/upload_plan.hpp"
 
@@ -226,6 +227,10 @@ class PutRun {
         .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
         .is_reported_later = &item != &sources_.back(),
         .check_original = std::bind_front(&PutRun::check_original, this, std::ref(item))};
+    if (!item.copied_source) {
+      options.check_original = co_await prepare_card_check(job_.get_loop(), *item.source.snapshot,
+                                                           *item.source.identity);
+    }
     if (const auto update = updates_.find(&item); update != updates_.end()) {
       options.stored_names = update->second.get_stored_names();
     } else if (options_.project_path) {
@@ -238,10 +243,6 @@ class PutRun {
   }
 
   Task<CheckOutcome> check_original(SourceOutcome& item) {
-    if (!item.copied_source) {
-      co_return classify_source_error(co_await check_source_identity(
-          job_.get_loop(), *item.source.snapshot, *item.source.identity));
-    }
     CO_RETURN_IF_ERROR(check_local_copies(item));
     co_return co_await item.copied_source->check_original(job_, item.has_other_card);
   }

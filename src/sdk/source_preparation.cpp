@@ -255,13 +255,17 @@ class SourceOpener {
     CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
     const bool has_one_card = identity || is_queued_job();
     for (SourceRecord& record : records) {
-      if (has_one_card ? identity && !record.identity.matches(*identity)
-                       : !describe_card(record.identity).is_listed_in(unfinished)) {
-        continue;
-      }
+      if (identity && !record.identity.matches(*identity)) continue;
       if (std::ranges::find_first_of(record.copy_paths, options_.copy_directories, {},
                                      &fs::path::parent_path,
                                      resolve_existing_prefix) == record.copy_paths.end()) {
+        continue;
+      }
+      if (!has_one_card && !describe_card(record.identity).is_listed_in(unfinished)) {
+        job_.log_notice(
+            "the card that was read at {} and copied to '{}' is not resumed, because `ls` does not "
+            "list it as unfinished for this destination; insert it, or `put` that copy",
+            format_local_time(record.read_unix_time_s), record.copy_paths.front().string());
         continue;
       }
       const auto copied = cards.emplace_back(

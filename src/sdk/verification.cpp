@@ -3,6 +3,7 @@
 #include "catalog/location.hpp"
 #include "core/units.hpp"
 #include "sdk/account.hpp"
+#include "upload/card_check.hpp"
 #include "verify/earlier_links.hpp"
 #include "verify/secret_search.hpp"
 #include "verify/verdict_log.hpp"
@@ -109,12 +110,6 @@ class CatalogVerifier {
   FailureList failures_;
 };
 
-Task<CheckOutcome> check_scanned_card(EventLoop& loop, const SourceSnapshot& source,
-                                      Result<SourceIdentity> identity) {
-  if (!identity) co_return classify_source_error(std::unexpected(identity.error()));
-  co_return classify_source_error(co_await check_source_identity(loop, source, *identity));
-}
-
 }  // namespace
 
 Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
@@ -131,15 +126,13 @@ Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
                       co_await scan_source_tree(job, options.source_path, options.excluded));
   CO_RETURN_IF_ERROR(
       co_await check_no_recovery_kit(job.get_loop(), source, session_->get_own_secrets().secret));
-  // The comparison gives the better report on a source that cannot be read.
   const Result<SourceIdentity> identity = co_await identify_source(job.get_loop(), source);
-  EraseVerdict verdict(
-      job, catalog, location, source,
-      {.trusts_cache = options.trusts_cache,
-       .on_probed = observer.on_probed,
-       .settle_duration = job.get_options().retry_duration.value_or(0s),
-       .check_original = std::bind_front(check_scanned_card, std::ref(job.get_loop()),
-                                         std::cref(source), identity)});
+  const auto check_card = co_await prepare_card_check(job.get_loop(), source, identity);
+  EraseVerdict verdict(job, catalog, location, source,
+                       {.trusts_cache = options.trusts_cache,
+                        .on_probed = observer.on_probed,
+                        .settle_duration = job.get_options().retry_duration.value_or(0s),
+                        .check_original = check_card});
   EraseEvidence evidence;
   CheckOutcome outcome = co_await verdict.check_source(evidence);
   co_return EraseReport{std::move(source), std::move(evidence), std::move(outcome)};

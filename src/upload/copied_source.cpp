@@ -1,7 +1,5 @@
 #include "upload/copied_source.hpp"
 
-#include <ranges>
-
 #include "upload/copy_target.hpp"
 #include "verify/erase_verdict.hpp"
 
@@ -12,7 +10,6 @@ namespace fs = std::filesystem;
 namespace {
 
 constexpr size_t kMaxSampledClipCount = 64;
-constexpr size_t kMaxSampledFileCount = 256;
 
 // Returns whether any file of `record` has the same whole piece at `index` as the file at `path`.
 bool has_recorded_piece(const SourceRecord& record, const fs::path& path, size_t index) {
@@ -242,17 +239,15 @@ bool CopiedSource::has_renamed_clip() const {
 }
 
 // A recorder without a clock gives a new take the status of the one that it replaces.
-bool CopiedSource::has_same_samples() const {
-  std::vector<size_t> indexes;
+Task<bool> CopiedSource::has_same_samples(EventLoop& loop) {
   for (size_t index = 0; index < record_.entries.size(); ++index) {
-    if (record_.entries[index].size > 0) indexes.push_back(index);
+    const uint64_t size = record_.entries[index].size;
+    if (size == 0) continue;
+    const auto read = std::bind_front(&CopiedSource::read_piece, shared_from_this(), record_.root,
+                                      index, size / kPieceSize / 2);
+    if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, read)) co_return false;
   }
-  std::ranges::sort(indexes, std::greater(),
-                    [&](size_t index) { return record_.entries[index].size; });
-  return std::ranges::all_of(indexes | std::views::take(kMaxSampledFileCount), [&](size_t index) {
-    return read_piece(record_.root, index, record_.entries[index].size / kPieceSize / 2)
-        .has_value();
-  });
+  co_return true;
 }
 
 Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
@@ -270,11 +265,8 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
   bool is_unchanged = present && present->get_entry_count() == record_.entries.size();
   for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
     is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
-  if (is_unchanged && !present->get_findings().has_change_times) {
-    is_unchanged = co_await run_offloaded(
-        loop, WorkKind::kBlockingIo,
-        std::bind_front(&CopiedSource::has_same_samples, shared_from_this()));
-  }
+  if (is_unchanged && !present->get_findings().has_change_times)
+    is_unchanged = co_await has_same_samples(loop);
   if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
     co_return present ? present->has_user_data()
                       : !is_absent(record_.root) &&

@@ -42,7 +42,7 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   Task<Result<>> reread_copy(Job& job, std::filesystem::path root, bool trusts_cache);
   bool is_card_present() const;
   bool has_renamed_clip() const;
-  bool has_same_samples() const;
+  Task<bool> has_same_samples(EventLoop& loop);
 
   const SourceRecord record_;
   const SourceRecordStore store_;

@@ -11,7 +11,8 @@ that path, and the same options gave SAFE TO ERASE.
 stands in for an absent card only while that entry exists. `forget` and any successful `put` of the card to that destination
 remove it. A record of 0.4.0 that `ls` does not list is no longer used.
 
-**Cost:** A card whose verdict has failed stays in `ls` as unfinished, beside its saved upload.
+**Cost:** A card whose verdict has failed stays in `ls` as unfinished, beside its saved upload. A card that 0.4.0 had
+uploaded but not yet verified needs the card for its verdict: its record equals a stale one, so `put` only names its copy.
 
 **Considered:** The entry with the upload's progress cannot serve: it ends before the verdict, and a second destination merges it
 away.

@@ -21,7 +21,14 @@ def test_get_rewrites_no_file_that_it_has_published(stack, directory, location):
     output = directory / "drive/output"
     # The first run is there only to record the mount points, which it does by renaming.
     client.run_command("get", location, directory / "first")
-    tracer = ["strace", "-f", "-o", "/dev/null", "--trace=renameat2", "--inject=renameat2:signal=KILL"]
+    tracer = [
+        "strace",
+        "-f",
+        "-o",
+        "/dev/null",
+        "--trace=renameat2",
+        "--inject=renameat2:signal=KILL",
+    ]
     subprocess.run([*tracer, *client.build_command("get", location, output)])
     partials = [path for path in output.parent.rglob("*") if path.stat().st_size == MIB]
     require_condition(len(partials) == 1, "one complete partial file remains")
@@ -32,4 +39,6 @@ def test_get_rewrites_no_file_that_it_has_published(stack, directory, location):
 
     client.run_command("get", location, output)
     assert_no_bug(not edited.read_bytes().startswith(b"graded"), "the edited clip was rewritten")
-    assert (output / "clip.mov" if output.is_dir() else output).read_bytes() == original.read_bytes()
+    assert (
+        output / "clip.mov" if output.is_dir() else output
+    ).read_bytes() == original.read_bytes()
