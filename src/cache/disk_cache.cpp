@@ -129,6 +129,12 @@ Result<> DiskCache::write_pin_list(const std::string& name,
                     prepend_checksum(content), Overwrite::kYes);
 }
 
+bool DiskCache::has_listed_chunks(const std::string& name) const {
+  std::vector<ChunkAddress> addresses;
+  return append_pin_list(root_ / kPinDirectoryName / (name + kPinListExtension), addresses) &&
+         std::ranges::all_of(addresses, std::bind_front(&DiskCache::is_pinned, this));
+}
+
 Result<> DiskCache::pin_chunk(const ChunkAddress& address, const Payload& chunk) {
   // After a failed write, the page cache keeps bytes that the drive lacks.
   const std::optional<ChunkFile> earlier = chunks_.find_file(address);

@@ -46,6 +46,8 @@ class DiskCache {
   Result<> write_pin_list(const std::string& name, std::span<const ChunkAddress> addresses);
   Result<> pin_chunk(const ChunkAddress& address, const Payload& chunk);
   Result<> sync_directories() const;
+  // Returns whether the list `name` is intact, and each of its chunks has a pinned file.
+  bool has_listed_chunks(const std::string& name) const;
   // Removes the lists whose names start with `prefix`, except `kept_name`, and unpins each chunk
   // that no other list has. If one of those is damaged, it unpins none and fails with kCorruptData.
   Result<> remove_pin_lists(const std::string& prefix, const std::string& kept_name = "");

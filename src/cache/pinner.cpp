@@ -20,6 +20,8 @@ auto run_blocking(CallQueue& queue, Arguments... arguments) {
   return queue.run_call(std::bind_front(std::move(arguments)...));
 }
 
+std::string get_file_list_name(const PinRecord& pin) { return pin.id + "-files"; }
+
 std::string get_directory_list_prefix(const PinRecord& pin) { return pin.id + "-directories-"; }
 
 // Each version has a list of its own, so the earlier one stays whole until the next one is.
@@ -68,15 +70,21 @@ Task<Result<>> Pinner::create_pin(PinRecord pin, Progress& progress) {
   progress.start_phase("pinning", total_bytes);
   CO_RETURN_IF_ERROR(
       co_await pin_chunks(get_directory_list_name(pin), directories, [](uint64_t) {}));
-  CO_RETURN_IF_ERROR(co_await pin_chunks(pin.id + "-files", files, progress.get_callback()));
+  CO_RETURN_IF_ERROR(co_await pin_chunks(get_file_list_name(pin), files, progress.get_callback()));
   pin.is_complete = true;
   co_return co_await run_blocking(loop_, &HomeRecords::write_pin, records_, pin);
 }
 
 Task<Result<>> Pinner::advance_pin(PinRecord pin, Link link) {
   const Link earlier_link = std::exchange(pin.offline_link, link);
-  CO_ASSIGN_OR_RETURN(const ChunkSlices directories,
+  CO_ASSIGN_OR_RETURN(ChunkSlices directories,
                       co_await list_slices({.link = link}, Extent::kDirectories));
+  // A file that gets parity, or is saved again, keeps its pieces but has other index blocks.
+  Result<ChunkSlices> index_blocks =
+      co_await list_slices({link, pin.location.path}, Extent::kIndexBlocks);
+  if (index_blocks) directories.merge(*index_blocks);
+  if (!index_blocks && index_blocks.error().code != ErrorCode::kNotFound)
+    co_return std::unexpected(index_blocks.error());
   CO_RETURN_IF_ERROR(
       co_await pin_chunks(get_directory_list_name(pin), directories, [](uint64_t) {}));
   co_return co_await disk_calls_.run_call(
@@ -109,14 +117,17 @@ Task<Result<Pinner::ChunkSlices>> Pinner::list_slices(LinkPath location, Extent 
     Slice& kept = slices.try_emplace(slice.chunk.address, slice).first->second;
     if (get_min_chunk_size(slice) > get_min_chunk_size(kept)) kept = slice;
   };
+  const SliceObserver add_piece = [&](const Slice& slice) {
+    if (extent == Extent::kFiles) add_slice(slice);
+  };
   ArchiveReader reader(loop_, source_, add_slice);
   CO_ASSIGN_OR_RETURN(Entry root, co_await reader.open_entry(std::move(location)));
   TreeCursor cursor(reader, std::move(root));
   while (true) {
     CO_ASSIGN_OR_RETURN(const auto item, co_await cursor.read_next());
     if (!item) co_return slices;
-    if (extent == Extent::kFiles && item->entry.metadata.type == EntryType::kFile)
-      CO_RETURN_IF_ERROR(co_await visit_pieces(reader, item->entry, add_slice));
+    if (extent == Extent::kDirectories || item->entry.metadata.type != EntryType::kFile) continue;
+    CO_RETURN_IF_ERROR(co_await visit_pieces(reader, item->entry, add_piece));
   }
 }
 
@@ -176,6 +187,12 @@ Task<Result<>> Pinner::pin_chunk(ChunkLoader& loader, const Slice& slice) {
   CO_ASSIGN_OR_RETURN(const Payload chunk, co_await loader.read_data_chunk(slice));
   co_return co_await run_blocking(disk_calls_, &DiskCache::pin_chunk, disk_, slice.chunk.address,
                                   apply_variant(chunk, slice.chunk.variant));
+}
+
+bool has_pinned_chunks(const PinRecord& pin) {
+  const DiskCache disk({.directory = pin.cache_directory});
+  return disk.has_listed_chunks(get_directory_list_name(pin)) &&
+         disk.has_listed_chunks(get_file_list_name(pin));
 }
 
 Result<> release_pin(const HomeRecords& records, const PinRecord& pin) {

@@ -29,7 +29,7 @@ class Pinner {
   // One slice in each chunk, with which that can also be rebuilt.
   using ChunkSlices = std::map<ChunkAddress, Slice>;
 
-  enum class Extent { kDirectories, kFiles };
+  enum class Extent { kDirectories, kIndexBlocks, kFiles };
 
   Task<Result<ChunkSlices>> list_slices(LinkPath location, Extent extent);
   Task<Result<>> check_room(const ChunkSlices& files, const ChunkSlices& directories);
@@ -44,6 +44,8 @@ class Pinner {
   CallQueue disk_calls_{loop_, 6};  // As many as a command has threads for I/O.
 };
 
+// Returns whether the pin's cache has a file for each of its chunks. Blocks.
+bool has_pinned_chunks(const PinRecord& pin);
 // Lets the pin's cache evict its chunks, unless another pin has them. Blocks.
 Result<> release_pin(const HomeRecords& records, const PinRecord& pin);
 

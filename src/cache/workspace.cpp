@@ -247,6 +247,23 @@ Task<std::vector<PinRecord>> Workspace::list_pins() const {
                        std::bind_front(&HomeRecords::list_pins, *records_));
 }
 
+Task<std::vector<PinRecord>> Workspace::check_pins() const {
+  std::vector<PinRecord> pins = co_await list_pins();
+  // A cache that has not answered at the start would block this too.
+  const bool is_hanging = !disk_ && disk_.error().code == ErrorCode::kTimeout;
+  const auto is_usable = [records = *records_](const PinRecord& pin) {
+    // A server may just have advanced it.
+    return has_pinned_chunks(pin) || has_pinned_chunks(records.reread_pin(pin).value_or(pin));
+  };
+  for (PinRecord& pin : pins) {
+    if (is_hanging) pin.is_complete = false;
+    if (!pin.is_complete) continue;
+    pin.is_complete = co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo,
+                                             std::bind_front(is_usable, pin));
+  }
+  co_return pins;
+}
+
 Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
   CO_RETURN_IF_ERROR(disk_);
   // Unlike resolve_text, it never gives an outdated version.

@@ -41,9 +41,11 @@ class Workspace {
   Task<Result<PinRecord>> pin_path(std::string text);
   // Releases the pins at or below the path. Fails with kNotFound if there is none.
   Task<Result<std::vector<PinRecord>>> unpin_path(std::string text);
-  Task<std::vector<PinRecord>> list_pins() const;
+  // A pin counts as incomplete if its cache lacks a chunk, is absent, or has not answered.
+  Task<std::vector<PinRecord>> check_pins() const;
 
  private:
+  Task<std::vector<PinRecord>> list_pins() const;
   void use_disk(std::shared_ptr<DiskCache> disk);
   Task<> follow_settings(std::filesystem::path home, CacheOptions options,
                          std::string settings_bytes);

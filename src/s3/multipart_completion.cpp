@@ -4,6 +4,9 @@
 namespace larkspur::s3 {
 namespace {
 
+// Two completions with different lists restart each other's stream.
+constexpr int kMaxStreamCount = 8;
+
 Outcome<std::vector<MultipartUpload::PartPointer>> select_parts(const MultipartUpload& upload,
                                                                 pugi::xml_node list) {
   std::vector<MultipartUpload::PartPointer> parts;
@@ -92,6 +95,16 @@ Task<Outcome<>> begin_commit(BucketStore& store, std::weak_ptr<MultipartUpload> 
   co_return {};
 }
 
+// A late repetition of a part restarts the stream, but leaves the list valid.
+Task<Outcome<SavedContent>> save_listed_parts(MultipartUpload& upload, pugi::xml_node part_list) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(auto parts, select_parts(upload, part_list));
+    Outcome<SavedContent> content = co_await upload.save_parts(std::move(parts));
+    if (content || content.error().code.name != kSlowDown.name || attempt_count == kMaxStreamCount)
+      co_return content;
+  }
+}
+
 Task<Outcome<Entry>> store_object(Exchange& exchange, pugi::xml_node part_list) {
   CO_ASSIGN_OR_RETURN(const auto upload, find_upload(exchange));
   CO_ASSIGN_OR_RETURN(const auto parts, select_parts(*upload, part_list));
@@ -105,7 +118,7 @@ Task<Outcome<Entry>> store_object(Exchange& exchange, pugi::xml_node part_list) 
     co_return make_failure(kInvalidRequest, "the parts have {} bytes, unlike x-amz-mp-object-size",
                            size);
   CO_ASSIGN_OR_RETURN(ObjectChange change, co_await prepare_change(exchange));
-  CO_ASSIGN_OR_RETURN(SavedContent content, co_await upload->save_parts(parts));
+  CO_ASSIGN_OR_RETURN(SavedContent content, co_await save_listed_parts(*upload, part_list));
   wire::EntryAttributes attributes = upload->get_record().attributes();
   attributes.set_md5(md5->compute_digest());
   attributes.set_part_count(parts.size());

@@ -1,6 +1,7 @@
 #include "s3/object.hpp"
 
 #include "archive/tree_update.hpp"
+#include "core/utf8.hpp"
 #include "gateway/responses.hpp"
 #include "protocol/signing.hpp"
 
@@ -13,6 +14,44 @@ constexpr size_t kMaxHeaderSize = kMaxAttributeSize - 320;
 constexpr std::array<std::string_view, 6> kStoredHeaderNames = {
     "cache-control",    "content-disposition", "content-encoding",
     "content-language", "content-type",        "expires"};
+constexpr std::string_view kReplacementCharacter = "\xEF\xBF\xBD";
+
+// Decoders differ in how many bytes one U+FFFD replaces, so the result has one for each run.
+std::string replace_invalid_bytes(std::string_view name) {
+  constexpr size_t kMaxCharacterSize = 4;
+  std::string text;
+  while (!name.empty()) {
+    size_t size = 1;
+    while (size <= kMaxCharacterSize && !is_utf8(name.substr(0, size))) ++size;
+    const bool is_valid = size <= kMaxCharacterSize;
+    const std::string_view character = is_valid ? name.substr(0, size) : kReplacementCharacter;
+    if (character != kReplacementCharacter || !text.ends_with(character)) text += character;
+    name.remove_prefix(is_valid ? size : 1);
+  }
+  return text;
+}
+
+Task<Outcome<std::optional<Entry>>> find_decoded_child(ArchiveReader& reader,
+                                                       const Entry& directory, std::string name) {
+  CO_ASSIGN_OR_RETURN(std::optional<Entry> match,
+                      co_await find_exact_child(reader, directory, name));
+  if (match || !name.contains(kReplacementCharacter) ||
+      directory.metadata.type != EntryType::kDirectory)
+    co_return match;
+  const std::string expected_name = replace_invalid_bytes(name);
+  for (DirectoryCursor cursor(reader, directory);;) {
+    CO_ASSIGN_OR_RETURN(const std::optional<Entry> child, co_await cursor.read_next());
+    if (!child) co_return match;
+    const std::string& child_name = child->metadata.name;
+    if (is_utf8(child_name) || replace_invalid_bytes(child_name) != expected_name) continue;
+    if (match) {
+      co_return make_failure(
+          kInvalidRequest,
+          "'{}' stands for several names that are not UTF-8; rename them with `larkspur mv`", name);
+    }
+    match = child;
+  }
+}
 
 }  // namespace
 
@@ -51,6 +90,21 @@ Task<Outcome<Entry>> open_object(ArchiveReader& reader, Entry root, std::string 
     co_return *std::move(entry);
   if (key.size() > kMaxKeySize) co_return std::unexpected(path.error());
   co_return make_failure(kNoSuchKey, "the bucket has no key '{}'", key);
+}
+
+Task<Outcome<std::optional<std::string>>> find_undecodable_key(ArchiveReader& reader, Entry root,
+                                                               std::string key) {
+  const Outcome<ObjectKey> path = ObjectKey::from_text(key);
+  if (!path || !key.contains(kReplacementCharacter)) co_return std::nullopt;
+  std::optional<Entry> entry = std::move(root);
+  std::vector<std::string> names;
+  for (const std::string& name : path->names) {
+    CO_ASSIGN_OR_RETURN(entry, co_await find_decoded_child(reader, *entry, name));
+    if (!entry) co_return std::nullopt;
+    names.push_back(entry->metadata.name);
+  }
+  if (names == path->names) co_return std::nullopt;
+  co_return join_path(names) + (path->is_directory ? "/" : "");
 }
 
 bool is_stored_header(std::string_view name) {

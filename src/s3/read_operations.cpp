@@ -64,8 +64,12 @@ std::map<std::string, std::string> list_object_headers(const Request& request, c
 
 Task<Outcome<>> handle_get_object(Exchange& exchange) {
   const Request& request = exchange.request;
+  ArchiveReader& reader = exchange.state.store.get_reader();
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await exchange.state.store.open_bucket(request.bucket));
+  CO_ASSIGN_OR_RETURN(const auto stored_key,
+                      co_await find_undecodable_key(reader, root, request.key));
   CO_ASSIGN_OR_RETURN(const Entry object,
-                      co_await exchange.state.store.open_object(request.bucket, request.key));
+                      co_await open_object(reader, root, stored_key.value_or(request.key)));
   const uint64_t size = object.metadata.type == EntryType::kFile ? object.get_totals().size : 0;
   CO_ASSIGN_OR_RETURN(const unsigned status,
                       co_await evaluate_conditions(exchange, "", request, object));

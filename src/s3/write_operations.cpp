@@ -119,7 +119,16 @@ Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteConditio
   Outcome<ObjectKey> path = ObjectKey::from_text(key);
   if (!path && path.error().code.name == kKeyTooLong.name) co_return std::unexpected(path.error());
   if (!path) co_return condition.check_object(nullptr);
-  co_return co_await exchange.state.store.apply_change(
+  BucketStore& store = exchange.state.store;
+  CO_ASSIGN_OR_RETURN(Entry root, co_await store.open_bucket(exchange.request.bucket));
+  CO_ASSIGN_OR_RETURN(const auto stored_key,
+                      co_await find_undecodable_key(store.get_reader(), std::move(root), key));
+  // A resemblance is no reason to delete footage, and success would claim that it is gone.
+  if (stored_key) {
+    co_return make_failure(kInvalidRequest, "'{}' is not UTF-8; remove it with `larkspur rm`",
+                           escape_text(*stored_key));
+  }
+  co_return co_await store.apply_change(
       exchange.request.bucket, {.key = *std::move(path), .condition = std::move(condition)});
 }
 

@@ -19,5 +19,7 @@ project, and says so. Settings are stored once their cache has opened. A stalled
 `tests/faults/connectors/test_running_gateway_plays_pin_in_new_cache.py`,
 `tests/faults/connectors/test_pin_of_project_keeps_link_pinned.py`, `tests/faults/connectors/test_names_are_current_or_fail.py`.
 
-**Also changed, from reading and without a test:** Two processes that advanced one pin to different versions could each remove the other's
+**Also fixed, from reading:** Two processes that advanced one pin to different versions could each remove the other's
 list. The last step now holds `pins.lock`, and starts again if the record has changed.
+(`PinnerTest`). A file that is saved again, or gets parity, has new index blocks, which an advance now pins too. `pin` listed a pin as
+complete from its record alone, and now looks for its chunks' files.

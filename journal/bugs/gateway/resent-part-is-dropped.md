@@ -15,3 +15,6 @@ recorded. A saved part that no node supplies is `InvalidPart`.
 
 **Tests:** `tests/faults/connectors/test_repeated_parts_stay_within_spool_size.py`,
 `tests/faults/connectors/test_resent_part_replaces_lost_part.py`.
+
+**Also fixed:** A part that arrived during the completion failed that with `SlowDown`. The completion now checks its list again and continues
+(`test_late_repetition_of_part_fails_no_completion`).

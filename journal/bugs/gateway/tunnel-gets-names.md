@@ -14,3 +14,4 @@
 
 **Remains:** A tunnel's user who sends the gateway's own port, or none, is the same to it as a local player. Only a secret in each address
 would tell them apart, and that would end the documented addresses by name.
+The expected failure is `tests/faults/connectors/test_tunnel_gets_no_names.py`.

@@ -78,7 +78,7 @@ void report_pins(Report& report, std::span<const cache::PinRecord> pins, std::st
 Task<Result<>> run_pin(const std::string& upload, CommandContext& context, Workspace& workspace) {
   std::vector<cache::PinRecord> pins;
   if (upload.empty()) {
-    pins = co_await workspace.list_pins();
+    pins = co_await workspace.check_pins();
   } else {
     CO_ASSIGN_OR_RETURN(pins.emplace_back(), co_await workspace.pin_path(upload));
   }

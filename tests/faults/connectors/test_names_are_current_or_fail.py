@@ -143,3 +143,30 @@ def test_file_that_s3_tool_has_moved_stays_pinned(stack, directory, network, cli
     network.stop_nodes()
     address = start_gateway(stack, client, directory / "gateway.log")
     assert send_request(address, f"/{BUCKET}/Day2/moved.mov")[1] == expected
+
+
+def test_pinned_clip_that_was_saved_again_plays_offline(stack, directory, network, client):
+    card = directory / "card"
+    write_random_file(card / "A001.mov", 2 * MIB)
+    expected = write_random_file(card / "A002.mov", 18 * MIB).read_bytes()
+    client.run_command("put", card, "--into", BUCKET)
+    client.run_command("pin", f"{BUCKET}/card/A002.mov")
+    # The pieces stay, but without the first clip they get another stripe and index block.
+    s3 = create_sdk_client(start_endpoint(stack, client))
+    s3.put_object(Bucket=BUCKET, Key="card/A002.mov", Body=expected)
+
+    client.run_command("pin", f"{BUCKET}/card/A001.mov")
+    network.stop_nodes()
+    address = start_gateway(stack, client, directory / "gateway.log")
+    assert send_request(address, f"/{BUCKET}/card/A002.mov")[1] == expected
+
+
+def test_pin_without_its_chunks_is_listed_as_incomplete(directory, client):
+    add_clip(client, directory / "first.mov", size=MIB)
+    client.run_command("pin", "Harbour")
+    assert client.run_command("pin")["pins"][0]["is_complete"]
+
+    next(client.home.glob("cache/*/*-pinned/*")).unlink()
+    assert not client.run_command("pin")["pins"][0]["is_complete"]
+    client.run_command("pin", "Harbour")
+    assert client.run_command("pin")["pins"][0]["is_complete"]

@@ -89,26 +89,19 @@ def test_each_concurrent_write_of_key_is_saved(stack, devnet):
 
 
 def test_request_that_is_repeated_during_its_commit_pays_for_no_content(stack, devnet):
-    s3 = open_bucket(stack, devnet.client, "--bwlimit", "2M:100M")
-    bodies = {f"frame{index}": os.urandom(900_000) for index in range(12)}
-
-    def put_objects(keys):
-        with ThreadPoolExecutor(len(keys)) as pool:
-            list(
-                pool.map(lambda key: s3.put_object(Bucket=BUCKET, Key=key, Body=bodies[key]), keys)
-            )
-
+    s3 = open_bucket(stack, devnet.client, "--bwlimit", "500K:100M")
     initial_count = count_paid_chunks(devnet.client)
-    first_requests = start_thread(put_objects, list(bodies))
-    wait_until(lambda: count_paid_chunks(devnet.client) > initial_count, 60, "a commit pays")
-    repeated_keys = list(bodies)[1::2]
-    put_objects(repeated_keys)
-    first_requests.result(120)
+    body = os.urandom(900_000)
+    first_request = start_thread(try_request, s3.put_object, Key="frame", Body=body)
+    wait_until(lambda: count_paid_chunks(devnet.client) > initial_count, 60, "the commit pays")
 
-    full_chunk_count = len(list_full_chunks(devnet.client.home))
-    # The content fills 10 chunks, and the repeated half would fill 5 more.
-    assert full_chunk_count < 15
-    assert all(read_object(s3, key) == body for key, body in bodies.items())
+    # Another object shares the next commit, so the repetition would get another pack.
+    other_request = start_thread(try_request, s3.put_object, Key="a", Body=os.urandom(500_000))
+    assert try_request(s3.put_object, Key="frame", Body=body) == "ok"
+    assert [first_request.result(120)[0], other_request.result(120)[0]] == ["ok", "ok"]
+    # Only the two objects together fill a chunk.
+    assert list_full_chunks(devnet.client.home) == []
+    assert read_object(s3, "frame") == body
 
 
 def test_repeated_object_replaces_its_lost_chunks(stack, devnet):
@@ -135,3 +128,27 @@ def test_date_condition_ignores_changes_of_other_keys(stack, devnet):
     assert try_request(s3.get_object, Key="clip", IfUnmodifiedSince=date) == "ok"
     assert try_request(s3.get_object, Key="clip", IfModifiedSince=date).startswith("304")
     assert try_request(s3.get_object, Key="other", IfModifiedSince=date) == "ok"
+
+
+def test_late_repetition_of_part_fails_no_completion(stack, devnet):
+    s3 = open_bucket(stack, devnet.client, "--bwlimit", "1M:100M")
+    upload = {"Key": "clip"}
+    upload["UploadId"] = s3.create_multipart_upload(Bucket=BUCKET, **upload)["UploadId"]
+    # The stream reads a part after a gap only once the completion has listed it.
+    bodies = {number: os.urandom(MIB) for number in range(2, 8)}
+    parts = [
+        {
+            "PartNumber": number,
+            "ETag": s3.upload_part(Bucket=BUCKET, PartNumber=number, Body=body, **upload)["ETag"],
+        }
+        for number, body in bodies.items()
+    ]
+    completion = start_thread(
+        try_request, s3.complete_multipart_upload, MultipartUpload={"Parts": parts}, **upload
+    )
+    time.sleep(1)
+    try_request(s3.upload_part, PartNumber=1, Body=b"unlisted", **upload)
+    try_request(s3.upload_part, PartNumber=7, Body=bodies[7], **upload)
+
+    assert completion.result(120)[0] == "ok"
+    assert read_object(s3, "clip") == b"".join(bodies.values())
