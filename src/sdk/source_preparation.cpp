@@ -84,6 +84,10 @@ Task<> examine_copies(EventLoop& loop, std::shared_ptr<CopiedSource> copied) {
   });
 }
 
+// It is pending while a card is being copied, which has no record yet. All cards share it, because
+// an interrupted one may return with more clips.
+SourceIdentity get_uncopied_identity() { return {.fingerprint = "uncopied"}; }
+
 using CopiedSources = std::vector<std::shared_ptr<CopiedSource>>;
 
 class SourceOpener {
@@ -130,6 +134,15 @@ class SourceOpener {
         further.error = opened.error();
       }
     }
+    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
+    if (!is_queued_job() && describe_card(get_uncopied_identity()).is_listed_in(unfinished)) {
+      further_items.emplace_back(item_.argument).error =
+          make_error(ErrorCode::kSourceUnreadable,
+                     "the last card at '{}' is in no copy, because its copy was interrupted; "
+                     "insert it, and repeat the command",
+                     item_.argument)
+              .error();
+    }
     co_return resume_from_copies(cards[0]);
   }
 
@@ -149,10 +162,22 @@ class SourceOpener {
                              options_.expected_identity.has_value()};
     std::ranges::transform(options_.copy_directories, std::back_inserter(copy_options.directories),
                            resolve_existing_prefix);
+    const PendingCard uncopied = describe_card(get_uncopied_identity());
+    CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
+    if (!is_queued_job() && !describe_card(*source_.identity).is_listed_in(unfinished)) {
+      CO_RETURN_IF_ERROR(co_await remove_pending_card(job_, uncopied));
+      CO_RETURN_IF_ERROR(
+          co_await add_pending_card(job_, uncopied, source_.name, source_.get_size()));
+    }
     Result<SourceRecord> record = co_await copy_source(job_, snapshot, *source_.identity,
                                                        std::move(copy_options), item_.copies);
     CO_RETURN_IF_ERROR(co_await record_copy_damage());
     if (!record) {
+      // After a refusal, the user may eject this card to resume an earlier one.
+      if (record.error().code != ErrorCode::kSourceChanged &&
+          record.error().code != ErrorCode::kSourceUnreadable) {
+        CO_RETURN_IF_ERROR(co_await remove_pending_card(job_, uncopied));
+      }
       item_.is_device_absent = record.error().code == ErrorCode::kNotFound;
       co_return std::unexpected(record.error());
     }
@@ -176,7 +201,7 @@ class SourceOpener {
         co_await run_offloaded(job_.get_loop(), WorkKind::kBlockingIo, std::move(write)));
     for (const SourceIdentity& identity : superseded)
       CO_RETURN_IF_ERROR(co_await remove_pending_card(job_, describe_card(identity)));
-    co_return {};
+    co_return co_await remove_pending_card(job_, uncopied);
   }
 
  private:
@@ -425,6 +450,10 @@ Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOut
 Task<Result<>> finish_local_copies(Job& job, const PutOptions& options, const SourceOutcome& item) {
   const Source& source = item.source;
   if (!source.identity || !item.is_finished || options.is_dry_run) co_return {};
+  if (!item.copied_source) {
+    CO_RETURN_IF_ERROR(
+        co_await remove_pending_card(job, {source.path, get_uncopied_identity(), source.options}));
+  }
   co_return co_await remove_pending_card(job, {source.path, *source.identity, source.options});
 }
 

@@ -18,8 +18,7 @@ def test_truncated_stream_is_not_saved_silently(stack, directory):
     clip = write_random_file(directory / "clip", 6 * MIB)
     script = 'cat "$0"' if IS_CONTROL else 'head -c 3M "$0"; exit 1'
     with subprocess.Popen(["sh", "-c", script, clip], stdout=subprocess.PIPE) as producer:
-        options = ["--size", 6 * MIB] if IS_CONTROL else []
-        command = client.build_command("put", "-", "--name", "clip", *options, "--json")
+        command = client.build_command("put", "-", "--name", "clip", "--size", 6 * MIB, "--json")
         process = subprocess.run(command, stdin=producer.stdout, capture_output=True, text=True)
     if process.returncode != 0:
         assert_no_bug(IS_CONTROL, f"put ended with status {process.returncode}")
