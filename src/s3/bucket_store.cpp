@@ -196,10 +196,15 @@ Task<Outcome<>> BucketStore::check_known_change(std::string bucket_name, const O
 }
 
 Task<Outcome<>> BucketStore::apply_change(std::string bucket_name, ObjectChange change) {
-  // Another program may just have given the name to another project.
-  CO_ASSIGN_OR_RETURN(wire::CatalogEntry bucket,
-                      co_await find_bucket(std::move(bucket_name), Freshness::kCurrent));
-  co_return co_await commits_.apply_change(std::move(bucket), std::move(change));
+  // A poll for each change would spread concurrent ones over several commits.
+  for (Freshness freshness = Freshness::kRecent;; freshness = Freshness::kCurrent) {
+    CO_ASSIGN_OR_RETURN(wire::CatalogEntry bucket, co_await find_bucket(bucket_name, freshness));
+    const Outcome<> outcome =
+        co_await commits_.apply_change(bucket_name, std::move(bucket), change);
+    if (outcome || outcome.error().code.name != kBucketChanged.name ||
+        freshness == Freshness::kCurrent)
+      co_return outcome;
+  }
 }
 
 }  // namespace larkspur::s3

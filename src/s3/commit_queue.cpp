@@ -42,6 +42,20 @@ Task<Result<>> write_object(TreeEditor& editor, const ObjectChange& change) {
   co_return {};
 }
 
+bool has_bucket_name(const CommitBase& base, const std::string& name) {
+  const auto project = base.index.find_name(name);
+  return project && *project && (*project)->link() == base.bucket.link();
+}
+
+// Returns whether the key of `change` exists.
+Task<Outcome<bool>> check_in_commit(const Session& session, CommitBase base,
+                                    const ObjectChange& change) {
+  CO_ASSIGN_OR_RETURN(const bool exists,
+                      co_await check_permitted_change(session, base.editor, change));
+  if (change.check_base) CO_RETURN_IF_ERROR(co_await change.check_base(base));
+  co_return exists;
+}
+
 }  // namespace
 
 Task<Outcome<bool>> check_change(TreeEditor& editor, const ObjectChange& change) {
@@ -84,9 +98,10 @@ CommitQueue::CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader,
   tasks_.spawn(run_commits());
 }
 
-Task<Outcome<>> CommitQueue::apply_change(wire::CatalogEntry bucket, ObjectChange change) {
-  const auto item =
-      std::make_shared<Item>(std::move(bucket), std::move(change), job_.get_loop().get_time());
+Task<Outcome<>> CommitQueue::apply_change(std::string bucket_name, wire::CatalogEntry bucket,
+                                          ObjectChange change) {
+  const auto item = std::make_shared<Item>(std::move(bucket_name), std::move(bucket),
+                                           std::move(change), job_.get_loop().get_time());
   items_.push_back(item);
   item_added_.notify_all();
   while (!item->is_finished) co_await batch_finished_.wait();
@@ -145,13 +160,14 @@ Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& ba
                                                                  const wire::CatalogEntry& bucket,
                                                                  TreeEditor& editor) {
   std::optional<TreeChange> total;
+  const CommitBase base{catalog_.get_index(), bucket, editor};
+  std::map<std::string, bool> valid_names;  // A lookup is linear in the catalog's records.
   for (const auto& item : batch) {
+    const auto [name, is_new] = valid_names.try_emplace(item->bucket_name);
+    if (is_new) name->second = has_bucket_name(base, name->first);
     const ObjectChange& change = item->change;
-    Outcome<bool> exists = co_await check_permitted_change(job_.get_session(), editor, change);
-    if (exists && change.check_base) {
-      const Outcome<> checked = co_await change.check_base({catalog_.get_index(), bucket, editor});
-      if (!checked) exists = std::unexpected(checked.error());
-    }
+    Outcome<bool> exists = make_failure(kBucketChanged, "the bucket has just been renamed");
+    if (name->second) exists = co_await check_in_commit(job_.get_session(), base, change);
     item->failure = exists ? std::nullopt : std::optional(exists.error());
     if (!exists || (!*exists && !change.object)) continue;
     CO_RETURN_IF_ERROR(co_await write_object(editor, change));
@@ -197,6 +213,8 @@ Task<> CommitQueue::run_commits() {
     if (!outcome && is_temporary(outcome.error().code)) take_overdue_items(batch);
     for (const auto& item : batch) {
       if (!outcome) item->failure = outcome.error();
+      if (!outcome && outcome.error().code == ErrorCode::kNotFound)
+        item->failure->code = kBucketChanged;
       item->is_finished = true;
     }
     batch_finished_.notify_all();

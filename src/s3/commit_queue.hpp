@@ -7,6 +7,8 @@
 
 namespace larkspur::s3 {
 
+inline constexpr FailureCode kBucketChanged{kSlowDown.status, "BucketChanged"};
+
 // What a change is about to be applied to. No other change of the catalog can intervene.
 struct CommitBase {
   const CatalogIndex& index;
@@ -35,13 +37,16 @@ class CommitQueue {
  public:
   CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader, StreamSink::Observer on_saved);
 
-  // Returns once the change is saved and in the catalog. Cancelling does not withdraw it.
-  Task<Outcome<>> apply_change(wire::CatalogEntry bucket, ObjectChange change);
+  // Returns once the change is saved and in the catalog. Cancelling does not withdraw it. Fails
+  // with kBucketChanged if `bucket_name` no longer leads to the project of `bucket`.
+  Task<Outcome<>> apply_change(std::string bucket_name, wire::CatalogEntry bucket,
+                               ObjectChange change);
   // Returns once the changes of `key` that were submitted before, in any bucket, have ended.
   Task<> wait_for_changes(ObjectKey key);
 
  private:
   struct Item {
+    std::string bucket_name;
     wire::CatalogEntry bucket;
     ObjectChange change;
     TimePoint arrival_time;

@@ -92,10 +92,12 @@ Task<Outcome<Entry>> open_object(ArchiveReader& reader, Entry root, std::string 
   co_return make_failure(kNoSuchKey, "the bucket has no key '{}'", key);
 }
 
+bool has_replacement_character(std::string_view key) { return key.contains(kReplacementCharacter); }
+
 Task<Outcome<std::optional<std::string>>> find_undecodable_key(ArchiveReader& reader, Entry root,
                                                                std::string key) {
   const Outcome<ObjectKey> path = ObjectKey::from_text(key);
-  if (!path || !key.contains(kReplacementCharacter)) co_return std::nullopt;
+  if (!path || !has_replacement_character(key)) co_return std::nullopt;
   std::optional<Entry> entry = std::move(root);
   std::vector<std::string> names;
   for (const std::string& name : path->names) {

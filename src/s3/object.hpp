@@ -19,6 +19,7 @@ struct ObjectKey {
 bool is_object(const Entry& entry);
 // Fails with kNoSuchKey only if the bucket lacks the object.
 Task<Outcome<Entry>> open_object(ArchiveReader& reader, Entry root, std::string key);
+bool has_replacement_character(std::string_view key);
 // Tools replace the bytes of a listed key that are not UTF-8 by U+FFFD. Returns the bucket's key
 // that they would turn into `key`, if that is another one. Fails if there are several.
 Task<Outcome<std::optional<std::string>>> find_undecodable_key(ArchiveReader& reader, Entry root,

@@ -114,11 +114,7 @@ Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChan
   co_return {};
 }
 
-// A key that is no path cannot exist, so its deletion succeeds.
-Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteCondition condition) {
-  Outcome<ObjectKey> path = ObjectKey::from_text(key);
-  if (!path && path.error().code.name == kKeyTooLong.name) co_return std::unexpected(path.error());
-  if (!path) co_return condition.check_object(nullptr);
+Task<Outcome<>> check_exact_key(Exchange& exchange, std::string key) {
   BucketStore& store = exchange.state.store;
   CO_ASSIGN_OR_RETURN(Entry root, co_await store.open_bucket(exchange.request.bucket));
   CO_ASSIGN_OR_RETURN(const auto stored_key,
@@ -128,7 +124,16 @@ Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteConditio
     co_return make_failure(kInvalidRequest, "'{}' is not UTF-8; remove it with `larkspur rm`",
                            escape_text(*stored_key));
   }
-  co_return co_await store.apply_change(
+  co_return {};
+}
+
+// A key that is no path cannot exist, so its deletion succeeds.
+Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteCondition condition) {
+  Outcome<ObjectKey> path = ObjectKey::from_text(key);
+  if (!path && path.error().code.name == kKeyTooLong.name) co_return std::unexpected(path.error());
+  if (!path) co_return condition.check_object(nullptr);
+  if (has_replacement_character(key)) CO_RETURN_IF_ERROR(co_await check_exact_key(exchange, key));
+  co_return co_await exchange.state.store.apply_change(
       exchange.request.bucket, {.key = *std::move(path), .condition = std::move(condition)});
 }
 

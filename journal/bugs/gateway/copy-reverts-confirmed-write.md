@@ -11,7 +11,7 @@ destination.
 **Fix:** The source is read after a poll of the ledger. The commit then requires that its own catalog and tree still have that very object;
 otherwise the request starts again, up to 8 times. `UploadPartCopy` also reads after a poll.
 
-**Cost:** One more request to the ledger for each change; concurrent requests share it.
+**Cost:** One more request to the ledger for each copy; concurrent requests share it.
 
 **Tests:** `tests/faults/connectors/test_metadata_change_reverts_no_confirmed_write.py`.
 

@@ -24,3 +24,6 @@ nodes down, a project that has changed since its pin fails instead of showing th
 `tests/faults/connectors/test_names_are_current_or_fail.py`.
 
 **Not built:** One catalog with a request that only asks for news: reads would fail throughout each long commit.
+
+**Failed attempt:** Each change first waited for a poll of its own, to resolve its bucket. Concurrent changes then reached the queue one round
+trip apart, and could take several commits. The commit now checks the name instead.

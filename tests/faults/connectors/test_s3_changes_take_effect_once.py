@@ -152,3 +152,14 @@ def test_late_repetition_of_part_fails_no_completion(stack, devnet):
 
     assert completion.result(120)[0] == "ok"
     assert read_object(s3, "clip") == b"".join(bodies.values())
+
+
+def test_write_follows_name_that_another_project_has_just_taken(stack, devnet):
+    s3 = open_bucket(stack, devnet.client)
+    s3.create_bucket(Bucket="next")
+    s3.put_object(Bucket="next", Key="marker", Body=b"")
+    devnet.client.run_command("rename", BUCKET, "earlier")
+    devnet.client.run_command("rename", "next", BUCKET)
+
+    s3.put_object(Bucket=BUCKET, Key="clip", Body=b"clip")
+    assert list_keys(s3) == ["clip", "marker"]
