@@ -9,6 +9,16 @@
 
 namespace larkspur::ledger {
 
+namespace {
+
+bool is_optional_read(const IncomingRequest& request) {
+  if (request.method != Rpc<wire::ListAccountsRequest>::kMethod) return false;
+  const auto body = parse_message<wire::ListAccountsRequest>(request.body);
+  return body && body->is_optional();
+}
+
+}  // namespace
+
 AccessControl::AccessControl(const Context& context, std::optional<PublicKey> administrator_key,
                              RpcServer& server)
     : context_(context), administrator_key_(administrator_key), server_(server) {
@@ -38,9 +48,10 @@ Task<Result<Message>> AccessControl::serve_admin_request(IncomingRequest& reques
     entry.set_outcome(std::string(get_error_name(ErrorCode::kPermissionDenied)));
     // The hash omits the body, so that refused requests cannot fill the log. The refusal does not
     // depend on the write.
-    std::ignore = co_await context_.write_database(
-        accounting::record_action, entry,
-        static_cast<int64_t>(hash_request(request, "").get_prefix()));
+    if (!is_optional_read(request))
+      std::ignore = co_await context_.write_database(
+          accounting::record_action, entry,
+          static_cast<int64_t>(hash_request(request, "").get_prefix()));
     co_return make_error(ErrorCode::kPermissionDenied,
                          "`{}` needs the role {}, but the key of '{}' has the role {}", rule.action,
                          get_role_name(rule.min_role), caller.name(), get_role_name(caller.role()));

@@ -28,6 +28,14 @@ std::string join_texts(const google::protobuf::RepeatedPtrField<std::string>& te
   return fmt::to_string(fmt::join(texts, " "));
 }
 
+// Adds those of `options` that are not 0, false or empty.
+Json add_options(Json details, const Json& options) {
+  for (const auto& [name, value] : options.items()) {
+    if (value != 0 && value != false && value != "") details[name] = value;
+  }
+  return details;
+}
+
 struct RuleTable {
   // `describe` returns a flat object, or null for a request that changes nothing.
   template <typename Request>
@@ -65,9 +73,16 @@ Json describe_import(const wire::ImportDepositsRequest& request) {
     total_amount += std::max<int64_t>(deposit.amount(), 0);
     references.emplace_back(deposit.reference());
   }
-  return {{"row_count", request.deposits_size()},
-          {"total_amount", static_cast<int64_t>(std::min<__int128>(total_amount, INT64_MAX))},
-          {"references", fmt::to_string(fmt::join(references, " "))}};
+  const auto count_decisions = [&](wire::DepositStatus status) {
+    return std::ranges::count(request.deposits(), status, &wire::DepositRequest::decided_status);
+  };
+  return add_options(
+      {{"row_count", request.deposits_size()},
+       {"total_amount", static_cast<int64_t>(std::min<__int128>(total_amount, INT64_MAX))},
+       {"references", fmt::to_string(fmt::join(references, " "))}},
+      {{"is_repeated", request.deposits(0).is_repeated()},
+       {"new_row_count", count_decisions(wire::DEPOSIT_STATUS_NEW)},
+       {"recorded_row_count", count_decisions(wire::DEPOSIT_STATUS_RECORDED)}});
 }
 
 void add_monitor_rules(RuleTable& table) {
@@ -91,18 +106,23 @@ void add_treasurer_rules(RuleTable& table) {
   table.add_read<wire::ListAuditLogRequest>("audit-log", kTreasurer);
   table.add_change<wire::ImportDepositsRequest>("deposit", kTreasurer, describe_import);
   table.add_change<wire::DepositRequest>("deposit", kTreasurer, [](const auto& request) {
-    return Json{{"account", request.account()},
-                {"amount", request.amount()},
-                {"reference", request.reference()}};
+    return add_options({{"account", request.account()},
+                        {"amount", request.amount()},
+                        {"reference", request.reference()}},
+                       {{"is_repeated", request.is_repeated()},
+                        {"undoes_reversal", request.undoes_reversal()},
+                        {"number", request.undone_number()}});
   });
   table.add_change<wire::ReverseDepositRequest>("reverse", kTreasurer, [](const auto& request) {
-    return Json{{"reference", request.reference()}, {"number", request.number()}};
+    return add_options({{"reference", request.reference()}, {"number", request.number()}},
+                       {{"account", request.account()}, {"amount", request.amount()}});
   });
   table.add_change<wire::TransferRequest>("transfer", kTreasurer, [](const auto& request) {
-    return Json{{"source_account", request.source_account()},
-                {"destination_account", request.destination_account()},
-                {"amount", request.amount()},
-                {"reference", request.reference()}};
+    return add_options({{"source_account", request.source_account()},
+                        {"destination_account", request.destination_account()},
+                        {"amount", request.amount()},
+                        {"reference", request.reference()}},
+                       {{"is_repeated", request.is_repeated()}});
   });
   table.add_change<wire::LabelAccountRequest>("label", kTreasurer, [](const auto& request) {
     return Json{{"account", request.account()}, {"label", request.label()}};
@@ -116,12 +136,14 @@ void add_treasurer_rules(RuleTable& table) {
 
 void add_network_rules(RuleTable& table) {
   table.add_read<wire::ListInvitationsRequest>("invitations", kAdministrator);
-  table.add_change<wire::CreateInvitationsRequest>("invite", kAdministrator,
-                                                   [](const auto& request) {
-                                                     return Json{{"count", request.ids_size()},
-                                                                 {"use_count", request.use_count()},
-                                                                 {"note", request.note()}};
-                                                   });
+  table.add_change<wire::CreateInvitationsRequest>(
+      "invite", kAdministrator, [](const auto& request) {
+        return Json{{"count", request.ids_size()},
+                    {"use_count", request.use_count()},
+                    {"note", request.note()},
+                    {"lifetime_s", request.lifetime_s()},
+                    {"position_limit", request.position_limit()}};
+      });
   table.add_change<wire::RevokeInvitationRequest>(
       "revoke-invitation", kAdministrator,
       [](const auto& request) { return Json{{"id", request.id()}}; });

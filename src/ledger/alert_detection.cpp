@@ -31,7 +31,9 @@ bool has_condition(const wire::NodeSummary& node, AlertKind kind, const AlertSta
       // An absent node fails its audits too, which is not a second event.
       return is_failing_audits(node) && node.failure_unix_time_s() == 0;
     case AlertKind::kOutdated:
-      return is_older_than(node, thresholds.min_release);
+      // Nor can such an observation start it again.
+      return node.last_seen_unix_time_s() >= state.change_unix_time_s &&
+             is_older_than(node, thresholds.min_release);
   }
   std::unreachable();
 }

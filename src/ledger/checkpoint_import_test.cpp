@@ -1,4 +1,5 @@
 #include "core/keystream.hpp"
+#include "ledger/accounting/snapshot.hpp"
 #include "ledger/network_fixture.hpp"
 #include "ledger/upgrade.hpp"
 #include "rpc/checkpoint_rpc.hpp"
@@ -245,6 +246,40 @@ TEST_F(CheckpointImportTest, BackupsFromBeforeUpgradeReplayLog) {
     EXPECT_EQ(get_status().books().is_restore_pending(), backup == old_backup);
     EXPECT_THAT(sim::check_accounts(*database), succeeds());
   }
+}
+
+TEST_F(CheckpointImportTest, EarningsFollowSnapshotInPagesAndAreReplayed) {
+  constexpr int kEntryCount = (2 * accounting::kPageSize) + 1;
+  const auto add_earnings = [](sql::Connection& connection) -> Result<> {
+    for (int index = 0; index < kEntryCount; ++index) {
+      RETURN_IF_ERROR(connection.execute("UPDATE books SET last_journal_id = last_journal_id + 1"));
+      RETURN_IF_ERROR(connection.execute(
+          "INSERT INTO journal (id, unix_time_s, kind, debit_account, credit_account, amount, "
+          "reference, chunk_count) SELECT last_journal_id, 1, 'earnings', 'system:escrow', "
+          "'system:escrow', 1, $1, 0 FROM books",
+          {std::to_string(index)}));
+    }
+    return {};
+  };
+  ASSERT_THAT(database->run_transaction(sql::Access::kWrite, add_earnings), succeeds());
+  upgrade_and_serve(database);
+  ASSERT_THAT(deposit(payer, 20, "after the upgrade"), succeeds());
+  const auto check_snapshot = [](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const sql::Schema schema, accounting::load_logged_schema(connection));
+    ASSIGN_OR_RETURN(auto snapshot, accounting::create_snapshot(connection, schema));
+    EXPECT_LT(snapshot.changes["journal"].added_rows.size(), 10);
+    return {};
+  };
+  ASSERT_THAT(database->run_transaction(sql::Access::kRead, check_snapshot), succeeds());
+  upgrade_and_serve(old_backup);
+  world.run_for(1min);
+  EXPECT_EQ(query_integer("SELECT COUNT(*) FROM journal WHERE kind = 'earnings'"), kEntryCount);
+  // No node has these earnings, which the fixture's check would report.
+  change_database(&sql::Connection::execute, "DELETE FROM journal WHERE kind = 'earnings'",
+                  sql::Row());
+  change_database(&sql::Connection::execute,
+                  "UPDATE books SET unused_journal_id_count = unused_journal_id_count + $1",
+                  sql::Row{kEntryCount});
 }
 
 TEST_F(CheckpointImportTest, SecondUpgradeWithOtherReplicasServesNoAccount) {

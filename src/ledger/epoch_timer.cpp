@@ -6,25 +6,30 @@ namespace larkspur::ledger {
 namespace {
 
 constexpr Duration kRetryDelay = 5s;
-// The wall clock can be set while the monotonic clock sleeps.
-constexpr Duration kMaxSleepDuration = 10min;
+// The wall clock and epoch_s can change while the monotonic clock sleeps.
+constexpr Duration kMaxSleepDuration = 1min;
 
 // Leaves the write lock, and a ledger's only core, to payments for most of the time.
 constexpr Duration kSettlementPageInterval = 50ms;
 
 // Returns the time until the next call.
 Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& publisher,
-                                     CheckpointImport& checkpoint_import) {
+                                     CheckpointImport& checkpoint_import,
+                                     std::optional<TimePoint>& close_time) {
   CO_RETURN_IF_ERROR(co_await publisher.wait_until_current());
   const Duration duration = context.get_parameters().epoch_duration;
   CO_ASSIGN_OR_RETURN(const int64_t start_time,
                       co_await context.read_database(accounting::get_epoch_start_time));
-  if (start_time > context.get_unix_seconds()) {
+  const bool has_just_closed = close_time && context.loop.get_time() < *close_time + duration - 1s;
+  if (start_time > context.get_unix_seconds() && !has_just_closed) {
     CO_RETURN_IF_ERROR(co_await context.write_database(accounting::clamp_epoch_starts,
                                                        context.get_unix_seconds()));
     co_return 1s;
   }
-  const Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
+  Duration remaining = UnixTime(start_time * 1s + duration) - context.loop.get_unix_time();
+  // A process whose clock is ahead of another one's would otherwise find every epoch due at once.
+  if (close_time)
+    remaining = std::max(remaining, *close_time + duration - 1s - context.loop.get_time());
   CO_ASSIGN_OR_RETURN(bool is_settling,
                       co_await context.read_database(accounting::is_settling_epoch));
   if (remaining > 0s && !is_settling) co_return std::min(remaining, kMaxSleepDuration);
@@ -35,17 +40,16 @@ Task<Result<Duration>> advance_epoch(const Context& context, NetworkPublisher& p
                                                      context.get_unix_seconds()));
   const bool has_closed = !is_settling;
   CO_ASSIGN_OR_RETURN(is_settling, co_await context.read_database(accounting::is_settling_epoch));
-  if (is_settling || !has_closed) co_return kSettlementPageInterval;
-  // A process whose clock is ahead of another one's would otherwise find every epoch due at once.
-  co_return duration - 1s;
+  if (has_closed && !is_settling) close_time = context.loop.get_time();
+  co_return kSettlementPageInterval;
 }
 
 }  // namespace
 
 Task<> run_epochs(const Context& context, NetworkPublisher& publisher,
                   CheckpointImport& checkpoint_import) {
-  while (true) {
-    const auto delay = co_await advance_epoch(context, publisher, checkpoint_import);
+  for (std::optional<TimePoint> close_time;;) {
+    const auto delay = co_await advance_epoch(context, publisher, checkpoint_import, close_time);
     co_await sleep_for(context.loop, delay.value_or(kRetryDelay));
   }
 }

@@ -124,6 +124,9 @@ TEST_F(ForcedSetTest, ChangeThatOnlyDroppedReplicasConfirmedLeavesRestorePending
   ASSERT_THAT(call(administrator, wire::WaiveNodePollRequest(), kLongCall), succeeds());
   ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
   expect_no_second_payout();
+  world.run_for(11min);
+  EXPECT_THAT(deposit(payer, 1, "bank"), succeeds()) << "a repetition needs no poll";
+  EXPECT_THAT(deposit(payer, 1, "other"), fails_with(ErrorCode::kUnavailable));
   set_online(hosts, true);
   world.run_for(10min);
   EXPECT_GT(get_totals().payouts(), 0);

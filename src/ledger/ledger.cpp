@@ -57,6 +57,8 @@ Result<std::shared_ptr<Database>> open_ledger_database(const std::string& url,
   ASSIGN_OR_RETURN(auto database, Database::from_url(url, create == CreateDatabase::kReadOnly
                                                               ? sql::Access::kRead
                                                               : sql::Access::kWrite));
+  if (create == CreateDatabase::kExclusive && url.starts_with(sql::kSqliteScheme))
+    database = Database::open_exclusive(url.substr(sql::kSqliteScheme.size()));
   const bool may_create = create == CreateDatabase::kIfMissing;
   const auto prepare_database = [&](sql::Connection& connection) -> Result<> {
     ASSIGN_OR_RETURN(const bool has_ledger_tables, accounting::has_ledger_tables(connection));

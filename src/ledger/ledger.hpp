@@ -17,7 +17,7 @@ using Database = sql::Database;
 // Follows the name of an SQLite file that a backup or restore is still writing.
 inline constexpr const char* kPartialCopySuffix = ".partial";
 
-enum class CreateDatabase { kNo, kIfMissing, kReadOnly };
+enum class CreateDatabase { kNo, kIfMissing, kReadOnly, kExclusive };
 
 // Opens the ledger tables at `url`, which is "sqlite:PATH", "sqlite::memory:" or
 // "postgresql://...". Fails with kUnavailable while the database does. Blocks.

@@ -1,5 +1,7 @@
 #include "ledger/network_publisher.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "core/async.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/network_files.hpp"
@@ -47,6 +49,13 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
   }
   RETURN_IF_ERROR(changed.parameters.validate());
   RETURN_IF_ERROR(current.parameters.check_successor(changed.parameters));
+  // Nodes keep their bands until they adopt the file, so older programs would rank differently.
+  // Unlike check_successor, this holds only between consecutive files, and programs skip some.
+  if (current.parameters.has_version_3_ranking() &&
+      changed.parameters.protocol_3_unix_time_s != current.parameters.protocol_3_unix_time_s) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "protocol_3_unix_time_s cannot change once the ranking depends on it");
+  }
   return changed;
 }
 
@@ -93,6 +102,8 @@ Task<Result<ledger_log::Term>> NetworkPublisher::wait_until_current() {
   // A file that this process cannot adopt must not stop it from serving.
   const Result<> result = co_await synchronize_with_database();
   if (!result && is_temporary(result.error().code)) co_return std::unexpected(result.error());
+  if (!result)
+    spdlog::error("cannot adopt the database's network file: {}", result.error().message);
   synchronized_term_ = term;
   co_return term;
 }

@@ -14,40 +14,47 @@ constexpr Duration kMaxAbsence = 30 * 24h;
 constexpr Duration kStragglerTimeout = 1s;
 constexpr Duration kResultLifetime = 10min;
 
-struct PolledNodes {
-  std::vector<PublicKey> keys;
-  size_t min_quorum = 0;
+struct Sample {
+  std::set<PublicKey> keys;
+  // Dropped replicas must not vouch for themselves, so these are the others, if there are any.
+  std::set<PublicKey> witness_keys;
+  size_t witness_quorum = 0;
 };
 
-// Dropped replicas must not vouch for themselves, so they count only if there is no other node.
-Task<Result<PolledNodes>> list_polled_nodes(const Context& context) {
-  CO_ASSIGN_OR_RETURN(const auto keys, co_await context.read_database(
-                                           accounting::list_recent_nodes,
-                                           context.get_unix_seconds() - kMaxAbsence / 1s));
-  std::vector<PublicKey> others = keys;
+Task<Result<Sample>> select_sample(const Context& context) {
+  CO_ASSIGN_OR_RETURN(
+      auto keys, co_await context.read_database(accounting::list_recent_nodes,
+                                                context.get_unix_seconds() - kMaxAbsence / 1s));
+  keys.resize(std::min(keys.size(), kSampleSize));
+  Sample sample{{keys.begin(), keys.end()}, {keys.begin(), keys.end()}};
   const ledger_log::WriterStatus log = context.log.get_writer().get_status();
   for (const ledger_log::ReplicaStatus& member : log.replicas)
-    std::erase(others, member.replica.key);
+    sample.witness_keys.erase(member.replica.key);
   CO_ASSIGN_OR_RETURN(const bool has_seen_node,
                       co_await context.read_database(accounting::has_seen_node));
-  const bool has_any_node_run = has_seen_node || others.size() < keys.size();
+  const bool has_any_node_run = has_seen_node || sample.witness_keys.size() < keys.size();
   if (!has_any_node_run) co_return {};
-  const size_t majority = context.get_parameters().get_majority();
   // At least one of the nodes that have missed a force is a dropped replica.
-  PolledNodes polled =
-      others.empty() ? PolledNodes{keys, majority} : PolledNodes{others, majority - 1};
-  polled.keys.resize(std::min(polled.keys.size(), kSampleSize));
-  co_return polled;
+  const size_t min_quorum =
+      context.get_parameters().get_majority() - (sample.witness_keys.empty() ? 0 : 1);
+  if (sample.witness_keys.empty()) sample.witness_keys = sample.keys;
+  const size_t witness_count = sample.witness_keys.size();
+  sample.witness_quorum = std::min(witness_count, std::max(min_quorum, witness_count / 3 + 1));
+  co_return sample;
 }
 
 struct Round {
   Condition ended;
   size_t pending_count = 0;
   size_t answer_count = 0;
+  size_t witness_count = 0;
 };
 
-Task<> poll_node(NetworkFileExchange& network_files, RecordPtr node, Round& poll) {
-  if (co_await network_files.exchange_with_node(get_destination(*node))) ++poll.answer_count;
+Task<> poll_node(NetworkFileExchange& network_files, RecordPtr node, bool is_witness, Round& poll) {
+  if (co_await network_files.exchange_with_node(get_destination(*node))) {
+    ++poll.answer_count;
+    if (is_witness) ++poll.witness_count;
+  }
   --poll.pending_count;
   poll.ended.notify_all();
 }
@@ -61,17 +68,17 @@ NodePoll::NodePoll(const Context& context, RpcServer& server, Census& census,
 }
 
 Task<Result<bool>> NodePoll::has_nodes() {
-  CO_ASSIGN_OR_RETURN(const PolledNodes polled, co_await list_polled_nodes(context_));
-  co_return !polled.keys.empty();
+  CO_ASSIGN_OR_RETURN(const Sample sample, co_await select_sample(context_));
+  co_return !sample.keys.empty();
 }
 
-Task<Result<>> NodePoll::poll_majority() { return poll_nodes(2); }
+Task<Result<>> NodePoll::poll_majority() { return poll_nodes(true); }
 
 Task<Result<>> NodePoll::poll_if_due(ledger_log::Term term) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
   if (is_waived() || (term == polled_term_ && context_.loop.get_time() < next_poll_time_))
     co_return {};
-  CO_RETURN_IF_ERROR(co_await poll_nodes(3));
+  CO_RETURN_IF_ERROR(co_await poll_nodes(false));
   polled_term_ = term;
   next_poll_time_ = context_.loop.get_time() + kResultLifetime;
   co_return {};
@@ -87,23 +94,27 @@ Task<Result<wire::WaiveNodePollResponse>> NodePoll::waive_poll(
   co_return wire::WaiveNodePollResponse();
 }
 
-Task<Result<>> NodePoll::poll_nodes(size_t quorum_divisor) {
-  CO_ASSIGN_OR_RETURN(const PolledNodes polled, co_await list_polled_nodes(context_));
-  const std::vector<PublicKey>& keys = polled.keys;
-  const size_t quorum =
-      std::min(keys.size(), std::max(polled.min_quorum, keys.size() / quorum_divisor + 1));
-
+Task<Result<>> NodePoll::poll_nodes(bool needs_majority) {
+  CO_ASSIGN_OR_RETURN(const Sample sample, co_await select_sample(context_));
+  const size_t quorum = needs_majority && !sample.keys.empty() ? sample.keys.size() / 2 + 1 : 0;
   Round poll{Condition(context_.loop)};
   TaskScope exchanges(context_.loop);
   for (const RecordPtr& node : census_.list_known_nodes()) {
-    if (std::ranges::find(keys, node->key) == keys.end()) continue;
+    if (!sample.keys.contains(node->key)) continue;
     ++poll.pending_count;
-    exchanges.spawn(poll_node(network_files_, node, poll));
+    exchanges.spawn(poll_node(network_files_, node, sample.witness_keys.contains(node->key), poll));
   }
-  while (poll.pending_count > 0 && poll.answer_count < quorum) co_await poll.ended.wait();
+  const auto has_quorum = [&] {
+    return poll.answer_count >= quorum && poll.witness_count >= sample.witness_quorum;
+  };
+  while (poll.pending_count > 0 && !has_quorum()) co_await poll.ended.wait();
   co_await wait_until(context_.loop, poll.ended, kStragglerTimeout,
                       [&] { return poll.pending_count == 0; });
-  if (poll.answer_count >= quorum) co_return {};
+  if (has_quorum()) co_return {};
+  const std::array counts =
+      poll.answer_count < quorum
+          ? std::array{poll.answer_count, sample.keys.size(), quorum}
+          : std::array{poll.witness_count, sample.witness_keys.size(), sample.witness_quorum};
   // It finds the nodes that have moved, for the caller's next attempt.
   if (!census_.is_running()) census_.request_run();
   co_return make_error(
@@ -112,7 +123,7 @@ Task<Result<>> NodePoll::poll_nodes(size_t quorum_divisor) {
       "know whether `replica force` has replaced its log, or another copy has paid the "
       "earnings. Repeat the command later or, if neither has happened, an operator can pass "
       "--ignore-absent-nodes",
-      poll.answer_count, keys.size(), quorum);
+      counts[0], counts[1], counts[2]);
 }
 
 }  // namespace larkspur::ledger

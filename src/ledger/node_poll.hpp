@@ -25,8 +25,8 @@ class NodePoll {
  private:
   Task<Result<wire::WaiveNodePollResponse>> waive_poll(const wire::WaiveNodePollRequest& request,
                                                        IncomingRequest& incoming);
-  // Needs over 1 / `quorum_divisor` of the sample.
-  Task<Result<>> poll_nodes(size_t quorum_divisor);
+  // Also needs over a third of the sampled nodes that are no replicas.
+  Task<Result<>> poll_nodes(bool needs_majority);
 
   const Context& context_;
   Census& census_;

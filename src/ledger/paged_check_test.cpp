@@ -58,6 +58,21 @@ TEST_F(PagedCheckTest, ChecksStateOfFirstPageWhileAnEntryGrows) {
   EXPECT_GT(query_integer("SELECT MAX(chunk_count) FROM journal"), 4);
 }
 
+TEST_F(PagedCheckTest, FindsWrongOpenEntryWhileAnotherGrows) {
+  const auto pay_batch = [&] {
+    wire::PayRequest request = make_batch(4);
+    request.set_batch_id(std::string(32, 'a'));
+    EXPECT_THAT(call(payer, request), succeeds());
+  };
+  pay_batch();
+  change_database(&sql::Connection::execute,
+                  "UPDATE payments SET price = price + 1 WHERE journal_id = 2", sql::Row());
+  EXPECT_FALSE(check_in_pages(*database, pay_batch).problems().empty());
+  change_database(&sql::Connection::execute,
+                  "UPDATE payments SET price = price - 1 WHERE journal_id = 2", sql::Row());
+  EXPECT_GT(query_integer("SELECT MAX(chunk_count) FROM journal"), 4);
+}
+
 TEST_F(PagedCheckTest, FindsBalanceThatBecomesWrongAfterFirstPage) {
   const auto copy = snapshot_database(*database);
   const auto raise_balances = [&] {

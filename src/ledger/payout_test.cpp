@@ -202,6 +202,24 @@ TEST_F(PayoutTest, RestoredLedgerUsesEpochDurationOfLog) {
   EXPECT_EQ(get_balance(get_account(0)), 0);
 }
 
+TEST_F(PayoutTest, ShorterEpochAppliesRightAfterLongEpochHasClosed) {
+  const auto publish = [&](const char* assignment) {
+    wire::PublishNetworkRequest request;
+    request.add_assignments(assignment);
+    ASSERT_THAT(call(administrator, request), succeeds());
+  };
+  ledger_options.on_network_update = [&](NetworkConfig update) {
+    world.get_config() = std::move(update);
+  };
+  start_ledger();
+  publish("epoch_s=3600");
+  world.run_for(65min);
+  publish("epoch_s=60");
+  run_epoch({100});
+  world.run_for(2min);
+  EXPECT_GT(get_balance(get_account(0)), 0);
+}
+
 TEST_F(PayoutTest, RunningLedgerDoesNotWriteToNewerDatabase) {
   change_database(&sql::Connection::execute, "UPDATE books SET format_version = 9", sql::Row());
   EXPECT_THAT(record_payout("first"), fails_with(ErrorCode::kUnavailable));

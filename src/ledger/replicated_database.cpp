@@ -94,6 +94,8 @@ Task<Result<ledger_log::Term>> ReplicatedDatabase::wait_until_recovered() {
   co_return state.term;
 }
 
+uint64_t ReplicatedDatabase::get_generation() const { return state_->database->get_generation(); }
+
 Task<> ReplicatedDatabase::finish_recovery() {
   recovery_result_ =
       co_await run_on_outbox(sql::Access::kWrite, sql::kScanTimeout, &Outbox::finish_recovery);

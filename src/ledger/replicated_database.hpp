@@ -29,6 +29,7 @@ class ReplicatedDatabase final : private ledger_log::LogStore {
   bool has_replica_set() const {
     return writer_.get_state() != ledger_log::WriterState::kNoReplicaSet;
   }
+  uint64_t get_generation() const;  // That of sql::Database.
   bool has_quorum() const { return writer_.get_state() == ledger_log::WriterState::kWriting; }
 
   // Succeeds only after a majority has all that `body` has changed or read. Before the first

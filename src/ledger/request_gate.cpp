@@ -1,6 +1,7 @@
 #include "ledger/request_gate.hpp"
 
 #include "ledger/accounting/checkpoints.hpp"
+#include "ledger/accounting/deposits.hpp"
 #include "rpc/access_rpc.hpp"
 #include "rpc/admin_rpc.hpp"
 #include "rpc/ledger_rpc.hpp"
@@ -34,11 +35,28 @@ bool may_precede_replicas(MethodId method) {
       wire::RemoveAdminKeyRequest, wire::ListAdminKeysRequest, wire::ListAuditLogRequest>(method);
 }
 
-// A lost payment returns from the nodes, but none of these does.
+// A lost payment returns from the nodes, but none of these does. A reversal must not wait.
 bool moves_money(const IncomingRequest& request) {
-  return is_any_of<wire::DepositRequest, wire::ImportDepositsRequest, wire::ReverseDepositRequest,
-                   wire::TransferRequest, wire::TransferFundsRequest>(request.method) &&
+  return is_any_of<wire::DepositRequest, wire::ImportDepositsRequest, wire::TransferRequest,
+                   wire::TransferFundsRequest>(request.method) &&
          is_ledger_command(request.method, request.body);
+}
+
+// Tries the request in a transaction that it rolls back.
+template <typename Request, auto function>
+Task<bool> is_already_recorded(const Context& context, const IncomingRequest& incoming) {
+  if (!is_any_of<Request>(incoming.method)) co_return false;
+  const auto request = parse_message<Request>(incoming.body);
+  if (!request) co_return false;
+  const auto try_request = [](sql::Connection& connection, const Request& copy,
+                              int64_t unix_time_s) -> Result<> {
+    const auto response = function(connection, copy, unix_time_s);
+    const bool is_recorded = response && !response->is_new();
+    return make_error(is_recorded ? ErrorCode::kAlreadyExists : ErrorCode::kNotFound, "dry run");
+  };
+  const Result<> result =
+      co_await context.write_database(try_request, *request, context.get_unix_seconds());
+  co_return !result && result.error().code == ErrorCode::kAlreadyExists;
 }
 
 bool accepts_unknown_state(const IncomingRequest& request) {
@@ -79,18 +97,22 @@ Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
   }
   CO_RETURN_IF_ERROR(term);
 
+  const uint64_t generation = context_.log.get_generation();
   Result<Message> response = co_await serve_request(request);
   // A payment ends with a write, which has confirmed its reads. This saves it a second round trip.
   const bool needs_confirmation =
       response ? !is_any_of<wire::PayRequest>(method) : !is_temporary(response.error().code);
-  if (needs_confirmation) CO_RETURN_IF_ERROR(co_await context_.log.confirm_reads(*term));
+  if (!needs_confirmation) co_return response;
+  CO_RETURN_IF_ERROR(co_await context_.log.confirm_reads(*term));
+  // The log's position on one server says nothing about the rows of another.
+  if (context_.log.get_generation() != generation)
+    co_return make_error(ErrorCode::kUnavailable, "the database's server has changed");
   co_return response;
 }
 
 Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
   const Result<> check = co_await check_complete(request.method);
-  if (check && moves_money(request))
-    CO_RETURN_IF_ERROR(co_await check_not_superseded(request.method));
+  if (check && moves_money(request)) CO_RETURN_IF_ERROR(co_await check_not_superseded(request));
   // Before the first set, `larkspur init` then does not wait for the catalog.
   if (check && (context_.log.has_replica_set() || !accepts_unknown_state(request)))
     co_return co_await inner_.handle_request(request);
@@ -102,10 +124,20 @@ Task<Result<Message>> RequestGate::serve_request(IncomingRequest& request) {
   co_return response;
 }
 
-Task<Result<>> RequestGate::check_not_superseded(MethodId method) {
-  CO_RETURN_IF_ERROR(co_await node_poll_.poll_if_due(context_.log.get_writer().get_status().term));
+Task<Result<>> RequestGate::check_not_superseded(const IncomingRequest& request) {
+  const Result<> poll =
+      co_await node_poll_.poll_if_due(context_.log.get_writer().get_status().term);
+  if (!poll) {
+    // A repetition changes nothing that could be lost.
+    bool is_recorded =
+        co_await is_already_recorded<wire::DepositRequest, accounting::record_deposit>(context_,
+                                                                                       request);
+    is_recorded |= co_await is_already_recorded<wire::TransferRequest, accounting::record_transfer>(
+        context_, request);
+    co_return is_recorded ? Result<>() : poll;
+  }
   // An import would credit a deposit again that only such a node knows.
-  if (!is_any_of<wire::ImportDepositsRequest>(method)) co_return {};
+  if (!is_any_of<wire::ImportDepositsRequest>(request.method)) co_return {};
   co_return co_await context_.read_database(accounting::check_holders_read);
 }
 

@@ -27,7 +27,7 @@ class RequestGate final : public RequestHandler {
   Task<Result<Message>> serve_in_one_term(IncomingRequest& request);
   Task<Result<Message>> serve_request(IncomingRequest& request);
   // The replicas that a force has dropped would confirm a change that is lost later.
-  Task<Result<>> check_not_superseded(MethodId method);
+  Task<Result<>> check_not_superseded(const IncomingRequest& request);
   Task<Result<>> check_complete(MethodId method);
 
   const Context& context_;

@@ -8,9 +8,6 @@ namespace {
 
 // Invitations wait for the first search, when the seeds may not exist yet.
 constexpr Duration kFirstSeedTimeout = 3s;
-// The replicas that a forced set leaves behind may have promised terms that it has not seen.
-// Elections that fail continuously take five days for this many.
-constexpr Term kForcedTermStep = Term{1} << 20;
 
 Tally count_votes(const ReplicaSet& members, const std::vector<Vote>& votes) {
   Tally tally(members.size());
@@ -125,9 +122,18 @@ Task<Result<LogSummary>> Elector::win_term() {
     co_return make_quorum_error();
   }
   set_state(WriterState::kRecovering);
+  // A process that cannot commit to its database must not fence one that can.
+  CO_RETURN_IF_ERROR(co_await context_.outbox.run_transaction(
+      LogAccess::kWrite, [](LogTable&) { return Result<>(); }));
 
   ReplicaSet targets = members;
   if (poll.newest.holder) insert_replica(targets, *poll.newest.holder);
+  // A slow member with a higher promise would end each term that the others grant.
+  for (const Replica& member : members) {
+    const Term promised_term = context_.client.get_promised_term(member);
+    if (is_plausible_term(promised_term, poll.max_term))
+      poll.max_term = std::max(poll.max_term, promised_term);
+  }
   // The replicas may have forgotten terms, in which another copy of the database has written.
   const Term restore_term = poll.newest.log.last.term + kForcedTermStep + restore_term_offset_;
   const Term term =
@@ -280,7 +286,14 @@ bool Elector::may_have_lost_commit(const Control& control, Votes votes) const {
   const Tally tally = count_votes(control.replicas, votes);
   if (control.replicas.size() == 1 && context_.options.trusts_single_replica)
     return tally.has_empty_majority();
-  return !tally.excludes_commit();
+  if (!tally.excludes_commit()) return true;
+  // Half of an even set excludes no commit of the set before it, unless a majority knows the
+  // change.
+  const size_t informed_count = std::ranges::count_if(votes, [&](const Vote& vote) {
+    return has_replica(control.replicas, vote.replica.key) &&
+           vote.log.control.replicas == control.replicas;
+  });
+  return !tally.has_intact_majority() && informed_count < get_majority(control.replicas.size());
 }
 
 Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {

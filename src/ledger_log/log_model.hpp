@@ -89,7 +89,11 @@ class LogModel {
                                                     is_old ? 2 * kRetentionPeriod : 0s);
       const auto position = co_await request;
       if (!position) continue;
-      const Answer answer{*position, process.list_restores()};
+      // The database can have gone back since the request.
+      if (has_position(process.outbox, *position) == true)
+        restores_by_term_[position->term] = process.list_restores();
+      const Answer answer{*position, restores_by_term_[position->term]};
+      if (has_severe_faults_ && has_position(process.outbox, *position) == false) continue;
       forced_term_ = std::max(forced_term_, process.writer.get_status().forced_term);
       EXPECT_TRUE(position->index >= newest.position.index || answer.restores != newest.restores)
           << "an answer is stale";
@@ -307,6 +311,7 @@ class LogModel {
   std::array<bool, 2> knows_force_ = {true, false};
   std::map<Index, Answer> confirmed_;
   std::vector<Answer> retained_;
+  std::map<Term, std::set<Digest>> restores_by_term_;
   std::array<std::unique_ptr<Process>, 4> processes_;
 };
 

@@ -47,9 +47,10 @@ class LogWriterTest : public testing::Test {
       return pairs.contains(std::minmax(source.index, target.index));
     });
   }
-  bool has_forced_entry() const {
+  bool has_forced_entry(Index after_index = 0) const {
     return std::ranges::any_of(get_outbox(host).get_entries(), [&](const auto& item) {
-      return first->codec.open_control(item.second).value_or(Control()).is_forced;
+      return item.first > after_index &&
+             first->codec.open_control(item.second).value_or(Control()).is_forced;
     });
   }
   void expect_equal_logs() {
@@ -253,6 +254,30 @@ TEST_F(LogWriterTest, EmptyAndRestartedReplicaCountAsForced) {
   expect_equal_logs();
 }
 
+TEST_F(LogWriterTest, DatabaseThatReplacesHistoryOfAnotherRestoreCountsAsForced) {
+  const auto commit_on_empty_replicas = [&](sim::MemoryLog outbox) {
+    first = nullptr;
+    get_outbox(host) = std::move(outbox);
+    for (const size_t index : {0, 1, 2}) restart_with_log(index, {});
+    first = start_writer(host);
+    return commit_entry();
+  };
+  commit_entry();
+  const sim::MemoryLog older = get_outbox(host);
+  commit_on_empty_replicas(get_outbox(host));
+  const LogPosition newest = commit_on_empty_replicas(get_outbox(host));
+  const sim::MemoryLog newer = get_outbox(host);
+  ASSERT_LT(commit_on_empty_replicas(older).term, newest.term);
+  world.run_for(5s);
+
+  first = nullptr;
+  get_outbox(host) = newer;
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_TRUE(has_forced_entry(newest.index));
+  expect_equal_logs();
+}
+
 TEST_F(LogWriterTest, ReplicaThatRestartsDuringItsRefillStillCountsAsEmpty) {
   commit_entry();
   replicas[1].kill_replica();
@@ -266,6 +291,14 @@ TEST_F(LogWriterTest, ReplicaThatRestartsDuringItsRefillStillCountsAsEmpty) {
   EXPECT_TRUE(has_forced_entry());
   expect_equal_logs();
   EXPECT_EQ(replicas[0].get_log().is_incomplete(), false);
+}
+
+TEST_F(LogWriterTest, SlowReplicaWithHigherPromiseCostsOneElection) {
+  commit_entry();
+  replicas[2].host.link.latency = 300ms;
+  ASSERT_TRUE(replicas[2].get_log().set_term(1'000'000));
+  world.run_for(1min);
+  EXPECT_GT(commit_entry().term, 1'000'000);
 }
 
 TEST_F(LogWriterTest, RestartOfTheOnlyReplicaCountsAsForced) {

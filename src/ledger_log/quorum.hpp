@@ -25,13 +25,13 @@ class Tally {
   // Returns whether the counted members include every committed entry and won term. All members
   // together suffice also without excludes_commit, since waiting can add nothing.
   bool is_quorum() const {
-    return member_count_ > 0 &&
-           (count_intact() >= get_majority(member_count_) || count_ == member_count_);
+    return member_count_ > 0 && (has_intact_majority() || count_ == member_count_);
   }
   // Returns whether an entry that no counted member has cannot be committed.
   bool excludes_commit() const {
     return member_count_ - count_intact() < get_majority(member_count_);
   }
+  bool has_intact_majority() const { return count_intact() >= get_majority(member_count_); }
   bool has_empty_majority() const { return empty_count_ >= get_majority(member_count_); }
 
  private:

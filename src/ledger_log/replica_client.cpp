@@ -58,6 +58,11 @@ ReplicaStatus ReplicaClient::get_status(const Replica& replica) const {
   return status;
 }
 
+Term ReplicaClient::get_promised_term(const Replica& replica) const {
+  const auto found = peers_.find(replica.key);
+  return found != peers_.end() && found->second.state ? found->second.state->promised_term() : 0;
+}
+
 int64_t ReplicaClient::get_median_unix_seconds(const ReplicaSet& replicas) const {
   std::vector<int64_t> times;
   for (const auto& [key, peer] : peers_) {

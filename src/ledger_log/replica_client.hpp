@@ -32,6 +32,8 @@ class ReplicaClient {
   PrefixReader make_prefix_reader(const Replica& replica);
   Task<> probe_replicas(ReplicaSet replicas);
   ReplicaStatus get_status(const Replica& replica) const;
+  // Returns that of its last answer, or 0.
+  Term get_promised_term(const Replica& replica) const;
   // Returns the median of the clocks in the last answers, or INT64_MAX if none has stated one.
   int64_t get_median_unix_seconds(const ReplicaSet& replicas) const;
   // Shows `message` in the replica's status until it is admitted.

@@ -280,9 +280,25 @@ Task<Result<wire::LogPrefix>> TermReplicator::find_common_prefix(Replica replica
     CO_ASSIGN_OR_RETURN(
         index, co_await find_common_index(context_.make_outbox_prefix_reader(),
                                           context_.client.make_prefix_reader(replica), index));
+    if (!control_.is_forced && has_replica(control_.replicas, replica.key))
+      CO_RETURN_IF_ERROR(co_await detect_undone_restore(index, state.last_term()));
   }
   co_return co_await query_outbox(LogAccess::kRead,
                                   [index](LogTable& table) { return read_prefix(table, index); });
+}
+
+Task<Result<>> TermReplicator::detect_undone_restore(Index common_index, Term last_term) {
+  if (last_term < kForcedTermStep) co_return {};
+  const auto mark_incomplete = [=](LogTable& table) -> Result<bool> {
+    ASSIGN_OR_RETURN(const LogEntry common, table.find_last_entry(common_index));
+    if (last_term < common.term + kForcedTermStep) return false;
+    RETURN_IF_ERROR(table.set_incomplete(true));
+    return true;
+  };
+  CO_ASSIGN_OR_RETURN(const bool is_incomplete,
+                      co_await query_outbox(LogAccess::kWrite, mark_incomplete));
+  if (is_incomplete) co_return stop("a replica has the history of another restore");
+  co_return {};
 }
 
 bool TermReplicator::should_send(const Pipeline& pipeline) const {

@@ -10,6 +10,10 @@ inline constexpr Duration kHeartbeatInterval = 1s;
 // long.
 inline constexpr Duration kTakeoverTimeout = 5 * kHeartbeatInterval;
 
+// The replicas that a forced set leaves behind may have promised terms that it has not seen.
+// Elections that fail continuously take five days for this many.
+inline constexpr Term kForcedTermStep = Term{1} << 20;
+
 // A promised term is not authenticated, so one faulty replica could otherwise use up all terms.
 inline bool is_plausible_term(Term promised_term, Term authentic_term) {
   constexpr Term kMaxTermStep = Term{1} << 24;

@@ -107,7 +107,9 @@ Result<Amount> parse_amount(std::string_view text, const Currency& currency,
         clean, fmt::format("is not a positive amount of {0}, such as '{0} 4.20'", currency.code));
   }
   if (integer && decimal) {
-    return make_amount_error(clean, fmt::format("is ambiguous; write {} or {}0", *integer, number));
+    // Without the code, the first one could be a number of units.
+    return make_amount_error(clean, fmt::format("is ambiguous; write '{0} {1}' or '{0} {2}0'",
+                                                currency.code, *integer, number));
   }
   if (decimal) return scale_decimal(*decimal, count_decimal_places(currency), clean);
   const bool is_units = name.empty() && bare_number == BareNumber::kUnits;

@@ -39,7 +39,7 @@ TEST(CurrencyTest, NamesCauseOfRefusal) {
     const auto amount = parse_amount(text, get_euro());
     return amount ? "" : amount.error().message;
   };
-  EXPECT_THAT(get_message("EUR 1.500"), HasSubstr("write 1500 or 1.5000"));
+  EXPECT_THAT(get_message("EUR 1.500"), HasSubstr("write 'EUR 1500' or 'EUR 1.5000'"));
   EXPECT_THAT(get_message("0.00000001"), HasSubstr("more than 7 decimal places"));
   EXPECT_THAT(get_message("EUR 9999999999999"), HasSubstr("too large"));
   for (const char* text : {"USD 4.20", "$4.20", "-4.20", "(4.20)", "", "EUR", "1,23,4", "1.2.3",

@@ -291,9 +291,6 @@ Result<> NetworkParameters::check_successor(const NetworkParameters& newer) cons
         "currency is {} and currency_units is {}; a change would revalue every balance",
         currency.code, currency.unit_count);
   }
-  // Nodes keep their bands until they adopt the file, so older programs would rank differently.
-  if (has_version_3_ranking() && newer.protocol_3_unix_time_s != protocol_3_unix_time_s)
-    return make_config_error("protocol_3_unix_time_s cannot change once the ranking depends on it");
   if (newer.section_depth >= section_depth) return {};
   return make_config_error("section_depth cannot fall from {} to {}", section_depth,
                            newer.section_depth);

@@ -58,8 +58,10 @@ class AdminClient {
     }
   }
 
-  Result<std::vector<wire::AccountSummary>> list_accounts() {
-    return list_items(wire::ListAccountsRequest(), [](auto& request, const auto& item) {
+  Result<std::vector<wire::AccountSummary>> list_accounts(bool is_optional = false) {
+    wire::ListAccountsRequest first_page;
+    first_page.set_is_optional(is_optional);
+    return list_items(first_page, [](auto& request, const auto& item) {
       request.set_after_account(item.account());
     });
   }

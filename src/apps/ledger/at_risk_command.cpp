@@ -2,7 +2,7 @@
 
 #include <deque>
 #include <map>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/commands.hpp"
@@ -21,6 +21,14 @@ struct AtRiskOptions {
   ScanOptions scan{5min};
 };
 
+enum class Finding : uint8_t { kUnderReplicated, kMissing, kUnsent, kUndetermined };
+
+Finding classify_chunk(const wire::ChunkAtRisk& chunk) {
+  if (chunk.is_unsent()) return Finding::kUnsent;
+  if (chunk.is_undetermined()) return Finding::kUndetermined;
+  return chunk.copy_count() == 0 ? Finding::kMissing : Finding::kUnderReplicated;
+}
+
 struct PayerRisk {
   int64_t chunk_count = 0;
   int64_t missing_count = 0;
@@ -34,13 +42,16 @@ struct PayerRisk {
   void add_chunk(const wire::ChunkAtRisk& chunk) {
     first_unix_time_s = std::min(first_unix_time_s, chunk.payment_unix_time_s());
     last_unix_time_s = std::max(last_unix_time_s, chunk.payment_unix_time_s());
-    if (chunk.is_unsent() || chunk.is_undetermined()) {
-      ++(chunk.is_unsent() ? unsent_count : undetermined_count);
-      return;
-    }
-    ++chunk_count;
-    if (chunk.copy_count() == 0) ++missing_count;
-    fewest_copy_count = std::min(fewest_copy_count, chunk.copy_count());
+    add_to_counts(classify_chunk(chunk), 1);
+    if (!chunk.is_unsent() && !chunk.is_undetermined())
+      fewest_copy_count = std::min(fewest_copy_count, chunk.copy_count());
+  }
+
+  void add_to_counts(Finding finding, int64_t count) {
+    if (finding == Finding::kUnsent) unsent_count += count;
+    if (finding == Finding::kUndetermined) undetermined_count += count;
+    if (finding == Finding::kMissing) missing_count += count;
+    if (finding == Finding::kMissing || finding == Finding::kUnderReplicated) chunk_count += count;
   }
 };
 
@@ -51,11 +62,12 @@ using RangeQueue = std::deque<std::pair<uint32_t, std::string>>;
 struct RiskReport {
   PayerRisk total;
   std::map<std::string, PayerRisk> payers;
-  nlohmann::json chunks = nlohmann::json::array();
+  std::map<std::string, nlohmann::json> chunks;  // By address.
   int64_t checked_chunk_count = 0;
   bool is_complete = false;
   bool is_outage_complete = false;
-  std::unordered_set<Position> added_prefixes;  // Of the chunks that a later pass can repeat.
+  // By the prefix of each chunk that a later pass can repeat, whose observation then counts.
+  std::unordered_map<Position, Finding> findings;
   bool is_resumable = false;
   RangeQueue ranges;
 
@@ -64,15 +76,19 @@ struct RiskReport {
     for (const wire::ChunkAtRisk& chunk : page.items()) {
       const Position prefix =
           ChunkAddress::from_bytes(chunk.address()).value_or(ChunkAddress()).get_prefix();
-      if (added_prefixes.contains(prefix)) continue;
-      if (is_outage_only || is_resumable) added_prefixes.insert(prefix);
-      total.add_chunk(chunk);
-      payers[chunk.payer()].add_chunk(chunk);
+      const auto earlier = findings.find(prefix);
+      for (PayerRisk* risk : {&total, &payers[chunk.payer()]}) {
+        if (earlier != findings.end()) risk->add_to_counts(earlier->second, -1);
+        risk->add_chunk(chunk);
+      }
+      if (is_outage_only || is_resumable) findings[prefix] = classify_chunk(chunk);
+      const std::string address = encode_hex(chunk.address());
+      chunks.erase(address);
       if (chunk.is_unsent() || chunks.size() == kMaxListedChunkCount) continue;
-      chunks.push_back({{"address", encode_hex(chunk.address())},
-                        {"payer", chunk.payer()},
-                        {"copy_count", chunk.copy_count()},
-                        {"is_undetermined", chunk.is_undetermined()}});
+      chunks[address] = {{"address", address},
+                         {"payer", chunk.payer()},
+                         {"copy_count", chunk.copy_count()},
+                         {"is_undetermined", chunk.is_undetermined()}};
     }
   }
 };
@@ -81,7 +97,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PayerRisk, chunk_count, missing_count, unsent
                                    undetermined_count, fewest_copy_count, first_unix_time_s,
                                    last_unix_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RiskReport, total, payers, chunks, checked_chunk_count,
-                                   is_outage_complete, added_prefixes, ranges)
+                                   is_outage_complete, findings, ranges)
 
 // Takes one page from each of the next ranges, so that a pass that ends early has covered all
 // sections. Without any range left, it starts a pass.
@@ -118,7 +134,10 @@ Result<RiskReport> scan_payments(AdminClient& client, uint32_t min_copy_count,
   while (!report.is_complete && scan.has_time_left()) {
     RETURN_IF_ERROR(scan.save_state_if_due([&] { return nlohmann::json(report); }));
     const bool is_outage_only = !report.is_outage_complete;
-    RETURN_IF_ERROR(scan_pages(client, min_copy_count, is_outage_only, report));
+    if (const auto result = scan_pages(client, min_copy_count, is_outage_only, report); !result) {
+      RETURN_IF_ERROR(scan.save_state(nlohmann::json(report)));
+      return std::unexpected(result.error());
+    }
     (is_outage_only ? report.is_outage_complete : report.is_complete) = report.ranges.empty();
   }
   if (!report.is_complete) {
@@ -136,7 +155,7 @@ Result<RiskReport> scan_payments(AdminClient& client, uint32_t min_copy_count,
 // A monitor cannot list the accounts, and so gets the payers without their labels.
 Result<std::vector<wire::AccountSummary>> list_visible_accounts(AdminClient& client,
                                                                 const RiskReport& report) {
-  auto accounts = client.list_accounts();
+  auto accounts = client.list_accounts(true);
   if (accounts || accounts.error().code != ErrorCode::kPermissionDenied) return accounts;
   std::vector<wire::AccountSummary> payers;
   for (const auto& [account, risk] : report.payers) payers.emplace_back().set_account(account);
@@ -168,7 +187,7 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
   const uint32_t min_copy_count =
       options.min_copy_count.value_or(client->get_network().parameters.group_size);
-  ResumableScan scan(options.scan, fmt::format("at-risk {} {}", client->get_network().id.to_hex(),
+  ResumableScan scan(options.scan, fmt::format("at-risk 2 {} {}", client->get_network().id.to_hex(),
                                                min_copy_count));
   ASSIGN_OR_RETURN(const RiskReport report, scan_payments(*client, min_copy_count, scan));
   if (report.total.undetermined_count > 0) {
@@ -194,7 +213,8 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
                                 report.checked_chunk_count, scan.get_advice())};
   }
   output.json["payers"] = payers;
-  output.json["chunks"] = report.chunks;
+  Json& chunks = output.json["chunks"] = Json::array();
+  for (const auto& [address, chunk] : report.chunks) chunks.push_back(Json(chunk));
   if (!payers.empty()) output.text += "\n" + make_table_output("payers", payers).text;
   return output;
 }

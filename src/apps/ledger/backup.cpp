@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <regex>
 
+#include "apps/ledger/backup_verification.hpp"
 #include "core/async.hpp"
 #include "core/file.hpp"
 #include "core/random.hpp"
@@ -23,9 +24,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Uploads wait for a restore. Verifying this much takes some seconds.
-constexpr uint64_t kMaxVerifiedRestoreSize = 512 * kMiB;
-
 Result<std::shared_ptr<Database>> open_existing_database(
     const LedgerDirectory& directory, const std::string& database_url,
     CreateDatabase mode = CreateDatabase::kReadOnly) {
@@ -41,6 +39,7 @@ Result<accounting::RestoreState> copy_rows(Database& source, const std::string& 
   const auto copy_from = [&](sql::Connection& reader) {
     const auto copy_to = [&](sql::Connection& writer) -> Result<> {
       RETURN_IF_ERROR(accounting::copy_and_mark_tables(reader, writer));
+      RETURN_IF_ERROR(source.check_unchanged());
       ASSIGN_OR_RETURN(state, accounting::get_restore_state(writer));
       return {};
     };
@@ -76,11 +75,7 @@ Result<> copy_sqlite_file(const fs::path& source_path, const std::string& path) 
   if (error)
     return make_system_error(error.value(),
                              fmt::format("cannot copy '{}' to '{}'", source_path.string(), path));
-  RETURN_IF_ERROR(restrict_to_owner(path));
-  spdlog::warn(
-      "the backup is too large to verify first; run `larkspur-ledger check` once the ledger "
-      "serves");
-  return {};
+  return restrict_to_owner(path);
 }
 
 // From one SQLite file to a new one, whole tables are copied, which is many times faster than rows.
@@ -107,6 +102,7 @@ Result<accounting::RestoreState> copy_database(Database& source, const std::stri
                            is_absent(source_path.string() + "-wal");
   RETURN_IF_ERROR(copies_file ? copy_sqlite_file(source_path, partial_path)
                               : source.copy_to_file(partial_path));
+  RETURN_IF_ERROR(source.check_unchanged());
   ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(partial_path));
   if (!is_absent(partial_path + "-wal"))
     return make_error(ErrorCode::kIoError, "cannot finish writing '{}'", partial_path);
@@ -136,7 +132,8 @@ Result<> require_movable_file(const std::string& path) {
 }
 
 // The rename is the last step, so an interruption leaves a whole backup or a whole database.
-Result<accounting::RestoreState> move_database(const std::string& source_url,
+Result<accounting::RestoreState> move_database(const LedgerDirectory& backup,
+                                               const std::string& source_url,
                                                const std::string& url) {
   if (!source_url.starts_with(sql::kSqliteScheme) || !url.starts_with(sql::kSqliteScheme))
     return make_error(ErrorCode::kInvalidArgument, "--move needs an SQLite database");
@@ -147,6 +144,7 @@ Result<accounting::RestoreState> move_database(const std::string& source_url,
                       "'{}' or its -wal file exists; move them away first", path);
   RETURN_IF_ERROR(require_movable_file(source_path));
   RETURN_IF_ERROR(restrict_to_owner(source_path));
+  RETURN_IF_ERROR(remove_checksum(backup));
   ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(source_path));
   RETURN_IF_ERROR(require_unused_file(source_path));
   if (const auto moved = rename_sibling(fs::absolute(source_path), path, Overwrite::kNo); !moved) {
@@ -154,9 +152,7 @@ Result<accounting::RestoreState> move_database(const std::string& source_url,
                       "{}; --move needs the backup on the database's file system",
                       moved.error().message);
   }
-  spdlog::warn(
-      "the backup was moved unverified; once the ledger serves, run `larkspur-ledger check` and "
-      "write a new backup");
+  spdlog::warn("the backup was moved; once the ledger serves, write a new backup");
   return state;
 }
 
@@ -164,6 +160,60 @@ Result<File> lock_directory(const fs::path& path) {
   ASSIGN_OR_RETURN(File directory, File::open(path, FileAccess::kRead));
   RETURN_IF_ERROR(directory.lock());
   return directory;
+}
+
+// Excludes a restore and an update. Where a directory cannot be locked, as on NFS, the reader
+// still notices a change.
+Result<std::optional<File>> lock_backup(const LedgerDirectory& backup) {
+  auto lock = lock_directory(backup.get_path());
+  if (lock) return *std::move(lock);
+  if (lock.error().code != ErrorCode::kBusy) return std::nullopt;
+  return make_error(ErrorCode::kBusy,
+                    "a restore or an update is using '{}'; repeat the command later",
+                    backup.get_path().string());
+}
+
+Result<int64_t> add_log_entries(Database& source, const LedgerDirectory& backup,
+                                const KeySeed& seed) {
+  ASSIGN_OR_RETURN(const auto destination,
+                   open_existing_database(backup, "", CreateDatabase::kExclusive));
+  int64_t entry_count = 0;
+  const auto update_from = [&](sql::Connection& reader) {
+    const auto update = [&](sql::Connection& writer) -> Result<> {
+      ASSIGN_OR_RETURN(entry_count, accounting::update_backup(
+                                        reader, writer, ledger_log::EntryCodec(seed),
+                                        std::chrono::system_clock::now().time_since_epoch() / 1s));
+      return {};
+    };
+    return destination->run_transaction(sql::Access::kWrite, update, sql::kScanTimeout);
+  };
+  RETURN_IF_ERROR(source.run_transaction(sql::Access::kRead, update_from, sql::kScanTimeout));
+  return entry_count;
+}
+
+// A backup of a damaged database is better than none, so it stays.
+Result<> verify_written_backup(const LedgerDirectory& backup) {
+  if (!is_verifiable(backup)) return {};
+  ASSIGN_OR_RETURN(const auto database, open_existing_database(backup, ""));
+  Result<> result = verify_accounts(*database);
+  if (!result) {
+    result.error().message = fmt::format("'{}' is written, but keep an earlier backup too: {}",
+                                         backup.get_path().string(), result.error().message);
+  }
+  return result;
+}
+
+Result<> verify_source(const LedgerDirectory& backup, Database& source, bool skips_check) {
+  if (skips_check || !is_verifiable(backup)) {
+    spdlog::warn(
+        "the backup is restored unverified; run `larkspur-ledger check` once the ledger serves");
+    return {};
+  }
+  Result<> result = verify_checksum(backup);
+  if (result) result = verify_accounts(source);
+  if (!result && result.error().code == ErrorCode::kCorruptData)
+    result.error().message += "; restore another backup or, if there is none, pass --skip-check";
+  return result;
 }
 
 // Removes what killed backups have left. A running one holds the lock of its directory.
@@ -222,7 +272,9 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   // The keys are copied last, so that not even a killed process leaves them behind.
   RETURN_IF_ERROR(partial.record_database_url(url));
   RETURN_IF_ERROR(directory.copy_network(partial));
-  return rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo);
+  RETURN_IF_ERROR(write_checksum(partial));
+  RETURN_IF_ERROR(rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo));
+  return verify_written_backup(LedgerDirectory(destination));
 }
 
 Result<int64_t> update_backup(const LedgerDirectory& directory, const std::string& database_url,
@@ -236,34 +288,34 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
       fs::equivalent(fs::absolute(directory.get_network_file()).parent_path(),
                      fs::absolute(backup.get_network_file()).parent_path(), ignored))
     return make_error(ErrorCode::kInvalidArgument, "the backup is the ledger's own directory");
-  ASSIGN_OR_RETURN(const auto destination, open_existing_database(backup, "", CreateDatabase::kNo));
-  int64_t entry_count = 0;
-  const auto update_from = [&](sql::Connection& reader) {
-    const auto update = [&](sql::Connection& writer) -> Result<> {
-      ASSIGN_OR_RETURN(entry_count, accounting::update_backup(
-                                        reader, writer, ledger_log::EntryCodec(key_pair.seed),
-                                        std::chrono::system_clock::now().time_since_epoch() / 1s));
-      return {};
-    };
-    return destination->run_transaction(sql::Access::kWrite, update, sql::kScanTimeout);
-  };
-  RETURN_IF_ERROR(source->run_transaction(sql::Access::kRead, update_from, sql::kScanTimeout));
+  RETURN_IF_ERROR(backup.check_owner());
+  ASSIGN_OR_RETURN(const auto lock, lock_backup(backup));
+  RETURN_IF_ERROR(verify_checksum(backup));
+  RETURN_IF_ERROR(remove_checksum(backup));
+  const Result<int64_t> entry_count = add_log_entries(*source, backup, key_pair.seed);
+  // A failed update leaves a usable backup too.
+  const Result<> checksum = write_checksum(backup);
+  RETURN_IF_ERROR(entry_count);
+  RETURN_IF_ERROR(checksum);
   RETURN_IF_ERROR(directory.copy_network(backup, Overwrite::kYes));
+  RETURN_IF_ERROR(verify_written_backup(backup));
   return entry_count;
 }
 
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
-                            const std::string& database_url, bool moves_file) {
+                            const std::string& database_url, bool moves_file, bool skips_check) {
+  ASSIGN_OR_RETURN(const auto lock, lock_backup(backup));
   ASSIGN_OR_RETURN(const auto source, open_existing_database(backup, ""));
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
   RETURN_IF_ERROR(Database::from_url(url));
+  RETURN_IF_ERROR(verify_source(backup, *source, skips_check));
   RETURN_IF_ERROR(backup.copy_network(directory));
   // Without a record, serving after an interrupted restore would create empty ledger tables.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
   ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
   ASSIGN_OR_RETURN(const auto state,
-                   moves_file ? move_database(source_url, url)
-                              : copy_database(*source, source_url, url, kMaxVerifiedRestoreSize));
+                   moves_file ? move_database(backup, source_url, url)
+                              : copy_database(*source, source_url, url, kMaxVerifiedBackupSize));
   RETURN_IF_ERROR(directory.record_database_url(url));
   return state != accounting::RestoreState::kNone;
 }

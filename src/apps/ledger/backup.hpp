@@ -16,9 +16,10 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
                               const LedgerDirectory& backup);
 
 // The database must be empty. With `moves_file` it takes the backup's file instead of a copy.
+// Without `skips_check`, it refuses a damaged backup that is small enough to verify.
 // Returns whether it is marked as restored, because it names no log replicas.
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
-                            const std::string& database_url, bool moves_file);
+                            const std::string& database_url, bool moves_file, bool skips_check);
 
 // Checks one page without a running ledger.
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,

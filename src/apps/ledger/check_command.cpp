@@ -2,6 +2,7 @@
 
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/backup.hpp"
+#include "apps/ledger/backup_verification.hpp"
 #include "apps/ledger/formatting.hpp"
 #include "apps/ledger/resumable_scan.hpp"
 #include "ledger/sql/damage.hpp"
@@ -46,6 +47,7 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
   std::string url;
   if (options.is_offline || !options.database_url.empty()) {
     ASSIGN_OR_RETURN(url, directory.resolve_database_url(options.database_url));
+    RETURN_IF_ERROR(directory.verify_files(network));
   } else {
     ASSIGN_OR_RETURN(client, AdminClient::create(admin));
   }
@@ -72,6 +74,8 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
   } else if (!response.problems().empty()) {
     output.error = {ErrorCode::kCorruptData, fmt::format("the accounts do not balance: {}",
                                                          fmt::join(response.problems(), "; "))};
+  } else if (!client && options.database_url.empty()) {
+    RETURN_IF_ERROR(verify_checksum(directory));
   }
   return output;
 }

@@ -21,7 +21,6 @@ struct ReverseOptions {
   uint32_t number = 0;
   std::string account;
   std::string amount;
-  bool ignores_absent_nodes = false;
 };
 
 Result<CommandOutput> run_deposit(const AdminOptions& admin, const DepositOptions& options) {
@@ -68,7 +67,6 @@ Result<> check_conditional_reversal_supported(AdminClient& client) {
 
 Result<CommandOutput> run_reverse(const AdminOptions& admin, const ReverseOptions& options) {
   ASSIGN_OR_RETURN(const auto client, AdminClient::create(admin));
-  if (options.ignores_absent_nodes) RETURN_IF_ERROR(client->waive_node_poll());
   wire::ReverseDepositRequest request;
   request.set_reference(options.reference);
   request.set_number(options.number);
@@ -111,7 +109,6 @@ void add_deposit_commands(CommandLine& command_line) {
       "reverse", "Take a deposit back; a spent one leaves a negative balance",
       "--reference bank-1042", run_reverse);
   add_reference_option(reverse.command, reverse.options.reference)->required();
-  add_absent_nodes_flag(reverse.command, reverse.options.ignores_absent_nodes);
   reverse.command.add_option("--number", reverse.options.number,
                              "Which deposit, from 1, if the reference has several");
   add_account_argument(reverse.command, "--account", reverse.options.account);

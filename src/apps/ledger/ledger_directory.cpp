@@ -115,9 +115,7 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
         rename_sibling(name, destination.path_ / fmt::format("{}.damaged", name), Overwrite::kYes));
   }
   if (overwrite == Overwrite::kYes) {
-    const auto profiles = read_file(get_bank_profile_file(), bank::kMaxFileSize);
-    if ((!is_absent(path_ / kAdminKeyName) && !read_admin_key()) || !read_admin_public_key() ||
-        (profiles && !nlohmann::json::accept(*profiles))) {
+    if (!verify_files(network) || !read_admin_public_key()) {
       return make_error(ErrorCode::kCorruptData,
                         "{}, {} or the bank profiles in '{}' are damaged; copy them from '{}'",
                         kAdminKeyName, kAdminPublicKeyName, path_.string(),
@@ -136,6 +134,17 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
       !copied)
     spdlog::warn("continuing without the peer cache: {}", copied.error().message);
   return {};
+}
+
+Result<> LedgerDirectory::verify_files(const NetworkConfig& network) const {
+  const bool is_backup = !is_absent(get_checksum_file());
+  if (is_backup || !is_absent(path_ / kLedgerKeyName)) RETURN_IF_ERROR(read_ledger_key(network));
+  if (!is_absent(path_ / kAdminKeyName)) RETURN_IF_ERROR(read_admin_key());
+  if (is_backup || !is_absent(path_ / kAdminPublicKeyName))
+    RETURN_IF_ERROR(read_admin_public_key());
+  const auto profiles = read_file(get_bank_profile_file(), bank::kMaxFileSize);
+  if (!profiles || nlohmann::json::accept(*profiles)) return {};
+  return make_error(ErrorCode::kCorruptData, "'{}' is no JSON", get_bank_profile_file().string());
 }
 
 Result<NetworkConfig> LedgerDirectory::read_network() const {

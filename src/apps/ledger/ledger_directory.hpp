@@ -34,6 +34,11 @@ class LedgerDirectory {
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
   std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }
   std::filesystem::path get_bank_profile_file() const { return path_ / "bank-profiles.json"; }
+  // Only a backup that is small enough to verify has this file.
+  std::filesystem::path get_checksum_file() const { return path_ / "database.checksum"; }
+  const std::filesystem::path& get_path() const { return path_; }
+  // Fails if one of the keys or the bank profiles exists and cannot be used.
+  Result<> verify_files(const NetworkConfig& network) const;
   Result<NetworkConfig> read_network() const;
   Result<> write_network(const NetworkConfig& network) const;
   Result<KeyPair> read_ledger_key(const NetworkConfig& network) const;

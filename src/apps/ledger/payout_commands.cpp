@@ -255,6 +255,9 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
         "the ledger cannot know of lost payments whose chunks have reached no scanned node yet, so "
         "their payers' balances are too high. It debits them when they appear; if that money has "
         "been spent, transferred or paid out by then, the escrow bears the difference");
+    spdlog::warn(
+        "if the log was lost, all earlier invitations have expired, since their revocations may be "
+        "lost too; `larkspur-ledger invitations` lists them");
   }
   if (finished.overdrawn_account_count() > 0) {
     spdlog::warn(

@@ -115,6 +115,16 @@ std::string format_metrics(const Json& status) {
     text += fmt::format("# TYPE larkspur_ledger_{0} gauge\nlarkspur_ledger_{0} {1}\n", member.key(),
                         format_json(value.is_boolean() ? Json(value.get<int>()) : value));
   }
+  text += "# TYPE larkspur_ledger_log_state gauge\n";
+  for (const char* state : {"writing", "no_replica_set", "recovering", "no_quorum", "fenced"}) {
+    text += fmt::format("larkspur_ledger_log_state{{state=\"{}\"}} {:d}\n", state,
+                        status["log_state"] == state);
+  }
+  for (const char* name : {"capacity_advice", "repair_advice", "section_depth_advice"}) {
+    if (status[name].is_null()) continue;
+    text += fmt::format("# TYPE larkspur_ledger_has_{0} gauge\nlarkspur_ledger_has_{0} {1:d}\n",
+                        name, status[name] != "keep");
+  }
   const Json& histogram = status["copy_histogram"];
   if (!histogram.empty()) text += "# TYPE larkspur_ledger_copy_histogram gauge\n";
   for (size_t copy_count = 0; copy_count < histogram.size(); ++copy_count) {

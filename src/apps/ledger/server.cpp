@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "apps/ledger/alert_command.hpp"
+#include "apps/ledger/backup_verification.hpp"
 #include "core/async.hpp"
 #include "core/file.hpp"
 #include "ledger/replicated_database.hpp"
@@ -33,6 +34,8 @@ Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory
                                                 const std::string& given_url,
                                                 const NetworkConfig& network) {
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(given_url));
+  // The directory may be a backup.
+  RETURN_IF_ERROR(remove_checksum(directory));
   const bool is_recorded = directory.has_recorded_database();
   const bool has_served =
       is_recorded || network.sequence > 0 || !is_absent(directory.get_peer_cache_file());

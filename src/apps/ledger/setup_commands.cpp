@@ -27,6 +27,7 @@ struct BackupOptions {
   std::string database_url;
   bool is_update = false;
   bool moves_file = false;
+  bool skips_check = false;
 };
 
 Result<std::vector<HostPort>> parse_endpoints(const std::vector<std::string>& texts) {
@@ -145,7 +146,7 @@ Result<CommandOutput> run_restore(const AdminOptions& admin, const BackupOptions
   RETURN_IF_ERROR(directory.check_owner());
   ASSIGN_OR_RETURN(const bool is_pending,
                    restore_backup(LedgerDirectory(options.backup_directory), directory,
-                                  options.database_url, options.moves_file));
+                                  options.database_url, options.moves_file, options.skips_check));
   return CommandOutput{{{"is_restore_pending", is_pending}},
                        "Restored. Next, with the log replicas running: `larkspur-ledger serve`, "
                        "which replays the log. "
@@ -251,6 +252,8 @@ void add_setup_commands(CommandLine& command_line) {
   add_backup_options(restore);
   restore.command.add_flag("--move", restore.options.moves_file,
                            "Take the backup's database file at once, instead of copying it");
+  restore.command.add_flag("--skip-check", restore.options.skips_check,
+                           "Restore a damaged backup, if there is no other");
 }
 
 }  // namespace larkspur::ledger_app

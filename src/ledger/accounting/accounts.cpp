@@ -41,10 +41,10 @@ wire::AccountSummary decode_summary(const sql::Row& row) {
 
 Result<std::string> resolve_payment_code(Connection& connection, std::string_view text) {
   ASSIGN_OR_RETURN(const std::string prefix, parse_payment_code(text));
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows(
-                       "SELECT account FROM accounts WHERE account > $1 AND account < $2 LIMIT 2",
-                       {prefix, prefix + "g"}));
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          "SELECT account FROM accounts WHERE substr(account, 1, 15) = $1 LIMIT 2", {prefix}));
   if (rows.size() == 1) return rows[0][0].get_text();
   if (rows.empty()) return make_error(ErrorCode::kNotFound, "no account has payment code {}", text);
   return make_error(ErrorCode::kInvalidArgument,
@@ -133,6 +133,9 @@ Result<wire::FreezeAccountResponse> freeze_account(Connection& connection,
       "UPDATE accounts SET is_frozen = $1, is_freeze_restored = 0 WHERE account = $2",
       {request.is_frozen(), name}));
   wire::FreezeAccountResponse response;
+  // Each unfreeze can admit a team's owners.
+  response.set_is_new(!request.is_frozen() || !previous || !previous->is_frozen ||
+                      request.has_new_key());
   response.set_account(name);
   return response;
 }

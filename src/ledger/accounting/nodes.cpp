@@ -73,7 +73,13 @@ Result<wire::ListNodesResponse> select_summaries(Connection& connection,
                      ORDER BY sequence DESC LIMIT 1), $3),
            earned_amount, passed_audit_count, failed_audit_count, state, version,
            last_seen_unix_time_s, COALESCE(recent_audits, ''), COALESCE(contact, ''),
-           failure_unix_time_s, has_departed
+           COALESCE((
+             SELECT observation_unix_time_s FROM log_state
+             WHERE failure_unix_time_s BETWEEN 1 AND observation_unix_time_s AND NOT EXISTS (
+               SELECT 1 FROM node_alerts
+               WHERE node_alerts.node_id = nodes.node_id AND kind = 0 AND is_open = 1)),
+             failure_unix_time_s),
+           has_departed
     FROM nodes LEFT JOIN earnings USING (node_id) LEFT JOIN node_contacts USING (node_id)
     WHERE node_id {} $1 ORDER BY node_id LIMIT $2)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(fmt::format(kQuery, comparison),
@@ -156,10 +162,9 @@ Result<> recover_registrations(Connection& connection, std::span<const Registrat
     constexpr std::string_view kStatement = R"(
       UPDATE invitations
       SET remaining_use_count = remaining_use_count - CASE remaining_use_count WHEN 0 THEN 0 ELSE 1 END
-      WHERE id > $1 AND id < $2 RETURNING id)";
+      WHERE substr(id, 1, 16) = $1 RETURNING id)";
     const std::string prefix = fmt::format("{:016x}", registration.invitation_prefix);
-    ASSIGN_OR_RETURN(const auto invitation,
-                     connection.find_row(kStatement, {prefix, prefix + "g"}));
+    ASSIGN_OR_RETURN(const auto invitation, connection.find_row(kStatement, {prefix}));
     RETURN_IF_ERROR(insert_node(connection, registration,
                                 invitation ? invitation->front().get_text() : "", unix_time_s,
                                 NodeScanState::kUnscanned));
@@ -239,6 +244,10 @@ Result<NodeId> resolve_node(Connection& connection, std::string_view id_bytes) {
   return make_error(ErrorCode::kNotFound, "node {} is not registered", id.to_hex());
 }
 
+Result<> restart_observation(Connection& connection, int64_t unix_time_s) {
+  return connection.execute("UPDATE log_state SET observation_unix_time_s = $1", {unix_time_s});
+}
+
 Result<> record_observations(Connection& connection, std::span<const NodeObservation> observations,
                              int64_t unix_time_s) {
   std::vector<sql::Row> rows;
@@ -247,6 +256,12 @@ Result<> record_observations(Connection& connection, std::span<const NodeObserva
   RETURN_IF_ERROR(
       connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
   if (rows.empty()) return {};
+  // Several times the interval of the census at 30,000 nodes.
+  constexpr Duration kMaxCensusGap = 6h;
+  ASSIGN_OR_RETURN(const int64_t previous_time,
+                   connection.query_integer("SELECT MAX(last_seen_unix_time_s) FROM nodes"));
+  if (unix_time_s - previous_time > kMaxCensusGap / 1s)
+    RETURN_IF_ERROR(restart_observation(connection, unix_time_s));
   RETURN_IF_ERROR(connection.insert_rows(
       "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4, "
       "is_upgrading = is_upgrading * column5, failure_unix_time_s = 0 "

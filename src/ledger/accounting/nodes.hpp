@@ -84,6 +84,10 @@ Result<std::vector<PublicKey>> list_recent_nodes(Connection& connection, int64_t
 // Returns the Unix time of the last census, or 0 if that has reached no node.
 Result<int64_t> get_last_census_time(Connection& connection);
 
+// An absent node may have run while this database had no census. Unless its `absent` event is
+// open, its summary then dates the absence from `unix_time_s`.
+Result<> restart_observation(Connection& connection, int64_t unix_time_s);
+
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::NodeSummary> get_node_summary(Connection& connection, const NodeId& id);
 Result<wire::ListNodesResponse> list_nodes(Connection& connection,

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/snapshot.hpp"
 
@@ -107,17 +108,27 @@ Result<bool> Outbox::begin_write() {
   ASSIGN_OR_RETURN(const int64_t needs_snapshot,
                    connection_.query_integer("UPDATE log_state SET needs_snapshot = 0 "
                                              "WHERE needs_snapshot = 1 RETURNING 1"));
-  if (needs_snapshot != 0) {
-    RETURN_IF_ERROR(take_changes());
-    ASSIGN_OR_RETURN(Transaction snapshot, create_snapshot(connection_, schema_));
-    RETURN_IF_ERROR(append_transaction(EntryKind::kPermanent, std::move(snapshot)));
-  }
+  if (needs_snapshot != 0) RETURN_IF_ERROR(log_snapshot());
   RETURN_IF_ERROR(connection_.assign_transaction_id());
   ASSIGN_OR_RETURN(const bool has_started, has_term_started());
   ASSIGN_OR_RETURN(const bool is_recovering, needs_recovery(connection_));
   if (!has_started || is_recovering) return false;
   RETURN_IF_ERROR(log_changes(EntryKind::kPermanent));
   return true;
+}
+
+Result<> Outbox::log_snapshot() {
+  RETURN_IF_ERROR(take_changes());
+  ASSIGN_OR_RETURN(Transaction snapshot, create_snapshot(connection_, schema_));
+  RETURN_IF_ERROR(append_transaction(EntryKind::kPermanent, std::move(snapshot)));
+  for (int64_t after_id = 0;;) {
+    Transaction page;
+    std::vector<sql::Row>& rows = page.changes["journal"].added_rows;
+    ASSIGN_OR_RETURN(rows, read_earnings_page(connection_, after_id));
+    if (rows.empty()) return {};
+    after_id = rows.back().front().get_integer();
+    RETURN_IF_ERROR(append_transaction(EntryKind::kPermanent, std::move(page)));
+  }
 }
 
 Result<bool> Outbox::log_changes(EntryKind kind) {
@@ -146,7 +157,10 @@ Result<> Outbox::finish_recovery() {
   ASSIGN_OR_RETURN(const int64_t is_forced,
                    connection_.query_integer(
                        "UPDATE log_state SET is_forced = 0 WHERE is_forced = 1 RETURNING 1"));
-  if (is_forced != 0) RETURN_IF_ERROR(mark_restored(connection_));
+  if (is_forced != 0) {
+    RETURN_IF_ERROR(mark_restored(connection_));
+    RETURN_IF_ERROR(expire_invitations(connection_, unix_time_s_));
+  }
   RETURN_IF_ERROR(apply_retained_revocations(connection_));
   if (lacks_payments || is_forced != 0) {
     spdlog::error(
@@ -232,6 +246,8 @@ Result<> Outbox::append_entry(const LogEntry& entry) {
 }
 
 Result<> Outbox::append_entries(std::span<const LogEntry> entries) {
+  // This copy has missed the censuses of that time too.
+  RETURN_IF_ERROR(restart_observation(connection_, unix_time_s_));
   for (size_t index = 0; index < entries.size();) {
     ASSIGN_OR_RETURN(const auto sequence, decode_leading_changes(entries.subspan(index)));
     // The first entry may follow a gap or a forced set.
@@ -361,7 +377,10 @@ Result<std::optional<Transaction>> Outbox::assemble_transaction(LogEntry entry) 
     ASSIGN_OR_RETURN(parts.emplace_back(), codec_.open_entry(entry));
     if ((parts.front()[0] & kLastPartFlag) == 0) break;
     if ((parts.back()[0] & kFirstPartFlag) != 0) {
-      if (parts.size() > 1) RETURN_IF_ERROR(connection_.extend_timeout(sql::kScanTimeout));
+      // Only the upgrade's snapshot, which has term 0, can take minutes to decode.
+      if (parts.size() > 1)
+        RETURN_IF_ERROR(entry.term == 0 ? connection_.allow_pauses()
+                                        : connection_.extend_timeout(sql::kScanTimeout));
       std::string bytes;
       for (const std::string& part : std::views::reverse(parts)) bytes.append(part, 1);
       return decode_transaction(schema_, bytes);

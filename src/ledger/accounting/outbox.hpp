@@ -47,6 +47,7 @@ class Outbox final : public ledger_log::LogTable {
   Result<size_t> remove_expired(int64_t unix_time_s, size_t max_count) override;
 
  private:
+  Result<> log_snapshot();
   Result<bool> has_term_started();
   // Returns whether a set has been forced since the last whole transaction.
   Result<bool> ends_with_forced_set();

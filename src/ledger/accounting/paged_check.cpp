@@ -5,6 +5,8 @@
 #include "core/hash.hpp"
 #include "core/random.hpp"
 #include "ledger/accounting/journal.hpp"
+#include "ledger/accounting/outbox.hpp"
+#include "ledger/accounting/snapshot.hpp"
 #include "ledger/accounting/status.hpp"
 
 namespace larkspur::accounting {
@@ -109,10 +111,16 @@ Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t l
   return sum + totals.apply_weights();
 }
 
-Result<int64_t> count_open_chunks(Connection& connection, const wire::CheckCursor& cursor) {
-  return connection.query_integer(
-      "SELECT CAST(SUM(chunk_count) AS BIGINT) FROM journal WHERE id > $1 AND id <= $2",
-      {cursor.last_journal_id(), cursor.last_open_journal_id()});
+Result<std::map<int64_t, int64_t>> count_open_chunks(Connection& connection,
+                                                     const wire::CheckCursor& cursor) {
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          "SELECT id, chunk_count FROM journal WHERE id > $1 AND id <= $2 AND kind = 'payment'",
+          {cursor.last_journal_id(), cursor.last_open_journal_id()}));
+  std::map<int64_t, int64_t> counts;
+  for (const sql::Row& row : rows) counts[row[0].get_integer()] = row[1].get_integer();
+  return counts;
 }
 
 // Lowers last_journal_id to before the entries that can still grow. The second period allows for
@@ -127,21 +135,42 @@ Result<> separate_open_entries(Connection& connection, wire::CheckCursor& cursor
       const int64_t last_id,
       connection.query_integer(kQuery, {cursor.last_journal_id(), 2 * kPaymentPeriodS}));
   cursor.set_last_journal_id(last_id);
-  ASSIGN_OR_RETURN(const int64_t chunk_count, count_open_chunks(connection, cursor));
-  cursor.set_open_chunk_count(chunk_count);
+  ASSIGN_OR_RETURN(const auto counts, count_open_chunks(connection, cursor));
+  cursor.mutable_open_chunk_counts()->insert(counts.begin(), counts.end());
   return {};
 }
 
-// If the open entries have grown, the pages have seen only some of their payments. They are then
-// trusted like the entries after the first page.
+// The pages have seen only some payments of an entry that has grown. It counts like the entries
+// after the first page, and the others are checked.
 Result<uint64_t> compute_open_residual(Connection& connection, const wire::CheckCursor& cursor) {
-  ASSIGN_OR_RETURN(const int64_t chunk_count, count_open_chunks(connection, cursor));
-  if (chunk_count != cursor.open_chunk_count()) return 0;
-  const auto sum_open_entries = std::bind_front(
-      sum_entries, std::ref(connection), cursor.last_journal_id(), cursor.last_open_journal_id());
-  ASSIGN_OR_RETURN(const uint64_t sum, sum_open_entries(false));
-  ASSIGN_OR_RETURN(const uint64_t trusting_sum, sum_open_entries(true));
-  return sum + cursor.open_payment_sum() - trusting_sum;
+  ASSIGN_OR_RETURN(const auto counts, count_open_chunks(connection, cursor));
+  auto payment_sums = cursor.open_payment_sums();
+  uint64_t residual = 0;
+  for (const auto& [id, count] : counts) {
+    const auto first_count = cursor.open_chunk_counts().find(id);
+    if (first_count == cursor.open_chunk_counts().end() || first_count->second != count) {
+      payment_sums.erase(id);
+      continue;
+    }
+    ASSIGN_OR_RETURN(const uint64_t sum, sum_entries(connection, id - 1, id));
+    ASSIGN_OR_RETURN(const uint64_t trusting_sum, sum_entries(connection, id - 1, id, true));
+    residual += sum - trusting_sum;
+  }
+  for (const auto& [id, sum] : payment_sums) residual += sum;
+  return residual;
+}
+
+Result<> check_log_entries(Connection& connection) {
+  for (ledger_log::Index index = 0;;) {
+    ASSIGN_OR_RETURN(const auto batch, read_log_entries(connection, index, kMiB));
+    index = batch.get_end_index();
+    if (index == 0) return {};
+    if (batch.damaged_index != 0) {
+      return make_error(ErrorCode::kCorruptData,
+                        "log entry {} is damaged; a running ledger repairs it from a replica",
+                        index);
+    }
+  }
 }
 
 // Covers the addresses whose first `prefix_length` bits are checked_range_count. It skips the
@@ -156,7 +185,7 @@ Result<> check_next_range(Connection& connection, int prefix_length, wire::Check
     if (id <= cursor.last_journal_id() || id > newest_id) {
       cursor.set_residual(cursor.residual() - sum);
     } else if (id <= cursor.last_open_journal_id()) {
-      cursor.set_open_payment_sum(cursor.open_payment_sum() + sum);
+      (*cursor.mutable_open_payment_sums())[id] += sum;
     }
     return Result<>();
   };
@@ -181,6 +210,7 @@ Result<wire::CheckBooksResponse> finish_check(Connection& connection,
     ASSIGN_OR_RETURN(const std::string damage, connection.find_damage(table));
     if (!damage.empty())
       return make_error(ErrorCode::kCorruptData, "table {} is damaged: {}", table, damage);
+    if (table == "log_entries") RETURN_IF_ERROR(check_log_entries(connection));
   }
 
   ASSIGN_OR_RETURN(const wire::CheckCursor current, read_totals(connection));
@@ -201,6 +231,12 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
   wire::CheckBooksResponse response;
   wire::CheckCursor& cursor = *response.mutable_cursor() = request.cursor();
   if (!request.has_cursor()) {
+    ASSIGN_OR_RETURN(const bool has_gap, has_payment_gap(connection));
+    if (has_gap) {
+      return make_error(
+          ErrorCode::kNotChecked,
+          "the database is from the middle of a replay; `serve` recomputes its balances");
+    }
     ASSIGN_OR_RETURN(cursor, read_totals(connection));
     RETURN_IF_ERROR(separate_open_entries(connection, cursor));
     // The last page adds the totals that are stored then.

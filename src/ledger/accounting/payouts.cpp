@@ -1,5 +1,6 @@
 #include "ledger/accounting/payouts.hpp"
 
+#include "core/unicode.hpp"
 #include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/restore.hpp"
@@ -178,12 +179,15 @@ Result<std::optional<wire::Payout>> find_payout(Connection& connection,
                                                 const std::string& reference) {
   RETURN_IF_ERROR(validate_payout_reference(reference));
   ASSIGN_OR_RETURN(
-      const auto row,
-      connection.find_row(
-          "SELECT number, total_amount, reference FROM payouts WHERE lower(reference) = lower($1) "
-          "ORDER BY reference = $1 DESC",
+      const auto rows,
+      connection.query_rows(
+          "SELECT number, total_amount, reference FROM payouts ORDER BY reference = $1 DESC",
           {reference}));
-  if (!row) return std::nullopt;
+  // SQL's lower() follows the server's locale.
+  const auto row = std::ranges::find(rows, fold_case(reference), [](const sql::Row& candidate) {
+    return fold_case(candidate[2].get_text());
+  });
+  if (row == rows.end()) return std::nullopt;
   wire::Payout payout;
   payout.set_reference((*row)[2].get_text());
   payout.set_number((*row)[0].get_integer());

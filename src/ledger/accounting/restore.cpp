@@ -29,7 +29,8 @@ Result<> copy_table(Connection& source, Connection& destination, std::string_vie
     RETURN_IF_ERROR(destination.insert_rows(insert, std::exchange(rows, {})));
     if (row_count % kRowsPerTransaction != 0) return {};
     RETURN_IF_ERROR(destination.commit_transaction(sql::Access::kWrite));
-    return destination.begin_transaction(sql::Access::kWrite, sql::kScanTimeout);
+    RETURN_IF_ERROR(destination.begin_transaction(sql::Access::kWrite, sql::kScanTimeout));
+    return destination.allow_pauses();
   };
   // In key order, the destination appends to its index instead of writing random pages.
   RETURN_IF_ERROR(
@@ -74,6 +75,7 @@ Result<int64_t> get_last_change_time(Connection& connection) {
 
 Result<> copy_tables(Connection& source, Connection& destination) {
   RETURN_IF_ERROR(clear_destination(destination));
+  RETURN_IF_ERROR(destination.allow_pauses());
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(source));
   RETURN_IF_ERROR(create_tables(destination, version));
   RETURN_IF_ERROR(insert_state_row(destination, NetworkId(), kIncompleteCopyVersion));
@@ -144,11 +146,11 @@ Result<> record_backup_values(Connection& connection) {
       "UPDATE books SET backup_unix_time_s = $1 WHERE $1 BETWEEN 1 AND backup_unix_time_s",
       {last_change_time}));
   // A census may have run since the last change. A node of the last day may be running although no
-  // census has reached it.
+  // census has reached it, and a census that reaches no node records no failure.
   constexpr std::string_view kStatement = R"(
     UPDATE nodes SET was_online = CASE
       WHEN state <> 'offline' THEN 1
-      WHEN last_seen_unix_time_s > 0 AND failure_unix_time_s > $1 THEN 1
+      WHEN last_seen_unix_time_s > 0 AND failure_unix_time_s NOT BETWEEN 1 AND $1 THEN 1
       WHEN last_seen_unix_time_s = 0 AND
         registration_unix_time_s > (SELECT backup_unix_time_s FROM books) - 86400 THEN 1
       ELSE 0 END)";
@@ -172,6 +174,13 @@ Result<> apply_retained_revocations(Connection& connection) {
     UPDATE invitations SET is_revoked = 1
     WHERE is_revoked = 0 AND id IN (SELECT invitation_id FROM retained_revocations))"));
   return connection.execute("DELETE FROM retained_revocations");
+}
+
+Result<> expire_invitations(Connection& connection, int64_t unix_time_s) {
+  return connection.execute(
+      "UPDATE invitations SET expiry_unix_time_s = $1 "
+      "WHERE expiry_unix_time_s > $1 AND remaining_use_count > 0 AND is_revoked = 0",
+      {unix_time_s});
 }
 
 Result<> freeze_payouts(Connection& connection) {

@@ -440,6 +440,10 @@ constexpr std::array kVersion5Tables = {
 constexpr std::array kVersion5Statements = {
     "ALTER TABLE log_state ADD COLUMN is_incomplete BIGINT NOT NULL DEFAULT 0",
     "ALTER TABLE log_state ADD COLUMN slow_clock_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    "ALTER TABLE log_state ADD COLUMN observation_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    // A range of texts would depend on the collation.
+    "CREATE INDEX accounts_payment_codes ON accounts (substr(account, 1, 15))",
+    "CREATE INDEX invitations_prefixes ON invitations (substr(id, 1, 16))",
     "CREATE INDEX command_responses_times ON command_responses (unix_time_s)",
 };
 
@@ -525,6 +529,7 @@ Result<int64_t> get_format_version(Connection& connection) {
 
 Result<> upgrade_database(Connection& connection) {
   ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  RETURN_IF_ERROR(connection.allow_pauses());
   sql::Schema captured;
   if (version >= kLogFormatVersion) {
     ASSIGN_OR_RETURN(captured, load_logged_schema(connection));

@@ -93,16 +93,23 @@ Result<> replay_diverged_changes(Connection& connection) {
 }  // namespace
 
 Result<Transaction> create_snapshot(Connection& connection, const sql::Schema& schema) {
-  RETURN_IF_ERROR(connection.extend_timeout(sql::kScanTimeout));
+  RETURN_IF_ERROR(connection.allow_pauses());
   Transaction snapshot{wire::TRANSACTION_KIND_SNAPSHOT};
   for (const auto& [table, columns] : schema) {
     if (is_payment_table(table)) continue;
     ASSIGN_OR_RETURN(snapshot.changes[table].added_rows,
-                     connection.query_rows(
-                         fmt::format("SELECT {} FROM {} {}", sql::join_column_names(columns), table,
-                                     table == "journal" ? "WHERE kind <> 'payment'" : "")));
+                     connection.query_rows(fmt::format(
+                         "SELECT {} FROM {} {}", sql::join_column_names(columns), table,
+                         table == "journal" ? "WHERE kind NOT IN ('payment', 'earnings')" : "")));
   }
   return snapshot;
+}
+
+Result<std::vector<sql::Row>> read_earnings_page(Connection& connection, int64_t after_id) {
+  // A page then fits one log entry.
+  return connection.query_rows(
+      "SELECT * FROM journal WHERE id > $1 AND kind = 'earnings' ORDER BY id LIMIT $2",
+      {after_id, kPageSize});
 }
 
 Result<> apply_snapshot(Connection& connection, const sql::Schema& schema,

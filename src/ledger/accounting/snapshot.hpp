@@ -7,8 +7,10 @@
 // either is followed by rebuild_balances.
 namespace larkspur::accounting {
 
-// Returns all logged rows but the payments and their journal entries.
+// Returns all logged rows but the payments, and the journal entries of payments and earnings.
 Result<Transaction> create_snapshot(Connection& connection, const sql::Schema& schema);
+// The entries of earnings are too many for one transaction, so they follow the snapshot in pages.
+Result<std::vector<sql::Row>> read_earnings_page(Connection& connection, int64_t after_id);
 // Replaces the rows that a snapshot covers, and deletes the payments that are newer than
 // `snapshot`.
 // The changes that only this database had are kept for rebuild_balances, which replays them.

@@ -74,8 +74,12 @@ class Connection {
   // A read transaction sees one snapshot. A write transaction excludes all others, also those of
   // other processes. `timeout` bounds each wait for a database server.
   virtual Result<> begin_transaction(Access access, Duration timeout) = 0;
-  // Raises the timeout of the running transaction, which may then also stay idle for that long.
+  // Raises the timeout of the running transaction. The server still ends a write transaction whose
+  // process is paused, since that blocks all others.
   virtual Result<> extend_timeout(Duration /*timeout*/) { return {}; }
+  // Lets the running transaction wait for its process for up to kScanTimeout. Only for a database
+  // that no other process could serve meanwhile.
+  virtual Result<> allow_pauses() { return {}; }
   // If a write transaction changed a row, success means that it and everything that it read survive
   // a power loss and a failover.
   virtual Result<> commit_transaction(Access access) = 0;

@@ -4,16 +4,45 @@
 #include "ledger/sql/drivers.hpp"
 
 namespace larkspur::sql {
+namespace {
+
+SqliteMode choose_read_mode(const std::string& path) {
+  std::error_code error;
+  // SQLite keeps the log beside the target of a symbolic link.
+  const std::string target = std::filesystem::canonical(path, error);
+  if (error) return SqliteMode::kShared;
+  if (is_absent(target + "-wal") || std::filesystem::file_size(target + "-wal", error) == 0)
+    return SqliteMode::kImmutable;
+  return is_absent(target + "-shm") ? SqliteMode::kExclusive : SqliteMode::kShared;
+}
+
+auto get_file_version(const std::string& path) {
+  std::error_code ignored;
+  return std::pair(std::filesystem::last_write_time(path, ignored),
+                   std::filesystem::file_size(path, ignored));
+}
+
+}  // namespace
+
+std::shared_ptr<Database> Database::open_exclusive(const std::string& path) {
+  return std::make_shared<Database>([=] { return connect_to_sqlite(path, SqliteMode::kExclusive); },
+                                    false);
+}
 
 Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Access access) {
   if (url.starts_with(kSqliteScheme) && url != kSqliteScheme) {
     const std::string path = url.substr(kSqliteScheme.size());
-    std::error_code error;
-    // SQLite keeps the log beside the target of a symbolic link.
-    const std::string target = std::filesystem::canonical(path, error);
-    const bool is_immutable = access == Access::kRead && !error && is_absent(target + "-wal");
-    return std::make_shared<Database>([=] { return connect_to_sqlite(path, is_immutable); },
-                                      path == ":memory:");
+    const SqliteMode mode = access == Access::kRead ? choose_read_mode(path) : SqliteMode::kShared;
+    auto database = std::make_shared<Database>([=] { return connect_to_sqlite(path, mode); },
+                                               path == ":memory:");
+    if (mode != SqliteMode::kImmutable) return database;
+    database->check_unchanged_ = [path, version = get_file_version(path)]() -> Result<> {
+      if (get_file_version(path) == version) return {};
+      return make_error(ErrorCode::kBusy,
+                        "another process has changed '{}' while it was read; repeat the command",
+                        path);
+    };
+    return database;
   }
   if (url.starts_with("postgresql://") || url.starts_with("postgres://")) {
     return std::make_shared<Database>([url] { return connect_to_postgresql(url); }, false);
@@ -26,7 +55,8 @@ Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Acc
 Result<> Database::run_transaction(Access access, const TransactionBody& body, Duration timeout) {
   std::unique_lock memory_lock(memory_mutex_, std::defer_lock);
   if (is_in_memory_) memory_lock.lock();
-  ASSIGN_OR_RETURN(auto connection, acquire_connection());
+  ASSIGN_OR_RETURN(PooledConnection pooled, acquire_connection());
+  std::unique_ptr<Connection>& connection = pooled.connection;
   Result<> result = connection->begin_transaction(access, timeout);
   if (result) result = body(*connection);
   const bool is_committing = result.has_value();
@@ -35,30 +65,45 @@ Result<> Database::run_transaction(Access access, const TransactionBody& body, D
   const bool is_reusable =
       result || (connection->execute("ROLLBACK") && !is_committing) || is_in_memory_;
 
+  RETURN_IF_ERROR(check_unchanged());
+
   const std::scoped_lock lock(pool_mutex_);
+  if (pooled.generation != generation_) return result;
   if (is_reusable) {
     idle_connections_.push_back(std::move(connection));
   } else {
     // After a failover the other connections are dead too, and each would cost a timeout.
-    idle_connections_.clear();
+    discard_connections();
   }
   return result;
 }
 
 Result<> Database::copy_to_file(const std::string& path) {
-  ASSIGN_OR_RETURN(const auto connection, connect_());
-  return connection->copy_to_file(path);
+  ASSIGN_OR_RETURN(const PooledConnection pooled, acquire_connection());
+  const Result<> result = pooled.connection->copy_to_file(path);
+  RETURN_IF_ERROR(check_unchanged());
+  return result;
 }
 
-Result<std::unique_ptr<Connection>> Database::acquire_connection() {
+Result<Database::PooledConnection> Database::acquire_connection() {
   std::unique_lock lock(pool_mutex_);
-  if (idle_connections_.empty()) {
-    lock.unlock();
-    return connect_();
+  if (!idle_connections_.empty()) {
+    PooledConnection pooled{std::move(idle_connections_.back()), generation_};
+    idle_connections_.pop_back();
+    return pooled;
   }
-  auto connection = std::move(idle_connections_.back());
-  idle_connections_.pop_back();
-  return connection;
+  lock.unlock();
+  ASSIGN_OR_RETURN(auto connection, connect_());
+  ASSIGN_OR_RETURN(const int64_t server_id, connection->get_server_id());
+  lock.lock();
+  // A replaced primary may still answer the other connections.
+  if (std::exchange(server_id_, server_id).value_or(server_id) != server_id) discard_connections();
+  return PooledConnection{std::move(connection), generation_};
+}
+
+void Database::discard_connections() {
+  idle_connections_.clear();
+  ++generation_;
 }
 
 }  // namespace larkspur::sql

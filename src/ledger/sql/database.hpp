@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -20,6 +21,8 @@ class Database {
   // With Access::kRead, an SQLite file that no process has open may be on a read-only mount.
   static Result<std::shared_ptr<Database>> from_url(const std::string& url,
                                                     Access access = Access::kWrite);
+  // Opens an SQLite file that no other process may use meanwhile.
+  static std::shared_ptr<Database> open_exclusive(const std::string& path);
 
   using Connector = std::function<Result<std::unique_ptr<Connection>>()>;
   Database(Connector connect, bool is_in_memory)
@@ -34,15 +37,31 @@ class Database {
   // rows.
   Result<> copy_to_file(const std::string& path);
 
+  // With Access::kRead, a file without a log is read without any lock. This fails with kBusy if
+  // it has changed since from_url, as each transaction and copy then does.
+  Result<> check_unchanged() const { return check_unchanged_ ? check_unchanged_() : Result<>(); }
+  // Changes whenever later transactions may reach another server than earlier ones.
+  uint64_t get_generation() const { return generation_; }
+
  private:
-  Result<std::unique_ptr<Connection>> acquire_connection();
+  struct PooledConnection {
+    std::unique_ptr<Connection> connection;
+    uint64_t generation = 0;
+  };
+
+  Result<PooledConnection> acquire_connection();
+  // Needs `pool_mutex_`.
+  void discard_connections();
 
   Connector connect_;
+  std::function<Result<>()> check_unchanged_;
   // An in-memory database is one connection, whose transactions run under `memory_mutex_`.
   bool is_in_memory_;
   std::mutex memory_mutex_;
   std::mutex pool_mutex_;
   std::vector<std::unique_ptr<Connection>> idle_connections_;
+  std::atomic<uint64_t> generation_ = 0;
+  std::optional<int64_t> server_id_;  // Of the newest connection.
 };
 
 }  // namespace larkspur::sql

@@ -7,8 +7,11 @@
 
 namespace larkspur::sql {
 
+// The last two need no shared-memory file, and so open on a full disk.
+enum class SqliteMode { kShared, kImmutable, kExclusive };
+
 Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path,
-                                                      bool is_immutable = false);
+                                                      SqliteMode mode = SqliteMode::kShared);
 
 // `url` may list several hosts, of which the primary is used.
 Result<std::unique_ptr<Connection>> connect_to_postgresql(const std::string& url);

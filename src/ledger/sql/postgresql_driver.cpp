@@ -100,19 +100,29 @@ class PostgresqlConnection final : public Connection {
 
   Result<> begin_transaction(Access access, Duration timeout) override {
     timeout_ = timeout;
-    const bool is_read = access == Access::kRead;
-    RETURN_IF_ERROR(execute(is_read ? "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
-                                    : "BEGIN ISOLATION LEVEL READ COMMITTED"));
-    // A copy of the ledger tables leaves each of its two transactions idle while the other one
-    // works.
+    is_read_ = access == Access::kRead;
+    if (!is_read_) RETURN_IF_ERROR(check_encoding());
+    RETURN_IF_ERROR(execute(is_read_ ? "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
+                                     : "BEGIN ISOLATION LEVEL READ COMMITTED"));
     if (timeout > kStatementTimeout) RETURN_IF_ERROR(extend_timeout(timeout));
-    return is_read ? Result<>() : execute("SELECT pg_advisory_xact_lock(1818325611)");
+    return is_read_ ? Result<>() : execute("SELECT pg_advisory_xact_lock(1818325611)");
   }
 
   Result<> extend_timeout(Duration timeout) override {
     timeout_ = timeout;
+    // The source of a copy waits while the destination works.
+    if (is_read_) return allow_pauses();
+    // Unless allow_pauses has raised it further.
     return execute(
-        fmt::format("SET LOCAL idle_in_transaction_session_timeout = {}", timeout / 1ms));
+        "SELECT set_config('idle_in_transaction_session_timeout', '30s', true) "
+        "WHERE current_setting('idle_in_transaction_session_timeout') = '10s'");
+  }
+
+  Result<> allow_pauses() override {
+    timeout_ = kScanTimeout;
+    RETURN_IF_ERROR(execute("SET LOCAL tcp_user_timeout = 0"));
+    return execute(
+        fmt::format("SET LOCAL idle_in_transaction_session_timeout = {}", kScanTimeout / 1ms));
   }
 
   Result<> commit_transaction(Access access) override {
@@ -174,6 +184,17 @@ class PostgresqlConnection final : public Connection {
   }
 
  private:
+  // The triggers would convert the text of the rows a second time. Reads pass it on unchanged.
+  Result<> check_encoding() const {
+    const char* const value = PQparameterStatus(handle_.get(), "server_encoding");
+    const std::string_view encoding = value == nullptr ? "unknown" : value;
+    if (encoding == "UTF8" || encoding == "SQL_ASCII") return {};
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the PostgreSQL database has the encoding {}, expected UTF8; if it holds a "
+                      "ledger, run `backup`, and `restore --database` into a UTF8 database",
+                      encoding);
+  }
+
   Result<> create_function_trigger(std::string_view name, std::string_view event,
                                    std::string_view statements) {
     // DROP TABLE leaves the functions of its triggers.
@@ -234,17 +255,18 @@ class PostgresqlConnection final : public Connection {
     return {};
   }
 
-  // Returns the name of the statement, which is prepared once for each distinct `sql`.
+  // Returns the name of the statement, which is prepared once for each distinct `sql` and `types`.
   Result<std::string> prepare_statement(std::string_view sql, const std::vector<Oid>& types) {
-    if (const auto found = statement_names_.find(sql); found != statement_names_.end())
+    std::pair key(std::string(sql), types);
+    if (const auto found = statement_names_.find(key); found != statement_names_.end())
       return found->second;
     const std::string name = fmt::format("s{}", statement_names_.size());
-    if (PQsendPrepare(handle_.get(), name.c_str(), std::string(sql).c_str(),
+    if (PQsendPrepare(handle_.get(), name.c_str(), key.first.c_str(),
                       static_cast<int>(types.size()), types.data()) == 0) {
       return make_database_error(PQerrorMessage(handle_.get()));
     }
     RETURN_IF_ERROR(receive_rows({}));
-    return statement_names_.emplace(sql, name).first->second;
+    return statement_names_.emplace(std::move(key), name).first->second;
   }
 
   Result<> receive_rows(const RowVisitor& visit) {
@@ -278,8 +300,9 @@ class PostgresqlConnection final : public Connection {
   }
 
   ConnectionHandle handle_;
-  std::map<std::string, std::string, std::less<>> statement_names_;
+  std::map<std::pair<std::string, std::vector<Oid>>, std::string> statement_names_;
   Duration timeout_ = kStatementTimeout;
+  bool is_read_ = false;
 };
 
 // The values of host, hostaddr and port. libpq ignores an empty one.
@@ -309,35 +332,54 @@ Result<std::vector<ServerAddress>> list_servers(const std::string& url) {
   return servers;
 }
 
+// Of a list from PGHOST or a service file, libpq takes the first primary, not the newest one.
+Result<> require_single_server(PGconn* connection) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(PQconninfo(connection),
+                                                                             PQconninfoFree);
+  for (const PQconninfoOption* option = options.get(); option && option->keyword; ++option) {
+    if (!std::string_view(option->keyword).starts_with("host") || option->val == nullptr ||
+        !std::string_view(option->val).contains(','))
+      continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "several PostgreSQL hosts must be in the URL, not in PGHOST or a service file");
+  }
+  return {};
+}
+
 Result<std::unique_ptr<Connection>> connect_to_server(const std::string& url,
                                                       const ServerAddress& server) {
   // Later entries override earlier ones, so `url` can change only those before it.
-  const std::array<const char*, 10> keywords = {"connect_timeout",
-                                                "tcp_user_timeout",
-                                                "fallback_application_name",
-                                                "dbname",
-                                                "host",
-                                                "hostaddr",
-                                                "port",
-                                                "target_session_attrs",
-                                                "options",
-                                                nullptr};
-  // The timeouts end the transaction of a paused process, which would block all other writers.
-  const std::array<const char*, 10> values = {
-      "2",
-      "10000",
-      "larkspur-ledger",
-      url.c_str(),
-      server[0].c_str(),
-      server[1].c_str(),
-      server[2].c_str(),
-      "read-write",
-      "-c synchronous_commit=on -c idle_in_transaction_session_timeout=10s -c lock_timeout=15s",
-      nullptr};
+  const std::vector<std::pair<const char*, const char*>> parameters = {
+      {"connect_timeout", "2"},
+      // These end the wait for a long statement if the server's host is lost.
+      {"tcp_user_timeout", "10000"},
+      {"keepalives_idle", "5"},
+      {"keepalives_interval", "2"},
+      {"keepalives_count", "3"},
+      {"fallback_application_name", "larkspur-ledger"},
+      {"dbname", url.c_str()},
+      {"host", server[0].c_str()},
+      {"hostaddr", server[1].c_str()},
+      {"port", server[2].c_str()},
+      {"target_session_attrs", "read-write"},
+      // The server converts no text, whatever the environment and the role say.
+      {"client_encoding", "SQL_ASCII"},
+      // These end the transaction of a paused or lost process, which would block all other writers.
+      {"options",
+       "-c synchronous_commit=on -c idle_in_transaction_session_timeout=10s -c lock_timeout=15s "
+       "-c tcp_user_timeout=30s -c tcp_keepalives_idle=10 -c tcp_keepalives_interval=5 "
+       "-c tcp_keepalives_count=4 -c client_connection_check_interval=2s"},
+      {nullptr, nullptr}};
+  std::vector<const char*> keywords;
+  std::vector<const char*> values;
+  std::ranges::copy(std::views::keys(parameters), std::back_inserter(keywords));
+  std::ranges::copy(std::views::values(parameters), std::back_inserter(values));
   ConnectionHandle handle(PQconnectdbParams(keywords.data(), values.data(), 1), PQfinish);
   if (PQstatus(handle.get()) != CONNECTION_OK || PQsetnonblocking(handle.get(), 1) != 0) {
     return make_database_error(PQerrorMessage(handle.get()));
   }
+  RETURN_IF_ERROR(require_single_server(handle.get()));
   PQsetNoticeProcessor(
       handle.get(),
       [](void*, const char* message) { spdlog::warn("PostgreSQL: {}", trim_text(message)); },

@@ -102,9 +102,10 @@ class SqliteConnection final : public Connection {
 
 }  // namespace
 
-Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path, bool is_immutable) {
-  auto database =
-      sqlite::Database::open(path, {.is_immutable = is_immutable, .cache_size = 32 * kMiB});
+Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path, SqliteMode mode) {
+  auto database = sqlite::Database::open(path, {.is_exclusive = mode == SqliteMode::kExclusive,
+                                                .is_immutable = mode == SqliteMode::kImmutable,
+                                                .cache_size = 32 * kMiB});
   if (!database) return make_database_error(database.error());
   return std::make_unique<SqliteConnection>(std::move(*database));
 }

@@ -1,7 +1,5 @@
 """The audit log has the arguments that decide a change, and no command that nobody has run."""
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import build_command, run_json_command
@@ -16,7 +14,6 @@ def record_details(network, *arguments):
     return list_entries(network, "administrator")[-1]["details"]
 
 
-@pytest.mark.known_bug
 def test_permitted_read_has_no_entry(stack, directory):
     network = start_network(stack, directory)
     key_directory = network.run_command("admin", "add", "probe", "--role", "monitor")["directory"]
@@ -26,7 +23,6 @@ def test_permitted_read_has_no_entry(stack, directory):
     assert_no_bug(entries, f"after one permitted read, the monitor has the entries {entries}")
 
 
-@pytest.mark.known_bug
 def test_entry_has_deciding_arguments(stack, directory):
     network = start_network(stack, directory)
     account = network.create_client("client", BALANCE).get_account()

@@ -7,8 +7,6 @@ ends before the reader starts.
 import json
 import subprocess
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, log_message
 from harness.programs import Outcome, build_command, run_program, wait_until
@@ -46,7 +44,6 @@ def read_during_update(network, backup, read_count, *arguments):
     return Outcome(process.returncode, output, "")
 
 
-@pytest.mark.known_bug
 def test_restore_during_update_keeps_deposit(stack, directory):
     network = start_network(stack, directory, 0)
     client = network.create_client("client", AMOUNT)
@@ -72,7 +69,6 @@ def test_restore_during_update_keeps_deposit(stack, directory):
     )
 
 
-@pytest.mark.known_bug
 def test_check_during_update_reports_no_damage(stack, directory):
     network = start_network(stack, directory, 0)
     account = network.create_client("client", AMOUNT).get_account()

@@ -22,7 +22,6 @@ WAITER_QUERY = "SELECT 1 FROM pg_locks WHERE NOT granted AND locktype = 'relatio
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_frozen_process_blocks_no_recovery(stack, directory):
     server = DatabaseServer(stack, directory / "postgresql", 5544)
     server.create_cluster()

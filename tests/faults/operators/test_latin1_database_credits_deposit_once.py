@@ -3,8 +3,6 @@
 In the control, the database has the encoding UTF8.
 """
 
-import pytest
-
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
 from harness.postgresql import query_database, run_postgresql
@@ -19,7 +17,6 @@ def create_database(server_url, name):
     return server_url.replace("/postgres?", f"/{name}?")
 
 
-@pytest.mark.known_bug
 def test_latin1_database_credits_deposit_once(stack, directory):
     server_url = stack.enter_context(run_postgresql())
     network = FaultNetwork(directory, stack)

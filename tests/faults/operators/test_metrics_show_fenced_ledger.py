@@ -2,8 +2,6 @@
 
 import subprocess
 
-import pytest
-
 from harness.earnings import start_ledger_copy
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -21,7 +19,6 @@ def fetch_metrics(network):
     return {line for line in lines if not any(word in line for word in VOLATILE_WORDS)}
 
 
-@pytest.mark.known_bug
 def test_metrics_show_fenced_ledger(stack, directory):
     network = start_network(stack, directory)
     network.create_client("client", BALANCE)

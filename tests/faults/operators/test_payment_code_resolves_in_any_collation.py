@@ -5,8 +5,6 @@ Danish and Norwegian collations sort "aa" after "z". In the control, the collati
 
 import itertools
 
-import pytest
-
 from harness.devnet import Client
 from harness.fault_network import FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
@@ -26,7 +24,6 @@ def create_affected_account(network):
             return output
 
 
-@pytest.mark.known_bug
 def test_payment_code_resolves_in_any_collation(stack, directory):
     server_url = stack.enter_context(run_postgresql())
     locale = "en-US" if IS_CONTROL else "da-DK"

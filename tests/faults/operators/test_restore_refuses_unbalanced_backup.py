@@ -3,8 +3,6 @@
 import contextlib
 import sqlite3
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 
@@ -24,7 +22,6 @@ def flip_balance_bit(path, account):
     path.write_bytes(content)
 
 
-@pytest.mark.known_bug
 def test_restore_refuses_unbalanced_backup(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", DEPOSIT_AMOUNT)

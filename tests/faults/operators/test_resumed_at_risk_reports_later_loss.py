@@ -2,8 +2,6 @@
 
 import shutil
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.programs import wait_until
@@ -19,7 +17,6 @@ def wait_for_census(network, expected_node_count):
     wait_until(has_expected_count, 120, f"a census reaches {expected_node_count} nodes")
 
 
-@pytest.mark.known_bug
 def test_resumed_at_risk_reports_later_loss(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

@@ -13,7 +13,6 @@ ADOPTION_TIMEOUT_S = 630
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_shorter_epoch_applies_within_ten_minutes(stack, directory):
     network = start_network(stack, directory, node_count=3)
 
