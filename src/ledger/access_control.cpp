@@ -34,7 +34,16 @@ Task<Result<Message>> AccessControl::handle_request(IncomingRequest& request) {
 }
 
 Task<Result<Message>> AccessControl::serve_admin_request(IncomingRequest& request) {
-  CO_ASSIGN_OR_RETURN(const wire::AdminKey caller, co_await identify_caller(request.peer_key));
+  const Result<wire::AdminKey> identified = co_await identify_caller(request.peer_key);
+  if (!identified) {
+    // A key that was removed between two attempts still learns the outcome of its own command.
+    const accounting::Command command = identify_command(context_, request);
+    CO_ASSIGN_OR_RETURN(
+        auto earlier, co_await context_.read_database(accounting::find_command_response, command));
+    if (earlier) co_return Message{*std::move(earlier), {}};
+    co_return std::unexpected(identified.error());
+  }
+  const wire::AdminKey& caller = *identified;
   const AdminRule rule = get_admin_rule(request.method);
   const std::optional<std::string> details = rule.describe_change(request.body);
   wire::AuditLogEntry entry;

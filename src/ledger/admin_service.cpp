@@ -167,7 +167,7 @@ Task<Result<wire::FinishRestoreResponse>> AdminService::finish_restore(
                       co_await context_.read_database(accounting::get_restore_state));
   // From now on an older database, which polls a majority too, can make no payout.
   if (state == accounting::RestoreState::kPaymentsRecovered &&
-      context_.log.get_writer().get_status().forced_term > 0 && !node_poll_.is_waived())
+      context_.log.get_writer().get_status().forced_term > 0 && !node_poll_.is_waived_for_restore())
     CO_RETURN_IF_ERROR(co_await node_poll_.poll_majority());
   // A transaction of its own, which a refusal does not roll back.
   CO_RETURN_IF_ERROR(

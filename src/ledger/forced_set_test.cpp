@@ -103,6 +103,25 @@ TEST_F(ForcedSetTest, DroppedReplicasConfirmNothingWhileForcedSetIsDown) {
   EXPECT_THAT(record_payout("february"), fails_with(ErrorCode::kPermissionDenied));
 }
 
+TEST_F(ForcedSetTest, WaiverOfDepositFinishesNoRestore) {
+  set_online(successors, false);
+  serve_with_first_network_file(backup);
+  expect_no_second_payout();
+  wire::ChangeReplicasRequest force;
+  force.add_forced_addresses(replicas.get_addresses()[0].to_text());
+  ASSERT_THAT(call(administrator, force, kLongCall), succeeds());
+  ASSERT_THAT(call(administrator, wire::RecoverPaymentsRequest(), kLongCall), succeeds());
+  set_online(hosts, false);
+  wire::FinishRestoreRequest finish;
+  finish.set_discards_missing_payouts(true);
+  wire::WaiveNodePollRequest waiver;
+  ASSERT_THAT(call(administrator, waiver, kLongCall), succeeds());
+  EXPECT_THAT(call(administrator, finish, kLongCall), fails_with(ErrorCode::kUnavailable));
+  waiver.set_includes_restore(true);
+  ASSERT_THAT(call(administrator, waiver, kLongCall), succeeds());
+  EXPECT_THAT(call(administrator, finish, kLongCall), succeeds());
+}
+
 TEST_F(ForcedSetTest, FilesThatOlderBackupPublishesDoNotHideForcedSet) {
   set_online(hosts, false);
   serve_with_first_network_file(backup);

@@ -33,11 +33,10 @@ TEST_F(NetworkTest, ANodeThatDoesNotAnswerIsRevoked) {
   start_nodes(3);
   upload_file("clip", 1);
   ASSERT_EQ(get_status().census().reachable_node_count(), 3);
+  // The censuses that follow a payment would add their own timeout.
+  world.run_for(1min);
   hosts[2].host.is_online = false;
-  // A running census and then the node's own timeout can take longer than one attempt.
-  auto result = revoke_node(hosts[2].identity.id);
-  if (!result && !result.error().is_answer) result = revoke_node(hosts[2].identity.id);
-  EXPECT_THAT(result, succeeds());
+  EXPECT_THAT(revoke_node(hosts[2].identity.id), succeeds());
 }
 
 TEST_F(NetworkTest, ALastHolderThatIsBrieflyOfflineIsNotRevoked) {

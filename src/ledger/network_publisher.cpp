@@ -149,10 +149,14 @@ Task<Result<>> NetworkPublisher::publish_forced_set() {
   co_return {};
 }
 
-Task<Result<>> NetworkPublisher::publish_payout(int64_t number) {
+Task<Result<>> NetworkPublisher::publish_payout(wire::Payout payout) {
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
-  if (get_last_payout_number(context_.network) >= number) co_return {};
-  CO_RETURN_IF_ERROR(co_await publish_successor(add_last_payout_number(context_.network, number)));
+  const std::tuple key(synchronized_term_, payout.number(), payout.reference());
+  if (key == published_payout_ && get_last_payout_number(context_.network) == payout.number())
+    co_return {};
+  CO_RETURN_IF_ERROR(
+      co_await publish_successor(add_last_payout_number(context_.network, payout.number())));
+  published_payout_ = key;
   census_.request_run();
   co_return {};
 }

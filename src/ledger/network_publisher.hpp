@@ -20,8 +20,9 @@ class NetworkPublisher {
   Task<Result<ledger_log::Term>> wait_until_current();
   // Publishes a file that names the log's last forced set, unless the current one does.
   Task<Result<>> publish_forced_set();
-  // Publishes a file that states payout `number`, unless the current one does.
-  Task<Result<>> publish_payout(int64_t number);
+  // Publishes a file that states the number of `payout`, unless this process just has. The current
+  // file may have that number from a discarded payout, so only a new file tells other copies.
+  Task<Result<>> publish_payout(wire::Payout payout);
   // Leaves the newer file in both this process and the ledger tables. These count as restored if
   // they lack both that file and the payout that it states.
   Task<Result<>> synchronize_with_database();
@@ -46,6 +47,7 @@ class NetworkPublisher {
   Census& census_;
   CheckpointImport& checkpoint_import_;
   ledger_log::Term synchronized_term_ = 0;
+  std::tuple<ledger_log::Term, int64_t, std::string> published_payout_;  // With its reference.
 };
 
 }  // namespace larkspur::ledger

@@ -76,7 +76,8 @@ Task<Result<>> NodePoll::poll_majority() { return poll_nodes(true); }
 
 Task<Result<>> NodePoll::poll_if_due(ledger_log::Term term) {
   const Semaphore::Permit lock = co_await mutex_.acquire();
-  if (is_waived() || (term == polled_term_ && context_.loop.get_time() < next_poll_time_))
+  if (context_.loop.get_time() < waiver_end_time_ ||
+      (term == polled_term_ && context_.loop.get_time() < next_poll_time_))
     co_return {};
   CO_RETURN_IF_ERROR(co_await poll_nodes(false));
   polled_term_ = term;
@@ -91,6 +92,7 @@ Task<Result<wire::WaiveNodePollResponse>> NodePoll::waive_poll(
   if (request.includes_witnesses())
     CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::waive_checkpoint_holders));
   waiver_end_time_ = context_.loop.get_time() + kResultLifetime;
+  if (request.includes_restore()) restore_waiver_end_time_ = waiver_end_time_;
   co_return wire::WaiveNodePollResponse();
 }
 
@@ -105,6 +107,9 @@ Task<Result<>> NodePoll::poll_nodes(bool needs_majority) {
     exchanges.spawn(poll_node(network_files_, node, sample.witness_keys.contains(node->key), poll));
   }
   const auto has_quorum = [&] {
+    // In a small network, one absent node can be half of the witnesses.
+    if (!needs_majority && poll.answer_count > 1 && poll.answer_count + 1 >= sample.keys.size())
+      return true;
     return poll.answer_count >= quorum && poll.witness_count >= sample.witness_quorum;
   };
   while (poll.pending_count > 0 && !has_quorum()) co_await poll.ended.wait();
@@ -112,9 +117,9 @@ Task<Result<>> NodePoll::poll_nodes(bool needs_majority) {
                       [&] { return poll.pending_count == 0; });
   if (has_quorum()) co_return {};
   const std::array counts =
-      poll.answer_count < quorum
-          ? std::array{poll.answer_count, sample.keys.size(), quorum}
-          : std::array{poll.witness_count, sample.witness_keys.size(), sample.witness_quorum};
+      poll.witness_count < sample.witness_quorum
+          ? std::array{poll.witness_count, sample.witness_keys.size(), sample.witness_quorum}
+          : std::array{poll.answer_count, sample.keys.size(), quorum};
   // It finds the nodes that have moved, for the caller's next attempt.
   if (!census_.is_running()) census_.request_run();
   co_return make_error(

@@ -20,7 +20,7 @@ class NodePoll {
   // For other changes of balances. It needs a third of the sample, unless this term has a recent
   // result or waiver.
   Task<Result<>> poll_if_due(ledger_log::Term term);
-  bool is_waived() const { return context_.loop.get_time() < waiver_end_time_; }
+  bool is_waived_for_restore() const { return context_.loop.get_time() < restore_waiver_end_time_; }
 
  private:
   Task<Result<wire::WaiveNodePollResponse>> waive_poll(const wire::WaiveNodePollRequest& request,
@@ -35,6 +35,7 @@ class NodePoll {
   ledger_log::Term polled_term_ = 0;
   TimePoint next_poll_time_;
   TimePoint waiver_end_time_;
+  TimePoint restore_waiver_end_time_;
 };
 
 }  // namespace larkspur::ledger

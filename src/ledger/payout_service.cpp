@@ -41,8 +41,7 @@ Task<Result<wire::RecordPayoutResponse>> PayoutService::record_payout(
                       co_await write_command(context_, incoming, start_payout, request,
                                              context_.get_parameters().currency,
                                              context_.get_unix_seconds(), confirms_export));
-  CO_RETURN_IF_ERROR(
-      co_await announce_payout(response.payout().number(), request.ignores_absent_nodes()));
+  CO_RETURN_IF_ERROR(co_await announce_payout(response.payout(), request.ignores_absent_nodes()));
   co_return response;
 }
 
@@ -65,13 +64,14 @@ Task<Result<>> PayoutService::check_new_payout(bool ignores_absent_nodes) {
   co_return co_await context_.read_database(accounting::check_holders_read);
 }
 
-Task<Result<>> PayoutService::announce_payout(int64_t number, bool ignores_absent_nodes) {
+Task<Result<>> PayoutService::announce_payout(wire::Payout payout, bool ignores_absent_nodes) {
+  const int64_t number = payout.number();
   CO_ASSIGN_OR_RETURN(const bool is_due,
                       co_await context_.read_database(accounting::needs_announcement, number));
   if (!is_due) co_return {};
   CO_ASSIGN_OR_RETURN(const bool has_nodes, co_await node_poll_.has_nodes());
   if (has_nodes) {
-    CO_RETURN_IF_ERROR(co_await publisher_.publish_payout(number));
+    CO_RETURN_IF_ERROR(co_await publisher_.publish_payout(payout));
     const Result<> poll = co_await node_poll_.poll_majority();
     if (!ignores_absent_nodes) CO_RETURN_IF_ERROR(poll);
   }

@@ -20,7 +20,7 @@ class PayoutService {
   Task<Result<wire::ConfirmPayoutExportResponse>> confirm_export(
       const wire::ConfirmPayoutExportRequest& request, IncomingRequest& incoming);
   Task<Result<>> check_new_payout(bool ignores_absent_nodes);
-  Task<Result<>> announce_payout(int64_t number, bool ignores_absent_nodes);
+  Task<Result<>> announce_payout(wire::Payout payout, bool ignores_absent_nodes);
 
   const Context& context_;
   NodePoll& node_poll_;

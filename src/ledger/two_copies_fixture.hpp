@@ -169,7 +169,8 @@ class TwoCopiesTest : public LedgerTest {
     for (size_t attempt = 0; attempt < 4; ++attempt) {
       auto response =
           run_with_faults(12, send_request(copies[(first_index + attempt) % 2], caller, request));
-      if (!response && response.error().message.contains("payouts are frozen")) break;
+      if (!response && has_empty_disk && response.error().message.contains("payouts are frozen"))
+        break;
       if (response || (response.error().is_answer && !is_temporary(response.error().code)))
         return response;
     }

@@ -191,6 +191,18 @@ Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
                                  {.replicas = std::move(replicas), .is_forced = true});
 }
 
+Task<> Elector::repair_control_entry() {
+  for (const Result<Replica>& host : co_await identify_hosts(list_all_hosts(context_.options))) {
+    if (!host) continue;
+    const auto response = co_await context_.client.call(*host, wire::PromiseLogTermRequest());
+    if (!response) continue;
+    const auto entry = LogEntry::from_bytes(response->last_control_entry());
+    if (!entry || !context_.codec.open_control(*entry)) continue;
+    const auto repair = [entry = *entry](LogTable& table) { return table.repair_entry(entry); };
+    if (co_await query_store(context_.outbox, LogAccess::kWrite, repair) == true) co_return;
+  }
+}
+
 void Elector::record_term(const LogSummary& outbox) {
   own_term_ = std::max(own_term_, outbox.term);
   replicas_ = outbox.control.replicas;

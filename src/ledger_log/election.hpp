@@ -17,6 +17,10 @@ class Elector {
   Task<Result<LogSummary>> change_set(Term term, ReplicaSet current, ReplicaSet replicas);
   Task<Result<LogSummary>> force_set(ReplicaSet replicas);
 
+  // Replaces the outbox's last control entry, if it is damaged, with that of a seed or another
+  // host.
+  Task<> repair_control_entry();
+
   // Reports that the process writes in the term of `outbox`.
   void record_term(const LogSummary& outbox);
 

@@ -22,7 +22,7 @@ class LogModel {
     if (has_severe_faults && seed % 5 == 0) seed_hosts_.resize(1);
   }
 
-  // Returns false if a restore has lost a confirmed entry.
+  // Returns false if a restore has lost a confirmed entry, or has excused an answer.
   bool run_faults() {
     start_process(0);
     EXPECT_TRUE(world_.run_until([&] { return !confirmed_.empty(); }, 1min));
@@ -100,6 +100,7 @@ class LogModel {
       const Answer& first = confirmed_.emplace(position->index, answer).first->second;
       EXPECT_TRUE(first.position == *position || first.restores != answer.restores)
           << "two entries are confirmed at index " << position->index;
+      has_anomaly_ |= position->index < newest.position.index || first.position != *position;
       if (!is_read && (!is_old || kind == EntryKind::kPermanent)) retained_.push_back(answer);
     }
   }
@@ -266,6 +267,10 @@ class LogModel {
     if (!processes_[index] || forced_term_ > 0) start_process(index);
     processes_[index]->clients.cancel_all();
     world_.run_for(40s);
+    // The latency stays, and comparing several diverged logs takes many round trips.
+    if (has_severe_faults_)
+      world_.run_until(
+          [&] { return processes_[index]->writer.get_state() == WriterState::kWriting; }, 1min);
     auto last = world_.run_task(processes_[index]->commit_entry("last"));
     // Every copy of a forced log may have been erased.
     if (!last && last.error().message.contains("`replica force` has replaced")) {
@@ -293,12 +298,13 @@ class LogModel {
         return false;
       }
     }
-    return !has_loss;
+    return !has_loss && !has_anomaly_;
   }
 
   sim::World world_;
   bool has_expiry_;
   bool has_severe_faults_;
+  bool has_anomaly_ = false;  // A stale answer, or two entries at one index.
   sim::LogReplicas replicas_{world_, kReplicaCount};
   std::vector<HostPort> seed_hosts_ = replicas_.get_addresses();
   std::array<sim::Host*, 2> hosts_ = {&world_.add_host(), &world_.add_host()};

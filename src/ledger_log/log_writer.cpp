@@ -173,7 +173,12 @@ class LogWriter::Driver {
     const Semaphore::Permit lock = co_await election_mutex_.acquire();
     if (is_replicating()) co_return {};
     replicator_.reset();
-    CO_ASSIGN_OR_RETURN(LogSummary outbox, co_await context_.summarize_outbox());
+    Result<LogSummary> summary = co_await context_.summarize_outbox();
+    if (!summary && summary.error().code == ErrorCode::kCorruptData) {
+      co_await elector_.repair_control_entry();
+      summary.error().message += "; unless a bootstrap node has it intact, restore a backup";
+    }
+    CO_ASSIGN_OR_RETURN(LogSummary outbox, std::move(summary));
     // A new process cannot tell its database from a copy, so it adopts only a later term.
     if (!last_term_) last_term_ = outbox.last.term;
     if (outbox.term <= *last_term_ || outbox.last.term != outbox.term) {

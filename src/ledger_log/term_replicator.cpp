@@ -288,7 +288,7 @@ Task<Result<wire::LogPrefix>> TermReplicator::find_common_prefix(Replica replica
 }
 
 Task<Result<>> TermReplicator::detect_undone_restore(Index common_index, Term last_term) {
-  if (last_term < kForcedTermStep) co_return {};
+  if (last_term < kForcedTermStep || context_.undone_terms.contains(last_term)) co_return {};
   const auto mark_incomplete = [=](LogTable& table) -> Result<bool> {
     ASSIGN_OR_RETURN(const LogEntry common, table.find_last_entry(common_index));
     if (last_term < common.term + kForcedTermStep) return false;
@@ -297,8 +297,9 @@ Task<Result<>> TermReplicator::detect_undone_restore(Index common_index, Term la
   };
   CO_ASSIGN_OR_RETURN(const bool is_incomplete,
                       co_await query_outbox(LogAccess::kWrite, mark_incomplete));
-  if (is_incomplete) co_return stop("a replica has the history of another restore");
-  co_return {};
+  if (!is_incomplete) co_return {};
+  context_.undone_terms.insert(last_term);
+  co_return stop("a replica has the history of another restore");
 }
 
 bool TermReplicator::should_send(const Pipeline& pipeline) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/condition.hpp"
 #include "ledger_log/replica_client.hpp"
 
@@ -73,6 +75,9 @@ struct WriterContext : Environment {
   LogStore& outbox;
   ReplicaClient client;
   Condition progress;  // For the callers of the LogWriter.
+  // The last terms of other histories that have counted as a restore. Two processes would
+  // otherwise end each other's terms for ever.
+  std::set<Term> undone_terms;
 };
 
 }  // namespace larkspur::ledger_log

@@ -47,7 +47,8 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
   if (is_ledger_command(method, body)) body += make_command_suffix(environment_.random);
   size_t incompatible_count = 0;
   std::optional<Error> refusal;
-  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);;) {
+  bool is_retry = false;
+  for (Backoff backoff(kMinRetryDelay, kMaxRetryDelay);; is_retry = true) {
     const size_t attempt_index = attempt_index_;
     auto result = co_await run_with_timeout(
         loop, std::min(kAttemptTimeout, deadline - loop.get_time()),
@@ -55,7 +56,13 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
              call_other_endpoints(attempt_index, method, body)));
     if (result) co_return result;
     const Error& error = result.error();
-    if (error.is_answer && !is_temporary(error.code)) co_return result;
+    if (error.is_answer && !is_temporary(error.code)) {
+      // The ledger checks the caller before it looks for the response to an earlier attempt.
+      if (is_retry && error.code == ErrorCode::kPermissionDenied && is_ledger_change(method, body))
+        result.error().message +=
+            "; the outcome of an earlier attempt is unknown: it may have taken effect";
+      co_return result;
+    }
     // One misconfigured ledger process must not fail a call that another one can answer.
     if (is_incompatible_peer(error) && ++incompatible_count >= network_.ledger_endpoints.size()) {
       co_return result;

@@ -49,6 +49,8 @@ std::string make_command_suffix(Random& random) {
 std::string describe_unknown_outcome(MethodId method, const std::string& body) {
   std::string text = "the outcome is unknown: the change may have taken effect, or may still do so";
   if (!is_ledger_command(method, body)) return text;
+  if (is_any_of<wire::CreateInvitationsRequest>(method))
+    return text + ". Nobody has these tokens, so create new ones; `invitations` lists all";
   return fmt::format("{}. Repeat the same command{}, which has its effect only once", text,
                      has_reference(method) ? ", with the same --reference" : "");
 }

@@ -182,10 +182,11 @@ def test_interrupted_backup_and_restore_leave_nothing_usable(network, tmp_path):
     network.start_ledgers()
     network.stop_ledgers()
     database_path = network.ledger_directory / "ledger.sqlite"
+    execute_sql(database_path, "CREATE TABLE padding (content BLOB PRIMARY KEY) WITHOUT ROWID")
     execute_sql(
         database_path,
         "WITH RECURSIVE numbers (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers LIMIT 1000000)"
-        "INSERT INTO payments SELECT CAST(printf('%032d', n) AS BLOB), 1, 1, 0 FROM numbers",
+        "INSERT INTO padding SELECT CAST(printf('%032d', n) AS BLOB) FROM numbers",
     )
     size = database_path.stat().st_size
 

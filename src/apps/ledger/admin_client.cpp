@@ -26,12 +26,13 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const AdminOptions& opt
   return client;
 }
 
-Result<> AdminClient::waive_node_poll(bool includes_witnesses) {
+Result<> AdminClient::waive_node_poll(bool includes_witnesses, bool includes_restore) {
   wire::WaiveNodePollRequest request;
   request.set_includes_witnesses(includes_witnesses);
+  request.set_includes_restore(includes_restore);
   const auto response = call(request);
   // A ledger of release 0.4.0 polls only for a payout.
-  if (response || response.error().code == ErrorCode::kUnsupportedVersion) return {};
+  if (response || may_be_unknown_method(response.error())) return {};
   return std::unexpected(response.error());
 }
 

@@ -12,6 +12,11 @@
 
 namespace larkspur::ledger_app {
 
+// An earlier ledger refuses an unknown method to each key but the administrator's.
+inline bool may_be_unknown_method(const Error& error) {
+  return error.code == ErrorCode::kUnsupportedVersion || error.code == ErrorCode::kPermissionDenied;
+}
+
 // Blocking requests to the running ledger, under the administrator's key.
 class AdminClient {
  public:
@@ -43,7 +48,7 @@ class AdminClient {
   }
 
   // For --ignore-absent-nodes.
-  Result<> waive_node_poll(bool includes_witnesses = false);
+  Result<> waive_node_poll(bool includes_witnesses = false, bool includes_restore = false);
 
   // Returns the items of all pages. `advance(request, last_item)` selects the next page.
   template <typename Request, typename Advance,

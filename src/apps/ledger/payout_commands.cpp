@@ -126,7 +126,7 @@ Result<CommandOutput> export_payout(const AdminOptions& admin, AdminClient& clie
   confirmation.set_number(payout.number());
   // A ledger of release 0.4.0 expects no confirmation.
   if (const auto confirmed = client.call(confirmation);
-      !confirmed && confirmed.error().code != ErrorCode::kUnsupportedVersion)
+      !confirmed && !may_be_unknown_method(confirmed.error()))
     return std::unexpected(confirmed.error());
   return output;
 }
@@ -238,7 +238,7 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
     ASSIGN_OR_RETURN(const int64_t amount, import_payout(*client, file));
     imported_amount += amount;
   }
-  if (options.ignores_absent_nodes) RETURN_IF_ERROR(client->waive_node_poll());
+  if (options.ignores_absent_nodes) RETURN_IF_ERROR(client->waive_node_poll(false, true));
   wire::FinishRestoreRequest request;
   request.set_last_payout_reference(options.last_payout_reference);
   request.set_discards_missing_payouts(options.discards_missing_payouts);

@@ -31,12 +31,13 @@ def test_updated_backup_passes_check_after_recovery(stack, directory):
     restore_in_place(network, new_backup if IS_CONTROL else old_backup)
     network.run_command("reconcile", "--no-payouts")
     network.run_command("check")
-    if network.try_command("backup", "--update", new_backup).exit_status != 0:
-        return
+    update = network.try_command("backup", "--update", new_backup)
+    is_refused = not IS_CONTROL and "cannot update the backup" in str(update.output.get("error"))
+    assert update.exit_status == 0 or is_refused, update.output
     command = build_command("larkspur-ledger", "check", "--offline", "--dir", new_backup)
     outcome = run_json_command(command)
     assert_no_bug(
         outcome.exit_status != 0,
-        f"the update succeeds, and check --offline ends with {describe_outcome(outcome)}: "
+        f"after the update, check --offline ends with {describe_outcome(outcome)}: "
         f"{outcome.stderr}",
     )
