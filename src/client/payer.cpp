@@ -47,6 +47,14 @@ Amount get_offered_price(const PaymentOrder& order) {
   return order.agreement ? order.agreement->price : Amount{0};
 }
 
+void withdraw_cancelled_orders(const auto& batch, wire::PayRequest& request) {
+  for (int index = 0; index < request.chunks_size(); ++index) {
+    if (!batch[index]->budget->is_cancelled) continue;
+    batch[index]->is_withdrawn = true;
+    request.mutable_chunks(index)->clear_quotes();
+  }
+}
+
 // Omits the orders that only ask whether a chunk is paid.
 std::vector<ChunkAddress> list_offered_addresses(const auto& batch) {
   std::vector<ChunkAddress> addresses;
@@ -232,6 +240,8 @@ Task<> Payer::settle_batch(Batch batch, wire::PayRequest request) {
       order.on_paid(outcome.paid_address, outcome.payment->price, outcome.is_charged);
     }
   }
+  // The ledger may still receive an earlier request with the quotes of these.
+  std::erase_if(batch, [](const auto& order) { return order->is_withdrawn; });
   if (const auto addresses = list_offered_addresses(batch);
       is_answered && !addresses.empty() && context_.options.on_payments_answered)
     context_.options.on_payments_answered(batch_id, addresses);
@@ -263,6 +273,8 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   do {
     response = co_await context_.ledger.call(request, kLedgerCallTimeout);
     ledger_failure_ = response ? "" : response.error().message;
+    if (!response && response.error().code == ErrorCode::kLedgerUnavailable)
+      withdraw_cancelled_orders(batch, request);
   } while (!response && response.error().code == ErrorCode::kLedgerUnavailable);
   is_ledger_unavailable_ = false;
   if (!response) co_return std::unexpected(std::move(response).error());

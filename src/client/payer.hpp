@@ -42,6 +42,7 @@ class Payer {
   struct Order : PaymentOrder {
     Condition finished;
     std::optional<Result<PaymentOutcome>> result;
+    bool is_withdrawn = false;  // The last request had no quotes for it.
   };
   using Batch = std::vector<std::shared_ptr<Order>>;
 

@@ -26,6 +26,8 @@ struct Budget {
   Amount unconfirmed_amount{};  // Of those that were sent, and that the ledger has not answered.
   size_t rank = 0;              // The chunks of a job with a lower rank pass those of the others.
   std::set<ChunkAddress> unconfirmed_addresses{};
+  // Set by the job. The repetitions of its unanswered payments then only ask for their outcome.
+  bool is_cancelled = false;
 };
 
 // `is_charged` is false if an earlier call or run has paid for the chunk.

@@ -20,6 +20,8 @@ struct ApiContext {
   BandwidthLimit& bandwidth_limit;
   const DaemonOptions& options;
   Result<std::shared_ptr<AccountServices>> services = make_busy_error("the daemon is starting");
+  // An edit holds it from its check of what the page has shown to its commit.
+  Semaphore edit_mutex{loop, 1};
 };
 
 // A Job for one request. It keeps its Account open.

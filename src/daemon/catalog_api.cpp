@@ -194,6 +194,7 @@ Task<Result<LinkPath>> check_shown_entry(const RequestJob& request, const ApiArg
 }
 
 Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments) {
+  const Semaphore::Permit lock = co_await context.edit_mutex.acquire();
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const LinkPath source, co_await check_shown_entry(request, arguments));
   const std::string path = arguments.get_text("path");
@@ -211,6 +212,7 @@ Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments
 }
 
 Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& arguments) {
+  const Semaphore::Permit lock = co_await context.edit_mutex.acquire();
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_RETURN_IF_ERROR(co_await check_shown_entry(request, arguments));
   co_return co_await format_edit(
@@ -219,17 +221,24 @@ Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& argumen
 
 // The argument "link" is that of the edit to revert, so a repeated request reverts no other.
 Task<Result<Json>> undo_edit(ApiContext& context, const ApiArguments& arguments) {
+  const Semaphore::Permit lock = co_await context.edit_mutex.acquire();
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const std::string link, arguments.require_text("link"));
   Catalog& catalog = request.account.get_catalog();
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(*request.job));
-  const auto project = catalog.get_index().find_link(link);
-  const Json edit = project ? describe_last_edit(catalog.get_index(), project->link()) : Json();
-  if (edit.is_null() || edit["link"] != link) {
+  const auto is_last_edit = [&] {
+    const auto project = catalog.get_index().find_link(link);
+    const Json edit = project ? describe_last_edit(catalog.get_index(), project->link()) : Json();
+    return !edit.is_null() && edit["link"] == link;
+  };
+  if (!is_last_edit()) {
     co_return make_error(
         ErrorCode::kSourceChanged,
         "nothing was done now, because that edit is already undone, or is no longer the last");
   }
+  const Result<Json> result = co_await format_edit(request.account.undo_edit(*request.job, link));
+  // That call only completes an earlier undo whose answer was lost, if there is one.
+  if (!result || !is_last_edit()) co_return result;
   co_return co_await format_edit(request.account.undo_edit(*request.job, link));
 }
 

@@ -93,11 +93,15 @@ Task<> DirectoryWatcher::run_audits(WatchState& state) {
     const TimePoint start_time = loop_.get_time();
     const AuditOutcome outcome = co_await audit_watched_files(
         loop_, account_, store_, state.watch, std::exchange(state.audit_candidates, {}));
-    for (const uint64_t fingerprint : outcome.saved_fingerprints) {
-      const auto seen = state.seen_files.find(fingerprint);
-      if (seen != state.seen_files.end() && seen->second.file_id_time <= start_time)
-        seen->second.is_audited = true;
-    }
+    const auto set_flag = [&](const std::vector<uint64_t>& fingerprints, bool SeenFile::* flag) {
+      for (const uint64_t fingerprint : fingerprints) {
+        const auto seen = state.seen_files.find(fingerprint);
+        if (seen != state.seen_files.end() && seen->second.file_id_time <= start_time)
+          seen->second.*flag = true;
+      }
+    };
+    set_flag(outcome.saved_fingerprints, &SeenFile::is_audited);
+    set_flag(outcome.unsaved_fingerprints, &SeenFile::was_unsaved);
     state.audit_candidates.clear();
     state.release_count += outcome.has_released_files ? 1 : 0;
     state.audit_result = outcome.result;
@@ -126,10 +130,11 @@ Task<Result<>> DirectoryWatcher::scan_directory(WatchState& state) {
     // The card may have been exchanged between two scans.
     if (std::exchange(seen.file_id, file.file_id) != file.file_id) {
       seen.file_id_time = end_time;
-      seen.is_audited = false;
+      seen.is_audited = seen.was_unsaved = false;
     }
     if (seen.first_seen_time > latest_stable_time) continue;
-    if (!seen.is_audited) state.audit_candidates.push_back({file, seen.has_coarse_times});
+    if (!seen.is_audited)
+      state.audit_candidates.push_back({file, seen.has_coarse_times && !seen.was_unsaved});
     stable_files.push_back(std::move(file));
   }
   // An unreadable file would fail the job of the others.

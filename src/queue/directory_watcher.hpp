@@ -25,6 +25,7 @@ class DirectoryWatcher {
     uint64_t file_id = 0;
     TimePoint file_id_time;  // When it was first seen with `file_id`.
     bool is_audited = false;
+    bool was_unsaved = false;  // With `file_id`, so its job has read this very file.
   };
 
   struct WatchState {

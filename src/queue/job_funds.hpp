@@ -19,12 +19,11 @@ class JobFunds {
   // Follows a run that has read the source in vain.
   void record_refusal(TimePoint time, Duration run_duration);
 
+  bool has_pending_payments() const { return budget_ && !budget_->unconfirmed_addresses.empty(); }
   // Returns whether a new instance would do the same.
   bool is_idle(TimePoint time) const { return !has_pending_payments() && time >= refusal_expiry_; }
 
  private:
-  bool has_pending_payments() const { return budget_ && budget_->unconfirmed_amount > Amount(); }
-
   std::shared_ptr<const Budget> budget_;                    // Of the last run that could pay.
   std::optional<std::pair<Amount, uint64_t>> tried_funds_;  // A balance and a selection id.
   TimePoint refusal_expiry_{};

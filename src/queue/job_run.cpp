@@ -192,10 +192,11 @@ Task<Result<>> JobRun::save_card(PutOptions options) {
   co_return co_await explain_outcome(outcome);
 }
 
-Task<Result<>> JobRun::save_watched_files(PutOptions options) {
+Task<Result<>> JobRun::save_watched_files(PutOptions common_options) {
   WatchUpload upload(*job_, context_.store, record_);
   std::optional<PutOutcome> first_outcome;
   while (true) {
+    PutOptions options = common_options;
     const Result<> selected = co_await job_->run_cancellable(upload.select_files(options));
     is_device_absent_ = upload.is_directory_absent();
     CO_RETURN_IF_ERROR(selected);
@@ -203,10 +204,9 @@ Task<Result<>> JobRun::save_watched_files(PutOptions options) {
       CO_RETURN_IF_ERROR(co_await job_->run_cancellable(
           funds_.check_balance(*job_, record_, upload.get_selection_id())));
     }
-    const PutOutcome outcome = co_await put_source(options);
+    const PutOutcome outcome = co_await put_source(std::move(options));
     if (!first_outcome) first_outcome = outcome;
-    if (!outcome.result && !is_device_absent_ &&
-        co_await upload.narrow_selection(outcome.result.error()))
+    if (!outcome.result && !is_device_absent_ && co_await upload.narrow_selection(outcome))
       continue;
     CO_RETURN_IF_ERROR(co_await upload.record_outcome(outcome));
     // The deposit should cover all of the job's files.

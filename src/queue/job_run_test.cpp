@@ -58,6 +58,30 @@ TEST_F(JobRunTest, LimitCountsWhatOnlyTheJobsRecordKnowsAsPaid) {
   EXPECT_EQ(decode_error(read_job(1).error()).code, ErrorCode::kSpendingLimit);
 }
 
+TEST_F(JobRunTest, CancelledJobCountsAPaymentThatIsAnsweredLater) {
+  const int64_t id = add_job(write_card("A001", 1, 3 * kMiB));
+  laptop.transports.drops_payment_answers = true;
+  world.run_for(10s);
+  ASSERT_TRUE(store->control_job(id, JobCommand::kCancel, 0));
+  world.run_for(1min);
+  ASSERT_EQ(read_job(id).paid_amount(), 0);
+  laptop.transports.drops_payment_answers = false;
+  world.run_for(2min);
+  EXPECT_GT(read_job(id).paid_amount(), 0);
+  EXPECT_EQ(read_job(id).paid_amount(), fetch_spent_amount().value);
+}
+
+TEST_F(JobRunTest, CancelledJobPaysNothingWhenTheLedgerReturns) {
+  const int64_t id = add_job(write_card("A001", 1, 3 * kMiB));
+  laptop.transports.drops_payment_requests = true;
+  world.run_for(10s);
+  ASSERT_TRUE(store->control_job(id, JobCommand::kCancel, 0));
+  world.run_for(2min);
+  laptop.transports.drops_payment_requests = false;
+  world.run_for(2min);
+  EXPECT_EQ(fetch_spent_amount(), Amount());
+}
+
 TEST_F(JobRunTest, RepeatedRequestLowersTheLimitOfItsRunningJob) {
   laptop.host.is_online = false;
   const std::string path = write_card("A001", 1);

@@ -4,6 +4,7 @@
 #include "queue/copy_drives.hpp"
 #include "queue/source_samples.hpp"
 #include "upload/source_identity.hpp"
+#include "verify/secret_search.hpp"
 
 namespace larkspur {
 namespace {
@@ -44,6 +45,8 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
     CO_RETURN_IF_ERROR(check_self_contained(snapshot));
   CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
   CO_RETURN_IF_ERROR(co_await examine_copied_cards(loop, home, snapshot.get_resolved_root()));
+  if (const Result<Secret> secret = home.read_secret())
+    CO_RETURN_IF_ERROR(co_await check_no_recovery_kit(loop, snapshot, *secret));
   CopyOptions copy_options{{}, options.name().empty() ? snapshot.get_name() : options.name()};
   for (std::string& directory : *options.mutable_copy_directories())
     directory = copy_options.directories.emplace_back(resolve_existing_prefix(directory)).string();

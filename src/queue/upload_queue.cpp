@@ -58,9 +58,22 @@ Task<> UploadQueue::start_settlements(TaskScope& settlements) {
   }
 }
 
+Task<> UploadQueue::store_late_charges() {
+  while (true) {
+    co_await sleep_for(loop_, kPollInterval);
+    for (const auto& [id, team] : std::map(unanswered_teams_)) {
+      if (funds_.contains(id) && funds_.at(id).has_pending_payments()) continue;
+      unanswered_teams_.erase(id);
+      if (const Result<Account*> account = context_.account.open_team(team))
+        std::ignore = co_await store_charges(*(*account)->create_job());
+    }
+  }
+}
+
 Task<> UploadQueue::run_jobs() {
   TaskScope settlements(loop_);
   co_await start_settlements(settlements);
+  settlements.spawn(store_late_charges());
   Result<> previous_result;
   while (!is_stopping_ || !runs_.empty()) {
     is_step_requested_ = false;
@@ -104,6 +117,7 @@ void UploadQueue::finish_run(int64_t id) {
   } else {
     retries_.erase(id);
   }
+  if (funds_[id].has_pending_payments()) unanswered_teams_[id] = run.get_record().options().team();
   runs_.erase(id);
   std::erase_if(funds_, [&](const auto& item) {
     return !runs_.contains(item.first) && item.second.is_idle(loop_.get_time());

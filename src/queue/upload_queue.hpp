@@ -34,6 +34,8 @@ class UploadQueue {
   Task<> start_settlements(TaskScope& settlements);
   Task<> settle_payments(std::unique_ptr<Job> job, std::vector<JobPayment> payments);
   Task<Result<>> store_charges(Job& job);
+  // Adds to the cost of a job without a run the payments that the ledger has answered since.
+  Task<> store_late_charges();
   void finish_run(int64_t id);
   bool can_copy(const QueuedJob& job) const;
   void start_run_if_due(const QueuedJob& job);
@@ -46,6 +48,8 @@ class UploadQueue {
   std::vector<QueuedJob> runnable_jobs_;  // As last read from the store.
   std::map<int64_t, Retry> retries_;
   std::map<int64_t, JobFunds> funds_;
+  std::map<int64_t, std::string>
+      unanswered_teams_;  // Of the ended runs with pending payments, by job.
   bool is_busy_ = false;
   bool is_stopping_ = false;
   bool is_step_requested_ = false;

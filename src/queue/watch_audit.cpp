@@ -15,7 +15,7 @@ using FilesByJob = std::map<int64_t, std::vector<WatchedFile>>;
 
 struct AuditPlan {
   FilesByJob files;
-  std::vector<uint64_t> trusted_fingerprints;
+  AuditOutcome outcome;  // For the other files.
 };
 
 Result<AuditPlan> plan_audit(const std::shared_ptr<QueueStore>& store, const wire::Watch& watch,
@@ -24,9 +24,12 @@ Result<AuditPlan> plan_audit(const std::shared_ptr<QueueStore>& store, const wir
   AuditPlan plan;
   for (const auto& [file, has_coarse_times] : candidates) {
     const auto [first, last] = versions.equal_range(file.fingerprint);
-    if (first == last) continue;
+    if (first == last) {
+      plan.outcome.unsaved_fingerprints.push_back(file.fingerprint);
+      continue;
+    }
     if (!has_coarse_times && first->second.is_confirmed) {
-      plan.trusted_fingerprints.push_back(file.fingerprint);
+      plan.outcome.saved_fingerprints.push_back(file.fingerprint);
       continue;
     }
     const uint64_t hash = compute_sample_hash(watch.directory(), file);
@@ -120,7 +123,7 @@ Task<AuditOutcome> audit_watched_files(EventLoop& loop, Account& account, QueueS
     outcome.result = std::unexpected(plan.error());
     co_return outcome;
   }
-  outcome.saved_fingerprints = std::move(plan->trusted_fingerprints);
+  outcome = std::move(plan->outcome);
   for (const auto& [job_id, files] : plan->files) {
     const Result<> result = co_await audit_job(loop, account, store, job_id, files, outcome);
     if (!result) {

@@ -14,6 +14,7 @@ struct AuditCandidate {
 
 struct AuditOutcome {
   std::vector<uint64_t> saved_fingerprints;
+  std::vector<uint64_t> unsaved_fingerprints;  // No saved job has these yet.
   bool has_released_files = false;
   Result<> result;  // Names a job whose upload cannot be read now.
 };

@@ -101,6 +101,16 @@ TEST_F(WatchTest, FilesThatExceedTheLimitOnlyTogetherAreNotDivided) {
   EXPECT_EQ(fetch_spent_amount(), Amount());
 }
 
+TEST_F(WatchTest, RecoveryKitHoldsUpNoOthers) {
+  write_clip(card / "clip.mov", 1, 100'000);
+  ASSERT_TRUE(home.write_kit_copy(card / "kit.txt"));
+  add_watch();
+  start_watcher();
+  world.run_for(2min);
+  EXPECT_THAT(fetch_tree("Film/A001"), ElementsAre(Key("clip.mov")));
+  EXPECT_THAT(get_watch_error(), HasSubstr("kit.txt"));
+}
+
 TEST_F(WatchTest, FileThatNoUploadCanSaveHoldsUpNoOthers) {
   fs::path directory = card;
   for (size_t depth = 0; depth < kMaxSourceDepth; ++depth) directory /= "d";

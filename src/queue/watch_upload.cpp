@@ -42,6 +42,11 @@ Task<Result<>> WatchUpload::select_files(PutOptions& options) {
   CO_RETURN_IF_ERROR(co_await release_replaced_files());
   options.selection = select_paths(list_selected_files());
   options.on_scanned = std::bind_front(&WatchUpload::check_scan, this);
+  has_had_turn_ = false;
+  options.acquire_upload_turn = [this, acquire_turn = options.acquire_upload_turn] {
+    has_had_turn_ = true;
+    return acquire_turn();
+  };
   if (!files_.empty()) co_return {};
   co_return make_error(ErrorCode::kSourceChanged,
                        "the job's files in '{}' were changed or removed before their upload",
@@ -59,12 +64,22 @@ Task<Result<>> WatchUpload::check_scan(const SourceOutcome& outcome) {
   co_return {};
 }
 
-Task<bool> WatchUpload::narrow_selection(Error error) {
+bool WatchUpload::is_failure_of_file(const PutOutcome& outcome) const {
+  // Before its turn an upload has used only its files, of which it refuses a recovery kit.
+  const ErrorCode code = outcome.result.error().code;
+  return code == ErrorCode::kSourceUnreadable ||
+         (code == ErrorCode::kInvalidArgument && !has_had_turn_);
+}
+
+Task<bool> WatchUpload::narrow_selection(const PutOutcome& outcome) {
+  const ErrorCode code = outcome.result.error().code;
   const size_t count = std::min(files_.size(), max_selected_count_);
   size_t narrowed_count = 0;
-  if (error.code == ErrorCode::kSourceUnreadable || error.code == ErrorCode::kInsufficientFunds) {
+  // Without --max-total, the limit is a member's budget.
+  if (is_failure_of_file(outcome) || code == ErrorCode::kInsufficientFunds ||
+      (code == ErrorCode::kSpendingLimit && !record_.options().has_max_total())) {
     narrowed_count = count / 2;
-  } else if (error.code == ErrorCode::kSpendingLimit && record_.options().has_max_total()) {
+  } else if (code == ErrorCode::kSpendingLimit) {
     // Dividing files that exceed the limit only together would evade it.
     const auto price = co_await job_.get_client().estimate_cost(1, *job_.get_budget());
     if (!price) co_return false;
@@ -81,7 +96,7 @@ Task<bool> WatchUpload::narrow_selection(Error error) {
 
 Task<Result<>> WatchUpload::record_outcome(const PutOutcome& outcome) {
   if (!outcome.result) {
-    if (outcome.result.error().code != ErrorCode::kSourceUnreadable) co_return {};
+    if (!is_failure_of_file(outcome)) co_return {};
     // A failed job keeps its files.
     co_return co_await retain_files(list_selected_files());
   }

@@ -14,19 +14,22 @@
 namespace larkspur {
 
 // Gets only the addresses of `absent_records` from the ledger, as after a restore. It can also
-// lose the answers to payments.
+// lose payments, or the answers to them.
 class RecordDroppingTransport final : public ForwardingTransport {
  public:
   RecordDroppingTransport(std::unique_ptr<Transport> transport,
                           const std::set<ChunkAddress>& absent_records,
-                          const bool& drops_payment_answers)
+                          const bool& drops_payment_answers, const bool& drops_payment_requests)
       : ForwardingTransport(*transport),
         owned_transport_(std::move(transport)),
         absent_records_(absent_records),
-        drops_payment_answers_(drops_payment_answers) {}
+        drops_payment_answers_(drops_payment_answers),
+        drops_payment_requests_(drops_payment_requests) {}
 
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override {
+    if (method == Rpc<wire::PayRequest>::kMethod && drops_payment_requests_)
+      co_return make_error(ErrorCode::kTimeout, "the request is lost");
     CO_ASSIGN_OR_RETURN(CallResult result, co_await ForwardingTransport::call(
                                                destination, method, std::move(request), options));
     if (method == Rpc<wire::PayRequest>::kMethod && drops_payment_answers_)
@@ -44,6 +47,7 @@ class RecordDroppingTransport final : public ForwardingTransport {
   std::unique_ptr<Transport> owned_transport_;
   const std::set<ChunkAddress>& absent_records_;
   const bool& drops_payment_answers_;
+  const bool& drops_payment_requests_;
 };
 
 // The faults of one computer's connections.
@@ -92,12 +96,13 @@ class SimulatedTransports final : public TransportFactory {
             std::make_unique<sim::SimulatedTransport>(world_.get_network(), host_,
                                                       key_pair.public_key, std::nullopt),
             target == Target::kNodes, faults),
-        absent_records, drops_payment_answers);
+        absent_records, drops_payment_answers, drops_payment_requests);
   }
   ClientOptions make_client_options() const override { return {}; }
 
   std::set<ChunkAddress> absent_records;
   bool drops_payment_answers = false;
+  bool drops_payment_requests = false;
   ConnectionFaults faults;
 
  private:

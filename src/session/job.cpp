@@ -47,6 +47,7 @@ ProgressSnapshot Job::sample_progress() {
 
 Task<> Job::cancel(Error reason) {
   cancellation_reason_ = std::move(reason);
+  budget_->is_cancelled = true;
   cancellation_changed_.notify_all();
   while (cancellable_count_ > 0) co_await cancellation_changed_.wait();
 }

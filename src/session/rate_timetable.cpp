@@ -79,6 +79,8 @@ bool RateTimetable::has_limit() const {
 RateLimits RateTimetable::get_limits(UnixTime time) const {
   const std::time_t seconds = to_unix_seconds(time);
   std::tm fields{};
+  // Without it, localtime_r keeps the zone in which the process has started.
+  tzset();
   localtime_r(&seconds, &fields);
   return get_limits(fields.tm_wday * kMinutesPerDay + fields.tm_hour * 60 + fields.tm_min);
 }

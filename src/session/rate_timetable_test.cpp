@@ -33,6 +33,19 @@ TEST(RateTimetable, PrefersTheEntryOfADay) {
   EXPECT_EQ(get_limits("Monday-08:00,1M Fri-19:00,4M", kSunday, 12).upload, 4 * kMiB);
 }
 
+TEST(RateTimetable, FollowsAChangeOfTheTimeZone) {
+  const RateTimetable timetable = RateTimetable::from_text("08:00,2M 19:00,off").value();
+  // A child process keeps the other tests' zone unchanged.
+  const auto compare_zones = [&] {
+    setenv("TZ", "UTC0", 1);
+    tzset();
+    const RateLimits earlier = timetable.get_limits(UnixTime());
+    setenv("TZ", "JST-9", 1);
+    std::_Exit(!earlier.upload && timetable.get_limits(UnixTime()).upload == 2 * kMiB ? 0 : 1);
+  };
+  EXPECT_EXIT(compare_zones(), testing::ExitedWithCode(0), "");
+}
+
 TEST(RateTimetable, RefusesMalformedText) {
   for (const char* text : {"", "24:00,1M", "08:60,1M", "08:00", "08:00,", "08:00,1M 19:00",
                            "Mox-08:00,1M", "08:00,0", "08:00,1M,19:00,off"}) {

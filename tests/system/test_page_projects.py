@@ -1,5 +1,7 @@
 """The pages act on what they show, and only once."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
@@ -56,6 +58,15 @@ def test_double_click_undoes_one_edit(client, pages):
     assert pages.accept_alert() == "Undo the removal of 'Day02'?"
     pages.wait_for_text("Undone: the removal of 'Day02'")
     assert "already undone" in pages.api.call_method("undo-edit", link=link)[1]["error"]["message"]
+    assert list_paths(client) == ["Day02/A002/clip.mov"]
+
+
+def test_concurrent_requests_undo_one_edit(client, pages):
+    client.run_command("rm", "Film/Day01")
+    link = client.run_command("rm", "Film/Day02")["link"]
+    with ThreadPoolExecutor() as executor:
+        calls = [executor.submit(pages.api.call_method, "undo-edit", link=link) for _ in range(3)]
+    assert [call.result()[0] for call in calls].count(200) == 1
     assert list_paths(client) == ["Day02/A002/clip.mov"]
 
 

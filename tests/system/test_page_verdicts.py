@@ -70,6 +70,22 @@ def test_card_with_excluded_clips_has_no_plain_verdict(client, open_pages, card)
     pages.wait_for_text("0 of 1 card safe to erase")
 
 
+def test_card_with_the_recovery_kit_is_refused(client, open_pages, card):
+    pages = open_pages(client.home)
+    pages.press_button("Account")
+    pages.press_button("Save another copy")
+    pages.type_text("path", f"{card}{Keys.ENTER}", "dialog")
+    pages.accept_alert()
+    pages.wait_for_text("Saved as")
+    pages.press_button("Cards")
+    pages.choose_path("Choose a folder", card)
+    pages.wait_for_text("Saving them costs about")
+    pages.press_button("Start")
+    assert "larkspur-recovery-kit" in pages.find_visible("//dialog//*[@role = 'alert']").text
+    assert "--exclude" not in pages.read_text()
+    assert list_jobs(client) == {}
+
+
 def test_deleted_copy_is_unverified(client, open_pages, tmp_path):
     pages = open_pages(client.home)
     pages.api.call_method("set-bwlimit", bwlimit="100K")
