@@ -3,6 +3,7 @@
 #include "archive/writer.hpp"
 #include "daemon/api.hpp"
 #include "protocol/payment_code.hpp"
+#include "queue/card_check.hpp"
 #include "queue/queue_requests.hpp"
 #include "queue/verdict_review.hpp"
 
@@ -27,6 +28,7 @@ Json format_page_job(const QueuedJob& job) {
       is_listed ? join_path(split_path(review.project_name() + "/" + review.path())) : "");
   item.update(
       {{"has_verdict", has_verdict(job)},
+       {"is_damaged", is_damaged(job)},
        {"is_withdrawn", review.has_withdrawal()},
        {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
        {"omissions", job.omissions()},
@@ -157,7 +159,11 @@ Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments
   if (!has_verdict(job))
     co_return make_error(ErrorCode::kNotChecked, "job {} has no verdict: DO NOT ERASE its card",
                          id);
-  CO_ASSIGN_OR_RETURN(const bool is_same, co_await is_same_card(context.loop, context.home, job));
+  CO_ASSIGN_OR_RETURN(const auto services, context.services);
+  CO_ASSIGN_OR_RETURN(Account* const account,
+                      services->get_account().open_team(job.options().team()));
+  CO_ASSIGN_OR_RETURN(const bool is_same,
+                      co_await is_same_card(*account->create_job({.retry_duration = 10s}), job));
   CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(
       context.loop, &QueueStore::modify_job, id,
       [is_same](QueuedJob& stored) { stored.set_has_other_card(!is_same); }));

@@ -1,3 +1,4 @@
+#include "queue/card_check.hpp"
 #include "queue/completion_hook.hpp"
 #include "queue/queue_fixture.hpp"
 #include "queue/verdict_review.hpp"
@@ -178,6 +179,26 @@ TEST_F(JobRunTest, VerdictFollowsTheEditsOfItsProject) {
   EXPECT_FALSE(is_safe_after(run_job(laptop, &Account::remove_entry, "Film/Day01/A001/CLIPS")));
   EXPECT_TRUE(is_safe_after(run_job(laptop, &Account::undo_edit, "Film")));
   EXPECT_FALSE(is_safe_after(run_job(laptop, &Account::forget_upload, "Film")));
+}
+
+TEST_F(JobRunTest, RemovalThroughAnEarlierLinkTakesNoLaterCard) {
+  wire::UploadOptions options;
+  options.set_project_path("Film/Day02");
+  for (const int index : {1, 2}) add_job(write_card(fmt::format("A00{}", index), index), options);
+  world.run_for(1min);
+  const auto remove_entry = [&](const std::string& path) {
+    return get_outcome_name(run_job(laptop, &Account::remove_entry, read_job(1).link() + path));
+  };
+  EXPECT_EQ(remove_entry("/Day02"), "source_changed");
+  EXPECT_EQ(remove_entry("/Day02/A001"), "success");
+}
+
+TEST_F(JobRunTest, CardCheckGivesNoAnswerForAnUpdate) {
+  wire::UploadOptions options = make_options();
+  options.set_is_update(true);
+  const int64_t id = add_job(write_card("A001", 1), options);
+  world.run_for(1min);
+  EXPECT_FALSE(world.run_task(is_same_card(*laptop.account->create_job(), read_job(id))));
 }
 
 TEST_F(JobRunTest, ListHasFailedJobsAndThoseThatEndedLast) {

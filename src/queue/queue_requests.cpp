@@ -73,19 +73,6 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
   co_return job;
 }
 
-Task<Result<bool>> is_same_card(EventLoop& loop, Home home, QueuedJob job) {
-  const auto& excluded = job.options().excluded();
-  CO_ASSIGN_OR_RETURN(const auto snapshot,
-                      co_await SourceSnapshot::scan_tree(
-                          loop, job.source(), PathPatterns({excluded.begin(), excluded.end()}),
-                          home.get_directory()));
-  CO_ASSIGN_OR_RETURN(const SourceIdentity identity, co_await identify_source(loop, snapshot));
-  CO_RETURN_IF_ERROR(co_await examine_copied_cards(loop, home, snapshot.get_resolved_root()));
-  if (identity == SourceIdentity{job.volume_id(), job.fingerprint()}) co_return true;
-  if (snapshot.has_user_data()) co_return false;
-  co_return make_error(ErrorCode::kSourceUnreadable, "no card is mounted on '{}'", job.source());
-}
-
 Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory,
                                   wire::UploadOptions options, Duration settle_duration) {
   RETURN_IF_ERROR(File::open(directory, FileAccess::kDirectory));

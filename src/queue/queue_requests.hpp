@@ -16,9 +16,6 @@ Result<> assign_team(const Home& home, const std::string& team, wire::UploadOpti
 Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path,
                                     wire::UploadOptions options);
 
-// Returns whether the source has the identity of `job` now. Fails if no card is there.
-Task<Result<bool>> is_same_card(EventLoop& loop, Home home, QueuedJob job);
-
 // Blocks. A file is saved once it has not changed for `settle_duration`.
 Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory,
                                   wire::UploadOptions options, Duration settle_duration);

@@ -22,6 +22,9 @@ inline bool needs_copies(const QueuedJob& job) {
 inline bool has_verdict(const QueuedJob& job) {
   return job.is_safe_to_erase() && !job.review().has_withdrawal();
 }
+inline bool is_damaged(const QueuedJob& job) {
+  return job.review().withdrawal().code() == std::to_underlying(ErrorCode::kUnavailable);
+}
 // Returns whether that verdict also holds for what was last seen at the job's path.
 inline bool is_source_safe_to_erase(const QueuedJob& job) {
   return has_verdict(job) && !job.has_other_card();

@@ -12,6 +12,14 @@ constexpr Duration kSettlementRetryDelay = 30s;
 constexpr size_t kMaxCopyingCount = 2;
 constexpr size_t kMaxFinishingCount = 4;
 
+// Covers what a repeated `queue add` changes.
+std::string serialize_settings(const QueuedJob& job) {
+  QueuedJob settings;
+  *settings.mutable_options() = job.options();
+  *settings.mutable_copy_drives() = job.copy_drives();
+  return settings.SerializeAsString();
+}
+
 }  // namespace
 
 UploadQueue::UploadQueue(EventLoop& loop, Account& account, QueueStore& store,
@@ -147,10 +155,9 @@ void UploadQueue::start_run_if_due(const QueuedJob& job) {
 
 void UploadQueue::schedule_runs() {
   for (auto& [id, run] : runs_) {
-    // A repeated `queue add` may have changed the limits.
     const auto job = std::ranges::find(runnable_jobs_, id, &QueuedJob::id);
     if (job == runnable_jobs_.end() ||
-        job->options().SerializeAsString() != run.get_record().options().SerializeAsString())
+        serialize_settings(*job) != serialize_settings(run.get_record()))
       run.request_stop();
   }
   bool has_next_job = false;  // An earlier job is to get the next turn.

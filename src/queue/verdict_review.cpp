@@ -1,6 +1,7 @@
 #include "queue/verdict_review.hpp"
 
 #include "catalog/edit_history.hpp"
+#include "verify/verdict_log.hpp"
 
 namespace larkspur {
 namespace {
@@ -18,7 +19,7 @@ Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& ind
     co_return review;
   }
   CO_RETURN_IF_ERROR(index.check_decided(project->link()));
-  if (project->link() == record.review().project_link()) {
+  if (project->link() == record.review().project_link() && !is_damaged(record)) {
     review = record.review();
   } else {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
@@ -31,6 +32,16 @@ Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& ind
     review.set_path(find_present_path(index, location).value_or(record.path()));
   }
   review.set_project_name(project->name());
+  CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *project));
+  if (!review.has_withdrawal() && verdict.result() == "damaged" &&
+      (is_within_path(review.path(), verdict.path()) ||
+       is_within_path(verdict.path(), review.path()))) {
+    *review.mutable_withdrawal() = encode_error(
+        {ErrorCode::kUnavailable,
+         fmt::format(
+             "a verification has found '{}' damaged; save the card again, and verify that upload",
+             project->name())});
+  }
   co_return review;
 }
 

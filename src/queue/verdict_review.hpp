@@ -3,7 +3,8 @@
 #include "queue/queue_store.hpp"
 #include "sdk/account.hpp"
 
-// A verdict holds only while a name in the catalog leads to the card's files.
+// A verdict holds only while a name in the catalog leads to the card's files, and no
+// verification has found them damaged.
 namespace larkspur {
 
 // Updates the review of each of `jobs` that has had a verdict, there and in `store`. Returns the

@@ -1,9 +1,21 @@
 #include "queue/watch_upload.hpp"
 
+#include "archive/writer.hpp"
 #include "queue/watch_listing.hpp"
 #include "queue/watched_samples.hpp"
 
 namespace larkspur {
+namespace {
+
+// Of an upload that has only `file`. The project's manifest needs about as many as an empty upload.
+uint64_t estimate_chunk_count(const WatchedFile& file) {
+  const auto entries = std::make_shared<std::vector<SourceEntry>>(1);
+  entries->front().size = file.size;
+  return estimate_max_chunk_count(SourceSnapshot::from_entries({}, entries, {}, {})) +
+         estimate_max_chunk_count(SourceSnapshot());
+}
+
+}  // namespace
 
 std::vector<WatchedFile> WatchUpload::list_selected_files() const {
   const auto selected = std::span(files_).first(std::min(files_.size(), max_selected_count_));
@@ -86,7 +98,7 @@ Task<bool> WatchUpload::narrow_selection(const PutOutcome& outcome) {
     const int64_t max_chunk_count =
         record_.options().max_total() / std::max<int64_t>(price->expected_amount.value, 1);
     narrowed_count = std::ranges::count_if(files_, [&](const WatchedFile& file) {
-      return std::cmp_less(file.size / kMaxChunkSize, max_chunk_count);
+      return std::cmp_less_equal(estimate_chunk_count(file), max_chunk_count);
     });
   }
   if (narrowed_count == 0 || narrowed_count >= count) co_return false;

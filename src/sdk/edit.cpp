@@ -1,6 +1,7 @@
 #include "archive/tree_edits.hpp"
 #include "catalog/edit_history.hpp"
 #include "catalog/location.hpp"
+#include "home/pasted_text.hpp"
 #include "sdk/account.hpp"
 #include "upload/project_commit.hpp"
 
@@ -54,11 +55,25 @@ Task<OptionalChange> compute_move(std::string source, std::string destination,
   co_return co_await apply_move(editor, root, std::move(path), std::move(new_path));
 }
 
-Task<OptionalChange> compute_removal(std::string typed_path, const wire::CatalogEntry& project,
-                                     TreeEditor& editor) {
+// A removal through an earlier link must take nothing that the user could not see there.
+Task<Result<>> check_same_entry(ArchiveReader& reader, Link seen_root, Link root,
+                                std::string path) {
+  const Result<Entry> seen = co_await reader.open_entry({seen_root, path});
+  if (!seen && seen.error().code != ErrorCode::kNotFound) co_return std::unexpected(seen.error());
+  CO_ASSIGN_OR_RETURN(const Entry present, co_await reader.open_entry({root, path}));
+  if (seen && is_same_entry(*seen, present)) co_return {};
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "nothing was removed, because '{}' has changed since that link", path);
+}
+
+Task<OptionalChange> compute_removal(std::string typed_path, std::optional<Link> seen_root,
+                                     const wire::CatalogEntry& project, TreeEditor& editor) {
   CO_ASSIGN_OR_RETURN(const Link root, Link::from_text(project.link()));
   CO_ASSIGN_OR_RETURN(const auto path,
                       co_await resolve_stored_names(editor.get_reader(), root, typed_path));
+  if (seen_root && *seen_root != root)
+    CO_RETURN_IF_ERROR(
+        co_await check_same_entry(editor.get_reader(), *seen_root, root, join_path(path)));
   CO_RETURN_IF_ERROR(co_await editor.take_entry(path));
   co_return TreeChange{join_path(path), describe_removal(join_path(path))};
 }
@@ -172,9 +187,13 @@ Task<Result<EditOutcome>> Account::remove_entry(Job& job, std::string location) 
         ErrorCode::kInvalidArgument,
         "expected NAME/PATH; `larkspur forget` removes a whole upload from the catalog");
   }
-  co_return co_await commit_project(
-      job, get_catalog(), job.get_reader(),
-      {target.project, std::bind_front(compute_removal, target.path), {}, "rm " + target.path});
+  std::optional<Link> seen_root;
+  if (const auto given = parse_pasted_link(location)) seen_root = given->link;
+  co_return co_await commit_project(job, get_catalog(), job.get_reader(),
+                                    {target.project,
+                                     std::bind_front(compute_removal, target.path, seen_root),
+                                     {},
+                                     "rm " + target.path});
 }
 
 Task<Result<EditOutcome>> Account::undo_edit(Job& job, std::string upload) {

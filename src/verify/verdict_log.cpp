@@ -33,22 +33,6 @@ bool merge_verdict(const wire::Verdict& previous, wire::Verdict& verdict, bool i
          split_path(common_path) == split_path(verdict.path());
 }
 
-// Returns the latest verdict of the catalog or of this home that applies to `upload`.
-Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
-                                         const wire::CatalogEntry& upload) {
-  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(job.get_state()));
-  wire::Verdict latest = upload.verdict();
-  for (const auto& [link, verdict] : verdicts) {
-    const auto successor = index.find_link(link);
-    if (!successor || successor->link() != upload.link()) continue;
-    if (link == upload.link() ? verdict.unix_time_s() >= latest.unix_time_s()
-                              : !is_good(verdict) && verdict.unix_time_s() > latest.unix_time_s()) {
-      latest = verdict;
-    }
-  }
-  co_return latest;
-}
-
 // Also true if the path now leads to another copy of a card, or to none.
 Task<Result<bool>> has_grown(Job& job, const LinkPath& location, const wire::CatalogEntry& upload) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
@@ -107,6 +91,21 @@ Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire
 }
 
 }  // namespace
+
+Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
+                                         const wire::CatalogEntry& upload) {
+  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(job.get_state()));
+  wire::Verdict latest = upload.verdict();
+  for (const auto& [link, verdict] : verdicts) {
+    const auto successor = index.find_link(link);
+    if (!successor || successor->link() != upload.link()) continue;
+    if (link == upload.link() ? verdict.unix_time_s() >= latest.unix_time_s()
+                              : !is_good(verdict) && verdict.unix_time_s() > latest.unix_time_s()) {
+      latest = verdict;
+    }
+  }
+  co_return latest;
+}
 
 Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
                       uint64_t skipped_count, bool is_sampled) {

@@ -20,6 +20,9 @@ Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location,
                             const ChunkCounts& chunks);
 // Synchronizes the catalog first. Does nothing if `catalog` is null.
 Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location, ChunkCounts chunks);
+// Returns the latest verdict of the catalog or of this home that applies to `upload`.
+Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
+                                         const wire::CatalogEntry& upload);
 // Returns whether the latest verification of the upload of `link` has failed.
 Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::string link);
 // By link.

@@ -11,3 +11,6 @@ nested a folder. Search took brackets for a pattern. The member form demoted a w
 role stays, and a new writer needs a budget or `none`.
 
 **Tests:** `tests/system/test_page_projects.py`.
+
+**Follow-up:** A card could still arrive between the page's check and the commit, so a removal through a link repeats the check in its commit:
+`JobRunTest.RemovalThroughAnEarlierLinkTakesNoLaterCard`.

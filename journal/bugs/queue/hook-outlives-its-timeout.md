@@ -12,3 +12,6 @@ cancelled. For cmd.exe, `%LARKSPUR_NAME%` becomes `!LARKSPUR_NAME!`; a refusal w
 
 **Tests:** `test_completion_hook_ends_after_timeout.py`, `JobRunTest.HookEnds*`, `CompletionHookTest`. The Windows code has not
 been run.
+
+**Follow-up:** A second tester (a model) found that `timeout` escapes into a process group of its own. All groups of the hook's session are now killed:
+`test_stopped_daemon_ends_hook_below_timeout.py`. A program that starts a session of its own still runs on.

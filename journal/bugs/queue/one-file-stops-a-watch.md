@@ -17,3 +17,6 @@ evade the limit, so only files that exceed it alone are left out.
 
 **Tests:** `test_watch_saves_files_while_others_are_renamed.py`, `test_watch_saves_files_beside_unreadable_directory.py`,
 `test_watch_continues_after_*.py`, `watch_test.cpp`, `JobRunTest.UpdateThatLackedFunds*`.
+
+**Follow-up:** A second tester (a model) found that a file which exceeds the limit only with its parity and manifests still held up the others. The estimate now
+includes those: `test_watch_saves_clips_beside_refused_file.py`.

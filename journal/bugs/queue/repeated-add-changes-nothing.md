@@ -11,3 +11,6 @@ second job beside the first.
 unmounted at that time stays the expected one.
 
 **Tests:** `test_readded_job_accepts_present_copy_drive.py`, `JobRunTest.RepeatedRequest*`.
+
+**Follow-up:** A second tester (a model) found that a running job kept its earlier drives, and so reported a copy that the present drive lacked. New drives
+now stop the run too: `test_readded_copied_job_copies_to_present_drive.py`.

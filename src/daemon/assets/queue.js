@@ -40,10 +40,12 @@ export const isSafeToErase = (job) => job.safe_to_erase && !job.has_exclusions;
 // Returns the badge's text and class, and a sentence that says what the user may do with the card.
 export function describeVerdict(job) {
   const skipped = job.skipped_count ? ` ${formatCount(job.skipped_count, "skipped path")} NOT included.` : "";
+  if (job.is_damaged) return ["DAMAGED", "bad", "The network may lack a part of this card. Do not erase it."];
   if (job.is_withdrawn) return ["REMOVED", "bad", "The project no longer has all of this card. Do not erase it."];
   if (job.has_verdict) {
     const files = `${formatCount(job.file_count, "file")} that the card had at ${formatTime(job.read_unix_time_s)}`;
-    const later = job.has_other_card ? `DO NOT ERASE a card unless “${CHECK_LABEL}” confirms it.`
+    const confirmation = job.is_update ? "a new job" : `“${CHECK_LABEL}”`;
+    const later = job.has_other_card ? `DO NOT ERASE a card unless ${confirmation} confirms it.`
       : "Anything recorded later is not saved.";
     if (job.has_exclusions) {
       return ["PARTLY SAVED", "", `The network has ${files}, but not those that were left out. Erasing the card loses those. ${later}${skipped}`];

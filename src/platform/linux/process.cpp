@@ -24,6 +24,17 @@ int start_function(std::function<int()> function) {
                CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &function);
 }
 
+std::vector<int> list_process_ids() {
+  std::vector<int> ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator item("/proc", error), end; !error && item != end;
+       item.increment(error)) {
+    if (const auto id = std::strtol(item->path().filename().c_str(), nullptr, 10); id > 0)
+      ids.push_back(static_cast<int>(id));
+  }
+  return ids;
+}
+
 size_t count_usable_cores() {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof(cores), &cores);

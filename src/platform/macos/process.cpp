@@ -1,8 +1,10 @@
 #include "platform/process.hpp"
 
+#include <libproc.h>
 #include <mach-o/dyld.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <thread>
@@ -16,6 +18,13 @@ int start_function(std::function<int()> function) {
   const int process_id = fork();
   if (process_id == 0) _exit(function());
   return process_id;
+}
+
+std::vector<int> list_process_ids() {
+  // Every process id is below 100,000.
+  std::vector<int> ids(100'000);
+  ids.resize(std::max(proc_listallpids(ids.data(), static_cast<int>(ids.size() * sizeof(int))), 0));
+  return ids;
 }
 
 // macOS has no affinity masks.

@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <set>
+#include <utility>
 
 #include "system_call.hpp"
 
@@ -17,8 +19,21 @@ SystemResult<std::unique_ptr<ProcessGroup>> ProcessGroup::start(
   return std::make_unique<ProcessGroup>(*id, *id);
 }
 
+// A descendant such as timeout(1) has a process group of its own in the leader's session.
 ProcessGroup::~ProcessGroup() {
-  if (!poll_exit_status()) killpg(static_cast<pid_t>(native_group_), SIGKILL);
+  if (poll_exit_status()) return;
+  std::set<pid_t> killed_groups;
+  for (bool has_new_group = true; std::exchange(has_new_group, false);) {
+    for (const pid_t id : list_process_ids()) {
+      const pid_t group = getpgid(id);
+      if (group <= 0 || getsid(id) != native_group_ || !killed_groups.insert(group).second)
+        continue;
+      killpg(group, SIGKILL);
+      has_new_group = true;
+    }
+  }
+  // Another mount of /proc may list no process.
+  killpg(static_cast<pid_t>(native_group_), SIGKILL);
 }
 
 }  // namespace larkspur::platform

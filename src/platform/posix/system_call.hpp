@@ -62,6 +62,7 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
 
 // As fork(2), but the child exits with the result of `function`, which may only make system calls.
 int start_function(std::function<int()> function);
+std::vector<int> list_process_ids();
 // Implements FileAccess::kReadUncached for an open file.
 SystemResult<> disable_caching(const FileHandle& file);
 // As renameat(2), but fails with EEXIST if `new_name` exists.
