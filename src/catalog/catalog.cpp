@@ -23,6 +23,8 @@ constexpr Duration kLeaseWaitTimeout = 2min;
 constexpr Duration kAttestationTimeout = 90s;
 // So many refusals show an outage, in which the ledger would refuse all further claims too.
 constexpr int kMaxRefusedClaimCount = 8;
+// A job that synchronizes for each of its items does not wait for the same failure each time.
+constexpr Duration kBacklogRetryInterval = 10min;
 
 Task<Result<>> run_check(std::function<Result<>()> check) { co_return check(); }
 
@@ -215,6 +217,9 @@ Result<> Catalog::add_missing_keys(Job& job) {
 }
 
 Task<Result<>> Catalog::replicate_backlog(Job& job) {
+  if (!replication_ && backlog_failure_.job_rank == job.get_budget()->rank &&
+      job.get_loop().get_time() < backlog_failure_.time + kBacklogRetryInterval)
+    co_return replication_;
   Result<> result;
   while (result && !unrecorded_secrets_.empty()) {
     result = co_await append_key_record(job, unrecorded_secrets_.back());
@@ -223,6 +228,7 @@ Task<Result<>> Catalog::replicate_backlog(Job& job) {
   CO_RETURN_IF_ERROR(co_await update_index(job));
   const Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
   if (result && stored) co_return {};
+  backlog_failure_ = {job.get_budget()->rank, job.get_loop().get_time()};
   co_return make_error(
       ErrorCode::kUnavailable,
       "the nodes may lack records of the catalog, which a later command stores: {}",
@@ -314,10 +320,10 @@ Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
     }
   }
   // A team's version that returns must not take the name from those that follow the acceptance.
-  const bool is_final = job.get_session().get_team() != nullptr;
+  const auto kind = job.get_session().get_team() != nullptr ? LossKind::kTeamRecord : LossKind::kPlain;
   for (const ChunkAddress& address : addresses) {
     CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
-      return encrypt_loss_record(secret.derive_catalog_key(), address, is_final);
+      return encrypt_loss_record(secret.derive_catalog_key(), address, kind);
     }));
   }
   size_t count = addresses.size();
@@ -363,7 +369,7 @@ Task<Result<size_t>> Catalog::accept_lost_manifests(Job& job) {
                       address.to_hex());
     }
     CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
-      return encrypt_loss_record(secret.derive_catalog_key(), address, is_record);
+      return encrypt_loss_record(secret.derive_catalog_key(), address, is_record ? LossKind::kTeamManifest : LossKind::kPlain);
     }));
   }
   co_return losses.size();

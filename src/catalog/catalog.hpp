@@ -152,6 +152,10 @@ class Catalog {
   bool has_all_earlier_generations_;
   Result<> indexing_;  // A failure is permanent, because the index has dropped records.
   Result<> replication_;
+  struct {
+    size_t job_rank = 0;  // See Budget.
+    TimePoint time;
+  } backlog_failure_;
   std::vector<Secret> unrecorded_secrets_;  // They still need key records.
   // By the link of each appended entry: the records that were unknown then, and so cannot override
   // it.

@@ -79,9 +79,10 @@ std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secre
 }
 
 std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address,
-                                bool is_final) {
+                                LossKind kind) {
   wire::CatalogEntry entry;
-  entry.set_is_forgotten(is_final);
+  entry.set_is_forgotten(kind != LossKind::kPlain);
+  entry.set_is_record_unread(kind == LossKind::kTeamRecord);
   entry.set_previous_catalog_key(catalog_key.to_bytes());
   entry.set_lost_record_address(lost_address.to_bytes());
   return encrypt_catalog_entry(catalog_key, entry);

@@ -13,10 +13,11 @@ namespace larkspur {
 std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry);
 // Returns the record through which `secret` leads to the catalog key of `earlier_secret`.
 std::string encrypt_key_record(const Secret& secret, const Secret& earlier_secret);
+// With the last two, a team's record stays detached from its project even if it becomes readable.
+enum class LossKind { kPlain, kTeamManifest, kTeamRecord };
 // Returns the record which states that the owner has accepted the loss of record `lost_address`.
-// With `is_final`, a team's record stays detached from its project even if it becomes readable.
 std::string encrypt_loss_record(const CipherKey& catalog_key, const ChunkAddress& lost_address,
-                                bool is_final = false);
+                                LossKind kind = LossKind::kPlain);
 Result<wire::CatalogEntry> decrypt_catalog_entry(const CipherKey& catalog_key,
                                                  std::string_view record);
 bool can_decrypt_record(const CipherKey& catalog_key, std::string_view record);
@@ -60,6 +61,8 @@ class CatalogIndex {
   // Fails with kUnavailable if a record that cannot be validated now may have replaced, renamed or
   // forgotten the upload that has `link` or has replaced it.
   Result<> check_decided(const std::string& link) const;
+  // `has_match` tells whether a listed upload has `name` now.
+  Result<> check_name_decided(std::string_view name, bool has_match) const;
   Result<> check_all_decided() const;
   // Adds `key` if it decrypts a record that no known key does, and returns whether it did.
   Result<bool> add_missing_key(const CipherKey& key);
@@ -124,8 +127,6 @@ class CatalogIndex {
   // Returns the item that stands for `item` now, which may be itself.
   const Item& find_current_item(const Item& item) const;
   bool is_replaced(const Item& item) const;
-  // `has_match` tells whether a listed upload has `name` now.
-  Result<> check_name_decided(std::string_view name, bool has_match) const;
 
   int generation_;
   std::vector<CipherKey> catalog_keys_;

@@ -104,7 +104,7 @@ TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
 void TeamReplay::add_owner_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
   if (defer_entry(entry, wire::TEAM_ROLE_OWNER)) return;
   if (const auto return_sequence = find_late_return(entry)) {
-    detach_version(address, std::move(entry), *return_sequence);
+    detach_version(address, std::move(entry), *return_sequence, true);
   } else {
     accept_entry(address, std::move(entry));
   }
@@ -112,12 +112,18 @@ void TeamReplay::add_owner_entry(const ChunkAddress& address, wire::CatalogEntry
 
 // The entries between a version and its objection were written while that version counted.
 bool TeamReplay::bypass_detached_version(wire::CatalogEntry& entry, wire::TeamRole role) const {
-  if (const auto base = bypassed_links_.find(entry.replaced_link()); base != bypassed_links_.end())
-    entry.set_replaced_link(base->second);
-  const auto base = bypassed_links_.find(entry.link());
-  if (base == bypassed_links_.end() || !entry.replaced_link().empty()) return true;
+  const auto find_base_link = [&](const std::string& link) -> const std::string* {
+    const auto bypass = bypassed_links_.find(link);
+    if (bypass == bypassed_links_.end() || (bypass->second.is_only_for_returned_records &&
+                                            !return_sequences_.contains(static_cast<int64_t>(entry.revision()))))
+      return nullptr;
+    return &bypass->second.base_link;
+  };
+  if (const std::string* link = find_base_link(entry.replaced_link())) entry.set_replaced_link(*link);
+  const std::string* const base_link = find_base_link(entry.link());
+  if (base_link == nullptr || !entry.replaced_link().empty()) return true;
   // A verdict is about the detached version, but a name or a `forget` is about the project.
-  std::optional<wire::CatalogEntry> project = find_listed(base->second);
+  std::optional<wire::CatalogEntry> project = find_listed(*base_link);
   if (role != wire::TEAM_ROLE_OWNER || !project) return false;
   project->set_name(entry.name());
   project->set_is_forgotten(entry.is_forgotten());
@@ -143,7 +149,10 @@ void TeamReplay::collect_objections(const TeamEntries& entries) {
       for (const ChunkAddress& address : item.addresses) sequences[address.to_bytes()] = sequence;
     } else if (item.role == wire::TEAM_ROLE_OWNER && item.entry && item.entry->is_forgotten()) {
       const auto discarded = sequences.find(item.entry->lost_record_address());
-      if (discarded != sequences.end()) get_objection(discarded->second).is_discarded = true;
+      if (discarded == sequences.end()) continue;
+      Objection& objection = get_objection(discarded->second);
+      objection.is_discarded = true;
+      objection.is_record_unread = item.entry->is_record_unread();
     }
   }
 }
@@ -152,26 +161,44 @@ void TeamReplay::collect_returns(const TeamEntries& entries) {
   for (const auto& [key, item] : entries) {
     for (const int64_t sequence : item.returned_sequences)
       return_sequences_.try_emplace(sequence, key.first);
-    if (item.entry && !item.entry->replaced_link().empty())
+  }
+  if (return_sequences_.empty()) return;
+  for (const auto& [key, item] : entries) {
+    if (!item.entry) continue;
+    if (!item.entry->replaced_link().empty())
       replacement_sequences_[item.entry->replaced_link()].insert(key.first);
+    if (!return_sequences_.contains(key.first))
+      name_sequences_[get_name_stem(item.entry->name())].insert(key.first);
   }
 }
 
-// Only the records before the return count, so no later one can undo the version.
 std::optional<int64_t> TeamReplay::find_late_return(const wire::CatalogEntry& entry) const {
-  const auto sequence = static_cast<int64_t>(entry.revision());
+  return find_rival_return(replacement_sequences_, entry.replaced_link(),
+                           static_cast<int64_t>(entry.revision()));
+}
+
+// Only the records before the return count, so no later one can undo the returned one.
+std::optional<int64_t> TeamReplay::find_rival_return(const SequenceSets& sets, const std::string& key,
+                                                     int64_t sequence) const {
   const auto returned = return_sequences_.find(sequence);
-  const auto rivals = replacement_sequences_.find(entry.replaced_link());
-  if (returned == return_sequences_.end() || rivals == replacement_sequences_.end())
+  const auto rivals = sets.find(key);
+  if (returned == return_sequences_.end() || rivals == sets.end())
     return std::nullopt;
   const auto rival = rivals->second.upper_bound(sequence);
   if (rival == rivals->second.end() || *rival > returned->second) return std::nullopt;
   return returned->second;
 }
 
+bool TeamReplay::has_lost_name(const wire::CatalogEntry& entry) const {
+  const auto sequence = static_cast<int64_t>(entry.revision());
+  if (const auto objection = objections_.find(sequence); objection != objections_.end() && objection->second.is_record_unread)
+    return true;
+  return find_rival_return(name_sequences_, get_name_stem(entry.name()), sequence).has_value();
+}
+
 void TeamReplay::detach_version(const ChunkAddress& address, wire::CatalogEntry entry,
-                                int64_t sequence) {
-  if (!index.find_entry(entry.link())) bypassed_links_[entry.link()] = entry.replaced_link();
+                                int64_t sequence, bool was_lost) {
+  if (!index.find_entry(entry.link())) bypassed_links_[entry.link()] = {entry.replaced_link(), was_lost};
   detached_entries_.emplace(sequence, std::pair(address, std::move(entry)));
 }
 
@@ -206,7 +233,8 @@ void TeamReplay::list_detached_entry(const ChunkAddress& address, wire::CatalogE
   entry.clear_verdict();
   // It includes the cost of all earlier versions.
   entry.clear_cost();
-  accept_entry(address, std::move(entry));
+  accept_entry(address, entry);
+  detached_links_.insert(entry.link());
 }
 
 bool TeamReplay::defer_entry(const wire::CatalogEntry& entry, wire::TeamRole role) {
@@ -221,6 +249,8 @@ void TeamReplay::accept_entry(const ChunkAddress& address, wire::CatalogEntry en
   std::set<std::string>& links = links_[fold_name(entry.name())];
   links.erase(entry.replaced_link());
   links.insert(entry.link());
+  bypassed_links_.erase(entry.link());
+  detached_links_.erase(entry.link());
   used_names_.insert(get_name_stem(entry.name()));
   index.add_decrypted_record(address, std::move(entry));
 }
@@ -233,6 +263,8 @@ Result<> TeamReplay::check_unlisted(const wire::CatalogEntry& entry) const {
   const auto successor = index.find_link(entry.link());
   const auto base = find_base(entry);
   if (!successor || (base && successor->link() == base->link())) return {};
+  // The same card gives the same link again.
+  if (base && successor->link() == entry.link() && detached_links_.contains(entry.link())) return {};
   return make_error(ErrorCode::kPermissionDenied,
                     "the source is a version of '{}', which only an owner can list again; `put "
                     "--update` adds its missing files",
@@ -280,7 +312,10 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
   if (!base || is_amendment) entry.clear_replaced_link();
   // An addition to a version whose record is lost becomes an upload of its own. A repeated name
   // would make that of the earlier upload ambiguous.
+  if (!base && has_lost_name(entry)) entry.mutable_name()->append(" (detached)");
   entry.set_name(base ? base->name() : choose_free_name(entry.name()));
+  // A deferred record may free or take a name, and so change the number.
+  if (!base && !index.check_name_decided(entry.name(), false)) index.mark_undecided(entry.link());
 
   if (!entry.replaced_link().empty()) return add_writer_version(address, std::move(entry));
   accept_entry(address, std::move(entry));
@@ -289,7 +324,7 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
 
 Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry) {
   if (const auto return_sequence = find_late_return(entry)) {
-    detach_version(address, std::move(entry), *return_sequence);
+    detach_version(address, std::move(entry), *return_sequence, true);
     return {};
   }
   const std::optional<bool> is_extension = evaluate_replacement(address, entry);
@@ -308,7 +343,7 @@ Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::Catal
     return refuse_action("moving, changing or removing an entry of a project");
   // An honest writer's chunks may return.
   detached_addresses_.insert(address);
-  detach_version(address, std::move(entry), objection->second.first_sequence);
+  detach_version(address, std::move(entry), objection->second.first_sequence, objection->second.is_record_unread);
   return {};
 }
 

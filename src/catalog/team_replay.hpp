@@ -79,6 +79,14 @@ class TeamReplay {
     int64_t first_sequence = 0;  // Of those records.
     std::set<ChunkAddress> absent_addresses{};
     bool is_discarded = false;  // By an owner.
+    bool is_record_unread = false;  // So nobody has built on it until then.
+  };
+
+  using SequenceSets = std::map<std::string, std::set<int64_t>>;
+  struct Bypass {
+    std::string base_link;
+    // The other records have counted without the detached one, and keep their meaning.
+    bool is_only_for_returned_records = false;
   };
 
   void collect_objections(const TeamEntries& entries);
@@ -86,8 +94,15 @@ class TeamReplay {
   // Returns the sequence at which the version `entry` has returned after a restore, if another
   // version has replaced its base meanwhile.
   std::optional<int64_t> find_late_return(const wire::CatalogEntry& entry) const;
-  // The project continues without `entry`, which is listed by itself from `sequence` on.
-  void detach_version(const ChunkAddress& address, wire::CatalogEntry entry, int64_t sequence);
+  // The same for record `sequence`, if `sets` has a later one for `key`.
+  std::optional<int64_t> find_rival_return(const SequenceSets& sets, const std::string& key,
+                                           int64_t sequence) const;
+  // Returns whether a later record may have taken the name of the new upload `entry`, which was lost.
+  bool has_lost_name(const wire::CatalogEntry& entry) const;
+  // The project continues without `entry`, which is listed by itself from `sequence` on. `was_lost`
+  // tells whether the members have continued without its record.
+  void detach_version(const ChunkAddress& address, wire::CatalogEntry entry, int64_t sequence,
+                      bool was_lost);
   // Gives an entry that builds on a detached version the link from which the project continues.
   // Returns false if nothing remains of it.
   bool bypass_detached_version(wire::CatalogEntry& entry, wire::TeamRole role) const;
@@ -116,10 +131,13 @@ class TeamReplay {
   // By Objection::first_sequence, so that no record before it changes its meaning.
   std::multimap<int64_t, std::pair<ChunkAddress, wire::CatalogEntry>> detached_entries_;
   // By the link of each of those: the link that it was to replace.
-  std::map<std::string, std::string> bypassed_links_;
+  std::map<std::string, Bypass> bypassed_links_;
+  std::set<std::string> detached_links_;  // Listed by list_detached_entry, and unchanged since.
   std::set<ChunkAddress> detached_addresses_;
   std::map<int64_t, int64_t> return_sequences_;  // By the sequence of the returned record.
-  std::map<std::string, std::set<int64_t>> replacement_sequences_;  // By replaced link.
+  SequenceSets replacement_sequences_;  // By replaced link.
+  // By the stem of the name. It omits the records that have returned.
+  SequenceSets name_sequences_;
   std::set<std::string> used_names_;                                // Folded, and without suffixes.
   std::map<std::string, std::set<std::string>> links_;  // By folded name; also unlisted ones.
   std::map<std::string, int> last_numbers_;             // By name.

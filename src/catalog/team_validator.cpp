@@ -216,6 +216,16 @@ Task<Result<>> TeamValidator::add_results(Round& round, std::vector<Replacement>
     comparisons.spawn(compare_manifests(round, replacement));
   }
   co_await comparisons.wait_for_all();
+  if (trusts_stored_extensions_) co_return {};
+  std::set<std::string_view> replaced_links;
+  for (const TeamEntry& item : std::views::values(decryption_.get_entries())) {
+    if (item.entry) replaced_links.insert(item.entry->replaced_link());
+  }
+  // Without a successor, the detachment of a valid version would take cards from its project.
+  for (const auto& [replacement, result] : stored) {
+    if (!replaced_links.contains(replacement.link) && results_.at(replacement).missing_earlier_addresses.empty())
+      results_[replacement] = result;
+  }
   co_return {};
 }
 

@@ -127,7 +127,9 @@ Task<Result<>> repair_catalog(Job& job, Catalog& catalog, bool accepts_lost_reco
     }
     observer.on_upload(names[index], repair);
     if (result) continue;
-    if (result.error().code == ErrorCode::kNetworkUnreachable) co_return result;
+    if (result.error().code == ErrorCode::kNetworkUnreachable ||
+        job.get_retry_policy().is_exhausted())
+      co_return result;
     failures.add_failure(names[index], result.error());
   }
   outcome.failures = std::move(failures);

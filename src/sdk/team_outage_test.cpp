@@ -65,6 +65,22 @@ TEST_F(TeamOutageTest, NamesOfDeferredRecordsFailTemporarily) {
   EXPECT_TRUE(is_success(run_across_outage(&Account::resolve_location, "Movie")));
 }
 
+TEST_F(TeamOutageTest, NumberThatDependsOnDeferredRenameFailsTemporarily) {
+  ASSERT_TRUE(run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie"));
+  for (const uint64_t seed : {3, 4})
+    ASSERT_TRUE(is_success(put_card(writer, write_card("Film", seed), std::nullopt)));
+  colleague.get_faults().is_cut_from_nodes = true;
+  EXPECT_EQ(get_outcome_name(run_as(colleague.get_team(), &Account::resolve_location, "Film (2)")),
+            "unavailable");
+}
+
+TEST_F(TeamOutageTest, AcceptanceDetachesNoLatestVersionThatHomeHasValidated) {
+  const std::string link = fetch_entry(owner.get_team()).link();
+  lose_root(link);
+  EXPECT_EQ(accept_losses(owner).lost_record_count, 0);
+  EXPECT_EQ(fetch_entry(owner.get_team()).link(), link);
+}
+
 TEST_F(TeamOutageTest, DeferredRemovalDeniesVerdictOnEarlierLink) {
   ASSERT_TRUE(is_success(run_as(owner.get_team(), &Account::remove_entry, "Film/A001")));
   const auto report = run_across_outage(

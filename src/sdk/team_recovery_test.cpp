@@ -100,6 +100,21 @@ TEST_F(TeamRecoveryTest, ReturnedVersionWithoutRivalContinuesProject) {
   EXPECT_THAT(list_cards(owner), ElementsAre("Film/A001", "Film/B001", "Trailer/C001"));
 }
 
+TEST_F(TeamRecoveryTest, CardThatIsSavedAgainKeepsProjectWhenItsRecordReturns) {
+  const std::string card = write_card("B001", 2);
+  hide_record(writer, [&] { put_card(writer, card).value(); });
+  for (const std::string& path : {card, write_card("C001", 3)})
+    ASSERT_TRUE(is_success(put_card(colleague, path)));
+  EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001", "Film/B001", "Film/C001"));
+}
+
+TEST_F(TeamRecoveryTest, ReturnedUploadTakesNoNameFromLaterOne) {
+  hide_record(writer, [&] { put_card(writer, write_card("B001", 2), "Untitled").value(); });
+  admit_member(reader, wire::TEAM_ROLE_WRITER);
+  ASSERT_TRUE(is_success(put_card(reader, write_card("C001", 3), "Untitled")));
+  EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001", "Untitled (detached)/B001", "Untitled/C001"));
+}
+
 TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {
   replace_lost_roster();
   EXPECT_EQ(get_outcome_name(run_as(colleague.get_team(), &Account::resolve_location, "Film")),

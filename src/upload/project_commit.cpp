@@ -76,7 +76,8 @@ class Committer {
     if (!project) co_return std::nullopt;
     const int64_t cost = project->cost();
     CO_RETURN_IF_ERROR(co_await add_costs(*project));
-    co_return project->cost() > cost ? project : std::nullopt;
+    // A lost record that returns must not remove what this commit has found.
+    co_return project->cost() > cost || catalog_.has_unknown_entries() ? project : std::nullopt;
   }
 
   std::vector<std::shared_ptr<StreamSink>> list_uploads() const {

@@ -12,6 +12,7 @@ namespace {
 constexpr uint8_t kFormatVersion = 1;
 // The home keeps the quotes and all receipts of this many chunks, in 1.5 GB.
 constexpr uint64_t kRecentChunkCount = 1'000'000;
+constexpr int kMaxSlowAttemptCount = 8;
 
 }  // namespace
 
@@ -107,7 +108,7 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   CO_ASSIGN_OR_RETURN(
       SavedChunk saved,
       co_await job_.get_retry_policy().run_with_retries(
-          retry_scope_, [&] { return job_.get_client().save_chunk(address, chunk, options); },
+          retry_scope_, [&] { return try_save(address, chunk, options); },
           ErrorCode::kNoAgreement));
   const ChunkReference reference = saved.reference;
   if (published != reference) {
@@ -129,6 +130,23 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
     summary.prepaid_amount -= prepaid.mapped();
   count_chunk(get_log().get_earlier_chunks().find_chunk(reference.address), price);
   co_return reference;
+}
+
+Task<Result<SavedChunk>> SavingSink::try_save(ChunkAddress address, Payload chunk,
+                                              const SaveOptions& options) {
+  const Duration timeout =
+      limit_attempt_duration(RetryPolicy::kDefaultDuration, job_.get_options().retry_duration);
+  for (int attempt_count = 1;; ++attempt_count) {
+    const TimePoint start_time = job_.get_loop().get_time();
+    const uint64_t sent_bytes = job_.get_session().get_sent_bytes();
+    Result<SavedChunk> saved = co_await job_.get_client().save_chunk(address, chunk, options);
+    // Without a slow transfer, the client gives up after the timeout.
+    if (saved || saved.error().code != ErrorCode::kUnavailable ||
+        attempt_count == kMaxSlowAttemptCount ||
+        job_.get_loop().get_time() - start_time < 2 * timeout ||
+        job_.get_session().get_sent_bytes() - sent_bytes < kMaxChunkSize)
+      co_return saved;
+  }
 }
 
 void SavingSink::count_chunk(EarlierChunks::Chunk* earlier, Amount price) {

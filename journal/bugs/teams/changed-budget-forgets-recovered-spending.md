@@ -6,6 +6,6 @@
 
 **Cause:** Any change of a budget exempted it from all recovered payments.
 
-**Fix:** Only a new member is exempt. `team list` shows the recovered part, by which an owner can raise a budget.
+**Fix:** Nobody is exempt. The first fix exempted new members, but a second tester added a member again whose row the restore had lost. `team list` shows the recovered part, by which an owner can raise a budget.
 
-**Test:** `test_lowered_budget_holds_after_restore`, `TeamRecoveryTest.ChangeOfBudgetKeepsRecoveredSpending`.
+**Test:** `test_lowered_budget_holds_after_restore`, `test_readded_member_keeps_recovered_spending`, `TeamRecoveryTest.ChangeOfBudgetKeepsRecoveredSpending`.

@@ -56,8 +56,8 @@ Result<> admit_owners(Connection& connection, const std::string& account);
 // roster is outdated.
 Result<Actor> resolve_actor(Connection& connection, const Credential& credential);
 
-// Returns what counts against the budget of `member`. That includes the payments that a restore has
-// recovered from the nodes since the member was added, because their proofs name no member.
+// Returns what counts against the budget of `member`. That includes all payments that a restore has
+// recovered from the nodes, because their proofs name no member, and it may have lost a membership.
 Result<wire::TeamState::Spending> get_spending(Connection& connection, const AccountId& team,
                                                const AccountId& member);
 // Returns nullopt without a budget.

@@ -132,21 +132,6 @@ Result<> store_roster(Connection& connection, const std::string& team,
                             {sql::Blob{envelope.SerializeAsString()}, team});
 }
 
-// See get_spending. It must precede store_roster, which adds the rows of the new members.
-Result<> exempt_new_members(Connection& connection, const std::string& team,
-                            const wire::TeamRoster& previous, const wire::TeamRoster& roster) {
-  constexpr std::string_view kStatement = R"(
-    INSERT INTO team_members (team, member, exempt_amount)
-    VALUES ($1, $2, (SELECT recovered_amount FROM team_counters WHERE account = $1))
-    ON CONFLICT DO NOTHING)";
-  for (const wire::TeamMember& member : roster.members()) {
-    const AccountId account = get_member_account(member);
-    if (find_member(previous, account) == nullptr)
-      RETURN_IF_ERROR(connection.execute(kStatement, {team, account.to_text()}));
-  }
-  return {};
-}
-
 Result<> mark_joined(Connection& connection, const AccountId& team, const AccountId& member) {
   return connection.execute(
       "UPDATE team_members SET has_joined = 1 WHERE member = $1 AND team = $2 AND has_joined = 0",
@@ -309,7 +294,6 @@ Result<wire::UpdateTeamResponse> update_team(Connection& connection, const Publi
   RETURN_IF_ERROR(raise_sequence(connection, team, previous.version()));
   ASSIGN_OR_RETURN(const int64_t sequence, take_sequence(connection, team, signer.unix_time_s));
   roster.set_version(sequence);
-  RETURN_IF_ERROR(exempt_new_members(connection, team.to_text(), previous, roster));
   RETURN_IF_ERROR(
       store_roster(connection, team.to_text(), roster, signer.codec.sign(signer.key_pair, roster)));
   if (is_funded) {
