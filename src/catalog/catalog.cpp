@@ -320,7 +320,8 @@ Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
     }
   }
   // A team's version that returns must not take the name from those that follow the acceptance.
-  const auto kind = job.get_session().get_team() != nullptr ? LossKind::kTeamRecord : LossKind::kPlain;
+  const auto kind =
+      job.get_session().get_team() != nullptr ? LossKind::kTeamRecord : LossKind::kPlain;
   for (const ChunkAddress& address : addresses) {
     CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
       return encrypt_loss_record(secret.derive_catalog_key(), address, kind);
@@ -369,7 +370,8 @@ Task<Result<size_t>> Catalog::accept_lost_manifests(Job& job) {
                       address.to_hex());
     }
     CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
-      return encrypt_loss_record(secret.derive_catalog_key(), address, is_record ? LossKind::kTeamManifest : LossKind::kPlain);
+      return encrypt_loss_record(secret.derive_catalog_key(), address,
+                                 is_record ? LossKind::kTeamManifest : LossKind::kPlain);
     }));
   }
   co_return losses.size();

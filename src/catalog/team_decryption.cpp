@@ -34,7 +34,10 @@ Result<bool> TeamDecryption::decrypt_record(const Team& team, const ChunkAddress
                                             const wire::TeamRecord& record) {
   if (record.generation() > get_generation(team.get_roster()) &&
       record.sequence() > team.get_roster().version())
-    return make_error(ErrorCode::kLedgerUnavailable, "the home lacks the team's current roster; after a restore of the ledger, a member who has used the team before must run `larkspur team list`, or an owner must repeat the last removal");
+    return make_error(ErrorCode::kLedgerUnavailable,
+                      "the home lacks the team's current roster; after a restore of the ledger, a "
+                      "member who has used the team before must run `larkspur team list`, or an "
+                      "owner must repeat the last removal");
   auto entry = decrypt_team_entry(derive_roster_key(team, record.generation()), record);
   const auto is_undecrypted = [&] {
     return !entry && entry.error().code == ErrorCode::kCorruptData;

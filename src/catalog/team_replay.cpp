@@ -114,12 +114,14 @@ void TeamReplay::add_owner_entry(const ChunkAddress& address, wire::CatalogEntry
 bool TeamReplay::bypass_detached_version(wire::CatalogEntry& entry, wire::TeamRole role) const {
   const auto find_base_link = [&](const std::string& link) -> const std::string* {
     const auto bypass = bypassed_links_.find(link);
-    if (bypass == bypassed_links_.end() || (bypass->second.is_only_for_returned_records &&
-                                            !return_sequences_.contains(static_cast<int64_t>(entry.revision()))))
+    if (bypass == bypassed_links_.end() ||
+        (bypass->second.is_only_for_returned_records &&
+         !return_sequences_.contains(static_cast<int64_t>(entry.revision()))))
       return nullptr;
     return &bypass->second.base_link;
   };
-  if (const std::string* link = find_base_link(entry.replaced_link())) entry.set_replaced_link(*link);
+  if (const std::string* link = find_base_link(entry.replaced_link()))
+    entry.set_replaced_link(*link);
   const std::string* const base_link = find_base_link(entry.link());
   if (base_link == nullptr || !entry.replaced_link().empty()) return true;
   // A verdict is about the detached version, but a name or a `forget` is about the project.
@@ -178,12 +180,12 @@ std::optional<int64_t> TeamReplay::find_late_return(const wire::CatalogEntry& en
 }
 
 // Only the records before the return count, so no later one can undo the returned one.
-std::optional<int64_t> TeamReplay::find_rival_return(const SequenceSets& sets, const std::string& key,
+std::optional<int64_t> TeamReplay::find_rival_return(const SequenceSets& sets,
+                                                     const std::string& key,
                                                      int64_t sequence) const {
   const auto returned = return_sequences_.find(sequence);
   const auto rivals = sets.find(key);
-  if (returned == return_sequences_.end() || rivals == sets.end())
-    return std::nullopt;
+  if (returned == return_sequences_.end() || rivals == sets.end()) return std::nullopt;
   const auto rival = rivals->second.upper_bound(sequence);
   if (rival == rivals->second.end() || *rival > returned->second) return std::nullopt;
   return returned->second;
@@ -191,14 +193,16 @@ std::optional<int64_t> TeamReplay::find_rival_return(const SequenceSets& sets, c
 
 bool TeamReplay::has_lost_name(const wire::CatalogEntry& entry) const {
   const auto sequence = static_cast<int64_t>(entry.revision());
-  if (const auto objection = objections_.find(sequence); objection != objections_.end() && objection->second.is_record_unread)
+  if (const auto objection = objections_.find(sequence);
+      objection != objections_.end() && objection->second.is_record_unread)
     return true;
   return find_rival_return(name_sequences_, get_name_stem(entry.name()), sequence).has_value();
 }
 
 void TeamReplay::detach_version(const ChunkAddress& address, wire::CatalogEntry entry,
                                 int64_t sequence, bool was_lost) {
-  if (!index.find_entry(entry.link())) bypassed_links_[entry.link()] = {entry.replaced_link(), was_lost};
+  if (!index.find_entry(entry.link()))
+    bypassed_links_[entry.link()] = {entry.replaced_link(), was_lost};
   detached_entries_.emplace(sequence, std::pair(address, std::move(entry)));
 }
 
@@ -264,7 +268,8 @@ Result<> TeamReplay::check_unlisted(const wire::CatalogEntry& entry) const {
   const auto base = find_base(entry);
   if (!successor || (base && successor->link() == base->link())) return {};
   // The same card gives the same link again.
-  if (base && successor->link() == entry.link() && detached_links_.contains(entry.link())) return {};
+  if (base && successor->link() == entry.link() && detached_links_.contains(entry.link()))
+    return {};
   return make_error(ErrorCode::kPermissionDenied,
                     "the source is a version of '{}', which only an owner can list again; `put "
                     "--update` adds its missing files",
@@ -309,17 +314,25 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
     return refuse_action("renaming an upload");
   attribute_verdict(entry, base);
   entry.set_amendment_revision(is_amendment ? entry.revision() : 0);
-  if (!base || is_amendment) entry.clear_replaced_link();
-  // An addition to a version whose record is lost becomes an upload of its own. A repeated name
-  // would make that of the earlier upload ambiguous.
-  if (!base && has_lost_name(entry)) entry.mutable_name()->append(" (detached)");
-  entry.set_name(base ? base->name() : choose_free_name(entry.name()));
-  // A deferred record may free or take a name, and so change the number.
-  if (!base && !index.check_name_decided(entry.name(), false)) index.mark_undecided(entry.link());
-
-  if (!entry.replaced_link().empty()) return add_writer_version(address, std::move(entry));
+  if (!base) {
+    add_writer_upload(address, std::move(entry));
+    return {};
+  }
+  entry.set_name(base->name());
+  if (!is_amendment) return add_writer_version(address, std::move(entry));
+  entry.clear_replaced_link();
   accept_entry(address, std::move(entry));
   return {};
+}
+
+// An addition to a version whose record is lost also becomes an upload of its own. A repeated name
+// would make that of the earlier upload ambiguous.
+void TeamReplay::add_writer_upload(const ChunkAddress& address, wire::CatalogEntry entry) {
+  entry.clear_replaced_link();
+  entry.set_name(choose_free_name(entry.name() + (has_lost_name(entry) ? " (detached)" : "")));
+  // A deferred record may free or take a name, and so change the number.
+  if (!index.check_name_decided(entry.name(), false)) index.mark_undecided(entry.link());
+  accept_entry(address, std::move(entry));
 }
 
 Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry) {
@@ -343,7 +356,8 @@ Result<> TeamReplay::add_writer_version(const ChunkAddress& address, wire::Catal
     return refuse_action("moving, changing or removing an entry of a project");
   // An honest writer's chunks may return.
   detached_addresses_.insert(address);
-  detach_version(address, std::move(entry), objection->second.first_sequence, objection->second.is_record_unread);
+  detach_version(address, std::move(entry), objection->second.first_sequence,
+                 objection->second.is_record_unread);
   return {};
 }
 

@@ -78,7 +78,7 @@ class TeamReplay {
   struct Objection {
     int64_t first_sequence = 0;  // Of those records.
     std::set<ChunkAddress> absent_addresses{};
-    bool is_discarded = false;  // By an owner.
+    bool is_discarded = false;      // By an owner.
     bool is_record_unread = false;  // So nobody has built on it until then.
   };
 
@@ -97,7 +97,8 @@ class TeamReplay {
   // The same for record `sequence`, if `sets` has a later one for `key`.
   std::optional<int64_t> find_rival_return(const SequenceSets& sets, const std::string& key,
                                            int64_t sequence) const;
-  // Returns whether a later record may have taken the name of the new upload `entry`, which was lost.
+  // Returns whether a later record may have taken the name of the new upload `entry`, which was
+  // lost.
   bool has_lost_name(const wire::CatalogEntry& entry) const;
   // The project continues without `entry`, which is listed by itself from `sequence` on. `was_lost`
   // tells whether the members have continued without its record.
@@ -113,6 +114,7 @@ class TeamReplay {
   std::optional<wire::CatalogEntry> find_base(const wire::CatalogEntry& entry) const;
   // Fails if the link of `entry` is one of another upload than its base.
   Result<> check_unlisted(const wire::CatalogEntry& entry) const;
+  void add_writer_upload(const ChunkAddress& address, wire::CatalogEntry entry);
   Result<> add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns nullopt while the replacement in `entry` is undecided.
   std::optional<bool> evaluate_replacement(const ChunkAddress& address,
@@ -135,10 +137,10 @@ class TeamReplay {
   std::set<std::string> detached_links_;  // Listed by list_detached_entry, and unchanged since.
   std::set<ChunkAddress> detached_addresses_;
   std::map<int64_t, int64_t> return_sequences_;  // By the sequence of the returned record.
-  SequenceSets replacement_sequences_;  // By replaced link.
+  SequenceSets replacement_sequences_;           // By replaced link.
   // By the stem of the name. It omits the records that have returned.
   SequenceSets name_sequences_;
-  std::set<std::string> used_names_;                                // Folded, and without suffixes.
+  std::set<std::string> used_names_;                    // Folded, and without suffixes.
   std::map<std::string, std::set<std::string>> links_;  // By folded name; also unlisted ones.
   std::map<std::string, int> last_numbers_;             // By name.
 };

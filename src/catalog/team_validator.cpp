@@ -223,7 +223,8 @@ Task<Result<>> TeamValidator::add_results(Round& round, std::vector<Replacement>
   }
   // Without a successor, the detachment of a valid version would take cards from its project.
   for (const auto& [replacement, result] : stored) {
-    if (!replaced_links.contains(replacement.link) && results_.at(replacement).missing_earlier_addresses.empty())
+    if (!replaced_links.contains(replacement.link) &&
+        results_.at(replacement).missing_earlier_addresses.empty())
       results_[replacement] = result;
   }
   co_return {};

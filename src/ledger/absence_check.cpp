@@ -52,7 +52,8 @@ Task<bool> is_chunk_absent(const Context& context, const Census& census, ChunkAd
   const std::vector<Answer> answers = co_await gather(context.loop, std::move(calls));
   size_t denial_count = 0;
   for (size_t rank = 0; rank < answers.size(); ++rank) {
-    if (answers[rank]) co_return false;
+    // A copy that cannot be read now may be readable later.
+    if (answers[rank] || answers[rank].error().code == ErrorCode::kIoError) co_return false;
     // A node that has joined or returned since `save_time` knows nothing of that time.
     if (rank < member_count && is_denial(answers[rank]) &&
         census.is_online_since(nodes[rank]->id, save_time))

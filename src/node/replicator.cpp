@@ -215,7 +215,10 @@ Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, Publi
   if (!chunk && chunk.error().code == ErrorCode::kNotFound &&
       peer == components_->context.network.ledger_key)
     components_->reconciler.replace_chunk(address);
-  if (!chunk && chunk.error().code != ErrorCode::kBusy)
+  // To the ledger, kUnavailable is a denial, which can detach a team's version for good.
+  const bool is_unreadable = !chunk && chunk.error().code == ErrorCode::kIoError &&
+                             peer == components_->context.network.ledger_key;
+  if (!chunk && chunk.error().code != ErrorCode::kBusy && !is_unreadable)
     chunk.error().code = ErrorCode::kUnavailable;
   co_return chunk;
 }

@@ -153,8 +153,11 @@ bool Account::has_pending_secret() const {
 
 Task<Result<>> Account::classify_failure(Job& job, Result<> result) const {
   result = co_await job.classify_outage(std::move(result));
-  if (result || result.error().code != ErrorCode::kPermissionDenied || !is_secret_outdated())
-    co_return result;
+  if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;
+  // The ledger adopts the secret of a running rotation before the home does.
+  const bool is_rotating =
+      has_pending_secret() && !has_changed_secret_ && !get_home().lock_secrets();
+  if (!is_rotating && !is_secret_outdated()) co_return result;
   co_return make_error(
       ErrorCode::kBusy,
       "another command has replaced the secret of this home; the same command resumes");

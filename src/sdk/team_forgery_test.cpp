@@ -7,6 +7,7 @@
 #include "core/hash.hpp"
 #include "rpc/team_rpc.hpp"
 #include "sdk/changed_client_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -143,6 +144,9 @@ TEST_F(TeamForgeryTest, WithheldManifestStopsNeitherReadersNorWriters) {
     EXPECT_EQ(
         run_as(member->get_team(), describe_members).value()["members"][1]["detached_record_count"],
         1);
+    EXPECT_EQ(
+        run_as(member->get_team(), describe_members).value()["members"][1]["rejected_record_count"],
+        0);
   }
 }
 
@@ -240,6 +244,37 @@ TEST_F(TeamForgeryTest, LedgerAttestsNothingAfterItsClockHasGoneBack) {
   ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
   const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
   EXPECT_EQ(request_attestation(sequence, {compute_chunk_address("absent")}), false);
+}
+
+TEST_F(TeamForgeryTest, UnreadableCopiesAreNotAttestedAsAbsent) {
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const wire::CatalogEntry entry = fetch_entry(colleague.get_team());
+  const ChunkAddress address = Link::from_text(entry.link()).value().record.chunk.address;
+  world.run_for(10s);
+  for (sim::NodeHost& node : cluster.nodes) {
+    if (node.has_chunk(address)) node.get_replicas().at(address).is_unreadable = true;
+  }
+  EXPECT_EQ(request_attestation(static_cast<int64_t>(entry.revision()), {address}), false);
+}
+
+TEST_F(TeamForgeryTest, WithheldManifestIsDecidedAfterRestartOfLedger) {
+  ASSERT_TRUE(is_success(replace_project(writer, write_version("B001", {}).to_text())));
+  cluster.kill_ledger();
+  cluster.start_ledger();
+  world.run_for(5min);
+  const auto location = run_as(reader.get_team(), &Account::resolve_location, "Film");
+  ASSERT_TRUE(location || location.error().code == ErrorCode::kUnavailable);
+  EXPECT_KNOWN_BUG(location.has_value());
+}
+
+TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasOmitted) {
+  const std::string content = SeededRandom(2).generate_bytes(kMiB);
+  Entry file = describe_file(content);
+  file.spans[0].slice.chunk = save_chunk(apply_keystream(file.spans[0].slice.key, content));
+  publish_file("B001", file);
+  const uint64_t added_count = update_card(write_card("B001", 2, kMiB));
+  ASSERT_TRUE(read_file("Film/B001/CLIPS/clip.mov") == content);
+  EXPECT_KNOWN_BUG(added_count == 1);
 }
 
 TEST_F(TeamForgeryTest, VersionThatOwnerDetachesInOutageStaysListed) {

@@ -81,6 +81,20 @@ TEST_F(TeamOutageTest, AcceptanceDetachesNoLatestVersionThatHomeHasValidated) {
   EXPECT_EQ(fetch_entry(owner.get_team()).link(), link);
 }
 
+TEST_F(TeamOutageTest, ChangeAfterCancelledValidationForksNoProject) {
+  const auto job = colleague.get_team().create_job();
+  Catalog& catalog = colleague.get_team().get_catalog();
+  colleague.get_faults().is_cut_from_nodes = true;
+  ASSERT_FALSE(world.run_task(run_with_timeout(job->get_loop(), 2s, catalog.synchronize(*job))));
+  colleague.get_faults().is_cut_from_nodes = false;
+  const auto set_name = [](wire::CatalogEntry& entry) -> Result<> {
+    entry.set_name("Movie");
+    return {};
+  };
+  ASSERT_TRUE(is_success(world.run_task(catalog.modify_upload(*job, first_link, set_name))));
+  EXPECT_THAT(list_cards(owner), ElementsAre("Movie/A001", "Movie/B001"));
+}
+
 TEST_F(TeamOutageTest, DeferredRemovalDeniesVerdictOnEarlierLink) {
   ASSERT_TRUE(is_success(run_as(owner.get_team(), &Account::remove_entry, "Film/A001")));
   const auto report = run_across_outage(

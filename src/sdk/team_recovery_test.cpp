@@ -3,6 +3,7 @@
 #include "core/file.hpp"
 #include "ledger/accounting/accounts.hpp"
 #include "sdk/changed_client_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -112,7 +113,30 @@ TEST_F(TeamRecoveryTest, ReturnedUploadTakesNoNameFromLaterOne) {
   hide_record(writer, [&] { put_card(writer, write_card("B001", 2), "Untitled").value(); });
   admit_member(reader, wire::TEAM_ROLE_WRITER);
   ASSERT_TRUE(is_success(put_card(reader, write_card("C001", 3), "Untitled")));
-  EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001", "Untitled (detached)/B001", "Untitled/C001"));
+  EXPECT_THAT(list_cards(writer),
+              ElementsAre("Film/A001", "Untitled (detached)/B001", "Untitled/C001"));
+}
+
+TEST_F(TeamRecoveryTest, UnfreezeAdmitsNoRemovedOwner) {
+  create_backup();
+  ASSERT_EQ(run_as(owner.get_team(), remove_member, colleague.get_id()), true);
+  restore_ledger(*backup, true);
+  ASSERT_FALSE(run_as(colleague.get_team(), Account::fetch_balance));
+  unfreeze_team();
+  EXPECT_KNOWN_BUG(!run_as(colleague.get_team(), Account::fetch_balance));
+}
+
+TEST_F(TeamRecoveryTest, KitFindsTeamThatBackupAndAllHomesLack) {
+  Member founder(world);
+  create_backup();
+  const AccountId id = run_as(founder.get_account(), create_team, "Production")->team.get_id();
+  ASSERT_TRUE(is_success(run_as(*laptop.account, transfer_funds, id.to_text(), kFunds, "second")));
+  ASSERT_TRUE(is_success(put_card(founder, write_card("B001", 2))));
+  restore_ledger(*backup, true);
+  founder.recover_home(world);
+  const TeamListing listing = run_as(founder.get_account(), synchronize_teams);
+  ASSERT_TRUE(is_success(listing.result));
+  EXPECT_KNOWN_BUG(listing.teams.size() == 1);
 }
 
 TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {

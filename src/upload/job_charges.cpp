@@ -1,5 +1,7 @@
 #include "upload/job_charges.hpp"
 
+#include "upload/batch_charges.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -12,23 +14,10 @@ constexpr std::string_view kDeletePayment =
 
 // `payments` are of one batch.
 Task<Result<>> settle_batch(Job& job, std::vector<JobPayment> payments) {
-  // Without quotes, it pays nothing.
-  wire::PayRequest request;
-  request.set_batch_id(payments.front().batch_id);
-  for (const JobPayment& payment : payments)
-    request.add_chunks()->set_address(payment.address.to_bytes());
-  CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(request));
-  if (response.results_size() != request.chunks_size()) {
-    co_return make_error(ErrorCode::kProtocolError, "the ledger returned {} results for {} chunks",
-                         response.results_size(), request.chunks_size());
-  }
-  std::map<ChunkAddress, Amount> prices;
-  for (int index = 0; index < response.results_size(); ++index) {
-    if (!response.results(index).is_charged()) continue;
-    const ChunkAddress& address = payments[index].address;
-    CO_ASSIGN_OR_RETURN(prices[address], job.get_session().get_codec().verify_payment_proof(
-                                             response.results(index).proof(), address));
-  }
+  std::set<ChunkAddress> addresses;
+  for (const JobPayment& payment : payments) addresses.insert(payment.address);
+  CO_ASSIGN_OR_RETURN(const auto prices,
+                      co_await fetch_batch_charges(job, payments.front().batch_id, addresses));
   auto update = [payments = std::move(payments), prices](Database& database) -> Result<> {
     for (const auto& [address, batch_id, key] : payments) {
       RETURN_IF_ERROR(database.execute(kDeletePayment, {address, Blob{batch_id}}));

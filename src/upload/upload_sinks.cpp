@@ -105,11 +105,10 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
             if (!published) on_paid(published.emplace(reference));
           },
       .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
-  CO_ASSIGN_OR_RETURN(
-      SavedChunk saved,
-      co_await job_.get_retry_policy().run_with_retries(
-          retry_scope_, [&] { return try_save(address, chunk, options); },
-          ErrorCode::kNoAgreement));
+  CO_ASSIGN_OR_RETURN(SavedChunk saved,
+                      co_await job_.get_retry_policy().run_with_retries(
+                          retry_scope_, [&] { return try_save(address, chunk, options); },
+                          ErrorCode::kNoAgreement));
   const ChunkReference reference = saved.reference;
   if (published != reference) {
     co_return make_error(ErrorCode::kInternal,

@@ -4,7 +4,6 @@ the lost record returns, that card and all later ones leave the project for `Fil
 In the control, the writer does not save the lost card again.
 """
 
-
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
 from harness.formats import corrupt_all_copies, execute_sql
 from harness.team_network import TEAM, Production, list_clip_paths
