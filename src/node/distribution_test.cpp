@@ -227,8 +227,9 @@ TEST_F(DelegationTest, OtherHoldersSendTheWaitingCopiesAndNoneIsSentTwice) {
 TEST_F(DelegationTest, TheCoordinatorSendsTheCopiesThatADelegateOnlyClaims) {
   stop_forwards_of_others(1ms);
   store_chunks();
-  EXPECT_EQ(holders[0]->get_node()->get_status().chunk_service.forwarded_chunk_count,
-            6 * kChunkCount);
+  // It may abandon an overdue forward for the next upload. Repair then supplies that copy.
+  const auto statistics = holders[0]->get_node()->get_status().chunk_service;
+  EXPECT_EQ(statistics.forwarded_chunk_count + statistics.failed_forward_count, 6 * kChunkCount);
   EXPECT_GT(count_sent_copies(*holders[0]), 5 * kChunkCount);
 }
 

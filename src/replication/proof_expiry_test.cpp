@@ -123,10 +123,18 @@ TEST_F(LeaveVerdict, IsWithdrawnForALossThatNoHolderHasNoticed) {
 // Only a read shows this, and the sweep reads one batch per check.
 TEST_F(LeaveVerdict, IsWithdrawnWithinOneSweepForCorruptionThatNoHolderHasRead) {
   const ChunkAddress address = network.addresses.front();
-  for (size_t index = 0; index < 6; ++index)
-    network.nodes[index].get_replicas().at(address).is_corrupt = true;
+  // A scrubber can get all copies repaired between two checks, which would make the verdict true.
+  const auto corrupt_until_withdrawn = [&] {
+    if (!is_safe_to_switch_off(leaver)) return true;
+    for (size_t index = 0; index < 6; ++index) {
+      if (network.nodes[index].has_chunk(address))
+        network.nodes[index].get_replicas().at(address).is_corrupt = true;
+    }
+    return false;
+  };
   const int64_t batch_count = std::ssize(network.addresses) / int64_t{kMaxProvedAddressCount} + 2;
-  ASSERT_TRUE(wait_for_verdict(false, batch_count * kHandoffInterval));
+  ASSERT_TRUE(
+      network.world.run_until(corrupt_until_withdrawn, batch_count * kHandoffInterval, 100ms));
   expect_new_handoff();
 }
 

@@ -100,6 +100,14 @@ TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
   const ReplicationStatus status = joiner.get_replicator().get_status();
   const size_t stored_count = joiner.get_replicas().size();
   const TimePoint start = network.world.get_time();
+  // Concurrent transfers end together, so a single estimate depends on its phase between them.
+  constexpr int kSampleCount = 40;
+  Duration estimate_sum{};
+  for (int index = 0; index < kSampleCount; ++index) {
+    estimate_sum += network.world.get_time() - start +
+                    joiner.get_replicator().get_status().backlog_duration.value();
+    network.world.run_for(250ms);
+  }
   ASSERT_TRUE(network.wait_until_active(600s));
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
   ASSERT_TRUE(network.wait_until(
@@ -107,8 +115,8 @@ TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
       start + 600s - network.world.get_time()));
   EXPECT_NEAR(status.backlog_chunk_count, joiner.get_replicas().size() - stored_count, 4);
   EXPECT_EQ(status.backlog_bytes, status.backlog_chunk_count * kMiB);
-  EXPECT_NEAR(to_seconds(status.backlog_duration.value()),
-              to_seconds(network.world.get_time() - start), 25);
+  EXPECT_NEAR(to_seconds(estimate_sum / kSampleCount), to_seconds(network.world.get_time() - start),
+              15);
   EXPECT_EQ(joiner.get_replicator().get_status().backlog_bytes, 0);
 }
 
@@ -208,7 +216,9 @@ TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
   network.seed_chunks(100);
   const size_t old_count = machine.get_replicas().size();
   TestNetwork::start_node(machine);
-  EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 30s), 0);
+  EXPECT_EQ(count_premature_attestations(
+                network, [&] { return machine.is_active(); }, 30s),
+            0);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), machine.get_replicas().size() - old_count);
@@ -223,7 +233,9 @@ TEST(CatchUp, ANodeWithAnEmptyDiskAttestsOnlyAfterItIsRefilled) {
   machine.kill_node();
   machine.host.disk.content = {};
   TestNetwork::start_node(machine);
-  EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 120s), 0);
+  EXPECT_EQ(count_premature_attestations(
+                network, [&] { return machine.is_active(); }, 120s),
+            0);
   EXPECT_EQ(machine.get_replicas().size(), replica_count);
   EXPECT_EQ(network.count_transfers(), replica_count);
 }

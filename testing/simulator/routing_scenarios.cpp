@@ -102,6 +102,14 @@ class RequestCounter final : public sim::RequestObserver {
   uint64_t request_count = 0;
 };
 
+// Without relays, the idle traffic of 30 nodes is about 3 handshakes in 2 s, which triples by
+// chance.
+void enlarge_network_without_relays(FleetOptions& options, Random& /*random*/) {
+  if (options.world.parameters.allows_relayed_nodes) return;
+  options.dialable_count = std::max<size_t>(options.dialable_count, 60);
+  options.undialable_count = options.dialable_count / 2;
+}
+
 void run_synchronized_start(Simulation& simulation) {
   constexpr uint64_t kMaxBurstFactor = 3;
   // Of at least 30 independent timers, at most this many more fire in one window by chance.
@@ -217,7 +225,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
     {"silent-peer", "a peer accepts connections and never answers", run_silent_peer},
     {"dead-peer", "a peer dies while others still list it", run_dead_peer},
     {"restart-claims", "a node restarts with an empty table", run_restart_claims, 20, 40},
-    {"synchronized-start", "all nodes start in the same instant", run_synchronized_start, 20, 30},
+    {"synchronized-start", "all nodes start in the same instant", run_synchronized_start, 20, 30,
+     enlarge_network_without_relays},
     {"slow-member", "the second-nearest node has a round trip of 800 ms", run_slow_member},
     {"black-hole", "the nearest node drops all packets during an upload", run_black_hole},
     {"mass-join", "60 nodes join in the same instant", run_mass_join, 12, 16},
