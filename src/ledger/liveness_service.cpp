@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "dht/section_listing.hpp"
 #include "rpc/error_class.hpp"
 #include "rpc/inspection_rpc.hpp"
 
@@ -42,17 +43,14 @@ Task<Result<wire::CountLiveNodesResponse>> LivenessService::count_live_nodes(
   // Ids are random, and the nodes of one side get the same sample.
   std::ranges::sort(sample, {}, &NodeRecord::id);
   sample.resize(std::min(candidate_count, kMaxSampleSize));
-  for (const RecordPtr& record : sample) {
-    ProbeState& state = states_[record->id];
-    if (context_.loop.get_time() >= state.expiry_time && !std::exchange(state.is_running, true))
-      probes_.spawn(probe_node(record));
-  }
+  co_await probe_nodes(sample);
+  follow_new_routes(sample);
   size_t live_count = 0;
   size_t silent_count = 0;
   for (const RecordPtr& record : sample) {
     const ProbeState& state = states_[record->id];
-    while (state.is_running) co_await probe_ended_.wait();
-    const auto failure_time = census_.find_failure_time(record->id);
+    const auto failure_time =
+        state.has_answered ? std::nullopt : census_.find_failure_time(record->id);
     if (state.is_active && (!failure_time || context_.loop.get_time() - *failure_time <
                                                  request.grace_period_s() * 1s)) {
       ++live_count;
@@ -90,7 +88,54 @@ std::vector<RecordPtr> LivenessService::list_candidates(
   return candidates;
 }
 
+Task<> LivenessService::probe_nodes(std::vector<RecordPtr> records) {
+  for (const RecordPtr& record : records) {
+    ProbeState& state = states_[record->id];
+    if (context_.loop.get_time() >= state.expiry_time && !std::exchange(state.is_running, true))
+      probes_.spawn(probe_node(record));
+  }
+  for (const RecordPtr& record : records) {
+    while (states_[record->id].is_running) co_await probe_ended_.wait();
+  }
+}
+
+void LivenessService::follow_new_routes(const std::vector<RecordPtr>& sample) {
+  const auto has_answered = [&](const RecordPtr& record) {
+    return states_[record->id].has_answered;
+  };
+  const auto responder = std::ranges::find_if(sample, [&](const RecordPtr& record) {
+    return has_answered(record) && !record->is_relayed();
+  });
+  if (responder == sample.end() || std::ranges::all_of(sample, has_answered)) return;
+  TimePoint& next_time = states_[(*responder)->id].next_listing_time;
+  if (context_.loop.get_time() < next_time) return;
+  next_time = context_.loop.get_time() + kProbeLifetime;
+  // The caller's attempt must not wait for this, so the next request gets the result.
+  probes_.spawn(probe_listed_routes(*responder, sample));
+}
+
+Task<> LivenessService::probe_listed_routes(RecordPtr responder, std::vector<RecordPtr> sample) {
+  const auto listing = co_await dht::query_section(context_, std::move(responder), 0, sample);
+  if (!listing) co_return;
+  std::vector<RecordPtr> moved_records;
+  for (const RecordPtr& listed : listing->records) {
+    const auto known = std::ranges::find(sample, listed->id, &NodeRecord::id);
+    if (known == sample.end() || listed->sequence <= (*known)->sequence) continue;
+    ProbeState& state = states_[listed->id];
+    if (state.has_answered ||
+        (state.listed_record && state.listed_record->sequence >= listed->sequence))
+      continue;
+    state.listed_record = listed;
+    state.expiry_time = TimePoint::min();
+    moved_records.push_back(listed);
+  }
+  co_await probe_nodes(std::move(moved_records));
+}
+
 Task<> LivenessService::probe_node(RecordPtr record) {
+  if (const RecordPtr& listed = states_[record->id].listed_record;
+      listed && listed->sequence > record->sequence)
+    record = listed;
   const auto reply = co_await call_rpc(context_.transport, get_destination(*record),
                                        wire::GetUsageRequest(), {.timeout = kProbeTimeout});
   ProbeState& state = states_[record->id];
@@ -103,6 +148,7 @@ Task<> LivenessService::probe_node(RecordPtr record) {
   const bool has_answered = reply || reply.error().is_answer;
   if (has_answered || classify_error(reply.error()) != ErrorClass::kLocal)
     census_.record_probe(record->id, has_answered);
+  state.has_answered = has_answered;
   state.expiry_time = now + kProbeLifetime;
   state.is_running = false;
   probe_ended_.notify_all();

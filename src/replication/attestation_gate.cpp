@@ -26,6 +26,13 @@ AttestationGate::AttestationGate(ReplicationContext context, PersistentState& pe
     }
     update_state();
   });
+  // The section may have grown while the node was paused or cut off.
+  context_.membership.add_change_listener([this] {
+    if (context_.membership.has_complete_view()) return;
+    own_check_.mark_history_as_old();
+    for (auto& [subtree, check] : other_checks_) check.mark_history_as_old();
+    clear_peer_counts();
+  });
 }
 
 Result<> AttestationGate::check_other_section(Position target) const {
@@ -40,6 +47,7 @@ Result<> AttestationGate::check_other_section(Position target) const {
 }
 
 void AttestationGate::record_peer_count(uint64_t peer, const PeerReport& report) {
+  if (report.is_in_majority) current_release_peers_.insert(peer);
   if (std::exchange(counts_by_peer_[peer], report) != report) update_state();
 }
 
@@ -66,8 +74,14 @@ size_t AttestationGate::count_expected_nodes(const PublicKey& caller_key,
 void AttestationGate::update_state() {
   const SectionView& view = *section_.get_view();
   const int section_depth = view.parameters.section_depth;
+  std::erase_if(current_release_peers_,
+                [&](uint64_t peer) { return view.find_node(peer) == nullptr; });
+  SectionCounts peer_counts = summarize_peer_reports();
+  peer_counts.old_release_count = std::ranges::count_if(view.nodes, [&](const SectionNode& node) {
+    return !node.record && !current_release_peers_.contains(node.id_prefix);
+  });
   own_check_.update_state(AddressRange::from_prefix(view.own_id_prefix, section_depth),
-                          summarize_peer_reports());
+                          peer_counts);
   // The own check also covers the subtrees that lie deeper within its range.
   const int max_depth = std::min(section_depth, own_check_.get_counted_range().prefix_length + 1);
   const int min_depth = view.known_range.prefix_length + 1;

@@ -38,6 +38,7 @@ class AttestationGate {
   MajorityCheck own_check_;
   std::map<AddressRange, MajorityCheck> other_checks_;  // By the subtrees beside the own id.
   std::map<uint64_t, PeerReport> counts_by_peer_;
+  std::set<uint64_t> current_release_peers_;  // Release 0.4.0 never reports is_in_majority.
 };
 
 }  // namespace larkspur::replication

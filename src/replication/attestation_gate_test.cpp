@@ -216,6 +216,68 @@ TEST(MajorityCheck, NodesWithAnOldHistoryDoNotAttestWithoutTheLedger) {
   EXPECT_TRUE(network.wait_until(attests, 5min));
 }
 
+// The relayed nodes join while only the 18 nodes of the later minority can be their relays.
+TEST(MajorityCheck, RelayedNodesCountAfterTheyHaveChangedAllTheirRelays) {
+  constexpr size_t kMinorityCount = 18;
+  for (const uint64_t seed : {1, 2}) {
+    TestNetwork network(kMinorityCount, {.seed = seed});
+    for (int count = 0; count < 23; ++count) {
+      Machine& relayed = network.register_machine();
+      relayed.host.firewall = sim::Firewall::kReject;
+      relayed.start_node();
+    }
+    ASSERT_TRUE(network.wait_until_active(3min));
+    network.start_new_nodes(5);
+    network.world.run_for(11min);
+    network.seed_chunks(50);
+    const sim::Host* ledger = &network.get_ledger_host();
+    const size_t last_index = network.nodes[kMinorityCount - 1].host.index;
+    network.world.get_network().set_partition([&](const sim::Host& left, const sim::Host& right) {
+      // In a large network, few relayed nodes have a connection to the ledger.
+      if (&left == ledger || &right == ledger) return left.firewall != right.firewall;
+      return (left.index <= last_index) != (right.index <= last_index);
+    });
+    network.world.run_for(2min);
+    EXPECT_FALSE(network.wait_until(
+        [&] { return attests_any_of(network.nodes[4], network.addresses); }, 25min))
+        << seed;
+    network.world.get_network().set_partition({});
+  }
+}
+
+// 5 of 8 nodes are away while 8 others join, and are then cut off from those, but not from the
+// ledger. They either were paused, or have kept each other as peers.
+TEST(MajorityCheck, NodesThatHaveMissedTheGrowthOfTheirSectionDoNotAttest) {
+  for (const bool is_paused : {true, false}) {
+    TestNetwork network(8);
+    network.seed_chunks(50);
+    const sim::Host* ledger = &network.get_ledger_host();
+    bool reaches_ledger = false;
+    const auto is_in_minority = [&](const sim::Host& host) {
+      return host.index >= network.nodes[3].host.index && host.index <= network.nodes[7].host.index;
+    };
+    const auto set_paused = [&](bool value) {
+      for (size_t index = 3; index < 8; ++index) network.nodes[index].host.loop.set_paused(value);
+    };
+    network.world.get_network().set_partition([&](const sim::Host& left, const sim::Host& right) {
+      return is_in_minority(left) != is_in_minority(right) &&
+             (!reaches_ledger || (&left != ledger && &right != ledger));
+    });
+    set_paused(is_paused);
+    network.world.run_for(7min);
+    network.start_new_nodes(8);
+    ASSERT_TRUE(network.wait_until_active(10min));
+    network.world.run_for(1min);
+    reaches_ledger = true;
+    set_paused(false);
+    if (!is_paused) network.world.run_for(7min);
+    const auto attests = [&] { return attests_any_of(network.nodes[4], network.addresses); };
+    EXPECT_FALSE(network.wait_until(attests, 10min)) << is_paused;
+    network.world.get_network().set_partition({});
+    EXPECT_TRUE(network.wait_until(attests, 5min));
+  }
+}
+
 TEST(MajorityCheck, RestartedNodeAttestsWhileTheLedgerIsDown) {
   TestNetwork network(5);
   network.seed_chunks(1);

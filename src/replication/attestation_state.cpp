@@ -69,7 +69,8 @@ AttestationState::State AttestationState::judge_ledger_counts(const LedgerCounts
   const size_t active_count = is_in<Minority>() ? other_count : ledger.answering_count;
   if (active_count >= receipt_count_ && is_minority(section_.holder_count, active_count))
     return Minority();
-  if (is_minority(section_.present_count, other_count)) return SuspectedMinority();
+  if (is_minority(section_.present_count, other_count) || ledger.has_outnumbered_part)
+    return SuspectedMinority();
   return Majority{section_.present_count + ledger.known_count};
 }
 
@@ -115,7 +116,8 @@ bool AttestationState::has_lost_majority() const {
 }
 
 bool AttestationState::requires_ledger() const {
-  return needs_confirmation_ || is_minority(section_.holder_count, section_.absent_count) ||
+  return needs_confirmation_ || section_.has_absent_part ||
+         is_minority(section_.holder_count, section_.absent_count) ||
          placement::is_mass_absence(section_.holder_count, section_.expected_count);
 }
 

@@ -17,10 +17,12 @@ struct PeerReport {
 // The nodes of one range of sections, by the own history and by the peers.
 struct SectionCounts {
   size_t present_count = 0;
-  size_t holder_count = 0;    // The present nodes that have been active.
-  size_t absent_count = 0;    // The remembered nodes that are not present.
-  size_t lost_count = 0;      // See SectionNode::is_lost.
-  size_t expected_count = 0;  // Most peers expect at least this many holders; 0 if unknown.
+  size_t holder_count = 0;       // The present nodes that have been active.
+  size_t absent_count = 0;       // The remembered nodes that are not present.
+  size_t lost_count = 0;         // See SectionNode::is_lost.
+  size_t expected_count = 0;     // Most peers expect at least this many holders; 0 if unknown.
+  size_t old_release_count = 0;  // The absent nodes of the table that may run release 0.4.0.
+  bool has_absent_part = false;  // Most nodes of another range that others may count are absent.
   bool is_confirmed_by_peers = false;  // They are in the majority themselves.
 };
 
@@ -29,6 +31,8 @@ struct LedgerCounts {
   size_t answering_count = 0;
   size_t silent_count = 0;  // They stopped answering it within kIsolationTimeout.
   size_t known_count = 0;   // All that it remembers.
+  // They are most nodes of another range around the addresses, which they may count instead.
+  bool has_outnumbered_part = false;
 };
 
 // Decides whether a node is in the majority of its section, and so may attest. No timeout tells a

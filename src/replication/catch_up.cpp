@@ -106,7 +106,7 @@ void CatchUp::record_refusal(const ChunkAddress& address, const BandMask& band_m
     });
   }
   if (refused_chunks_.size() < kMaxRefusedChunkCount)
-    refused_chunks_.try_emplace(address, RefusedChunk{band_mask, source});
+    refused_chunks_.try_emplace(address, RefusedChunk{band_mask, source, now});
   record_drop(address, {&source, 1}, now);
 }
 
@@ -134,7 +134,8 @@ BandMask CatchUp::compute_pending_mask(TimePoint now, const Remainder& remainder
 
   BandMask mask = remainder.corroborated_mask;
   for (const auto& [address, chunk] : refused_chunks_) {
-    if (chunk.has_other_source && now - chunk.attempt_time < kRefusalLifetime && !is_stalled(now))
+    if (chunk.has_other_source && now - chunk.attempt_time < kRefusalLifetime &&
+        now - chunk.first_refusal_time < kStallTimeout)
       mask |= chunk.band_mask;
   }
   BandMask silent_mask = 0;

@@ -40,7 +40,7 @@ class CatchUp {
     progress_time_ = now;
   }
   // A read error ends in a refusal too. So the bands of `band_mask` wait for a chunk that a source
-  // has refused and another has listed, also while no need for it is queued.
+  // has refused and another has listed, also while no need for it is queued, for up to 5 minutes.
   void record_refusal(const ChunkAddress& address, const BandMask& band_mask, uint64_t source,
                       TimePoint now);
   // Records that a need with the remaining `sources` has left the queue without its chunk.
@@ -57,6 +57,7 @@ class CatchUp {
   struct RefusedChunk {
     BandMask band_mask;
     uint64_t first_source = 0;
+    TimePoint first_refusal_time;
     bool has_other_source = false;
     TimePoint attempt_time{};
   };

@@ -1,4 +1,6 @@
 // No timeout lets a node attest that does not know whether it has its chunks.
+#include "replication/catch_up.hpp"
+
 #include "replication/persistent_state.hpp"
 #include "replication/test_network.hpp"
 
@@ -168,6 +170,18 @@ TEST(CatchUp, EndsAlthoughThreeColludersListFalseChunks) {
   network.start_new_nodes(1);
   EXPECT_TRUE(network.wait_until_active(7min));
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
+}
+
+TEST(CatchUp, WaitsFiveMinutesForARefusedChunkWhileOthersArrive) {
+  const TimePoint start_time{};
+  CatchUp catch_up(start_time);
+  for (Duration elapsed = 0min; elapsed <= 7min; elapsed += 1min) {
+    const TimePoint now = start_time + elapsed;
+    for (const uint64_t source : {1, 2})
+      catch_up.record_refusal({}, BandMask::from_band(3), source, now);
+    catch_up.record_progress(1, now);
+    EXPECT_EQ(catch_up.compute_pending_mask(now, {}, {}).has_band(3), elapsed < 5min);
+  }
 }
 
 TEST(Absence, KeepsGrowingAcrossFrequentRestarts) {

@@ -1,6 +1,7 @@
 #include "replication/majority_check.hpp"
 
 #include "core/backoff.hpp"
+#include "core/housekeeping.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -12,6 +13,8 @@ constexpr Duration kLedgerTimeout = 10s;
 constexpr Backoff kPollBackoff(250ms, 20s);
 // A node that attests polls less often in a network with more sections, up to this factor.
 constexpr int kMaxDelayFactor = 8;
+// For each section, so that the ledger's load does not grow with their number.
+constexpr Duration kRoutinePollInterval = 5min;
 
 }  // namespace
 
@@ -22,7 +25,20 @@ MajorityCheck::MajorityCheck(ReplicationContext context, const SectionTracker& s
       ledger_(ledger),
       on_answer_(std::move(on_answer)),
       state_(context.get_parameters().get_majority(), true),
-      tasks_(context.loop) {}
+      routine_timer_(context.loop),
+      tasks_(context.loop) {
+  schedule_routine_poll();
+}
+
+// The absent nodes may be beyond a partition, where joiners can make them the majority.
+void MajorityCheck::schedule_routine_poll() {
+  const Duration interval = kRoutinePollInterval * (1 << context_.get_parameters().section_depth);
+  routine_timer_.schedule(get_housekeeping_delay(context_.loop, interval), [this] {
+    is_routine_poll_due_ = count_nodes(counted_range_).absent_count > 0;
+    if (tasks_.get_task_count() == 0 && should_poll_ledger()) tasks_.spawn(poll_ledger());
+    schedule_routine_poll();
+  });
+}
 
 void MajorityCheck::reset_state(bool needs_confirmation) {
   tasks_.cancel_all();
@@ -65,6 +81,12 @@ bool MajorityCheck::apply_section_counts() {
   if (range.prefix_length < previous_range.prefix_length) state_.require_confirmation();
 
   SectionCounts counts = count_nodes(range);
+  for (int depth = range.prefix_length + 1; depth <= subtree_.prefix_length; ++depth) {
+    const SectionCounts part = count_nodes(AddressRange::from_prefix(subtree_.first, depth));
+    counts.has_absent_part |=
+        is_outnumbered(part.present_count, part.absent_count, part.absent_count);
+  }
+  counts.has_absent_part |= may_old_release_attest();
   counts.is_confirmed_by_peers = peer_counts_.is_confirmed_by_peers;
   // The peers count the whole known range, so only the share of the present holders applies.
   const size_t holder_count = count_nodes(section_.get_view()->known_range).holder_count;
@@ -88,8 +110,23 @@ SectionCounts MajorityCheck::count_nodes(AddressRange range) const {
   return counts;
 }
 
+bool MajorityCheck::is_outnumbered(size_t present_count, size_t other_count,
+                                   size_t known_count) const {
+  return other_count > present_count && (other_count >= context_.get_parameters().get_majority() ||
+                                         2 * (present_count + known_count) >= get_min_node_count());
+}
+
+bool MajorityCheck::may_old_release_attest() const {
+  const AddressRange known_range = section_.get_view()->known_range;
+  if (counted_range_ == known_range ||
+      peer_counts_.old_release_count < context_.get_parameters().get_majority())
+    return false;
+  const SectionCounts table = count_nodes(known_range);
+  return table.absent_count > table.present_count;
+}
+
 bool MajorityCheck::should_poll_ledger() const {
-  return state_.needs_ledger_counts() && section_.has_complete_view() &&
+  return (is_routine_poll_due_ || state_.needs_ledger_counts()) && section_.has_complete_view() &&
          !section_.get_view()->nodes.empty();
 }
 
@@ -97,6 +134,7 @@ Task<> MajorityCheck::poll_ledger() {
   Backoff backoff = kPollBackoff;
   while (should_poll_ledger()) {
     const Result<LedgerCounts> counts = co_await fetch_deciding_counts();
+    is_routine_poll_due_ = false;
     apply_section_counts();
     state_.handle_ledger_counts(counts);
     on_answer_();
@@ -109,22 +147,35 @@ Task<> MajorityCheck::poll_ledger() {
 
 Task<Result<LedgerCounts>> MajorityCheck::fetch_deciding_counts() {
   const AddressRange history_range = select_range_by_history();
-  CO_ASSIGN_OR_RETURN(const LedgerCounts total, co_await fetch_ledger_counts(history_range));
-  // Fewer other nodes make no smaller range a minority.
-  const bool has_many_others = 100 * (total.answering_count + total.silent_count) >
-                               placement::kMassAbsencePercent * get_min_node_count();
-  for (int depth = subtree_.prefix_length; has_many_others && depth > history_range.prefix_length;
-       --depth) {
+  CO_ASSIGN_OR_RETURN(LedgerCounts deciding, co_await fetch_ledger_counts(history_range));
+  int deciding_depth = 0;
+  size_t other_count = deciding.answering_count + deciding.silent_count;
+  for (int depth = history_range.prefix_length + 1;
+       other_count > 0 && depth <= subtree_.prefix_length; ++depth) {
     const auto range = AddressRange::from_prefix(subtree_.first, depth);
-    CO_ASSIGN_OR_RETURN(const LedgerCounts counts, co_await fetch_ledger_counts(range));
-    if (count_nodes(range).present_count + counts.answering_count + counts.silent_count >=
-        get_min_node_count()) {
-      ledger_depth_ = depth;
-      co_return counts;
+    CO_ASSIGN_OR_RETURN(const LedgerCounts part, co_await fetch_ledger_counts(range));
+    const SectionCounts own = count_nodes(range);
+    other_count = part.answering_count + part.silent_count;
+    if (own.present_count + other_count >= get_min_node_count()) {
+      deciding = part;
+      deciding_depth = depth;
+      continue;
     }
+    // Only in a range that they may count by itself do silent nodes attest without the ledger.
+    const bool may_be_counted = 2 * (own.present_count + part.known_count) >= get_min_node_count();
+    const size_t lost_count = may_be_counted ? std::min(part.silent_count, own.lost_count) : 0;
+    deciding.has_outnumbered_part |=
+        is_outnumbered(own.present_count, part.answering_count + lost_count, part.known_count);
   }
-  ledger_depth_ = 0;
-  co_return total;
+  if (may_old_release_attest()) {
+    const AddressRange known_range = section_.get_view()->known_range;
+    CO_ASSIGN_OR_RETURN(const LedgerCounts others, co_await fetch_ledger_counts(known_range));
+    const SectionCounts own = count_nodes(known_range);
+    deciding.has_outnumbered_part |=
+        others.answering_count + std::min(others.silent_count, own.lost_count) > own.present_count;
+  }
+  ledger_depth_ = deciding_depth;
+  co_return deciding;
 }
 
 Task<Result<LedgerCounts>> MajorityCheck::fetch_ledger_counts(AddressRange range) {

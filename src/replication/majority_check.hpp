@@ -8,7 +8,8 @@ namespace larkspur::replication {
 
 // Runs the AttestationState for the addresses of one subtree, with the counts of the view and the
 // ledger. It counts the smallest enclosing range that has enough nodes for its own groups, present
-// or not. Both sides of a partition thus count the same nodes, however wide their tables are.
+// or not, however wide the table is. The other side of a partition may remember more nodes, and so
+// count a smaller range. This side therefore must not be outnumbered in a smaller range either.
 class MajorityCheck {
  public:
   // `on_answer` is called after each answer of the ledger.
@@ -20,6 +21,8 @@ class MajorityCheck {
 
   // Starts again from a stored history, or with `needs_confirmation` from none.
   void reset_state(bool needs_confirmation);
+  // See AttestationState::mark_history_as_old. Call update_state afterwards.
+  void mark_history_as_old() { state_.mark_history_as_old(); }
   // Call after each change of the view. `peer_counts` has what the peers say of the known range.
   void update_state(AddressRange subtree, const SectionCounts& peer_counts);
 
@@ -30,7 +33,14 @@ class MajorityCheck {
   // Returns whether counted_range_ has changed.
   bool apply_section_counts();
   SectionCounts count_nodes(AddressRange range) const;
+  // Returns whether `other_count` nodes of a range that is too small to be counted, and that has
+  // had `known_count` absent ones, could attest for it beyond a partition.
+  bool is_outnumbered(size_t present_count, size_t other_count, size_t known_count) const;
+  // Returns whether absent nodes of release 0.4.0, which count the whole table, may have most of
+  // it.
+  bool may_old_release_attest() const;
   bool should_poll_ledger() const;
+  void schedule_routine_poll();
   Task<> poll_ledger();
   // Also sets ledger_depth_.
   Task<Result<LedgerCounts>> fetch_deciding_counts();
@@ -45,6 +55,8 @@ class MajorityCheck {
   AddressRange counted_range_;
   int ledger_depth_ = 0;  // Of the smallest range in which the ledger has found enough nodes.
   SectionCounts peer_counts_;
+  bool is_routine_poll_due_ = false;
+  Timer routine_timer_;
   TaskScope tasks_;
 };
 

@@ -216,9 +216,7 @@ TEST(CatchUp, ARestartTransfersOnlyWhatTheNodeMissed) {
   network.seed_chunks(100);
   const size_t old_count = machine.get_replicas().size();
   TestNetwork::start_node(machine);
-  EXPECT_EQ(count_premature_attestations(
-                network, [&] { return machine.is_active(); }, 30s),
-            0);
+  EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 30s), 0);
   EXPECT_EQ(network.count_missing_replicas(7), 0);
   network.world.run_for(120s);
   EXPECT_EQ(network.count_transfers(), machine.get_replicas().size() - old_count);
@@ -233,9 +231,7 @@ TEST(CatchUp, ANodeWithAnEmptyDiskAttestsOnlyAfterItIsRefilled) {
   machine.kill_node();
   machine.host.disk.content = {};
   TestNetwork::start_node(machine);
-  EXPECT_EQ(count_premature_attestations(
-                network, [&] { return machine.is_active(); }, 120s),
-            0);
+  EXPECT_EQ(count_premature_attestations(network, [&] { return machine.is_active(); }, 120s), 0);
   EXPECT_EQ(machine.get_replicas().size(), replica_count);
   EXPECT_EQ(network.count_transfers(), replica_count);
 }

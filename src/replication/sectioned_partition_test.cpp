@@ -157,5 +157,51 @@ TEST_P(SectionedPartition, MinorityOfASectionWaitsFiveMinutesForSilentNodes) {
       network.wait_until([&] { return count_attestations(0, 2) == 5 * addresses.size(); }, 5min));
 }
 
+// The old nodes of section 0 remember 14 of its nodes, and the new ones fewer.
+TEST(SectionsWithDifferentHistories, OnlyOneSideAttestsForASection) {
+  for (const size_t new_count : {0, 3}) {
+    TestNetwork network(
+        0, {.parameters = {.section_depth = 1, .failure_domain = FailureDomain::kNode}});
+    std::array<std::vector<Machine*>, 2> sections;
+    while (sections[0].size() < 14 || sections[1].size() < 24) {
+      Machine& machine = network.register_machine();
+      sections.at(machine.identity.id.get_prefix() >> 63).push_back(&machine);
+    }
+    const auto start_nodes = [&](std::span<Machine* const> machines) {
+      for (Machine* machine : machines) machine->start_node();
+      ASSERT_TRUE(network.wait_until_active(7min));
+      network.world.run_for(1min);
+    };
+    const auto old_nodes = std::span(sections[0]).first(14 - new_count);
+    std::vector<Machine*> first_nodes(old_nodes.begin(), old_nodes.end());
+    std::ranges::copy(std::span(sections[1]).first(4), std::back_inserter(first_nodes));
+    start_nodes(first_nodes);
+    old_nodes.back()->kill_node();
+    network.world.run_for(7min);
+    start_nodes(std::span(sections[1]).subspan(4, 20));
+    start_nodes(std::span(sections[0]).subspan(old_nodes.size(), new_count));
+    network.world.run_for(11min);
+
+    const sim::Host* ledger = &network.get_ledger_host();
+    const auto is_old = [&](const sim::Host& host) {
+      return std::ranges::any_of(old_nodes, [&](Machine* node) { return &node->host == &host; });
+    };
+    network.world.get_network().set_partition([&](const sim::Host& left, const sim::Host& right) {
+      return &left != ledger && &right != ledger && is_old(left) != is_old(right);
+    });
+    network.chunk_range = {0, 1};
+    const ChunkAddress address = network.make_chunk().address;
+    const auto attests_on_new_side = [&](const Machine& machine) {
+      return machine.get_node() != nullptr && !is_old(machine.host) &&
+             machine.get_replicator().check_attestation(address);
+    };
+    network.world.run_for(90s);
+    EXPECT_FALSE(network.wait_until(
+        [&] { return std::ranges::any_of(network.nodes, attests_on_new_side); }, 10min))
+        << new_count;
+    network.world.get_network().set_partition({});
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::replication

@@ -7,8 +7,8 @@
 **Cause.** The majority was counted over the table. That widens below 32 nodes, and then gained the other section's live nodes, but not its absent ones.
 A shared table also hid the loss of 80% of one section, and an intact section attested at once for a neighbor that was wholly cut off.
 
-**Fix.** `MajorityCheck` counts the smallest range around the address that has 14 nodes, by the history or by the ledger. That does not depend on the table, so both sides count the
-same nodes. A node runs one for its own section and one for each other part of a wider table. A range that grows needs the ledger's confirmation.
+**Fix.** `MajorityCheck` counts the smallest range around the address that has 14 nodes, by the history or by the ledger. That does not depend on the table, though it does
+[on the history](sides-count-different-ranges.md). A node runs one for its own section and one for each other part of a wider table. A range that grows needs the ledger's confirmation.
 
 **Rejected.** One count over the whole table, confirmed after each widening: a side with a fifth of one section and most of another would attest for both,
 while the first section's majority does too. It would also stop an intact section for its neighbor's loss.
