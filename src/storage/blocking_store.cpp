@@ -49,6 +49,8 @@ Result<std::unique_ptr<BlockingStore>> BlockingStore::open(SegmentStoreOptions o
   auto store =
       std::make_unique<BlockingStore>(std::move(options), std::move(segments), std::move(index),
                                       std::move(damage_log), std::move(inventory));
+  // A returned segment may have only duplicates, whose collection deletes it.
+  log_failure(store->inventory_.adopt_orphans(store->get_parts()));
   log_failure(store->collect_garbage());
   Result<> updated = store->update_segments(0);
   if (store->index_->is_corrupt() || (!updated && may_be_index_damage(updated.error()))) {

@@ -142,6 +142,38 @@ TEST_F(DamageReportTest, HasTheSegmentsOfAReplacedDirectoryUntilTheyReturn) {
   EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
 }
 
+TEST_F(DamageReportTest, HasTheEndOfASegmentThatAnOlderCopyOfTheDirectoryLacks) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  loop.run_for(11s);
+  const fs::path older_directory = directory.get_path() / "older";
+  fs::copy(options.directory, older_directory);
+  ASSERT_TRUE(put_chunk(make_chunk(5)));
+  store.reset();
+  fs::remove_all(options.directory);
+  fs::rename(older_directory, options.directory);
+  reopen_store();
+  expect_report({}, 1);
+}
+
+TEST_F(DamageReportTest, CountsALoggedLossAfterTheDirectoryIsReplaced) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  store.reset();
+  fs::remove(segment_path);
+  for (int start = 0; start < 2; ++start) {
+    reopen_store();
+    expect_report({first.address, full.address, last.address});
+    EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
+  }
+  store.reset();
+  fs::remove_all(options.directory);
+  reopen_store();
+  expect_report({});
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
+}
+
 TEST_F(DamageReportTest, CountsNoOrphanAfterRemovalsOrTheLossOfTheList) {
   options.list_copy_directory = directory.get_path();
   reopen_store();

@@ -54,7 +54,8 @@ Result<uint64_t> SegmentFollower::update_index(StoreParts store, size_t max_defe
     version.record_bytes += summary.record_bytes;
     SegmentState& state = states_[id];
     if (is_first_update && is_checked(summary, version.change_time_ns) &&
-        summary.check.is_complete && summary.indexed_size == version.file_size) {
+        summary.check.is_complete && summary.indexed_size == version.file_size &&
+        version.file_size > 0) {
       state = {.version = version, .has_listed_records = true, .update_count = 1};
       continue;
     }
@@ -110,8 +111,10 @@ Result<SegmentFollower::VersionMap> SegmentFollower::list_versions(StoreParts st
   bool has_new_failure = false;
   for (const auto& [id, size] : file_sizes) {
     SegmentVersion& version = versions[id] = {size, get_change_time_ns(store.segments, id)};
-    if (!is_checked(summaries[id], version.change_time_ns) && store.segments.is_forbidden(id))
-      version.file_size = 0;
+    // The stored check may be that of a run as another user.
+    const bool is_known_readable = !is_first_update_ && summaries[id].indexed_size > 0 &&
+                                   is_checked(summaries[id], version.change_time_ns);
+    if (!is_known_readable && store.segments.is_forbidden(id)) version.file_size = 0;
     has_new_failure |= version.change_time_ns == 0 && summaries[id].record_bytes > 0;
   }
   // An outage of the whole disk must unlist nothing.

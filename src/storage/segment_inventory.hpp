@@ -25,11 +25,16 @@ class SegmentInventory {
   Result<> remove_segment(SegmentId id);
 
  private:
+  bool is_only_in_log(SegmentId id) const {
+    return damaged_extents_.contains(id) && !has_segment(id);
+  }
   Result<> write_lists(SegmentExtents extents);
 
   SegmentList list_;
   std::optional<SegmentList> copy_;
   SegmentExtents orphans_;
+  // The damage log is lost with the store's directory, so the copy also lists its segments.
+  SegmentExtents damaged_extents_;
 };
 
 }  // namespace larkspur::storage

@@ -86,8 +86,10 @@ bool is_loopback(const IpAddress& address) {
 
 bool is_unroutable(std::error_code error) {
   using enum std::errc;
-  return is_any_of(error, {network_down, network_unreachable, host_unreachable,
-                           address_not_available, address_family_not_supported});
+  // The last two come from routes of the types blackhole and prohibit.
+  return is_any_of(error,
+                   {network_down, network_unreachable, host_unreachable, address_not_available,
+                    address_family_not_supported, invalid_argument, permission_denied});
 }
 
 std::unexpected<Error> make_socket_error(std::error_code error) {
