@@ -1,4 +1,4 @@
-"""Regression: a node whose default route is of type `blackhole` or `prohibit` evicts its live peers.
+"""Regression: a node with a `blackhole` or `prohibit` default route evicted its live peers.
 
 A VPN's kill switch installs such a route while its tunnel is down. In the control, the route is of
 type `unreachable`.

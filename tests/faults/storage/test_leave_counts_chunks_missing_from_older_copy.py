@@ -1,4 +1,4 @@
-"""Regression: `leave` calls a node safe whose `chunks` directory was replaced by an older copy of itself.
+"""Regression: `leave` called a node safe whose `chunks` directory was replaced by an older copy.
 
 The operator copies `chunks` to a new disk while the node runs. The node receives another upload,
 stops, and starts on the copy. Only the old disk has the last copies of that upload. In the control,
