@@ -2,6 +2,7 @@
 
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/ledger_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -71,6 +72,28 @@ TEST_F(PagedCheckTest, FindsWrongOpenEntryWhileAnotherGrows) {
   change_database(&sql::Connection::execute,
                   "UPDATE payments SET price = price - 1 WHERE journal_id = 2", sql::Row());
   EXPECT_GT(query_integer("SELECT MAX(chunk_count) FROM journal"), 4);
+}
+
+TEST_F(PagedCheckTest, FindsWrongEntryThatGrows) {
+  const auto pay_batch = [&] {
+    wire::PayRequest request = make_batch(4);
+    request.set_batch_id(std::string(32, 'a'));
+    EXPECT_THAT(call(payer, request), succeeds());
+  };
+  const auto add_to_price = [&](const sql::Value& address, int64_t amount) {
+    change_database(&sql::Connection::execute,
+                    "UPDATE payments SET price = price + $1 WHERE address = $2",
+                    sql::Row{amount, address});
+  };
+  wire::PayRequest first = make_batch(4);
+  first.set_batch_id(std::string(32, 'a'));
+  ASSERT_THAT(call(payer, first), succeeds());
+  const sql::Value address = sql::Blob{first.chunks(0).address()};
+  add_to_price(address, 1);
+  const bool has_problem = !check_in_pages(*database, pay_batch).problems().empty();
+  ASSERT_FALSE(check_in_pages(*database, [] {}).problems().empty()) << "the next run finds it";
+  add_to_price(address, -1);
+  EXPECT_KNOWN_BUG(has_problem);
 }
 
 TEST_F(PagedCheckTest, FindsBalanceThatBecomesWrongAfterFirstPage) {
