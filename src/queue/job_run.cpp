@@ -252,12 +252,17 @@ Task<Result<>> JobRun::select_card(PutOptions& options) {
     record_.set_fingerprint(identity.fingerprint);
   }
   options.expected_identity = {record_.volume_id(), record_.fingerprint()};
-  // The card may be exchanged before the scan.
-  if (!has_verified_copy(record_))
-    options.on_scanned = [check_record](const SourceOutcome&) {
-      return check_record(check_samples);
-    };
+  options.on_scanned = std::bind_front(&JobRun::check_scanned_card, this);
   co_return {};
+}
+
+// The card may have been exchanged since select_card.
+Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
+  EventLoop& loop = job_->get_loop();
+  CO_RETURN_IF_ERROR(co_await check_sample_digest(loop, *outcome.source.snapshot, record_));
+  if (has_verified_copy(record_)) co_return {};
+  co_return co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                   std::bind_front(check_samples, record_));
 }
 
 // A run retries for minutes before it fails, and the user should learn the cause sooner.

@@ -48,6 +48,7 @@ class JobRun {
   Task<Result<>> save_source();
   // Makes `options` accept only the card that the user has queued.
   Task<Result<>> select_card(PutOptions& options);
+  Task<Result<>> check_scanned_card(const SourceOutcome& outcome);
   Task<PutOutcome> put_source(PutOptions options);
   Task<Result<>> save_card(PutOptions options);
   Task<Result<>> save_watched_files(PutOptions options);

@@ -3,7 +3,7 @@
 #include "home/team_files.hpp"
 #include "queue/copy_drives.hpp"
 #include "queue/source_samples.hpp"
-#include "upload/source_identity.hpp"
+#include "upload/card_check.hpp"
 #include "verify/secret_search.hpp"
 
 namespace larkspur {
@@ -56,7 +56,10 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
   QueuedJob job;
   job.set_source(snapshot.get_resolved_root().string());
   job.set_volume_id(identity.volume_id);
-  if (!options.is_update()) job.set_fingerprint(identity.fingerprint);
+  if (!options.is_update()) {
+    job.set_fingerprint(identity.fingerprint);
+    CO_ASSIGN_OR_RETURN(*job.mutable_sample_digest(), co_await sample_each_file(loop, snapshot));
+  }
   // `path` may be a symbolic link with a name of its own.
   if (options.name().empty() &&
       snapshot.get_name() != platform::get_entry_name(snapshot.get_resolved_root())) {

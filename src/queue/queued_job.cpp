@@ -20,6 +20,7 @@ std::string serialize_request(const QueuedJob& job) {
   request.set_volume_id(job.volume_id());
   request.set_watch_id(job.watch_id());
   if (!job.options().is_update()) request.set_fingerprint(job.fingerprint());
+  request.set_sample_digest(job.sample_digest());
   *request.mutable_samples() = job.samples();
   wire::UploadOptions& options = *request.mutable_options() = job.options();
   options.clear_max_price();

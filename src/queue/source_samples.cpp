@@ -6,6 +6,7 @@
 #include "core/file.hpp"
 #include "core/hash.hpp"
 #include "core/units.hpp"
+#include "upload/card_check.hpp"
 
 namespace larkspur {
 namespace {
@@ -80,6 +81,15 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
                     format_local_time(clip.metadata.modification_time->seconds));
   }
   co_return co_await sample_drives(loop, drives, job);
+}
+
+Task<Result<>> check_sample_digest(EventLoop& loop, const SourceSnapshot& source, QueuedJob job) {
+  if (job.sample_digest().empty()) co_return {};
+  CO_ASSIGN_OR_RETURN(const std::string digest, co_await sample_each_file(loop, source));
+  if (digest.empty() || digest == job.sample_digest()) co_return {};
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "'{}' has another card than the expected one, or its files have changed",
+                       job.source());
 }
 
 Result<> check_samples(const QueuedJob& job) {

@@ -14,6 +14,9 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
 Result<QueuedJob::FileSample> take_sample(const std::string& path, uint64_t size);
 bool matches_sample(const QueuedJob::FileSample& sample);
 
+// Fails if `source` differs from the card of `job` in the sample of any file.
+Task<Result<>> check_sample_digest(EventLoop& loop, const SourceSnapshot& source, QueuedJob job);
+
 // Fails if none of the samples of a drive matches its file. Blocks.
 Result<> check_samples(const QueuedJob& job);
 

@@ -8,5 +8,3 @@ Independent testers (models) raised these from reading.
   pages until the share answers. This is neither reproduced nor fixed. A bound on the watches' threads would stop the other watches sooner.
 - **Halving for funds evades `--max-total`.** That error occurs only while the balance is at most the limit, so the halves together spend no more than the limit
   until the next deposit.
-- **Cards that differ only in unsampled takes** have one identity, so `queue add` of the second returns the first one's unfinished job. This needs a recorder
-  without a clock and takes of equal lengths. It is neither reproduced nor fixed.
