@@ -90,6 +90,18 @@ TEST_F(EditTest, RepeatedEditWithLostAnswerTakesEffectOnce) {
   EXPECT_THAT(list_paths("Film"), testing::SizeIs(3));
 }
 
+TEST_F(EditTest, UnansweredRemovalRepeatedForLaterCardFailsOnce) {
+  add_card("A", 1, "Film");
+  laptop.transports.faults.lost_append_answer_count = 1'000'000;
+  ASSERT_FALSE(remove_entry("Film/A"));
+  laptop.transports.faults = {};
+  add_card("A", 2, "Film");
+  EXPECT_EQ(get_outcome_name(remove_entry("Film/A")), "already_exists");
+  EXPECT_THAT(list_paths("Film"), ElementsAre("A/CLIPS/clip.mov"));
+  EXPECT_TRUE(is_success(remove_entry("Film/A")));
+  EXPECT_EQ(get_outcome_name(remove_entry("Film/A")), "not_found");
+}
+
 TEST_F(EditTest, NextCommitTakesOverUnansweredPayment) {
   add_card("A", 1, "Film/Day1");
   const Amount spent_amount = fetch_spent_amount();

@@ -60,6 +60,27 @@ class Committer {
     return nullptr;
   }
 
+  // If the command applies to a later change of `project`, its user may mean either. It then fails
+  // once.
+  Task<Result<>> check_repetition(const wire::CatalogEntry& earlier,
+                                  const wire::CatalogEntry& project) {
+    if (project.link() == earlier.link()) co_return {};
+    if (earlier.edit().is_undo()) {
+      if (list_edits(catalog_.get_index(), project.link(), earlier.link()).empty()) co_return {};
+    } else {
+      CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.link()));
+      const Result<Entry> entry = co_await reader_.open_entry({link, earlier.edit().path()});
+      if (!entry && entry.error().code == ErrorCode::kNotFound) co_return {};
+      CO_RETURN_IF_ERROR(entry);
+    }
+    CO_RETURN_IF_ERROR(co_await remove_unreported_edits(job_.get_state(), {earlier.link()}));
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "an earlier run of this command has taken effect, and '{}' has changed "
+                         "since; this run has changed nothing, and another one edits the present "
+                         "version",
+                         project.name());
+  }
+
   Task<Result<>> open_sink(const std::string& project_name, const TreeChange& change) {
     if (sink_) co_return {};
     const std::string path = change.path.empty() ? project_name : change.path;
@@ -141,9 +162,11 @@ class Committer {
       co_return co_await compute_cost_entry();
     CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
     if (const wire::CatalogEntry* const earlier = find_unreported_entry(project)) {
+      const wire::CatalogEntry entry = *earlier;
+      CO_RETURN_IF_ERROR(co_await check_repetition(entry, project));
       job_.log_notice(
           "an earlier run of this command has made the change, so it is not made again");
-      outcome_ = {project, earlier->edit()};
+      outcome_ = {project, entry.edit()};
       CO_RETURN_IF_ERROR(co_await open_sink(project.name(), {"", outcome_.edit}));
       co_return co_await compute_cost_entry();
     }
