@@ -126,18 +126,23 @@ Task<Outcome<std::optional<Entry>>> BucketStore::find_object(std::string link, s
   co_return std::unexpected(object.error());
 }
 
-Task<Outcome<std::string>> BucketStore::find_earlier_link(std::string bucket_name,
-                                                          int64_t unix_time_s) {
+Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::string bucket_name,
+                                                                        int64_t unix_time_s) {
+  std::vector<std::string> links;
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry bucket,
                       co_await find_bucket(std::move(bucket_name), Freshness::kRecent));
   const auto& entries = get_index().get_first_entries();
   // A chain of links can have a cycle.
   auto entry = entries.find(bucket.link());
   for (size_t count = 0; entry != entries.end() && count < entries.size(); ++count) {
-    if (entry->second.unix_time_s() <= unix_time_s) co_return entry->first;
+    if (entry->second.unix_time_s() <= unix_time_s) {
+      links.push_back(entry->first);
+      co_return links;
+    }
+    if (entry->second.has_edit()) links.push_back(entry->second.replaced_link());
     entry = entries.find(entry->second.replaced_link());
   }
-  co_return "";
+  co_return std::vector<std::string>();
 }
 
 Task<Outcome<>> BucketStore::create_bucket(std::string name) {

@@ -31,8 +31,10 @@ class BucketStore {
                                    Freshness freshness = Freshness::kRecent);
   // Returns the object of `key` in the version `link` of a bucket, or nullopt if that lacks it.
   Task<Outcome<std::optional<Entry>>> find_object(std::string link, std::string key);
-  // Returns the link that the bucket had at `unix_time_s`, or "" if it did not exist yet.
-  Task<Outcome<std::string>> find_earlier_link(std::string bucket_name, int64_t unix_time_s);
+  // Returns the bucket's versions since `unix_time_s` that can have another object at a present
+  // key: that of that time, and each before an edit. The result is empty if the bucket is younger.
+  Task<Outcome<std::vector<std::string>>> list_earlier_links(std::string bucket_name,
+                                                             int64_t unix_time_s);
   // Returns the latest index that the store has. It is valid until the caller suspends.
   const CatalogIndex& get_index() const { return get_latest_catalog().get_index(); }
   // Succeeds if the bucket exists.

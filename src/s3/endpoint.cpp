@@ -9,15 +9,17 @@ constexpr uint64_t kBufferSpace = 128 * kMiB;
 // Four of the smallest parts that S3 permits.
 constexpr uint64_t kMinSpoolSize = 20 * kMiB;
 constexpr uint64_t kMaxStreamCount = 16;
+constexpr Duration kRestartDelay = 3s;
 
 class Endpoint final : public http::Handler {
  public:
-  Endpoint(Job& job, Catalog& catalog, Credentials credentials)
+  Endpoint(Job& job, Catalog& catalog, const EndpointOptions& options)
       : job_(job),
-        credentials_(std::move(credentials)),
+        credentials_(options.credentials),
         state_{.buffer_space{job.get_loop(), kBufferSpace},
                .stream_slots{job.get_loop(), kMaxStreamCount},
-               .store{job, catalog}} {}
+               .store{job, catalog},
+               .is_secret_changing = options.is_secret_changing} {}
 
   Task<Result<>> load_catalog() { return state_.store.load_catalog(); }
 
@@ -31,7 +33,10 @@ class Endpoint final : public http::Handler {
     Exchange exchange{.state = state_, .connection = connection};
     const Outcome<> outcome = co_await run_operation(exchange, std::move(request));
     if (outcome) co_return {};
-    const Failure& failure = outcome.error();
+    const Failure failure = exchange.classify_failure(outcome.error());
+    // An immediate answer would let a tool use up its attempts before the endpoint restarts.
+    if (failure.code.name != outcome.error().code.name)
+      co_await sleep_for(job_.get_loop(), kRestartDelay);
     if (failure.code.status >= 500 || failure.code.status == kAccessDenied.status)
       job_.log_warning("{} {}: {}", exchange.request.method, exchange.request.path,
                        failure.message);
@@ -72,7 +77,7 @@ Task<Result<std::unique_ptr<http::Handler>>> open_endpoint(Job& job, Catalog& ca
   if (!Hasher::create("md5"))
     co_return make_error(ErrorCode::kInvalidArgument,
                          "OpenSSL's configuration disables MD5, which ETags need");
-  auto endpoint = std::make_unique<Endpoint>(job, catalog, options.credentials);
+  auto endpoint = std::make_unique<Endpoint>(job, catalog, options);
   CO_RETURN_IF_ERROR(co_await endpoint->load_catalog());
   CO_RETURN_IF_ERROR(endpoint->open_spool(options));
   co_return endpoint;

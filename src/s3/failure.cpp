@@ -24,6 +24,8 @@ FailureCode convert_code(ErrorCode code) {
 
 Failure::Failure(const Error& error)
     : Failure(convert_code(error.code),
-              fmt::format("{} ({})", error.message, get_error_name(error.code))) {}
+              fmt::format("{} ({})", error.message, get_error_name(error.code))) {
+  cause = error.code;
+}
 
 }  // namespace larkspur::s3

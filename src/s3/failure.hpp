@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/result.hpp"
 
 // The errors of the S3 API.
@@ -49,6 +51,7 @@ struct Failure {
 
   FailureCode code;
   std::string message;
+  std::optional<ErrorCode> cause;  // Of the Error from which it was converted.
 };
 
 template <typename T = void>

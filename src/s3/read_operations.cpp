@@ -7,17 +7,23 @@
 namespace larkspur::s3 {
 namespace {
 
+// After more edits of its bucket, a key counts as modified.
+constexpr size_t kMaxComparedVersionCount = 256;
+
 // A key can get an object whose own time is earlier than that of the one before, so only the
-// bucket's version at `unix_time_s` tells whether the key has changed since.
+// bucket's versions from `unix_time_s` on tell whether the key has changed since.
 Task<Outcome<bool>> is_modified_since(BucketStore& store, const Request& location,
                                       const Entry& object, int64_t unix_time_s) {
   const int64_t own_time_s = get_modification_time_s(object);
   if (unix_time_s <= own_time_s) co_return unix_time_s < own_time_s;
-  CO_ASSIGN_OR_RETURN(const std::string link,
-                      co_await store.find_earlier_link(location.bucket, unix_time_s));
-  if (link.empty()) co_return true;
-  CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
-  co_return !earlier || compute_entity_tag(*earlier) != compute_entity_tag(object);
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> links,
+                      co_await store.list_earlier_links(location.bucket, unix_time_s));
+  if (links.empty() || links.size() > kMaxComparedVersionCount) co_return true;
+  for (const std::string& link : links) {
+    CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
+    if (!earlier || compute_entity_tag(*earlier) != compute_entity_tag(object)) co_return true;
+  }
+  co_return false;
 }
 
 // Evaluates the conditional headers whose names start with `prefix`, for the `object` at

@@ -202,7 +202,8 @@ Task<Outcome<>> handle_delete_objects(Exchange& exchange) {
   for (size_t index = 0; index < keys.size(); ++index) {
     const std::string key = format_element("Key", keys[index]);
     if (!outcomes[index]) {
-      result += format_parent("Error", key + format_failure(outcomes[index].error()));
+      result += format_parent(
+          "Error", key + format_failure(exchange.classify_failure(outcomes[index].error())));
     } else if (!is_quiet) {
       result += format_parent("Deleted", key);
     }

@@ -1,5 +1,6 @@
 """The cache of `mount` and `gateway`, pins, and projects by name."""
 
+import errno
 import json
 import os
 import subprocess
@@ -49,14 +50,6 @@ def play_clip(client, upload, clip, *options):
 
 def list_names(directory):
     return sorted(path.name for path in directory.iterdir())
-
-
-def is_listable(directory):
-    try:
-        list_names(directory)
-    except OSError:
-        return False
-    return True
 
 
 def list_files(directory):
@@ -295,4 +288,13 @@ def test_reader_follows_project_of_team_until_removal(devnet, client, tmp_path):
         client.run_command("team", "remove", "Crew", reader.get_account())
         add_card(client, tmp_path / "C", 1000, "--team=Crew")
         wait_until(lambda: site.send_request("/day1/C/clip.mov")[0] == 403, 30, "C is refused")
-        wait_until(lambda: not is_listable(mount / "day1"), 30, "the mount fails its listings")
+
+        def is_refused():
+            try:
+                assert list_names(mount / "day1") == ["A", "B"]
+            except OSError as error:
+                assert error.errno == errno.EIO
+                return True
+            return False
+
+        wait_until(is_refused, 30, "the mount fails its listings")

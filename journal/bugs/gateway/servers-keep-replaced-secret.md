@@ -13,3 +13,13 @@ which also pays, starts again in its process with what is left of `--max-total`.
 
 **Tests:** `tests/faults/connectors/test_mount_follows_project_after_key_rotation.py`,
 `tests/faults/connectors/test_names_are_current_or_fail.py`.
+
+**Found in the first fix, by another tester (a model):** Until the endpoint noticed the new secret, the ledger's refusal became a 403, which tools
+do not repeat; it is now a 503. A copied budget kept the reservation of an unanswered payment for ever, so a request at the limit waited; that
+amount now counts as spent (`test_s3_upload_survives_key_rotation.py`, `test_spending_limit_refuses_after_key_rotation.py`).
+
+**Failed attempt:** An immediate 503 used up the three attempts of aws before the restart, in 3 of 8 runs. The answer now waits 3 s, and the
+endpoint no longer restarts for the pending secret too.
+
+**Remains:** Each rotation still costs a running request one attempt, so several in a row can fail an upload. That test has since passed 4 of 4
+runs, but stays an expected failure.

@@ -16,3 +16,6 @@ with the one in the bucket's version at that date. Both derive the ETag from the
 `tests/faults/connectors/test_unchanged_clip_keeps_its_entity_tag.py`, `tests/faults/connectors/test_s3_changes_take_effect_once.py`.
 
 **Remains:** A date cannot tell apart two clips of the same second in `If-Modified-Since`.
+
+**Found in the first fix, by another tester (a model):** A key that had returned to its earlier object passed. S3 now also compares the version
+before each later edit, and counts the key as modified after 256 edits (`test_rolled_back_object_fails_date_conditions.py`).

@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kMaxConnectionCount = 256;
 constexpr Duration kSecretCheckInterval = 1s;
+constexpr Duration kRotationTimeout = 30s;
 
 struct ServeOptions {
   http::ServerOptions server{
@@ -29,8 +30,13 @@ Result<std::string> read_key(const char* variable_name) {
                     variable_name);
 }
 
-Task<> wait_for_new_secret(EventLoop& loop, const Account& account) {
+Task<> wait_for_new_secret(EventLoop& loop, const Account& account, const Job& job) {
+  const Secret& secret = job.get_session().get_own_secrets().secret;
   while (!account.is_secret_outdated()) co_await sleep_for(loop, kSecretCheckInterval);
+  // A rotation first adds a pending secret. Each restart costs a tool one of its few attempts.
+  const TimePoint deadline = loop.get_time() + kRotationTimeout;
+  while (account.get_home().read_secret() == secret && loop.get_time() < deadline)
+    co_await sleep_for(loop, kSecretCheckInterval);
 }
 
 // Returns once the home has another secret than `account`. It sets the port in `options`.
@@ -45,7 +51,8 @@ Task<Result<>> serve_account(CommandContext& context, Account& account, Job& job
       const auto handler,
       co_await s3::open_endpoint(
           job, account.get_catalog(),
-          {credentials, spool_directory / context.account.get_id().to_text(), options.spool_size}));
+          {credentials, spool_directory / context.account.get_id().to_text(), options.spool_size,
+           [&] { return account.has_pending_secret() || account.is_secret_outdated(); }}));
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(context.loop, *handler, options.server));
   options.server.endpoint = server->get_endpoint();
@@ -55,8 +62,13 @@ Task<Result<>> serve_account(CommandContext& context, Account& account, Job& job
   TaskScope monitor(context.job.get_loop());
   monitor.spawn(log_delay_causes(context.transports, job));
   monitor.spawn(server->run_accept_loop());
-  co_await wait_for_new_secret(context.loop, account);
+  co_await wait_for_new_secret(context.loop, account, job);
   co_return {};
+}
+
+// Includes the payments whose answers `job` will no longer get.
+Amount get_spent_amount(const Job& job) {
+  return {job.get_budget()->paid_amount.value + job.get_budget()->reserved_amount.value};
 }
 
 Task<Result<>> run_endpoint(CommandContext& context, ServeOptions options,
@@ -65,21 +77,21 @@ Task<Result<>> run_endpoint(CommandContext& context, ServeOptions options,
   CO_RETURN_IF_ERROR(
       co_await serve_account(context, context.account, context.job, options, credentials));
   // --max-total applies to the whole run.
-  for (Budget budget = *context.job.get_budget();;) {
+  for (Amount spent_amount = get_spent_amount(context.job);;) {
     spdlog::info("the home has a new secret, so the endpoint starts again");
     CO_ASSIGN_OR_RETURN(const auto account, context.reopen_account());
     {
       const auto job = account->create_job(context.job.get_options());
-      *job->get_budget() = budget;
+      job->get_budget()->paid_amount = spent_amount;
       const Result<> result = co_await serve_account(context, *account, *job, options, credentials);
       // The ledger adopts a secret before the home does.
       if (!result && result.error().code == ErrorCode::kPermissionDenied &&
           (account->has_pending_secret() || account->is_secret_outdated())) {
-        co_await wait_for_new_secret(context.loop, *account);
+        co_await wait_for_new_secret(context.loop, *account, *job);
       } else {
         CO_RETURN_IF_ERROR(result);
       }
-      budget = *job->get_budget();
+      spent_amount = get_spent_amount(*job);
     }
     co_await account->close();
   }

@@ -78,7 +78,7 @@ def test_s3_endpoint_continues_after_key_rotation_within_max_total(stack, client
     assert read_object(s3, "third") == expected
     s3.put_object(Bucket=BUCKET, Key="fourth", Body=os.urandom(6 * MIB))
     result = try_request(s3.put_object, Key="fifth", Body=os.urandom(6 * MIB))
-    assert result.startswith("AccessDenied")
+    assert result.startswith("AccessDenied") and "spending_limit" in result
 
 
 def test_pin_does_not_stand_in_for_unreadable_version(stack, directory, network, client):
