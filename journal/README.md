@@ -15,8 +15,11 @@ One file for each bug, named for its symptom.
 - [ledger](bugs/ledger/)
 - [membership](bugs/membership/)
 - [node](bugs/node/)
+- [pages](bugs/pages/)
+- [queue](bugs/queue/)
 - [replication](bugs/replication/)
 - [storage](bugs/storage/)
+- [teams](bugs/teams/)
 - [testing](bugs/testing/)
 - [transport](bugs/transport/)
 
