@@ -230,6 +230,7 @@ TEST_F(DelegationTest, TheCoordinatorSendsTheCopiesThatADelegateOnlyClaims) {
   // It may abandon an overdue forward for the next upload. Repair then supplies that copy.
   const auto statistics = holders[0]->get_node()->get_status().chunk_service;
   EXPECT_EQ(statistics.forwarded_chunk_count + statistics.failed_forward_count, 6 * kChunkCount);
+  EXPECT_LE(statistics.failed_forward_count, 15);  // The maximum of 25 seeds.
   EXPECT_GT(count_sent_copies(*holders[0]), 5 * kChunkCount);
 }
 

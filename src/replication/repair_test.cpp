@@ -102,10 +102,11 @@ TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
   const TimePoint start = network.world.get_time();
   // Concurrent transfers end together, so a single estimate depends on its phase between them.
   constexpr int kSampleCount = 40;
-  Duration estimate_sum{};
+  std::vector<double> estimates_s;
   for (int index = 0; index < kSampleCount; ++index) {
-    estimate_sum += network.world.get_time() - start +
-                    joiner.get_replicator().get_status().backlog_duration.value();
+    estimates_s.push_back(
+        to_seconds(network.world.get_time() - start +
+                   joiner.get_replicator().get_status().backlog_duration.value()));
     network.world.run_for(250ms);
   }
   ASSERT_TRUE(network.wait_until_active(600s));
@@ -115,8 +116,13 @@ TEST(Repair, AJoinerReportsItsBacklogAndItsDuration) {
       start + 600s - network.world.get_time()));
   EXPECT_NEAR(status.backlog_chunk_count, joiner.get_replicas().size() - stored_count, 4);
   EXPECT_EQ(status.backlog_bytes, status.backlog_chunk_count * kMiB);
-  EXPECT_NEAR(to_seconds(estimate_sum / kSampleCount), to_seconds(network.world.get_time() - start),
-              15);
+  const double duration_s = to_seconds(network.world.get_time() - start);
+  double estimate_sum_s = 0;
+  for (const double estimate_s : estimates_s) {
+    EXPECT_NEAR(estimate_s, duration_s, 45);
+    estimate_sum_s += estimate_s;
+  }
+  EXPECT_NEAR(estimate_sum_s / kSampleCount, duration_s, 15);
   EXPECT_EQ(joiner.get_replicator().get_status().backlog_bytes, 0);
 }
 
