@@ -63,8 +63,8 @@ TEST_F(PublishedFileTest, NewRankingRefusesOlderProgramsWhateverTheClockSays) {
   EXPECT_THAT(first.to_json(), HasSubstr("\"format_version\": 3"));
   changed = first;
   changed.parameters = initial.parameters;
-  EXPECT_THAT(get_refusal(first, changed.sign_successor(scheme, key_pair)),
-              HasSubstr("cannot change"));
+  // Only `publish` refuses this step, since a program may have skipped the files between the two.
+  EXPECT_EQ(get_refusal(first, changed.sign_successor(scheme, key_pair)), "");
 }
 
 TEST_F(PublishedFileTest, OnlyNewerFileOfSameLedgerIsAdopted) {

@@ -16,3 +16,5 @@ so a payout that bounced on its own day or with a fee was credited, and so was a
 
 **A third tester (a model) found two more.** A payout that had held back a deposit no longer held back its own bounce, and a fee can exceed a small deposit.
 Tests: `test_bounced_payout_after_deposit_is_not_credited`, `test_return_with_large_fee_holds_its_transfer`.
+
+**A fourth tester (a model) found that an inexact match used up a debit,** so that its real bounce was credited. Only an exact match does now. Test: `test_bounced_transfer_is_not_credited_beside_deposit`.

@@ -272,7 +272,14 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   // The keys are copied last, so that not even a killed process leaves them behind.
   RETURN_IF_ERROR(partial.record_database_url(url));
   RETURN_IF_ERROR(directory.copy_network(partial));
-  RETURN_IF_ERROR(write_checksum(partial));
+  // An earlier release would update its own format without renewing the checksum.
+  int64_t format_version = 0;
+  RETURN_IF_ERROR(
+      database->run_transaction(sql::Access::kRead, [&](sql::Connection& connection) -> Result<> {
+        ASSIGN_OR_RETURN(format_version, accounting::get_format_version(connection));
+        return {};
+      }));
+  if (format_version == accounting::kFormatVersion) RETURN_IF_ERROR(write_checksum(partial));
   RETURN_IF_ERROR(rename_sibling(fs::path(partial_path).filename(), destination, Overwrite::kNo));
   return verify_written_backup(LedgerDirectory(destination));
 }
@@ -291,10 +298,11 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
   RETURN_IF_ERROR(backup.check_owner());
   ASSIGN_OR_RETURN(const auto lock, lock_backup(backup));
   RETURN_IF_ERROR(verify_checksum(backup));
+  const bool had_checksum = !is_absent(backup.get_checksum_file());
   RETURN_IF_ERROR(remove_checksum(backup));
   const Result<int64_t> entry_count = add_log_entries(*source, backup, key_pair.seed);
   // A failed update leaves a usable backup too.
-  const Result<> checksum = write_checksum(backup);
+  const Result<> checksum = entry_count || had_checksum ? write_checksum(backup) : Result<>();
   RETURN_IF_ERROR(entry_count);
   RETURN_IF_ERROR(checksum);
   RETURN_IF_ERROR(directory.copy_network(backup, Overwrite::kYes));

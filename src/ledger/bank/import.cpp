@@ -88,9 +88,11 @@ std::vector<BankRow> hold_future_rows(std::span<const BankRow> rows, Date today)
   std::vector<BankRow> result(rows.begin(), rows.end());
   for (BankRow& row : result) {
     if (!row.deposit || row.booking_date <= today) continue;
-    row.deposit = make_error(ErrorCode::kCorruptData,
-                             "it is dated after today, {}, so it is pending; import a later file",
-                             format_date(today));
+    row.deposit =
+        make_error(ErrorCode::kCorruptData,
+                   "it is dated after today, {}, so it is pending; import a later file or, if its "
+                   "day and month are swapped, save the profile with --date-order",
+                   format_date(today));
   }
   return result;
 }

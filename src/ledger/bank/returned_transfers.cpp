@@ -72,6 +72,18 @@ class OpenTransfers {
     return taken;
   }
 
+  // Returns a transfer as take_all would, but keeps it.
+  std::vector<Entry*> find_first(const Keys& keys, Decimal min_amount, Decimal max_amount) {
+    for (const std::string& key : keys) {
+      const auto last = entries_.upper_bound({key, max_amount});
+      for (auto item = entries_.lower_bound({key, min_amount}); item != last;
+           item = entries_.erase(item)) {
+        if (!taken_entries_.contains(item->second)) return {item->second};
+      }
+    }
+    return {};
+  }
+
  private:
   using Key = std::pair<std::string, Decimal>;
 
@@ -87,7 +99,7 @@ class ReturnMatcher {
     std::vector<Entry*> debits = debits_.take_latest(keys.ids, {credit.amount});
     if (debits.empty()) debits = debits_.take_latest(keys.accounts, {credit.amount});
     if (debits.empty())
-      debits = debits_.take_all(keys.texts, credit.amount, credit.amount * kMaxAmountFactor);
+      debits = debits_.find_first(keys.texts, credit.amount, credit.amount * kMaxAmountFactor);
     if (credit.is_reversal) return;
     if (debits.empty()) {
       credits_.add_transfer(credit, keys);
@@ -106,9 +118,12 @@ class ReturnMatcher {
       credit->defect = fmt::format("the bank may take it back in row {}; if not, enter it by hand",
                                    debit.number);
     }
-    // A debit without a payment code may be a payout, whatever it has matched.
-    if (!debit.is_reversal && (credits.empty() || !has_payment_code(debit.accounts)))
-      debits_.add_transfer(debit, keys);
+    // Only an exact match with a payment code shows that the debit is no payout or refund, which
+    // could bounce.
+    const bool is_return =
+        debit.is_reversal || (has_payment_code(debit.accounts) && credits.size() == 1 &&
+                              credits[0]->amount == -debit.amount);
+    if (!is_return) debits_.add_transfer(debit, keys);
   }
 
  private:
