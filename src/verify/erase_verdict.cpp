@@ -208,6 +208,7 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   FileVisitor on_file;
   if (comparison.has_passed()) on_file = std::bind_front(&SourceHashes::record_hash, &hashes);
   const Result<TreeProbe> probe = co_await probe_upload(sample_size, on_file);
+  has_found_damage_ = probe && probe->chunks.is_damaged();
   if (probe) evidence.probe = keep_damaged_files(*probe);
   if (!comparison.has_passed()) co_return comparison;
   if (!probe) co_return classify_source_error(std::unexpected(probe.error()));
@@ -232,6 +233,8 @@ Task<CheckOutcome> EraseVerdict::check_present_state() {
 }
 
 Task<> EraseVerdict::publish_verdict(bool is_safe) {
+  if (!is_safe && has_found_damage_)
+    return record_verdict(job_, catalog_, location_, "damaged", 0, is_partial_);
   return record_verdict(job_, catalog_, location_, is_safe ? "safe_to_erase" : "not_safe_to_erase",
                         is_safe ? source_.get_omissions().size() : 0, is_partial_);
 }

@@ -92,6 +92,7 @@ class EraseVerdict {
   Options options_;
   ChunkProber prober_;
   bool is_partial_ = false;  // The location has further files, which are not checked.
+  bool has_found_damage_ = false;
 };
 
 }  // namespace larkspur

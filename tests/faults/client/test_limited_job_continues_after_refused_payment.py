@@ -4,7 +4,6 @@ During the upload the member loses the role `writer`, and then gets it back. No 
 and the ledger runs throughout. In the control, the job has no `--max-total`.
 """
 
-
 from harness.fault_network import BALANCE
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.footage import MIB, write_random_file
