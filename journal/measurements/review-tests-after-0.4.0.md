@@ -1,0 +1,19 @@
+# Existing tests that changed with the fixes after 0.4.0
+
+Independent testers (models) read each batch's changes of existing tests, without running them. Most changes only removed a `known_bug` marker or added assertions.
+
+| Test | Why it changed | Review |
+|---|---|---|
+| Five tests of the bank import | Their rows were in the future. They import with a later clock | as strict |
+| `test_csv_accepts_date_range_title`, `test_row_that_may_be_a_manual_deposit_is_held_back` | Their independent rows had one amount and date, which now looks like a changed id | as strict |
+| `CsvExportTest.OutgoingValueOverridesTheSign` | A guess that makes all payers outgoing is a question | was weaker; two cases restore it |
+| `test_prepaid_chunks_leave_no_negative_balance_after_restore` | Its set-up raced with a running `put` | as strict |
+| `run_json_command` | It feeds a file, as `put -` refuses a bare pipe | was weaker; a test with a short pipe restores it |
+| `test_reader_follows_project_of_team_until_removal` | It required a stale listing | was weaker; restored |
+| `DelegationTest.TheCoordinatorSendsTheCopies*` | It [failed on other seeds](../bugs/membership/four-tests-depend-on-their-seed.md) of 0.4.0 too | was weaker; it now bounds the abandoned forwards, which nobody has reviewed |
+| `Repair.AJoinerReportsItsBacklog*`, `LeaveVerdict.IsWithdrawnWithinOneSweep*` | The same | as strict; single estimates are bounded again |
+| `synchronized-start` without relays | The same. It has 90 nodes instead of 30 to 45 | the old test was wrong, and this is as strict |
+| The log's model | New faults, and losses that count as restores | **weaker**: under severe faults it skips an answer whose position the outbox has lost, and waits a minute longer |
+| `TwoCopiesTest`, `NetworkTest.ANodeThatDoesNotAnswerIsRevoked` | An empty disk counts as a restore; a census adds its timeout | **partly weaker**: needless restores are not bounded, and a revocation during a census is not tested |
+| `PublishedFileTest.NewRankingRefusesOlderPrograms*` | The refusal moved to `publish`, where `test_publish_keeps_time_of_new_ranking` requires it | not reviewed |
+| `test_copy_of_lost_object_fails` | It also accepts a closed connection as a failure | not reviewed |
