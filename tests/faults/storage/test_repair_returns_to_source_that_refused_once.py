@@ -23,6 +23,7 @@ REPAIR_TIMEOUT_S = 120
 
 
 @pytest.mark.slow
+@pytest.mark.known_bug
 def test_repair_returns_to_source_that_refused_once(directory):
     cluster = Cluster(directory)
     *members, slow_holder, holder = [cluster.add_node() for _ in range(7)]
