@@ -79,6 +79,26 @@ TEST_P(SeededAntiEntropy, ReturnsToASourceThatRefusedOnceTheOtherHasLeft) {
   EXPECT_TRUE(network.wait_until_active(10s));
 }
 
+TEST_P(SeededAntiEntropy, FindsLastCopiesThatDisappearAndReturnAtRandomTimes) {
+  for (Machine& machine : network.nodes | std::views::drop(1)) machine.kill_node();
+  network.seed_chunks(40);
+  Machine& source = network.nodes.front();
+  ChunkStore& store = source.get_process().store;
+  const auto replicas = source.get_replicas();
+  network.controls.front().misbehavior = Misbehavior::kRefusal;
+  for (Machine& machine : network.nodes | std::views::drop(1)) machine.start_node();
+  for (size_t round = generate_below(3); round < 3; ++round) {
+    network.world.run_for(generate_duration(90s));
+    for (const ChunkAddress& address : network.addresses)
+      ASSERT_TRUE(network.world.run_task(store.remove_chunk(address)));
+    network.world.run_for(generate_duration(2min));
+    for (const auto& [address, replica] : replicas)
+      ASSERT_TRUE(network.world.run_task(store.put_chunk(address, replica.chunk)));
+  }
+  network.controls.front().misbehavior = Misbehavior::kNone;
+  EXPECT_TRUE(network.wait_until([&] { return network.count_missing_replicas(7) == 0; }, 10min));
+}
+
 TEST_P(SeededAntiEntropy, ActivatesNoBandWhileAllSourcesRefuse) {
   network.seed_chunks(60);
   for (HolderControl& control : network.controls) control.misbehavior = Misbehavior::kRefusal;
@@ -121,6 +141,54 @@ TEST(AntiEntropy, NewBandsFetchTheChunksThatTheNodeDeclinedAsAStandby) {
   EXPECT_FALSE(network.wait_until([&] { return attests_missing_chunk(network, machine); }, 2min));
   EXPECT_EQ(machine.get_record()->active_mask.count_bands(), 24);
   EXPECT_EQ(network.count_missing_member_replicas(), 0);
+}
+
+// The first node has the only copies, in a segment that disappears and returns.
+class ReturningSegment : public ::testing::Test {
+ protected:
+  void start_network(size_t node_count) {
+    network.emplace(node_count);
+    while (chunks.size() < 40) {
+      chunks.push_back(network->make_chunk());
+      network->addresses.push_back(chunks.back().address);
+    }
+  }
+  ChunkStore& get_store() { return network->nodes.front().get_process().store; }
+  void add_chunks() {
+    for (const TestNetwork::Chunk& chunk : chunks) {
+      ASSERT_TRUE(network->world.run_task(
+          get_store().put_chunk(chunk.address, {chunk.payload, chunk.proof.SerializeAsString()})));
+    }
+  }
+  void report_recovery() { ++network->nodes.front().host.disk.recovery_count; }
+  // Has the peers see the lists, fail to fetch the chunks, and then see an empty store.
+  void announce_and_remove_chunks() {
+    network->controls.front().misbehavior = Misbehavior::kRefusal;
+    add_chunks();
+    network->world.run_for(2min);
+    for (const ChunkAddress& address : network->addresses)
+      ASSERT_TRUE(network->world.run_task(get_store().remove_chunk(address)));
+    network->world.run_for(3min);
+    network->controls.front().misbehavior = Misbehavior::kNone;
+  }
+
+  std::optional<TestNetwork> network;
+  std::vector<TestNetwork::Chunk> chunks;
+};
+
+TEST_F(ReturningSegment, IsAnnouncedToPeersThatHaveSeenTheEmptyStore) {
+  start_network(7);
+  announce_and_remove_chunks();
+  add_chunks();
+  EXPECT_TRUE(network->wait_until_repaired(90s));
+}
+
+// In turn, a section of 470 nodes would take over an hour.
+TEST_F(ReturningSegment, IsAnnouncedToAllPeersAtOnce) {
+  start_network(24);
+  add_chunks();
+  report_recovery();
+  EXPECT_TRUE(network->wait_until_repaired(30s));
 }
 
 // One node is unreachable, and has the only copy of a chunk that the members lack.

@@ -162,7 +162,7 @@ void BandController::update_bands() {
   if (const uint64_t count = store_.get_usage().recovery_count;
       std::exchange(recovery_count_, count) != count) {
     stale_mask = target_mask;
-    reconciler_.reopen_lists();
+    reconciler_.handle_store_recovery();
   }
   if (!has_complete_view) bands_.parent_mask = 0;  // They have no catch-up.
   pending_mask_ = (pending_mask_ | new_mask | stale_mask) & target_mask;

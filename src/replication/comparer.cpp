@@ -39,7 +39,10 @@ void Comparer::restart_comparison(uint64_t peer) {
 }
 
 void Comparer::announce_lists(uint64_t peer) {
-  if (is_announced(peer)) return;
+  if (!is_announced(peer)) force_announcement(peer);
+}
+
+void Comparer::force_announcement(uint64_t peer) {
   due_peers_[peer] = true;
   changed_.notify_all();
 }
@@ -67,7 +70,8 @@ void Comparer::compare_next_peer(bool is_forced) {
         std::ranges::remove_if(announced_fingerprints_, is_obsolete).begin(),
         announced_fingerprints_.end());
   }
-  if (is_forced) request_comparison(advance_peer());
+  // A peer may have forgotten what it has seen, and one without lists compares with nobody.
+  if (is_forced) force_announcement(advance_peer());
 }
 
 void Comparer::remove_peer(uint64_t peer) {

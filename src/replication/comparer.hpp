@@ -24,10 +24,12 @@ class Comparer {
   void restart_comparison(uint64_t peer);
   // Has `peer` compare in turn, unless it has seen the current lists for it.
   void announce_lists(uint64_t peer);
+  // The same, whatever it has seen. The peer compares only if it knows other lists.
+  void force_announcement(uint64_t peer);
   // Records that `peer` has asked for its lists, whose fingerprints sum to `fingerprint`.
   void record_announcement(uint64_t peer, uint64_t fingerprint);
   // Compares with the next peer in turn whose lists have changed since it saw them. Without such a
-  // peer, compares with the next that has lists if `is_forced`.
+  // peer, announces to the next that has lists if `is_forced`.
   void compare_next_peer(bool is_forced);
   void remove_peer(uint64_t peer);
 

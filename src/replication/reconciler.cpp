@@ -128,6 +128,12 @@ void Reconciler::end_catch_up() {
   lists_.end_catch_up();
 }
 
+void Reconciler::handle_store_recovery() {
+  lists_.reopen_lists({});
+  for (const SectionNode& node : section_.get_view()->nodes)
+    comparer_.force_announcement(node.id_prefix);
+}
+
 uint64_t Reconciler::count_missing_member_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [need, source_hash] : fetcher_.get_queue().get_needs()) {
@@ -265,7 +271,7 @@ Task<> Reconciler::run_anti_entropy() {
       comparer_.compare_next_peer(is_retry_due);
     }
     if (store_.take_unreported_loss()) {
-      reopen_lists();
+      lists_.reopen_lists({});
       lists_changed_.notify_all();
       compare_peers_in({});
     }

@@ -21,8 +21,9 @@ class Reconciler {
   // Returns the bands that have not caught up since start_catch_up.
   BandMask compute_pending_mask() const;
   void end_catch_up();
-  // Has all lists read again, because the store has lost chunks that it had when they were read.
-  void reopen_lists() { lists_.reopen_lists({}); }
+  // Call after the store has lost or regained chunks by itself. Has all lists read again, and all
+  // peers told of the own ones, which may have the last copies.
+  void handle_store_recovery();
   // See Fetcher::is_failing.
   bool can_fetch() const { return !fetcher_.is_failing(); }
   bool has_overdue_member_copy(bool excludes_forwards = false) const {

@@ -76,7 +76,12 @@ Task<Result<wire::CompareListsResponse>> RepairService::handle_compare_lists(
       static_cast<int>(std::min<uint32_t>(request.known_prefix_length(), kMaxSectionDepth)));
   response.set_node_count(gate_.count_expected_nodes(incoming.peer_key, caller_range));
   response.set_is_in_majority(section_.has_complete_view() && gate_.get_state().check_majority());
-  if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) co_return response;
+  if (store_.get_usage().chunk_count == 0 && request.own_fingerprint() == 0) {
+    // The caller forgets the lists, so they must be announced if the same chunks return.
+    if (const placement::SectionNode* caller = section_.get_view()->find_peer(incoming.peer_key))
+      reconciler_.handle_comparison(caller->id_prefix, 0, 0);
+    co_return response;
+  }
   CO_ASSIGN_OR_RETURN(const BandMask band_mask,
                       BandMask::decode(request.band_mask(), request.high_band_mask()));
   CO_RETURN_IF_ERROR(identify_peer(incoming.peer_key, request.section_depth(), band_mask));

@@ -26,5 +26,4 @@ its source: one bad sector would suspend that source for all chunks, and could d
 **Tests.** `SeededAntiEntropy.*`, `AntiEntropy.*`; `test_repair_returns_to_source_that_refused_once.py`,
 `test_corrupt_copy_is_refetched_after_cancelled_read.py`, `test_raised_weight_fetches_declined_chunks.py`.
 
-**Open.** At `ee357bf0`, on busy cores, `test_repair_returns_to_source_that_refused_once` failed once: 120 s after the last fault, all 52 chunks had one copy, and a member was active with 16 bands,
-no chunk, no backlog and nothing fetched. Before the fix, the slow holder supplied a few chunks first, so the cause may be another one. Three further runs passed, and the logs were not kept. The test is an expected failure again.
+The first of these fault tests still failed at times, for [another cause](returned-chunks-are-not-announced.md).

@@ -1,4 +1,4 @@
-"""If a source refuses a chunk once and the last other source leaves, repair forgets it.
+"""Regression: repair forgot a chunk that one source had refused, once the other source had left.
 
 Two holders have the last copies, and five members are empty. One holder has a slow uplink. The
 other cannot read its segment for a few seconds, and then recovers. The slow one gets SIGTERM.
@@ -23,7 +23,6 @@ REPAIR_TIMEOUT_S = 120
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_repair_returns_to_source_that_refused_once(directory):
     cluster = Cluster(directory)
     *members, slow_holder, holder = [cluster.add_node() for _ in range(7)]
