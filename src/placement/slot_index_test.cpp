@@ -145,6 +145,44 @@ TEST_F(LargeSlotTest, ListsNothingAfterARestartOfTheOwnNode) {
   EXPECT_EQ(restored.count_unsaved_chunks(), 0);
 }
 
+TEST_F(LargeSlotTest, ListsASlotOnlyIfItGainsOver256Chunks) {
+  store_chunks(2000);
+  update_index(index);
+  for (const size_t count_per_slot : {256, 257}) {
+    for (const ChunkEntry& entry : store_chunks(16 * count_per_slot)) index.add_stored_chunk(entry);
+    EXPECT_EQ(update_index(index) == 0, count_per_slot == 256);
+    expect_equal_to_new_index(index);
+  }
+}
+
+TEST_F(LargeSlotTest, ListsTheSlotsThatExceedTheSizeOfASnapshot) {
+  while (section.records.size() < 800) section.add_node({make_position_mask(32)});
+  section.update_view();
+  store_chunks(2000);
+  update_index(index);
+  SlotSnapshot snapshot = index.take_snapshot();
+  SlotSummary large = snapshot.slots.begin()->second;
+  large.lists.clear();
+  for (const SectionNode& node : get_view()->nodes) {
+    for (uint8_t kind = 0; kind < 4; ++kind)
+      large.lists.push_back(
+          {node.id_prefix, {ListKey::from_slot(0, ListKind{kind}), UINT32_MAX, UINT64_MAX, 1}});
+  }
+  for (uint32_t number = 16; number < 1024; ++number) snapshot.slots[number] = large;
+  const std::string bytes = encode_snapshot(snapshot);
+  EXPECT_LE(bytes.size(), kMaxSnapshotSize);
+  EXPECT_GT(bytes.size(), kMaxSnapshotSize - kMiB);
+  SlotSnapshot decoded = decode_snapshot(bytes, section.parameters).value();
+  EXPECT_LT(decoded.slots.size(), snapshot.slots.size());
+  SlotIndex restored(store);
+  // Half of the stored slots are omitted too, and the store lacks slot 16.
+  std::erase_if(decoded.slots,
+                [](const auto& entry) { return entry.first < 8 || entry.first > 16; });
+  restored.restore_snapshot(std::move(decoded));
+  update_index(restored);
+  expect_equal_to_new_index(restored);
+}
+
 TEST_F(LargeSlotTest, ListsNothingWhenTheOwnNodeWithdraws) {
   store_chunks(2000);
   update_index(index);

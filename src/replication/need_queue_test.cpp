@@ -39,5 +39,24 @@ TEST(NeedQueueTest, PromotedStandbyCopyOfActiveBandPrecedesSyncingBands) {
   EXPECT_THAT(list_numbers(queue), testing::ElementsAre(2, 1));
 }
 
+TEST(NeedQueueTest, RefusesOnlyNewNeedsBeyond32768) {
+  constexpr uint32_t kMaxNeedCount = 32'768;
+  const auto make_numbered_need = [](uint32_t number, uint64_t source_count) {
+    Need need = make_need(0, source_count, 0);
+    std::ranges::copy(encode_big_endian(number), need.entry.address.bytes.begin());
+    return need;
+  };
+  NeedQueue queue(0);
+  for (uint32_t number = 0; number < kMaxNeedCount; ++number)
+    ASSERT_TRUE(queue.add_need(make_numbered_need(number, 3)));
+  EXPECT_FALSE(queue.has_room(Urgency::kResumption));
+  EXPECT_FALSE(queue.add_need(make_numbered_need(kMaxNeedCount, 3)));
+  EXPECT_TRUE(queue.add_need(make_numbered_need(0, 4)));
+  EXPECT_EQ(queue.get_backlog().chunk_count, kMaxNeedCount);
+  queue.complete_need(make_numbered_need(0, 3).entry.address);
+  EXPECT_TRUE(queue.has_room(Urgency::kResumption));
+  EXPECT_TRUE(queue.add_need(make_numbered_need(kMaxNeedCount, 3)));
+}
+
 }  // namespace
 }  // namespace larkspur::replication

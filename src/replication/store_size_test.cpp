@@ -1,4 +1,5 @@
 // Repair of stores on both sides of the sizes at which the code takes another path.
+#include "core/async.hpp"
 #include "replication/test_network.hpp"
 
 namespace larkspur::replication {
@@ -65,6 +66,88 @@ TEST_P(RepairBySize, ADepartureHasNoVerdictWhileItsHoldersLackChunks) {
               holder.get_replicas().size() == GetParam().chunk_count);
   ASSERT_TRUE(network.wait_until([&] { return is_safe_to_switch_off(leaver); }, 10min));
   EXPECT_EQ(holder.get_replicas().size(), GetParam().chunk_count);
+}
+
+// The parameter is the number of chunks, which each of the 4 nodes should hold.
+class QueueBySize : public ::testing::TestWithParam<size_t> {
+ protected:
+  void SetUp() override {
+    if (__has_feature(address_sanitizer) && GetParam() > 1000)
+      GTEST_SKIP() << "it would take many minutes";
+  }
+
+  // Stores chunks on `machine` alone.
+  void add_last_copies() {
+    machine.kill_node();
+    while (network.addresses.size() < GetParam()) {
+      const TestNetwork::Chunk chunk = network.make_chunk();
+      network.addresses.push_back(chunk.address);
+      machine.get_replicas()[chunk.address] = {{chunk.payload, chunk.proof.SerializeAsString()}};
+    }
+  }
+  void set_unreadable(bool is_unreadable) {
+    for (auto& [address, replica] : machine.get_replicas()) replica.is_unreadable = is_unreadable;
+  }
+  bool are_stores_complete() const {
+    return std::ranges::all_of(network.nodes, [](const Machine& node) {
+      return node.get_replicas().size() == GetParam();
+    });
+  }
+
+  TestNetwork network{
+      4,
+      {.parameters = {.group_size = 3, .slot_count = 256, .failure_domain = FailureDomain::kNode}},
+      {.latency = 100us, .up_bytes_per_second = 1e11, .down_bytes_per_second = 1e11}};
+  Machine& machine = network.nodes.back();
+};
+
+// The large store exceeds the 16,384 chunks of the hinted handoff, the 32,768 queued needs, and the
+// 32,768 unreadable chunks that a departure remembers.
+INSTANTIATE_TEST_SUITE_P(Store, QueueBySize, ::testing::Values(300, 33'000),
+                         ::testing::PrintToStringParamName());
+
+TEST_P(QueueBySize, UploadsThatReachedOnlyTheirCoordinatorAreCompleted) {
+  std::vector<Task<Result<>>> puts;
+  while (network.addresses.size() < GetParam()) {
+    const TestNetwork::Chunk chunk = network.make_chunk();
+    network.addresses.push_back(chunk.address);
+    puts.push_back(machine.get_process().store.put_chunk(
+        chunk.address, {chunk.payload, chunk.proof.SerializeAsString()}));
+  }
+  network.world.run_task(gather(machine.host.loop, std::move(puts)));
+  for (const ChunkAddress& address : network.addresses)
+    network.world.run_task(machine.get_replicator().complete_forwarding(address, {}));
+  EXPECT_TRUE(network.wait_until([&] { return are_stores_complete(); }, 10min));
+}
+
+TEST_P(QueueBySize, UnreadableCopiesAreReplaced) {
+  network.seed_chunks(GetParam());
+  set_unreadable(true);
+  for (const ChunkAddress& address : network.addresses)
+    ASSERT_FALSE(network.world.run_task(machine.get_replicator().get_store().get_chunk(address)));
+  EXPECT_EQ(machine.get_replicator().get_status().backlog_chunk_count,
+            std::min<size_t>(GetParam(), 32'768));
+  EXPECT_TRUE(network.wait_until(
+      [&] {
+        return std::ranges::none_of(machine.get_replicas(),
+                                    [](const auto& entry) { return entry.second.is_unreadable; });
+      },
+      10min));
+}
+
+TEST_P(QueueBySize, ADepartureWaitsForUnreadableLastCopies) {
+  add_last_copies();
+  set_unreadable(true);
+  machine.start_node();
+  machine.get_replicator().start_leaving();
+  const auto get_status = [&] { return machine.get_replicator().get_status(); };
+  EXPECT_FALSE(network.wait_until([&] { return is_safe_to_switch_off(machine); }, 3min));
+  EXPECT_TRUE(get_status().is_leave_blocked);
+  // `leave --ignore-damaged` ends on this, which needs the address of each unreadable chunk.
+  EXPECT_EQ(get_status().intact_handoff_age.has_value(), GetParam() <= 32'768);
+  set_unreadable(false);
+  ASSERT_TRUE(network.wait_until([&] { return is_safe_to_switch_off(machine); }, 2h));
+  EXPECT_TRUE(are_stores_complete());
 }
 
 // One check returns at most 65,536 unconfirmed chunks.

@@ -31,6 +31,10 @@ Result<std::string> read_value(const std::filesystem::path& path) {
 
 Result<> write_value(const storage::PinnedDirectory& parent, const std::filesystem::path& path,
                      const std::string& value) {
+  if (kHeaderSize + value.size() > kMaxFileSize) {
+    return make_error(ErrorCode::kInvalidArgument, "the value of '{}' has {} bytes, limit is {}",
+                      path.string(), value.size(), kMaxFileSize - kHeaderSize);
+  }
   RETURN_IF_ERROR(parent.check_attached());
   RETURN_IF_ERROR(ensure_directory(path.parent_path()));
   const std::string content = encode_big_endian(kFormatVersion) + value;

@@ -29,6 +29,13 @@ TEST_F(FileStateStoreTest, AppliesConcurrentSavesInCallOrder) {
   EXPECT_EQ(load_peers(), "third");
 }
 
+TEST_F(FileStateStoreTest, SavesOnlyValuesThatItCanLoad) {
+  const std::string value(63 * kMiB, 'x');
+  ASSERT_TRUE(loop.run_task(store.save_value("peers", value)));
+  EXPECT_FALSE(loop.run_task(store.save_value("peers", std::string(64 * kMiB, 'y'))));
+  EXPECT_TRUE(load_peers() == value);
+}
+
 TEST_F(FileStateStoreTest, TreatsDamagedValueAsMissing) {
   ASSERT_TRUE(loop.run_task(store.save_value("peers", "value")));
   const auto path = directory.get_path() / "peers";
