@@ -65,6 +65,7 @@ TEST_F(DamageReportTest, HasASegmentThatIsLostWithTheIndexAndWithoutATable) {
 TEST_F(DamageReportTest, HasASegmentOfAnEarlierReleaseThatIsTruncatedWithTheIndex) {
   downgrade_index(3);
   fs::remove(options.directory / "segment-list");
+  fs::remove(options.directory / "segment-extents");
   reopen_store();
   store.reset();
   fs::resize_file(segment_path, first.get_record_size());
@@ -157,6 +158,41 @@ TEST_F(DamageReportTest, HasTheEndOfASegmentThatAnOlderCopyOfTheDirectoryLacks) 
   expect_report({}, 1);
 }
 
+TEST_F(DamageReportTest, CountsNoSegmentThatAnEarlierReleaseHasRemoved) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  store.reset();
+  const fs::path extents_path = options.directory / "segment-extents";
+  const std::string extents = read_file(extents_path, kMiB).value_or("");
+  // Release 0.4.0 updates neither that file nor the copy of the list.
+  options.list_copy_directory.clear();
+  reopen_store();
+  ASSERT_TRUE(remove_chunk(make_chunk(4)));
+  store.reset();
+  ASSERT_EQ(list_segments().size(), 1);
+  ASSERT_TRUE(write_file(extents_path, extents, Overwrite::kYes));
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
+  expect_report({});
+}
+
+TEST_F(DamageReportTest, CountsASegmentThatACopyOfAnEarlierReleaseLacks) {
+  store.reset();
+  const fs::path older_directory = directory.get_path() / "older";
+  fs::copy(options.directory, older_directory);
+  fs::remove(older_directory / "segment-extents");
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  store.reset();
+  fs::remove_all(options.directory);
+  fs::rename(older_directory, options.directory);
+  reopen_store();
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
+}
+
 TEST_F(DamageReportTest, CountsALoggedLossAfterTheDirectoryIsReplaced) {
   options.list_copy_directory = directory.get_path();
   reopen_store();
@@ -183,6 +219,7 @@ TEST_F(DamageReportTest, CountsNoOrphanAfterRemovalsOrTheLossOfTheList) {
   ASSERT_TRUE(remove_chunk(full));
   store.reset();
   fs::remove(options.directory / "segment-list");
+  fs::remove(options.directory / "segment-extents");
   reopen_without_index();
   EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
   expect_report({});
@@ -367,6 +404,22 @@ TEST_F(DamageReportTest, IdentifiesRecordsByTheirPayloads) {
     fill_block(first.get_record_size(), byte);
     reopen_without_index();
     expect_report({first.address, full.address});
+  }
+}
+
+TEST_F(DamageReportTest, HasASegmentWithOver64DamagedHeadersAsUnreadable) {
+  for (const size_t damaged_count : {64, 65}) {
+    store.reset();
+    fs::remove_all(options.directory);
+    reopen_store();
+    for (size_t seed = 0; seed < damaged_count; ++seed) ASSERT_TRUE(put_chunk(make_chunk(seed, 8)));
+    store.reset();
+    for (size_t index = 0; index < damaged_count; ++index)
+      overwrite_bytes(list_segments().at(0), index * kBlockSize + 4, "checksum");
+    reopen_without_index();
+    ASSERT_TRUE(loop.run_task(store->refresh_index()));
+    EXPECT_EQ(loop.run_task(store->list_corrupt_chunks()).value().size(), 64);
+    EXPECT_EQ(store->get_usage().unreadable_segment_count, damaged_count - 64);
   }
 }
 

@@ -16,15 +16,14 @@ SegmentExtents list_damaged_extents(const DamageLog& log) {
 
 }  // namespace
 
-SegmentInventory::SegmentInventory(PinnedDirectory directory,
+SegmentInventory::SegmentInventory(const PinnedDirectory& directory,
                                    std::optional<PinnedDirectory> copy_directory)
-    : list_(std::move(directory)) {
+    : list_(directory) {
   if (!copy_directory) return;
   orphans_ = copy_.emplace(*std::move(copy_directory)).get_extents();
   // An older copy of the directory lists a shorter segment.
   std::erase_if(orphans_, [&](const auto& entry) {
-    return has_segment(entry.first) &&
-           list_.get_extents().at(entry.first).size >= entry.second.size;
+    return list_.has_listed(entry.first, entry.second.size);
   });
 }
 
@@ -64,7 +63,7 @@ void SegmentInventory::update_lists(StoreParts store) {
   if (store.log.get_pending_entries().empty()) {
     damaged_extents_ = list_damaged_extents(store.log);
   } else {
-    for (const auto& [id, listed] : (copy_ ? *copy_ : list_).get_extents()) {
+    for (const auto& [id, listed] : copy_ ? copy_->get_extents() : list_.get_extents()) {
       if (is_only_in_log(id)) continue;
       SegmentExtent& extent = extents[id];
       extent = {std::max(extent.size, listed.size),

@@ -11,4 +11,4 @@
 **Cost:** After such a restart, or damage to the log, `leave` needs `--ignore-damaged`. If the file cannot even be opened or extended until the node stops, only a scan finds the records again.
 
 **Tests:** `DamageReportTest.HasACorruptLogEntry*`; `test_damage_log_survives_full_disk.py` (`slow`).
-`DamageReportTest.HasAMissingSegmentAfterTheLogCouldNotBeOpened` shows the lost entries, and is expected to fail.
+`DamageReportTest.HasAMissingSegmentAfterTheLogCouldNotBeOpened` showed the lost entries, until [the index kept them](index-state.md).

@@ -10,7 +10,4 @@
 
 `DamageReportTest` has quick tests of the first two.
 
-**Still open.** Both refuse wrongly, and lose nothing:
-
-- A segment that 0.4.0 deletes after a rollback counts as missing (`test_leave_succeeds_after_rollback_to_release_0_4.py`). To distrust the outer list beside an inner one of version 1 would also accept an older copy of `chunks/`.
-- A removed log replica cannot finish `leave` while the ledger runs 0.4.0 (`test_removed_replica_leaves_under_ledger_of_release_0_4.py`). That ledger's answer looks like that of one without a quorum.
+The same review found [two wrong refusals beside 0.4.0](leave-refuses-beside-earlier-release.md).

@@ -7,6 +7,7 @@
 #include "apps/node/state_version.hpp"
 #include "core/hash.hpp"
 #include "core/units.hpp"
+#include "ledger_log/sqlite_log_store.hpp"
 #include "protocol/invitation_token.hpp"
 #include "rpc/network_file_exchange.hpp"
 #include "transport/socket.hpp"
@@ -18,6 +19,8 @@ constexpr Duration kRegistrationTimeout = 30s;
 constexpr Duration kEarningsTimeout = 5s;
 constexpr Duration kDepartureTimeout = 5s;
 constexpr Duration kPaddingTimeout = 60s;
+// A log with a majority has sent entries to a replica that has run for this long.
+constexpr Duration kReplicaContactTimeout = 2min;
 
 // Stays the same if the content of the data directory is lost. A container that is created again
 // can change its host name and its machine id, so the first two parts omit one and both.
@@ -130,15 +133,23 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
                       co_await ledger_.call(wire::GetEarningsRequest(), kEarningsTimeout));
   CO_ASSIGN_OR_RETURN(const auto key,
                       parse_id<PublicKey>(response.payout_account(), "payout_account"));
+  std::optional<bool> is_log_replica;
+  if (response.has_is_log_replica()) {
+    is_log_replica = response.is_log_replica();
+  } else if (loop_.get_time() - start_time_ >= kReplicaContactTimeout &&
+             ledger_log::get_log_file_size(config_.data_directory) > 0 &&
+             co_await ledger_.call(wire::ListEntriesRequest(), kEarningsTimeout)) {
+    // Release 0.4.0 names no replicas, but answers this request only if its log has a majority.
+    // NodeStatus::is_log_replica then tells whether the node gets entries.
+    is_log_replica = false;
+  }
   co_return Earnings{.earned_amount{response.earned_amount()},
                      .passed_audit_count = response.passed_audit_count(),
                      .failed_audit_count = response.failed_audit_count(),
                      .payout_account{key},
                      .suspension_reason = response.suspension_reason(),
                      .is_revoked = response.is_revoked(),
-                     .is_log_replica = response.has_is_log_replica()
-                                           ? std::optional(response.is_log_replica())
-                                           : std::nullopt};
+                     .is_log_replica = is_log_replica};
 }
 
 Task<Result<>> NodeHost::report_departure(bool has_returned) {

@@ -57,6 +57,7 @@ class NodeHost {
 
   AsioLoop& loop_;
   const NodeConfig& config_;
+  TimePoint start_time_ = loop_.get_time();
   SystemRandom random_;
   NetworkConfig network_;
   DataDirectory directory_;

@@ -1,4 +1,4 @@
-"""`leave` reports a segment as missing that release 0.4.0 (in RELEASE_0_4_BIN) has deleted.
+"""Regression: `leave` reported a segment as missing that 0.4.0 (in RELEASE_0_4_BIN) had deleted.
 
 A node goes back to 0.4.0, deletes chunks for lack of space until a segment is empty, and is
 upgraded again. In the control, the current release deletes the chunks.
@@ -25,7 +25,6 @@ def count_segments(node):
 
 @pytest.mark.skipif("RELEASE_0_4_BIN" not in os.environ, reason="needs release 0.4.0")
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_leave_succeeds_after_rollback_to_release_0_4(directory):
     cluster = Cluster(directory)
     *_, node = [cluster.add_node() for _ in range(7)]

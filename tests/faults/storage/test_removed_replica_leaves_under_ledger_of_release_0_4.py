@@ -1,4 +1,4 @@
-"""An upgraded node that is no longer a log replica cannot leave while the ledger runs 0.4.0.
+"""Regression: an upgraded former log replica could not leave while the ledger ran 0.4.0.
 
 The programs of that release are in RELEASE_0_4_BIN. In the control, the ledger is upgraded too.
 """
@@ -27,7 +27,6 @@ def build_mixed_command(program, *arguments):
 
 @pytest.mark.skipif("RELEASE_0_4_BIN" not in os.environ, reason="needs release 0.4.0")
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_removed_replica_leaves_under_ledger_of_release_0_4(stack, directory, monkeypatch):
     monkeypatch.setattr(ledger, "build_command", build_mixed_command)
     network = start_network(stack, directory, replica_node_count=3)
