@@ -25,4 +25,18 @@ Task<bool> exchange_with_hosts(NetworkContext context, NetworkFileExchange& file
   co_return std::ranges::count(results, true) > 0;
 }
 
+Task<Result<>> exchange_with_random_group(const Context& context, NetworkFileExchange& files) {
+  CO_ASSIGN_OR_RETURN(const auto nodes,
+                      co_await context.finder.find_nearest(
+                          context.random(), context.get_parameters().get_copy_count()));
+  std::vector<Task<Result<>>> exchanges;
+  exchanges.reserve(nodes.size());
+  for (const RecordPtr& node : nodes)
+    exchanges.push_back(files.exchange_with_node(get_destination(*node)));
+  for (const Result<>& result : co_await gather(context.loop, std::move(exchanges))) {
+    if (result) co_return {};
+  }
+  co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
+}
+
 }  // namespace larkspur::ledger

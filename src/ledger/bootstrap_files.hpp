@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/context.hpp"
 #include "rpc/network_file_exchange.hpp"
 
 namespace larkspur::ledger {
@@ -8,5 +9,8 @@ namespace larkspur::ledger {
 // lookup, which an outdated section_depth can prevent.
 Task<bool> exchange_with_hosts(NetworkContext context, NetworkFileExchange& files,
                                std::vector<HostPort> hosts);
+
+// Exchanges the network file with the holders of a random address. Fails if none has answered.
+Task<Result<>> exchange_with_random_group(const Context& context, NetworkFileExchange& files);
 
 }  // namespace larkspur::ledger

@@ -8,6 +8,10 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+// A node keeps only the file with the highest sequence number. This step exceeds that of a force,
+// so the file of a database that lacks a payout never replaces one that states it.
+constexpr uint64_t kPayoutSequenceStep = 1'000'000;
+
 // An older copy of the ledger may publish files before it learns of this one, which therefore skips
 // `sequence_step` numbers.
 NetworkConfig add_ledger_member(NetworkConfig network, const char* name, const Json& value,
@@ -44,9 +48,15 @@ int64_t get_last_payout_number(const NetworkConfig& network) {
 }
 
 NetworkConfig add_last_payout_number(NetworkConfig network, int64_t number) {
-  // Less than that of a force, whose file must replace this one.
-  constexpr uint64_t kSequenceStep = 99;
-  return add_ledger_member(std::move(network), "last_payout_number", number, kSequenceStep);
+  const int64_t step_count =
+      std::max<int64_t>(number - static_cast<int64_t>(network.sequence / kPayoutSequenceStep), 1);
+  return add_ledger_member(std::move(network), "last_payout_number", number,
+                           step_count * kPayoutSequenceStep - 1);
+}
+
+bool states_payout(const NetworkConfig& network, int64_t number) {
+  return get_last_payout_number(network) >= number &&
+         std::cmp_greater_equal(network.sequence / kPayoutSequenceStep, number);
 }
 
 }  // namespace larkspur::ledger

@@ -19,5 +19,8 @@ struct ForcedSet {
 // The same for the member ledger.last_payout_number, which is 0 if it is absent.
 int64_t get_last_payout_number(const NetworkConfig& network);
 NetworkConfig add_last_payout_number(NetworkConfig network, int64_t number);
+// Returns whether `network` states payout `number` or a later one, and outranks each file that
+// states an earlier one.
+bool states_payout(const NetworkConfig& network, int64_t number);
 
 }  // namespace larkspur::ledger

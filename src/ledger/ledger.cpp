@@ -135,6 +135,7 @@ struct Ledger::Components final : RequestHandler {
     background.spawn(beacons.follow_density());
     background.spawn(auditor.run_audits());
     background.spawn(ledger::run_epochs(context, publisher, checkpoint_import));
+    background.spawn(payouts.announce_earlier_payouts());
     transport.set_handler(this);
   }
 

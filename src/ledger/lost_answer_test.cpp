@@ -193,6 +193,29 @@ TEST_P(LostAnswerTest, PayoutWithoutExportBlocksTheNextOne) {
   EXPECT_EQ(run_command(administrator, february).value().payout().number(), 2);
 }
 
+TEST_F(LedgerTest, SenderAndAdministratorMakeEqualTransferOnce) {
+  const std::string recipient = AccountId{nodes[0].key_pair.public_key}.to_text();
+  const auto transfer = [&](bool is_own, const std::string& reference, int64_t amount) {
+    wire::TransferFundsRequest own;
+    own.set_destination(recipient);
+    own.set_amount(amount);
+    own.set_reference(reference);
+    wire::TransferRequest other;
+    other.set_source_account(AccountId{payer}.to_text());
+    other.set_destination_account(recipient);
+    other.set_amount(amount);
+    other.set_reference(reference);
+    return is_own ? call(payer, own).value().is_new() : call(administrator, other).value().is_new();
+  };
+  for (const bool is_own : {false, true}) {
+    const std::string reference = fmt::format("week-{}", is_own);
+    EXPECT_TRUE(transfer(is_own, reference, 10));
+    EXPECT_FALSE(transfer(!is_own, reference, 10));
+    EXPECT_TRUE(transfer(!is_own, reference, 1)) << "another amount is another transfer";
+  }
+  EXPECT_EQ(get_balance(payer), kBalance - 22);
+}
+
 INSTANTIATE_TEST_SUITE_P(, LostAnswerTest, testing::Bool());
 
 }  // namespace

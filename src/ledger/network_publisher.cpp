@@ -59,16 +59,6 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
   return changed;
 }
 
-Result<> store_own_file(sql::Connection& connection, uint64_t sequence, const std::string& file,
-                        const std::optional<accounting::Command>& command) {
-  RETURN_IF_ERROR(accounting::store_network_file(connection, sequence, file));
-  if (!command) return {};
-  wire::PublishNetworkResponse response;
-  response.set_file(file);
-  response.set_is_new(true);
-  return accounting::record_command(connection, *command, response.SerializeAsString());
-}
-
 // For a file that the process has from its directory or a node.
 Result<> store_adopted_file(sql::Connection& connection, const NetworkConfig& network) {
   ASSIGN_OR_RETURN(const auto stored, accounting::find_network_file(connection, network.sequence));
@@ -76,6 +66,19 @@ Result<> store_adopted_file(sql::Connection& connection, const NetworkConfig& ne
       accounting::store_network_file(connection, network.sequence, network.signed_json));
   if (stored) return {};
   return accounting::expect_payout_number(connection, get_last_payout_number(network));
+}
+
+Result<> store_own_file(sql::Connection& connection, const NetworkConfig& predecessor,
+                        uint64_t sequence, const std::string& file,
+                        const std::optional<accounting::Command>& command) {
+  // The process may just have adopted it, and the successor would hide its payout.
+  if (predecessor.sequence > 0) RETURN_IF_ERROR(store_adopted_file(connection, predecessor));
+  RETURN_IF_ERROR(accounting::store_network_file(connection, sequence, file));
+  if (!command) return {};
+  wire::PublishNetworkResponse response;
+  response.set_file(file);
+  response.set_is_new(true);
+  return accounting::record_command(connection, *command, response.SerializeAsString());
 }
 
 }  // namespace
@@ -150,12 +153,17 @@ Task<Result<>> NetworkPublisher::publish_forced_set() {
 }
 
 Task<Result<>> NetworkPublisher::publish_payout(wire::Payout payout) {
+  const Semaphore::Permit lock = co_await payout_mutex_.acquire();
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
+  const NetworkConfig predecessor = context_.network;
+  // A restored database may know of a later payout, which the file must still state.
+  CO_ASSIGN_OR_RETURN(const int64_t number,
+                      co_await context_.read_database(accounting::get_max_known_payout_number));
+  if (context_.network.sequence != predecessor.sequence)
+    co_return make_busy_error("the ledger has just adopted another network file");
   const std::tuple key(synchronized_term_, payout.number(), payout.reference());
-  if (key == published_payout_ && get_last_payout_number(context_.network) == payout.number())
-    co_return {};
-  CO_RETURN_IF_ERROR(
-      co_await publish_successor(add_last_payout_number(context_.network, payout.number())));
+  if (key == published_payout_ && get_last_payout_number(predecessor) == number) co_return {};
+  CO_RETURN_IF_ERROR(co_await publish_successor(add_last_payout_number(predecessor, number)));
   published_payout_ = key;
   census_.request_run();
   co_return {};
@@ -165,8 +173,8 @@ Task<Result<std::string>> NetworkPublisher::publish_successor(
     NetworkConfig changed, std::optional<accounting::Command> command) {
   std::string file = changed.sign_successor(context_.signatures, context_.key_pair);
   CO_RETURN_IF_ERROR(context_.network.verify_update(file, context_.signatures));
-  CO_RETURN_IF_ERROR(
-      co_await context_.write_database(store_own_file, changed.sequence + 1, file, command));
+  CO_RETURN_IF_ERROR(co_await context_.write_database(store_own_file, context_.network,
+                                                      changed.sequence + 1, file, command));
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   co_return file;
 }
@@ -190,8 +198,8 @@ Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkReq
   CO_RETURN_IF_ERROR(replace_endpoints(request.bootstrap_endpoints(), hosts));
   std::ranges::copy(context_.network.bootstrap_endpoints, std::back_inserter(hosts));
   const bool has_host_answered = co_await exchange_with_hosts(context_, files_, std::move(hosts));
-  const Result<> fetched =
-      co_await run_with_timeout(context_.loop, kNodeTimeout, fetch_from_nodes());
+  const Result<> fetched = co_await run_with_timeout(context_.loop, kNodeTimeout,
+                                                     exchange_with_random_group(context_, files_));
   if (fetched || has_host_answered) co_return {};
   CO_ASSIGN_OR_RETURN(const auto state,
                       co_await context_.read_database(accounting::get_restore_state));
@@ -206,20 +214,6 @@ Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkReq
       ErrorCode::kUnavailable,
       "the restored database may lack a network file, and no node has answered; name "
       "a running one with --bootstrap");
-}
-
-Task<Result<>> NetworkPublisher::fetch_from_nodes() {
-  CO_ASSIGN_OR_RETURN(const auto nodes,
-                      co_await context_.finder.find_nearest(
-                          context_.random(), context_.get_parameters().get_copy_count()));
-  std::vector<Task<Result<>>> exchanges;
-  exchanges.reserve(nodes.size());
-  for (const RecordPtr& node : nodes)
-    exchanges.push_back(files_.exchange_with_node(get_destination(*node)));
-  for (const Result<>& result : co_await gather(context_.loop, std::move(exchanges))) {
-    if (result) co_return {};
-  }
-  co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
 }
 
 Task<Result<>> NetworkPublisher::check_activation(NetworkParameters changed) {

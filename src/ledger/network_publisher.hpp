@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/semaphore.hpp"
 #include "ledger/accounting/commands.hpp"
 #include "ledger/census.hpp"
 #include "ledger/checkpoint_import.hpp"
@@ -37,7 +38,6 @@ class NetworkPublisher {
   // may be old and no node has answered. `request` may name the only bootstrap nodes that still
   // run.
   Task<Result<>> fetch_newest_file(const wire::PublishNetworkRequest& request);
-  Task<Result<>> fetch_from_nodes();
   Task<Result<>> check_split(int new_depth);
   // Fails if `changed` sets a time from which too many nodes would be refused for their version.
   Task<Result<>> check_activation(NetworkParameters changed);
@@ -47,6 +47,7 @@ class NetworkPublisher {
   Census& census_;
   CheckpointImport& checkpoint_import_;
   ledger_log::Term synchronized_term_ = 0;
+  Semaphore payout_mutex_{context_.loop, 1};
   std::tuple<ledger_log::Term, int64_t, std::string> published_payout_;  // With its reference.
 };
 

@@ -1,12 +1,18 @@
 #include "ledger/payout_service.hpp"
 
+#include "core/async.hpp"
+#include "core/backoff.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/payouts.hpp"
+#include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/unfinished_payouts.hpp"
 #include "ledger/command.hpp"
+#include "ledger/forced_set.hpp"
 
 namespace larkspur::ledger {
 namespace {
+
+constexpr Duration kAnnouncementInterval = 1min;
 
 // The commands of release 0.4.0 confirm no export.
 Result<wire::RecordPayoutResponse> start_payout(sql::Connection& connection,
@@ -70,12 +76,42 @@ Task<Result<>> PayoutService::announce_payout(wire::Payout payout, bool ignores_
                       co_await context_.read_database(accounting::needs_announcement, number));
   if (!is_due) co_return {};
   CO_ASSIGN_OR_RETURN(const bool has_nodes, co_await node_poll_.has_nodes());
-  if (has_nodes) {
-    CO_RETURN_IF_ERROR(co_await publisher_.publish_payout(payout));
-    const Result<> poll = co_await node_poll_.poll_majority();
-    if (!ignores_absent_nodes) CO_RETURN_IF_ERROR(poll);
-  }
+  if (has_nodes) CO_RETURN_IF_ERROR(co_await publish_to_nodes(payout, ignores_absent_nodes));
   co_return co_await context_.write_database(accounting::mark_payout_announced, number);
+}
+
+Task<Result<>> PayoutService::publish_to_nodes(wire::Payout payout, bool ignores_absent_nodes) {
+  // The new file replaces any that this process has not seen, such as that of a force.
+  Result<> poll = co_await node_poll_.poll_majority();
+  if (!ignores_absent_nodes) CO_RETURN_IF_ERROR(poll);
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_payout(payout));
+  poll = co_await node_poll_.poll_majority();
+  co_return ignores_absent_nodes ? Result<>() : poll;
+}
+
+Task<> PayoutService::announce_earlier_payouts() {
+  Backoff backoff(250ms, kAnnouncementInterval);
+  while (true) {
+    const Result<> result = co_await announce_last_payout();
+    if (result) backoff.reset();
+    co_await sleep_for(context_.loop, result ? kAnnouncementInterval : backoff.take_delay());
+  }
+}
+
+Task<Result<>> PayoutService::announce_last_payout() {
+  CO_RETURN_IF_ERROR(co_await publisher_.wait_until_current());
+  CO_ASSIGN_OR_RETURN(const wire::Payout payout,
+                      co_await context_.read_database(accounting::get_last_payout));
+  if (states_payout(context_.network, payout.number())) co_return {};
+  CO_ASSIGN_OR_RETURN(
+      const bool is_unfinished,
+      co_await context_.read_database(accounting::needs_announcement, payout.number()));
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_database(accounting::get_restore_state));
+  CO_ASSIGN_OR_RETURN(const bool has_nodes, co_await node_poll_.has_nodes());
+  // Its own command announces an unfinished one.
+  if (is_unfinished || state != accounting::RestoreState::kNone || !has_nodes) co_return {};
+  co_return co_await publish_to_nodes(payout, false);
 }
 
 }  // namespace larkspur::ledger

@@ -14,6 +14,10 @@ class PayoutService {
   PayoutService(const Context& context, RpcServer& server, NodePoll& node_poll,
                 NetworkPublisher& publisher);
 
+  // Tells the nodes of a payout that an earlier release has made, or that `reconcile` has recorded.
+  // Runs forever.
+  Task<> announce_earlier_payouts();
+
  private:
   Task<Result<wire::RecordPayoutResponse>> record_payout(const wire::RecordPayoutRequest& request,
                                                          IncomingRequest& incoming);
@@ -21,6 +25,8 @@ class PayoutService {
       const wire::ConfirmPayoutExportRequest& request, IncomingRequest& incoming);
   Task<Result<>> check_new_payout(bool ignores_absent_nodes);
   Task<Result<>> announce_payout(wire::Payout payout, bool ignores_absent_nodes);
+  Task<Result<>> announce_last_payout();
+  Task<Result<>> publish_to_nodes(wire::Payout payout, bool ignores_absent_nodes);
 
   const Context& context_;
   NodePoll& node_poll_;

@@ -194,6 +194,28 @@ TEST_F(QuorumTest, ForcedSetKeepsSurvivingLogAndCountsAsRestore) {
   }
 }
 
+TEST_F(QuorumTest, DoubtfulElectionSuspendsInvitationsUntilReconciliation) {
+  const std::array tokens = {create_token(1), create_token(1)};
+  ASSERT_THAT(deposit(payer, 1, "bank"), succeeds());
+  ledger.reset();
+  kill_replicas({0, 1, 2, 3, 4});
+  for (const size_t index : {0, 1}) replicas[index].host.disk.content = {};
+  start_replicas({0, 1, 2, 3, 4});
+  start_ledger();
+  wire::RecoverPaymentsRequest recovery;
+  recovery.set_ignores_absent_nodes(true);
+  ASSERT_THAT(call(administrator, recovery, kLongCall), succeeds());
+  EXPECT_THAT(register_node(world.generate_key_pair(), tokens[0]),
+              fails_with(ErrorCode::kInvalidInvitation));
+  wire::RevokeInvitationRequest revocation;
+  revocation.set_id(accounting::compute_invitation_id(tokens[1]));
+  ASSERT_THAT(call(administrator, revocation), succeeds());
+  ASSERT_TRUE(call(administrator, wire::FinishRestoreRequest()).value().has_finished());
+  EXPECT_THAT(register_node(world.generate_key_pair(), tokens[0]), succeeds());
+  EXPECT_THAT(register_node(world.generate_key_pair(), tokens[1]),
+              fails_with(ErrorCode::kInvalidInvitation));
+}
+
 TEST_F(QuorumTest, PaymentTakesAboutFiftyBytesOfLog) {
   constexpr std::string_view kQuery = "SELECT CAST(SUM(size) AS BIGINT) FROM log_entries";
   const int64_t size = query_integer(kQuery);

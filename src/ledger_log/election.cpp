@@ -158,6 +158,8 @@ Task<Result<LogSummary>> Elector::win_term() {
   if (may_have_lost && term < restore_term)
     co_return make_error(ErrorCode::kUnavailable, "a replica has restarted in the election");
   control.is_forced = !choice.is_decided || may_have_lost;
+  control.has_surviving_majority =
+      may_have_lost && choice.is_decided && !count_votes(members, votes).has_empty_majority();
   auto summary = co_await start_term(context_, choice.copy, votes, term, control);
   // Another replica may have the entry that is damaged.
   needs_all_votes_ = !summary && summary.error().code == ErrorCode::kCorruptData;

@@ -113,6 +113,7 @@ LogEntry EntryCodec::seal_control(const LogEntry& last, Term term, int64_t unix_
   message.set_term_start_index(control.term_start_index);
   message.set_nonce(control.nonce);
   message.set_is_forced(control.is_forced);
+  message.set_has_surviving_majority(control.has_surviving_majority);
   return seal_in_term(last, term, EntryKind::kControl, unix_time_s, message.SerializeAsString());
 }
 
@@ -126,7 +127,8 @@ Result<Control> EntryCodec::open_control(const LogEntry& entry) const {
                   .nonce = message.nonce(),
                   .is_forced = message.is_forced(),
                   .drop_term = message.drop_term(),
-                  .log_id = message.log_id()};
+                  .log_id = message.log_id(),
+                  .has_surviving_majority = message.has_surviving_majority()};
   for (const wire::LogControl::Replica& item : message.replicas()) {
     ASSIGN_OR_RETURN(const Replica replica, decode_replica(item));
     control.replicas.push_back(replica);

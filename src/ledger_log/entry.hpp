@@ -92,6 +92,8 @@ struct Control {
   ReplicaSet dropped{};
   Term drop_term = 0;
   uint64_t log_id = 0;  // Drawn with the first set, and then not 0.
+  // With `is_forced`: most members still had a log, and nothing shows that an entry is missing.
+  bool has_surviving_majority = false;
 };
 
 // Encrypts and authenticates entries under the ledger's secret. Deterministic and thread-safe.

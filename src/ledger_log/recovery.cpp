@@ -231,6 +231,7 @@ Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, std:
     ASSIGN_OR_RETURN(const bool is_incomplete, table.is_incomplete());
     if (is_incomplete) RETURN_IF_ERROR(table.set_incomplete(false));
     summary.control.is_forced |= is_incomplete;
+    summary.control.has_surviving_majority &= !is_incomplete;
     summary.control.term_start_index = last.index + 1;
     summary.last = codec.seal_control(last, term, unix_time_s, summary.control);
     RETURN_IF_ERROR(table.append_entry(summary.last));

@@ -193,7 +193,7 @@ Result<int64_t> add_log_entries(Database& source, const LedgerDirectory& backup,
 
 // A backup of a damaged database is better than none, so it stays.
 Result<> verify_written_backup(const LedgerDirectory& backup) {
-  if (!is_verifiable(backup)) return {};
+  if (!is_small_backup(backup)) return {};
   ASSIGN_OR_RETURN(const auto database, open_existing_database(backup, ""));
   Result<> result = verify_accounts(*database);
   if (!result) {
@@ -204,12 +204,13 @@ Result<> verify_written_backup(const LedgerDirectory& backup) {
 }
 
 Result<> verify_source(const LedgerDirectory& backup, Database& source, bool skips_check) {
-  if (skips_check || !is_verifiable(backup)) {
+  if (skips_check) {
     spdlog::warn(
         "the backup is restored unverified; run `larkspur-ledger check` once the ledger serves");
     return {};
   }
   Result<> result = verify_checksum(backup);
+  if (result) result = verify_admin_keys(backup, source);
   if (result) result = verify_accounts(source);
   if (!result && result.error().code == ErrorCode::kCorruptData)
     result.error().message += "; restore another backup or, if there is none, pass --skip-check";
@@ -272,6 +273,7 @@ Result<> create_backup(const LedgerDirectory& directory, const std::string& data
   // The keys are copied last, so that not even a killed process leaves them behind.
   RETURN_IF_ERROR(partial.record_database_url(url));
   RETURN_IF_ERROR(directory.copy_network(partial));
+  RETURN_IF_ERROR(write_key_checksum(partial));
   // An earlier release would update its own format without renewing the checksum.
   int64_t format_version = 0;
   RETURN_IF_ERROR(
@@ -302,10 +304,13 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
   RETURN_IF_ERROR(remove_checksum(backup));
   const Result<int64_t> entry_count = add_log_entries(*source, backup, key_pair.seed);
   // A failed update leaves a usable backup too.
-  const Result<> checksum = entry_count || had_checksum ? write_checksum(backup) : Result<>();
+  const Result<> checksum = (entry_count || had_checksum) && is_small_backup(backup)
+                                ? write_checksum(backup)
+                                : Result<>();
   RETURN_IF_ERROR(entry_count);
   RETURN_IF_ERROR(checksum);
   RETURN_IF_ERROR(directory.copy_network(backup, Overwrite::kYes));
+  RETURN_IF_ERROR(write_key_checksum(backup));
   RETURN_IF_ERROR(verify_written_backup(backup));
   return entry_count;
 }
@@ -323,7 +328,7 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
   ASSIGN_OR_RETURN(const auto state,
                    moves_file ? move_database(backup, source_url, url)
-                              : copy_database(*source, source_url, url, kMaxVerifiedBackupSize));
+                              : copy_database(*source, source_url, url, kMaxSmallBackupSize));
   RETURN_IF_ERROR(directory.record_database_url(url));
   return state != accounting::RestoreState::kNone;
 }
@@ -339,6 +344,12 @@ Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory
   };
   RETURN_IF_ERROR(database->run_transaction(sql::Access::kRead, check, sql::kScanTimeout));
   return response;
+}
+
+Result<> check_backup_files(const LedgerDirectory& backup) {
+  RETURN_IF_ERROR(verify_checksum(backup));
+  ASSIGN_OR_RETURN(const auto database, open_existing_database(backup, ""));
+  return verify_admin_keys(backup, *database);
 }
 
 }  // namespace larkspur::ledger_app

@@ -16,7 +16,7 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
                               const LedgerDirectory& backup);
 
 // The database must be empty. With `moves_file` it takes the backup's file instead of a copy.
-// Without `skips_check`, it refuses a damaged backup that is small enough to verify.
+// Without `skips_check`, it refuses a damaged backup.
 // Returns whether it is marked as restored, because it names no log replicas.
 Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory& directory,
                             const std::string& database_url, bool moves_file, bool skips_check);
@@ -25,5 +25,8 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
 Result<wire::CheckBooksResponse> check_database(const LedgerDirectory& directory,
                                                 const std::string& database_url,
                                                 const wire::CheckBooksRequest& request);
+
+// Verifies the database's checksum and the administrator's keys.
+Result<> check_backup_files(const LedgerDirectory& backup);
 
 }  // namespace larkspur::ledger_app

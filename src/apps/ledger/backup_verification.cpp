@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "core/hash.hpp"
+#include "ledger/accounting/admin_keys.hpp"
 #include "ledger/accounting/paged_check.hpp"
 #include "ledger/sql/damage.hpp"
 #include "ledger/sql/database.hpp"
@@ -27,16 +28,37 @@ Result<std::string> compute_checksum(const std::string& path) {
   }
 }
 
+std::filesystem::path get_key_checksum_file(const LedgerDirectory& backup) {
+  return backup.get_path() / "admin.checksum";
+}
+
+std::string compute_key_checksum(const PublicKey& key) {
+  return compute_sha256({key.get_view()}).to_hex() + "\n";
+}
+
+Result<bool> is_issued_key(Database& database, const PublicKey& key) {
+  bool is_issued = false;
+  RETURN_IF_ERROR(
+      database.run_transaction(sql::Access::kRead, [&](sql::Connection& connection) -> Result<> {
+        ASSIGN_OR_RETURN(const bool has_keys, connection.has_table("admin_keys"));
+        if (!has_keys) return {};
+        ASSIGN_OR_RETURN(const auto issued_key, accounting::find_admin_key(connection, key));
+        is_issued = issued_key.has_value();
+        return {};
+      }));
+  return is_issued;
+}
+
 }  // namespace
 
-bool is_verifiable(const LedgerDirectory& backup) {
+bool is_small_backup(const LedgerDirectory& backup) {
   std::error_code error;
-  return std::filesystem::file_size(get_database_path(backup), error) <= kMaxVerifiedBackupSize;
+  return std::filesystem::file_size(get_database_path(backup), error) <= kMaxSmallBackupSize;
 }
 
 Result<> write_checksum(const LedgerDirectory& backup) {
   const std::string path = get_database_path(backup);
-  if (!is_verifiable(backup) || !is_absent(path + "-wal")) return {};
+  if (!is_absent(path + "-wal")) return {};
   ASSIGN_OR_RETURN(const std::string checksum, compute_checksum(path));
   return write_file(backup.get_checksum_file(), checksum, Overwrite::kYes);
 }
@@ -61,6 +83,35 @@ Result<> verify_checksum(const LedgerDirectory& backup) {
     return make_error(ErrorCode::kBusy, "an update has changed '{}'; repeat the command", path);
   return make_error(ErrorCode::kCorruptData, "'{}' is damaged: it does not match '{}'", path,
                     checksum_file.string());
+}
+
+Result<> write_key_checksum(const LedgerDirectory& backup) {
+  const auto public_key = backup.read_admin_public_key();
+  if (!public_key) return {};
+  return write_file(get_key_checksum_file(backup), compute_key_checksum(*public_key),
+                    Overwrite::kYes);
+}
+
+Result<> verify_admin_keys(const LedgerDirectory& backup, Database& database) {
+  const auto refuse = [&](std::string_view problem) {
+    return make_error(
+        ErrorCode::kCorruptData,
+        "{} in '{}'; copy both admin.pub and admin.key from the administrator or another backup",
+        problem, backup.get_path().string());
+  };
+  const auto checksum = read_file(get_key_checksum_file(backup), kKiB);
+  if (!checksum && is_absent(backup.get_path() / "admin.pub")) return {};
+  const auto public_key = backup.read_admin_public_key();
+  if (!public_key) return refuse("admin.pub is damaged");
+  if (!is_absent(backup.get_path() / "admin.key")) {
+    const auto key_pair = backup.read_admin_key();
+    if (!key_pair) return refuse("admin.key is damaged");
+    if (key_pair->public_key == *public_key) return {};
+    ASSIGN_OR_RETURN(const bool is_issued, is_issued_key(database, key_pair->public_key));
+    if (!is_issued) return refuse("admin.key does not match admin.pub");
+  }
+  if (!checksum || *checksum == compute_key_checksum(*public_key)) return {};
+  return refuse("admin.pub does not match its checksum");
 }
 
 Result<> verify_accounts(Database& database) {

@@ -2,7 +2,6 @@
 
 #include "apps/ledger/admin_client.hpp"
 #include "apps/ledger/backup.hpp"
-#include "apps/ledger/backup_verification.hpp"
 #include "apps/ledger/formatting.hpp"
 #include "apps/ledger/resumable_scan.hpp"
 #include "ledger/sql/damage.hpp"
@@ -75,7 +74,7 @@ Result<CommandOutput> run_check(const AdminOptions& admin, const CheckOptions& o
     output.error = {ErrorCode::kCorruptData, fmt::format("the accounts do not balance: {}",
                                                          fmt::join(response.problems(), "; "))};
   } else if (!client && options.database_url.empty()) {
-    RETURN_IF_ERROR(verify_checksum(directory));
+    RETURN_IF_ERROR(check_backup_files(directory));
   }
   return output;
 }

@@ -34,7 +34,7 @@ class LedgerDirectory {
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
   std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }
   std::filesystem::path get_bank_profile_file() const { return path_ / "bank-profiles.json"; }
-  // Only a backup that is small enough to verify has this file.
+  // Only a backup has this file. An update removes it from a large one.
   std::filesystem::path get_checksum_file() const { return path_ / "database.checksum"; }
   const std::filesystem::path& get_path() const { return path_; }
   // Fails if one of the keys or the bank profiles exists and cannot be used.

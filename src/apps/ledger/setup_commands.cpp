@@ -253,7 +253,7 @@ void add_setup_commands(CommandLine& command_line) {
   restore.command.add_flag("--move", restore.options.moves_file,
                            "Take the backup's database file at once, instead of copying it");
   restore.command.add_flag("--skip-check", restore.options.skips_check,
-                           "Restore a damaged backup, if there is no other");
+                           "Do not verify the backup: it is damaged, or too large to wait for");
 }
 
 }  // namespace larkspur::ledger_app

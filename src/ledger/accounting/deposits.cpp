@@ -227,12 +227,13 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
     return make_error(ErrorCode::kInvalidArgument,
                       "a transfer needs a positive amount and two different accounts");
   }
-  ASSIGN_OR_RETURN(const auto earlier,
-                   find_by_reference(connection, transfer.kind, transfer.reference));
-  ASSIGN_OR_RETURN(const wire::DepositStatus status, compare_with_earlier(transfer, earlier));
+  ASSIGN_OR_RETURN(const bool is_recorded, has_equal_transfer(connection, transfer));
   wire::TransferResponse response;
-  response.set_is_new(status == wire::DEPOSIT_STATUS_NEW);
+  response.set_is_new(!is_recorded);
   if (response.is_new()) {
+    ASSIGN_OR_RETURN(const auto earlier,
+                     find_by_reference(connection, transfer.kind, transfer.reference));
+    RETURN_IF_ERROR(compare_with_earlier(transfer, earlier));
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
     ASSIGN_OR_RETURN(const Amount allowance,

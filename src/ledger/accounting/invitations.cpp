@@ -8,6 +8,8 @@ namespace larkspur::accounting {
 namespace {
 
 constexpr size_t kIdDigitCount = 32;
+// The value of invitations.is_revoked besides 0 and 1.
+constexpr int64_t kSuspended = 2;
 
 Result<> validate_request(const wire::CreateInvitationsRequest& request) {
   RETURN_IF_ERROR(validate_text(request.note(), "note"));
@@ -86,7 +88,7 @@ Result<wire::ListInvitationsResponse> list_invitations(
     item.set_id(row[0].get_text());
     item.set_remaining_use_count(row[1].get_integer());
     item.set_expiry_unix_time_s(row[2].get_integer());
-    item.set_is_revoked(row[3].get_integer() != 0);
+    item.set_is_revoked(row[3].get_integer() == 1);
     item.set_note(row[4].get_text());
     item.set_position_limit(row[5].get_integer());
   }
@@ -103,11 +105,34 @@ Result<> redeem_invitation(Connection& connection, std::string_view id, int64_t 
                                        "FROM invitations WHERE id = $1",
                                        {id}));
   if (!row) return refuse("is unknown on this network");
-  if ((*row)[0].get_integer() != 0) return refuse("was revoked");
+  if ((*row)[0].get_integer() == 1) return refuse("was revoked");
   if ((*row)[1].get_integer() <= unix_time_s) return refuse("has expired");
   if ((*row)[2].get_integer() == 0) return refuse("has no uses left");
+  if ((*row)[0].get_integer() == kSuspended) {
+    return make_error(ErrorCode::kInvalidInvitation,
+                      "the invitation token is suspended until the administrator has run "
+                      "`larkspur-ledger reconcile`; repeat the command then");
+  }
   return connection.execute(
       "UPDATE invitations SET remaining_use_count = remaining_use_count - 1 WHERE id = $1", {id});
+}
+
+Result<> expire_invitations(Connection& connection, int64_t unix_time_s) {
+  return connection.execute(
+      "UPDATE invitations SET expiry_unix_time_s = $1 "
+      "WHERE expiry_unix_time_s > $1 AND remaining_use_count > 0 AND is_revoked <> 1",
+      {unix_time_s});
+}
+
+Result<> suspend_invitations(Connection& connection) {
+  return connection.execute(
+      "UPDATE invitations SET is_revoked = $1 WHERE is_revoked = 0 AND remaining_use_count > 0",
+      {kSuspended});
+}
+
+Result<> resume_invitations(Connection& connection) {
+  return connection.execute("UPDATE invitations SET is_revoked = 0 WHERE is_revoked = $1",
+                            {kSuspended});
 }
 
 }  // namespace larkspur::accounting

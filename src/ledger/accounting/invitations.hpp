@@ -30,4 +30,11 @@ Result<wire::ListInvitationsResponse> list_invitations(Connection& connection,
 // Consumes one use, or returns kInvalidInvitation with the reason.
 Result<> redeem_invitation(Connection& connection, std::string_view id, int64_t unix_time_s);
 
+// For a database that may lack a revocation or a use of any invitation.
+Result<> expire_invitations(Connection& connection, int64_t unix_time_s);
+// Refuses the unused invitations until resume_invitations, so that the administrator can first
+// repeat a revocation.
+Result<> suspend_invitations(Connection& connection);
+Result<> resume_invitations(Connection& connection);
+
 }  // namespace larkspur::accounting

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/snapshot.hpp"
@@ -59,6 +60,17 @@ Result<bool> record_slow_clock(Connection& connection, int64_t unix_time_s) {
                                {unix_time_s + kMaxLagS,
                                 std::max<int64_t>(unix_time_s / kResolutionS * kResolutionS, 1)}));
   return slow_time != 0;
+}
+
+// The values of log_state.is_forced. The first two count as a restore.
+constexpr int64_t kLogLost = 1;
+constexpr int64_t kLogInDoubt = 2;
+constexpr int64_t kLogIntact = 0;
+
+// Returns the worse of `state` and what `control` reports.
+int64_t merge_log_state(int64_t state, const ledger_log::Control& control) {
+  if (!control.is_forced || state == kLogLost) return state;
+  return control.has_surviving_majority ? kLogInDoubt : kLogLost;
 }
 
 // Before the first replica set, the database alone confirms commands and registrations.
@@ -146,7 +158,7 @@ Result<bool> Outbox::log_changes(EntryKind kind) {
 Result<bool> needs_recovery(Connection& connection) {
   ASSIGN_OR_RETURN(
       const auto row,
-      connection.find_row("SELECT 1 FROM log_state WHERE gap_unix_time_s <> 0 OR is_forced = 1"));
+      connection.find_row("SELECT 1 FROM log_state WHERE gap_unix_time_s <> 0 OR is_forced <> 0"));
   return row.has_value();
 }
 
@@ -154,15 +166,16 @@ Result<> Outbox::finish_recovery() {
   ASSIGN_OR_RETURN(const bool has_started, has_term_started());
   if (!has_started) return make_error(ErrorCode::kUnavailable, "the ledger is replaying its log");
   ASSIGN_OR_RETURN(const bool lacks_payments, rebuild_balances(connection_));
-  ASSIGN_OR_RETURN(const int64_t is_forced,
-                   connection_.query_integer(
-                       "UPDATE log_state SET is_forced = 0 WHERE is_forced = 1 RETURNING 1"));
-  if (is_forced != 0) {
+  ASSIGN_OR_RETURN(const int64_t log_state,
+                   connection_.query_integer("SELECT is_forced FROM log_state"));
+  if (log_state != kLogIntact) {
+    RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = 0"));
     RETURN_IF_ERROR(mark_restored(connection_));
-    RETURN_IF_ERROR(expire_invitations(connection_, unix_time_s_));
+    RETURN_IF_ERROR(log_state == kLogLost ? expire_invitations(connection_, unix_time_s_)
+                                          : suspend_invitations(connection_));
   }
   RETURN_IF_ERROR(apply_retained_revocations(connection_));
-  if (lacks_payments || is_forced != 0) {
+  if (lacks_payments || log_state != kLogIntact) {
     spdlog::error(
         "{}, so the ledger collects the payments from the nodes; payouts are frozen until "
         "`larkspur-ledger reconcile`",
@@ -235,8 +248,10 @@ Result<> Outbox::append_entry(const LogEntry& entry) {
   if (entry.index > last.index + 1) RETURN_IF_ERROR(mark_payment_gap(connection_));
   if (entry.kind == EntryKind::kControl) {
     ASSIGN_OR_RETURN(const auto control, codec_.open_control(entry));
-    if (control.is_forced)
-      RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = 1"));
+    ASSIGN_OR_RETURN(const int64_t log_state,
+                     connection_.query_integer("SELECT is_forced FROM log_state"));
+    RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = $1",
+                                        {merge_log_state(log_state, control)}));
     return insert_entry(entry, "");
   }
   ASSIGN_OR_RETURN(const auto transaction, assemble_transaction(entry));
@@ -308,23 +323,24 @@ Result<> Outbox::truncate_after(Index index) {
   if (has_gap) RETURN_IF_ERROR(mark_payment_gap(connection_));
   RETURN_IF_ERROR(connection_.execute(
       "DELETE FROM retained_revocations WHERE (SELECT is_incomplete FROM log_state) = 0"));
-  ASSIGN_OR_RETURN(const bool is_forced, ends_with_forced_set());
-  return connection_.execute("UPDATE log_state SET is_forced = $1", {is_forced});
+  ASSIGN_OR_RETURN(const int64_t log_state, derive_log_state());
+  return connection_.execute("UPDATE log_state SET is_forced = $1", {log_state});
 }
 
-Result<bool> Outbox::ends_with_forced_set() {
+Result<int64_t> Outbox::derive_log_state() {
+  int64_t state = kLogIntact;
   ASSIGN_OR_RETURN(LogEntry entry, find_last_entry(ledger_log::kMaxIndex));
   while (entry.index > 0) {
     if (entry.kind == EntryKind::kControl) {
       ASSIGN_OR_RETURN(const auto control, codec_.open_control(entry));
-      if (control.is_forced) return true;
+      state = merge_log_state(state, control);
     } else {
       ASSIGN_OR_RETURN(const std::string part, codec_.open_entry(entry));
       if ((part[0] & kLastPartFlag) != 0) break;
     }
     ASSIGN_OR_RETURN(entry, find_last_entry(entry.index - 1));
   }
-  return false;
+  return state;
 }
 
 Result<size_t> Outbox::remove_expired(int64_t unix_time_s, size_t max_count) {
@@ -392,7 +408,7 @@ Result<std::optional<Transaction>> Outbox::assemble_transaction(LogEntry entry) 
 
 Result<std::string> Outbox::replay_transaction(const Transaction& transaction) {
   // The first transaction after a forced set is that of finish_recovery.
-  RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = 0 WHERE is_forced = 1"));
+  RETURN_IF_ERROR(connection_.execute("UPDATE log_state SET is_forced = 0 WHERE is_forced <> 0"));
   RETURN_IF_ERROR(transaction.kind == wire::TRANSACTION_KIND_SNAPSHOT
                       ? apply_snapshot(connection_, schema_, transaction)
                       : sql::apply_changes(connection_, schema_, transaction.changes));

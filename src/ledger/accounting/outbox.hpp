@@ -49,8 +49,8 @@ class Outbox final : public ledger_log::LogTable {
  private:
   Result<> log_snapshot();
   Result<bool> has_term_started();
-  // Returns whether a set has been forced since the last whole transaction.
-  Result<bool> ends_with_forced_set();
+  // Returns log_state.is_forced for the control entries since the last whole transaction.
+  Result<int64_t> derive_log_state();
   Result<sql::RowChanges> take_changes();
   Result<> insert_entry(const LogEntry& entry, const std::string& undo_record);
   Result<> append_transaction(ledger_log::EntryKind kind, Transaction transaction);

@@ -16,6 +16,14 @@ Result<> insert_payout(Connection& connection, const wire::Payout& payout) {
                             {payout.reference(), payout.number(), payout.total_amount()});
 }
 
+wire::Payout decode_payout(const sql::Row& row) {
+  wire::Payout payout;
+  payout.set_number(row[0].get_integer());
+  payout.set_total_amount(row[1].get_integer());
+  payout.set_reference(row[2].get_text());
+  return payout;
+}
+
 Transfer make_payout_transfer(const std::string& account, Amount amount,
                               const std::string& reference, int64_t unix_time_s) {
   return {unix_time_s, TransferKind::kPayout, account, std::string(kPayoutsAccount), amount,
@@ -188,11 +196,7 @@ Result<std::optional<wire::Payout>> find_payout(Connection& connection,
     return fold_case(candidate[2].get_text());
   });
   if (row == rows.end()) return std::nullopt;
-  wire::Payout payout;
-  payout.set_reference((*row)[2].get_text());
-  payout.set_number((*row)[0].get_integer());
-  payout.set_total_amount((*row)[1].get_integer());
-  return payout;
+  return decode_payout(*row);
 }
 
 Result<> check_payouts_allowed(Connection& connection) {
@@ -272,6 +276,20 @@ Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
   wire::ImportPayoutResponse response;
   response.set_imported_amount(imported.value);
   return response;
+}
+
+Result<wire::Payout> get_last_payout(Connection& connection) {
+  ASSIGN_OR_RETURN(
+      const auto row,
+      connection.find_row(
+          "SELECT number, total_amount, reference FROM payouts ORDER BY 1 DESC LIMIT 1"));
+  return row ? decode_payout(*row) : wire::Payout();
+}
+
+Result<int64_t> get_max_known_payout_number(Connection& connection) {
+  return connection.query_integer(
+      "SELECT MAX(number) FROM (SELECT number FROM payouts "
+      "UNION ALL SELECT min_payout_number FROM books) AS numbers");
 }
 
 Result<> expect_payout_number(Connection& connection, int64_t number) {

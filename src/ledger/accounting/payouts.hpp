@@ -33,6 +33,10 @@ Result<wire::ImportPayoutResponse> import_payout(Connection& connection,
                                                  const wire::ImportPayoutRequest& request,
                                                  int64_t unix_time_s);
 
+// Its number is 0 if there is none.
+Result<wire::Payout> get_last_payout(Connection& connection);
+// Also covers the payouts that a restored database lacks.
+Result<int64_t> get_max_known_payout_number(Connection& connection);
 // Marks the database as restored if it lacks payout `number`, of which the nodes know.
 Result<> expect_payout_number(Connection& connection, int64_t number);
 

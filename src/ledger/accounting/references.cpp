@@ -55,6 +55,28 @@ Result<std::vector<ReferencedTransfer>> find_by_reference(Connection& connection
   return entries;
 }
 
+Result<std::optional<Transfer>> find_wallet_transfer(Connection& connection,
+                                                     const std::string& sender,
+                                                     std::string_view reference) {
+  constexpr std::string_view kQuery = R"(
+    SELECT unix_time_s, credit_account, amount, reference FROM account_transfers CROSS JOIN journal
+    WHERE account = $1 AND reference_key = $2 AND id = journal_id)";
+  ASSIGN_OR_RETURN(const auto row,
+                   connection.find_row(kQuery, {sender, compute_reference_key(reference)}));
+  if (!row) return std::nullopt;
+  return Transfer{(*row)[0].get_integer(), TransferKind::kTransfer,         sender,
+                  (*row)[1].get_text(),    Amount{(*row)[2].get_integer()}, (*row)[3].get_text()};
+}
+
+Result<bool> has_equal_transfer(Connection& connection, const Transfer& transfer) {
+  ASSIGN_OR_RETURN(const auto own,
+                   find_wallet_transfer(connection, transfer.debit_account, transfer.reference));
+  if (own && has_same_effect(*own, transfer)) return true;
+  ASSIGN_OR_RETURN(const auto others,
+                   find_by_reference(connection, transfer.kind, transfer.reference));
+  return std::ranges::any_of(others, std::bind_front(has_same_effect, transfer));
+}
+
 Result<> post_with_reference(Connection& connection, const Transfer& transfer,
                              std::string_view alternative_reference) {
   ASSIGN_OR_RETURN(const int64_t id, post_transfers(connection, {&transfer, 1}));

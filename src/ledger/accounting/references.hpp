@@ -4,7 +4,7 @@
 
 #include "ledger/accounting/journal.hpp"
 
-// The references that make the administrator's deposits and transfers idempotent.
+// The references that make deposits and transfers idempotent.
 namespace larkspur::accounting {
 
 // Returns what two spellings of one reference have in common. Letter case, spaces, invisible
@@ -26,6 +26,14 @@ struct ReferencedTransfer : Transfer {
 // Returns the entries of `kind` under any spelling of `reference`, oldest first.
 Result<std::vector<ReferencedTransfer>> find_by_reference(Connection& connection, TransferKind kind,
                                                           std::string_view reference);
+
+// Each sender has its own references for `wallet transfer`.
+Result<std::optional<Transfer>> find_wallet_transfer(Connection& connection,
+                                                     const std::string& sender,
+                                                     std::string_view reference);
+// Returns whether the sender or the administrator has made a transfer with this reference and
+// effect.
+Result<bool> has_equal_transfer(Connection& connection, const Transfer& transfer);
 
 // Posts `transfer` so that find_by_reference finds it, also under any `alternative_reference`.
 Result<> post_with_reference(Connection& connection, const Transfer& transfer,

@@ -4,6 +4,7 @@
 #include "core/unicode.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/checkpoints.hpp"
+#include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/write_off.hpp"
@@ -172,15 +173,8 @@ Result<> apply_retained_revocations(Connection& connection) {
     WHERE retained.public_key = admin_keys.public_key AND removal_unix_time_s = 0)"));
   RETURN_IF_ERROR(connection.execute(R"(
     UPDATE invitations SET is_revoked = 1
-    WHERE is_revoked = 0 AND id IN (SELECT invitation_id FROM retained_revocations))"));
+    WHERE is_revoked <> 1 AND id IN (SELECT invitation_id FROM retained_revocations))"));
   return connection.execute("DELETE FROM retained_revocations");
-}
-
-Result<> expire_invitations(Connection& connection, int64_t unix_time_s) {
-  return connection.execute(
-      "UPDATE invitations SET expiry_unix_time_s = $1 "
-      "WHERE expiry_unix_time_s > $1 AND remaining_use_count > 0 AND is_revoked = 0",
-      {unix_time_s});
 }
 
 Result<> freeze_payouts(Connection& connection) {
@@ -232,6 +226,7 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   }
   RETURN_IF_ERROR(
       connection.execute("UPDATE books SET restore_state = 'none', min_payout_number = 0"));
+  RETURN_IF_ERROR(resume_invitations(connection));
   RETURN_IF_ERROR(recompute_spent_earnings(connection));
   ASSIGN_OR_RETURN(const int64_t overdrawn_count, write_off_overdrafts(connection, unix_time_s));
   response.set_overdrawn_account_count(overdrawn_count);

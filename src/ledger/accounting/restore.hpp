@@ -29,8 +29,6 @@ Result<> record_backup_values(Connection& connection);
 // saves the revoked ones before it, and the second revokes them again after the replay.
 Result<> retain_revocations(Connection& connection);
 Result<> apply_retained_revocations(Connection& connection);
-// For a database that may lack a revocation or a use of any invitation.
-Result<> expire_invitations(Connection& connection, int64_t unix_time_s);
 // Freezes payouts until finish_restore, for ledger tables that lack a payout.
 Result<> freeze_payouts(Connection& connection);
 

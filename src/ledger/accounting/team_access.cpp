@@ -72,7 +72,7 @@ Result<Actor> resolve_actor(Connection& connection, const Credential& credential
 Result<wire::TeamState::Spending> get_spending(Connection& connection, const AccountId& team,
                                                const AccountId& member) {
   constexpr std::string_view kQuery = R"(
-    SELECT spent_amount, recovered_amount - exempt_amount FROM team_members, team_counters
+    SELECT spent_amount, recovered_amount FROM team_members, team_counters
     WHERE member = $1 AND team = $2 AND account = $2)";
   ASSIGN_OR_RETURN(const auto row, connection.find_row(kQuery, {member.to_text(), team.to_text()}));
   wire::TeamState::Spending spending;

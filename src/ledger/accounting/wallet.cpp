@@ -87,20 +87,14 @@ Result<wire::StatementItem> describe_entry(Connection& connection, const std::st
 
 // Returns whether `transfer` has been made, or kAlreadyExists if another one has its reference.
 Result<bool> is_transfer_recorded(Connection& connection, const Transfer& transfer) {
-  constexpr std::string_view kQuery = R"(
-    SELECT credit_account, amount, reference FROM account_transfers CROSS JOIN journal
-    WHERE account = $1 AND reference_key = $2 AND id = journal_id)";
-  ASSIGN_OR_RETURN(const auto row,
-                   connection.find_row(kQuery, {transfer.debit_account,
-                                                compute_reference_key(transfer.reference)}));
-  if (!row) return false;
-  const sql::Row& earlier = *row;
-  if (earlier[0].get_text() == transfer.credit_account &&
-      earlier[1].get_integer() == transfer.amount.value)
-    return true;
+  ASSIGN_OR_RETURN(const bool is_recorded, has_equal_transfer(connection, transfer));
+  if (is_recorded) return true;
+  ASSIGN_OR_RETURN(const auto earlier,
+                   find_wallet_transfer(connection, transfer.debit_account, transfer.reference));
+  if (!earlier) return false;
   return make_error(ErrorCode::kAlreadyExists,
                     "reference '{}' belongs to a transfer of {} units to account {}",
-                    earlier[2].get_text(), earlier[1].get_integer(), earlier[0].get_text());
+                    earlier->reference, earlier->amount.value, earlier->credit_account);
 }
 
 Result<> post_account_transfer(Connection& connection, const Actor& actor, const Transfer& transfer,

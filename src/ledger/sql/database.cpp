@@ -13,7 +13,7 @@ SqliteMode choose_read_mode(const std::string& path) {
   if (error) return SqliteMode::kShared;
   if (is_absent(target + "-wal") || std::filesystem::file_size(target + "-wal", error) == 0)
     return SqliteMode::kImmutable;
-  return is_absent(target + "-shm") ? SqliteMode::kExclusive : SqliteMode::kShared;
+  return is_absent(target + "-shm") ? SqliteMode::kImmutableWithLog : SqliteMode::kShared;
 }
 
 auto get_file_version(const std::string& path) {
@@ -35,9 +35,15 @@ Result<std::shared_ptr<Database>> Database::from_url(const std::string& url, Acc
     const SqliteMode mode = access == Access::kRead ? choose_read_mode(path) : SqliteMode::kShared;
     auto database = std::make_shared<Database>([=] { return connect_to_sqlite(path, mode); },
                                                path == ":memory:");
-    if (mode != SqliteMode::kImmutable) return database;
-    database->check_unchanged_ = [path, version = get_file_version(path)]() -> Result<> {
-      if (get_file_version(path) == version) return {};
+    if (mode == SqliteMode::kShared) return database;
+    std::error_code ignored;
+    const std::string log_path = std::filesystem::canonical(path, ignored).string() + "-wal";
+    const auto get_versions = [=] {
+      return std::pair(get_file_version(path),
+                       get_file_version(mode == SqliteMode::kImmutable ? path : log_path));
+    };
+    database->check_unchanged_ = [path, get_versions, versions = get_versions()]() -> Result<> {
+      if (get_versions() == versions) return {};
       return make_error(ErrorCode::kBusy,
                         "another process has changed '{}' while it was read; repeat the command",
                         path);

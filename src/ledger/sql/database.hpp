@@ -37,8 +37,8 @@ class Database {
   // rows.
   Result<> copy_to_file(const std::string& path);
 
-  // With Access::kRead, a file without a log is read without any lock. This fails with kBusy if
-  // it has changed since from_url, as each transaction and copy then does.
+  // With Access::kRead, a file that no process shares is read without any lock. This fails with
+  // kBusy if it has changed since from_url, as each transaction and copy then does.
   Result<> check_unchanged() const { return check_unchanged_ ? check_unchanged_() : Result<>(); }
   // Changes whenever later transactions may reach another server than earlier ones.
   uint64_t get_generation() const { return generation_; }

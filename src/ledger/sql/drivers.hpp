@@ -7,8 +7,8 @@
 
 namespace larkspur::sql {
 
-// The last two need no shared-memory file, and so open on a full disk.
-enum class SqliteMode { kShared, kImmutable, kExclusive };
+// All but the first need no shared-memory file, and so open on a full disk.
+enum class SqliteMode { kShared, kImmutable, kImmutableWithLog, kExclusive };
 
 Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path,
                                                       SqliteMode mode = SqliteMode::kShared);

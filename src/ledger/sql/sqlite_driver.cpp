@@ -103,9 +103,12 @@ class SqliteConnection final : public Connection {
 }  // namespace
 
 Result<std::unique_ptr<Connection>> connect_to_sqlite(const std::string& path, SqliteMode mode) {
-  auto database = sqlite::Database::open(path, {.is_exclusive = mode == SqliteMode::kExclusive,
-                                                .is_immutable = mode == SqliteMode::kImmutable,
-                                                .cache_size = 32 * kMiB});
+  const bool reads_log = mode == SqliteMode::kImmutableWithLog;
+  auto database =
+      sqlite::Database::open(path, {.is_exclusive = mode == SqliteMode::kExclusive,
+                                    .is_immutable = mode == SqliteMode::kImmutable || reads_log,
+                                    .reads_log = reads_log,
+                                    .cache_size = 32 * kMiB});
   if (!database) return make_database_error(database.error());
   return std::make_unique<SqliteConnection>(std::move(*database));
 }

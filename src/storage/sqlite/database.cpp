@@ -88,11 +88,15 @@ Result<Database> Database::open(const std::filesystem::path& path, const Options
     std::string uri = "file:";
     for (const unsigned char byte : path.string()) uri += fmt::format("%{:02x}", byte);
     sqlite3* connection = nullptr;
-    const int code =
-        sqlite3_open_v2((uri + "?immutable=1").c_str(), &connection,
-                        SQLITE_OPEN_READONLY | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, {});
+    // An immutable file's log is ignored. Without locks, the log's index can be on the heap.
+    uri += options.reads_log ? "?vfs=unix-none" : "?immutable=1";
+    const int code = sqlite3_open_v2(
+        uri.c_str(), &connection, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX, {});
     Database database(connection, path);
     if (code != SQLITE_OK) return database.get_last_error();
+    if (!options.reads_log) return database;
+    sqlite3_db_config(connection, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+    RETURN_IF_ERROR(database.execute_script("PRAGMA locking_mode = EXCLUSIVE"));
     return database;
   }
   const bool is_file = path != ":memory:";

@@ -64,8 +64,9 @@ struct Options {
   bool is_commit_durable = true;
   // Excludes other connections, and so needs no shared-memory file: it opens on a full disk.
   bool is_exclusive = false;
-  // Only reads, without any lock or side file. The file must have no log and must not change.
+  // Only reads, without any lock or side file. The file must not change.
   bool is_immutable = false;
+  bool reads_log = false;  // Of an immutable file, which must otherwise have none. Needs Unix.
   size_t cache_size = 2 * kMiB;
   size_t page_size = 4 * kKiB;  // Of a new file, and of the result of VACUUM INTO.
   // How long a statement waits for the lock of another connection.

@@ -5,14 +5,11 @@ The database and two copies of the log are intact. In the control, no replica is
 
 import shutil
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.programs import build_command, run_json_command, wait_until
 
 
-@pytest.mark.known_bug
 def test_invitation_survives_replica_disk_loss(stack, directory):
     network = start_network(stack, directory, 3)
     account = network.create_client("volunteer").get_account()

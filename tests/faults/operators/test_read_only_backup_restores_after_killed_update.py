@@ -6,14 +6,11 @@ ends normally.
 
 import subprocess
 
-import pytest
-
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
 from harness.programs import build_command, run_json_command
 
 
-@pytest.mark.known_bug
 def test_read_only_backup_restores_after_killed_update(stack, directory):
     network = start_network(stack, directory, 0)
     network.create_client("first", BALANCE)

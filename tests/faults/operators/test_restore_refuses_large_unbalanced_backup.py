@@ -17,13 +17,12 @@ DAMAGED_BALANCE = BALANCE ^ (1 << 30)
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_restore_refuses_large_unbalanced_backup(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)
     backup = network.create_backup()
     database = backup / "ledger.sqlite"
-    # A large backup has no checksum.
+    # A large backup has no checksum after an update.
     (backup / "database.checksum").unlink()
     if not IS_CONTROL:
         execute_sql(database, f"CREATE TABLE padding AS SELECT zeroblob({MAX_VERIFIED_SIZE})")

@@ -13,7 +13,16 @@ from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.programs import build_command, run_json_command
 
 
-@pytest.mark.known_bug
+def test_backup_without_admin_key_is_verified(stack, directory):
+    network = start_network(stack, directory, 0)
+    backup = network.create_backup()
+    (backup / "admin.key").unlink()
+    command = build_command("larkspur-ledger", "check", "--offline", "--dir", backup)
+    run_json_command(command).require_success()
+    (backup / "admin.pub").write_text("0" * 64)
+    assert_no_bug(run_json_command(command).exit_status == 0, "a damaged admin.pub passes")
+
+
 @pytest.mark.parametrize("file_name", ["admin.pub", "admin.key"])
 def test_restored_backup_accepts_its_administrator(stack, directory, file_name):
     network = start_network(stack, directory, 0)

@@ -19,7 +19,6 @@ OTHER_INDEXES = range(3, NODE_COUNT)
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_force_keeps_last_payout_number(stack, directory):
     network = start_earning_network(stack, directory, NODE_COUNT)
     accrue_earnings(network)

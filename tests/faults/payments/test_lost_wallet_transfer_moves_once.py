@@ -13,7 +13,6 @@ AMOUNT = 1000
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_lost_wallet_transfer_moves_once(stack, directory):
     network = start_network(stack, directory)
     sender, recipient = network.create_client("sender", BALANCE), network.create_client("recipient")

@@ -21,7 +21,6 @@ def pay_out_earnings(network):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 @pytest.mark.skipif("RELEASE_0_4_BIN" not in os.environ, reason="needs release 0.4.0")
 def test_nodes_remember_payout_of_release_0_4(stack, directory):
     programs.PROGRAM_DIRECTORY = Path(os.environ["RELEASE_0_4_BIN"])

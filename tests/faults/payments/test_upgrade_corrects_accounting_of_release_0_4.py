@@ -53,7 +53,6 @@ def test_upgrade_restores_dropped_cost(stack, directory):
     assert_no_bug(cost != debit, f"the debit is {debit}, and ls has the cost {cost}")
 
 
-@pytest.mark.known_bug
 def test_upgrade_counts_exempted_spending(stack, directory):
     """A member has spent its budget, and is added again after a restore without the log."""
     select_initial_programs()
