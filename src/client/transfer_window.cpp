@@ -17,7 +17,7 @@ constexpr int kLeadRoundTripCount = 3;
 constexpr uint64_t kMinMemoryBytes = 96 * kMiB;
 // Quote, payment, transfer and forwarding take about 3 s, which at 1 Gbit/s is this much.
 constexpr uint64_t kGigabitMemoryBytes = 384 * kMiB;
-// The measured rate of 1 Gbit/s stays below this, although sockets take bytes in bursts.
+// The average rate of 1 Gbit/s stays below this.
 constexpr double kGigabitRate = 150e6 / kMaxChunkSize;
 // A slower link keeps more seconds in memory, so that a few stalled groups cannot idle it.
 constexpr Duration kMemoryDuration = 20s;
@@ -58,6 +58,7 @@ TransferWindow::TransferWindow(const NetworkContext& context, const ClientOption
       max_memory_bytes_(options.max_memory_bytes),
       max_transfer_count_(options.max_transfer_count),
       controller_(options.max_transfer_count),
+      gigabit_bucket_(kGigabitRate * kMaxChunkSize, kGigabitMemoryBytes, loop_.get_time()),
       memory_(loop_, kMinMemoryBytes),
       lead_(loop_, kInitialLeadCount),
       slots_(loop_, controller_.get_limit()),
@@ -123,6 +124,7 @@ size_t TransferWindow::count_chunks(Duration duration) const {
 }
 
 uint64_t TransferWindow::compute_memory_limit(uint64_t base_bytes) const {
+  if (!has_exceeded_gigabit_) return base_bytes;
   const double excess_rate = std::max(controller_.get_peak_rate() - kGigabitRate, 0.0);
   const Duration duration =
       std::min(kFastMemoryRoundTripCount * estimate_path_rtt(), kMaxFastMemoryDuration);
@@ -165,6 +167,8 @@ Task<> TransferWindow::sample_link() {
                                                .path_rtt = estimate_path_rtt(),
                                                .link_rtt = probe_.estimate_link_rtt()};
     controller_.add_sample(sample);
+    gigabit_bucket_.remove_tokens(static_cast<double>(sample.byte_count), loop_.get_time());
+    has_exceeded_gigabit_ |= gigabit_bucket_.count_tokens(loop_.get_time()) < 0;
     if (sample.has_waiter || (sample.queueing_delay && get_transfer_count() > 0)) request_probes();
     slots_.set_capacity(controller_.get_limit());
     lead_.set_capacity(

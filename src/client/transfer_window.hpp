@@ -5,6 +5,7 @@
 #include "client/ranked_gate.hpp"
 #include "client/types.hpp"
 #include "core/semaphore.hpp"
+#include "core/token_bucket.hpp"
 
 namespace larkspur::client {
 
@@ -81,6 +82,9 @@ class TransferWindow {
   uint64_t max_memory_bytes_;
   size_t max_transfer_count_;
   ConcurrencyController controller_;
+  // What a link of 1 Gbit/s could move, with a burst of all chunks in memory, as after a stall.
+  TokenBucket gigabit_bucket_;
+  bool has_exceeded_gigabit_ = false;
   Semaphore memory_;
   Semaphore lead_;
   Semaphore slots_;
