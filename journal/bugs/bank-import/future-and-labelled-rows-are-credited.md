@@ -18,5 +18,6 @@ Tests: `test_ambiguous_dates_keep_import_checks`, `test_ordinary_text_holds_back
 **A third tester (a model) broke the choice of a reading.** The shortest period takes 01/01 and 01/02 for two days of January. No rule can tell 04/01 in the past from 01/02 in the future on 10 January,
 so the profile now states `--date-order`, which the proposal guesses and the treasurer confirms. Test: `test_ambiguous_future_row_is_not_credited`.
 
-**Open.** A profile of 0.4.0 has no date order, so month-first dates in a currency other than USD are misread until it is saved again: a settled row is held back, and a future one can pass.
-The message names the option. Test: `test_earlier_profile_credits_month_first_dates`, an expected failure.
+**A profile of 0.4.0 has no date order,** and the guess from the currency credited 02/01 (1 February) on 10 January. Without a stated order, a row is now held back while any reading is in the future.
+The cost: such a profile also holds back settled rows of a file without a day above 12, until it is saved again. Rejected: ignoring a reading that is months ahead, which is again a guess.
+The first test required that 01/05 be credited on 10 January, which no program can tell from 1 May. Its successor, `test_earlier_profile_guesses_no_date_order`, requires that the message's step credits it, and that no future row is credited.

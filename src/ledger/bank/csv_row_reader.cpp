@@ -96,6 +96,8 @@ CsvRowReader::CsvRowReader(const CsvTable& table, const CsvProfile& profile,
   if (!profile.date_indexes.empty())
     date_orders_ = find_date_orders(table, profile.date_indexes[0]);
   if (booking_index_) booking_order_ = choose_date_order(table, profile, *booking_index_, currency);
+  if (booking_index_ && profile.date_order.empty())
+    undecided_orders_ = find_date_orders(table, *booking_index_);
 }
 
 bool CsvRowReader::is_transfer(const CsvRow& row) const {
@@ -159,6 +161,10 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
               .may_repeat_id = profile_.reference_indexes.size() > 1};
   if (booking_index_)
     entry.booking_date = parse_date(row.get_cell(*booking_index_), booking_order_);
+  for (const DateOrder order : undecided_orders_) {
+    entry.latest_booking_date =
+        std::max(entry.latest_booking_date, parse_date(row.get_cell(*booking_index_), order));
+  }
   entry.may_change_id = entry.may_repeat_id && !entry.dates.empty();
   // If its cells may have shifted, even its sign is unknown.
   if (has_excess_cells(row)) {

@@ -57,6 +57,7 @@ class CsvRowReader {
   std::vector<DateOrder> date_orders_;
   std::optional<size_t> booking_index_;
   DateOrder booking_order_ = DateOrder::kDayFirst;
+  std::vector<DateOrder> undecided_orders_;  // Empty if the profile states an order.
   std::string source_;
 };
 

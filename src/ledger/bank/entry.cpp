@@ -147,9 +147,10 @@ BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency
     } else if (entry.amount == 0 && entry.defect.empty()) {
       result.note_row_numbers.push_back(entry.number);
     } else {
-      BankRow& row = result.rows.emplace_back(
-          entry.number, describe_entry(entry),
-          make_deposit(entry, copy_counts[entry.content], currency), entry.booking_date);
+      BankRow& row =
+          result.rows.emplace_back(entry.number, describe_entry(entry),
+                                   make_deposit(entry, copy_counts[entry.content], currency),
+                                   std::max(entry.booking_date, entry.latest_booking_date));
       if (!row.deposit) continue;
       ++copy_counts[entry.content];
       if (const auto period = periods.find(entry.source); period != periods.end()) {

@@ -22,6 +22,8 @@ struct Entry {
   std::string currency{};              // Empty if the file names none.
   std::vector<Date> dates{};           // The booking date first.
   std::optional<Date> booking_date{};  // Its likeliest reading, if the file allows several.
+  // Its latest reading, if neither the file nor a profile decides between several.
+  std::optional<Date> latest_booking_date{};
   NamedAccounts accounts{};
   bool is_reversal = false;  // It takes an earlier transfer back.
   // Positive amounts that the transfer which a debit returns may have had.
@@ -44,7 +46,7 @@ struct BankRow {
   size_t number = 0;
   std::string description;               // Its date, amount and id.
   Result<wire::DepositRequest> deposit;  // Or why the row cannot be credited.
-  std::optional<Date> booking_date{};
+  std::optional<Date> booking_date{};    // Its latest possible reading.
 };
 
 // Accounts for every transfer of a file, and for every other line below a CSV file's header.

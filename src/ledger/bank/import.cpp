@@ -91,7 +91,7 @@ std::vector<BankRow> hold_future_rows(std::span<const BankRow> rows, Date today)
     row.deposit =
         make_error(ErrorCode::kCorruptData,
                    "it is dated after today, {}, so it is pending; import a later file or, if its "
-                   "day and month are swapped, save the profile with --date-order",
+                   "date can be read in another order, save the profile with --date-order",
                    format_date(today));
   }
   return result;
