@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "ledger/accounting/held_rows.hpp"
 #include "ledger/accounting/known_transfers.hpp"
 
 namespace larkspur::accounting {
@@ -109,6 +110,35 @@ Result<wire::DepositOutcome> apply_match(Connection& connection, const wire::Dep
   return outcome;
 }
 
+// Credits a row with a `return_reason` only on the treasurer's decision.
+Result<wire::DepositOutcome> apply_match_unless_returned(Connection& connection,
+                                                         const wire::DepositRequest& row,
+                                                         const RowMatch& match,
+                                                         std::string_view return_reason,
+                                                         std::vector<KnownTransfer>& transfers,
+                                                         const DepositFunction& apply_deposit) {
+  const bool is_in_doubt =
+      !return_reason.empty() && row.decided_status() == wire::DEPOSIT_STATUS_REFUSED;
+  if (is_in_doubt && match.status != wire::DEPOSIT_STATUS_RECORDED) {
+    const std::string similarity =
+        match.status == wire::DEPOSIT_STATUS_REFUSED
+            ? ", and " + describe_similarity(match.transfer_indexes, transfers)
+            : "";
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}{}; if it is a new deposit and the money has stayed, import it with "
+                      "--new-rows and its number",
+                      return_reason, similarity);
+  }
+  ASSIGN_OR_RETURN(wire::DepositOutcome outcome,
+                   apply_match(connection, row, match, transfers, apply_deposit));
+  if (!is_in_doubt || row.return_reason().empty() ||
+      outcome.status() != wire::DEPOSIT_STATUS_RECORDED)
+    return outcome;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "it is already credited as '{}', but {}; if so, `reverse` that deposit",
+                    outcome.reference(), return_reason);
+}
+
 // Returns the row's account.
 Result<std::string> validate_row(Connection& connection, const wire::DepositRequest& row) {
   RETURN_IF_ERROR(parse_reference(row.reference()));
@@ -120,7 +150,7 @@ Result<std::string> validate_row(Connection& connection, const wire::DepositRequ
   return resolve_account(connection, row.account());
 }
 
-// Only a failure of the database can follow a write, so any other one refuses just its row.
+// Only a failure of the database can follow a partial write, so any other one refuses just its row.
 Result<wire::DepositOutcome> convert_refusal(const Result<wire::DepositOutcome>& result) {
   if (result || result.error().code == ErrorCode::kUnavailable) return result;
   wire::DepositOutcome outcome;
@@ -141,6 +171,7 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
   std::map<std::pair<std::string, Amount>, Group> groups;
   wire::ImportDepositsResponse response;
   response.set_compares_sources(true);
+  response.set_holds_returns(true);
   for (const wire::DepositRequest& row : request.deposits()) {
     wire::DepositOutcome& outcome = *response.add_outcomes();
     if (row.alternative_reference().empty()) {
@@ -158,10 +189,12 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
                      list_known_transfers(connection, key.first, key.second, group.rows));
     const std::vector<RowMatch> matches =
         match_rows(group.rows, transfers, unix_time_s / (24h / 1s));
+    ASSIGN_OR_RETURN(const auto return_reasons, assess_returns(connection, group.rows));
     for (size_t index = 0; index < matches.size(); ++index) {
       ASSIGN_OR_RETURN(*group.outcomes[index],
-                       convert_refusal(apply_match(connection, group.rows[index], matches[index],
-                                                   transfers, apply_deposit)));
+                       convert_refusal(apply_match_unless_returned(
+                           connection, group.rows[index], matches[index], return_reasons[index],
+                           transfers, apply_deposit)));
     }
   }
   return response;

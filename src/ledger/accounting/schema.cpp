@@ -447,6 +447,15 @@ constexpr std::array kVersion5Statements = {
     "CREATE INDEX command_responses_times ON command_responses (unix_time_s)",
 };
 
+constexpr std::array kVersion6Tables = {
+    Table{"held_rows", R"(
+      account TEXT NOT NULL,
+      amount BIGINT NOT NULL,
+      row_hash TEXT NOT NULL,
+      origin TEXT NOT NULL,
+      PRIMARY KEY (account, amount, row_hash))"},
+};
+
 // The log itself, and observations that each copy of the database makes on its own.
 constexpr auto kUnloggedNames = std::to_array<std::string_view>(
     {"log_entries", "log_state", "captured_rows", "diverged_changes", "retained_revocations",
@@ -462,6 +471,7 @@ constexpr std::array kMigrations = {
     Migration{kVersion3Tables, kVersion3Statements, convert_version_2_rows},
     Migration{kVersion4Tables, kVersion4Statements},
     Migration{kVersion5Tables, kVersion5Statements},
+    Migration{kVersion6Tables, {}},
 };
 static_assert(std::ssize(kMigrations) == kFormatVersion);
 

@@ -30,7 +30,8 @@ struct Entry {
   std::vector<Decimal> other_amounts{};
   bool has_unknown_amount = false;  // Only the sign of `amount` is right.
   std::string end_to_end_id{};
-  std::string defect{};  // Why it must not be credited, or empty.
+  std::string defect{};         // Why it must not be credited, or empty.
+  std::string return_reason{};  // As in wire::DepositRequest.
 
   std::string source{};   // The format and bank account, within which ids are comparable.
   std::string content{};  // Equal in each export that lists this transfer unchanged.

@@ -105,10 +105,10 @@ Result<std::vector<wire::DepositOutcome>> import_rows(std::span<const BankRow> f
   const std::vector<BankRow> rows = hold_future_rows(file_rows, options.today);
   RETURN_IF_ERROR(validate_decisions(rows, options));
   ASSIGN_OR_RETURN(const auto probe, call_ledger({}));
-  if (!probe.compares_sources()) {
+  if (!probe.holds_returns()) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "the running ledger is older than release 0.4.0, and could credit a transfer "
-                      "twice; restart it with this release");
+                      "the running ledger is of an earlier release, and could credit a transfer "
+                      "twice, or a returned one; restart it with this release");
   }
   ImportOptions resolved = options;
   if (options.new_rows.has_all || options.recorded_rows.has_all) {

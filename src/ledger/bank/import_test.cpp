@@ -167,6 +167,28 @@ TEST_P(ImportTest, RowAfterTodayIsHeldBack) {
   EXPECT_EQ(import_transfers({{1, "A1"}, {2, "A2"}}), "RN");
 }
 
+TEST_P(ImportTest, ReturnedRowStaysHeldBackInOtherFiles) {
+  BankExport file = make_export(GetParam(), {{1, "A1"}, {20, "A2"}});
+  file.rows[0].deposit->set_return_reason("the bank may take it back");
+  EXPECT_EQ(import_file(file), "HN");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {20, "A2"}}, {.new_rows = {.has_all = true}}), "HR");
+  EXPECT_EQ(import_in_other_format({{2, "B1"}}), "H");
+  EXPECT_EQ(get_balance(), 500);
+  EXPECT_EQ(import_file(file, {.new_rows = {.numbers = {file.rows[0].number}}}), "NR");
+  EXPECT_EQ(import_transfers({{1, "A1"}, {20, "A2"}}), "RR");
+  EXPECT_EQ(import_file(file), "HR");
+  reverse_deposit("A1");
+  EXPECT_EQ(import_file(file), "TR");
+  EXPECT_EQ(get_balance(), 500);
+}
+
+TEST_P(ImportTest, TransferThatReplacesAReturnedOneIsCredited) {
+  BankExport file = make_export(GetParam(), {{1, "A1"}, {3, "A2"}});
+  file.rows[0].deposit->set_return_reason("the bank may take it back");
+  EXPECT_EQ(import_file(file), "HN");
+  EXPECT_EQ(import_file(file), "HR");
+}
+
 TEST_P(ImportTest, RowThatMayReplaceAnUnlistedDepositIsHeldBack) {
   EXPECT_EQ(import_transfers({{1, "A1"}, {4, "A2"}}), "NN");
   EXPECT_EQ(import_file(make_export(GetParam(), {{4, "B2"}}, 1)), "H");

@@ -13,6 +13,8 @@ using Keys = std::vector<std::string>;
 
 // Fees and rates of exchange change the amount of a return by less than this factor.
 constexpr Decimal kMaxAmountFactor = 2;
+// Only a rate of exchange can raise it, by less than this part.
+constexpr Decimal kMaxGainDivisor = 10;
 constexpr Decimal kMaxAmount = std::numeric_limits<Decimal>::max();
 
 // What a return may share with its transfer.
@@ -97,27 +99,37 @@ class ReturnMatcher {
     if (!credit.defect.empty()) return;
     const EntryKeys keys(credit);
     std::vector<Entry*> debits = debits_.take_latest(keys.ids, {credit.amount});
-    if (debits.empty()) debits = debits_.take_latest(keys.accounts, {credit.amount});
     if (debits.empty())
-      debits = debits_.find_first(keys.texts, credit.amount, credit.amount * kMaxAmountFactor);
+      debits =
+          debits_.take_latest(credit.is_reversal ? keys.accounts : keys.texts, {credit.amount});
+    // These may be deposits, so the debit can still bounce.
+    if (debits.empty()) debits = debits_.find_first(keys.accounts, credit.amount, credit.amount);
+    if (debits.empty()) {
+      debits = debits_.find_first(keys.texts, credit.amount - credit.amount / kMaxGainDivisor,
+                                  credit.amount * kMaxAmountFactor);
+    }
     if (credit.is_reversal) return;
     if (debits.empty()) {
       credits_.add_transfer(credit, keys);
       ++credit_counts_[credit.amount];
       return;
     }
-    credit.defect = fmt::format(
-        "it may return the outgoing transfer in row {}; if it is a deposit, enter it by hand",
-        debits[0]->number);
+    credit.return_reason =
+        fmt::format("it may return the outgoing transfer in row {}", debits[0]->number);
   }
 
   void add_debit(Entry& debit) {
     const EntryKeys keys(debit);
-    const std::vector<Entry*> credits = take_credits(debit, keys);
-    for (Entry* const credit : credits) {
-      credit->defect = fmt::format("the bank may take it back in row {}; if not, enter it by hand",
-                                   debit.number);
+    std::vector<Entry*> credits = take_credits(debit, keys);
+    // A payout's bounce of the same day precedes it here, whatever else has the payout's amount.
+    if (!debit.is_reversal && !has_payment_code(debit.accounts)) {
+      const Decimal amount = -debit.amount;
+      std::ranges::copy(credits_.take_all(keys.texts, amount / kMaxAmountFactor,
+                                          amount + amount / kMaxGainDivisor),
+                        std::back_inserter(credits));
     }
+    for (Entry* const credit : credits)
+      credit->return_reason = fmt::format("the bank may take it back in row {}", debit.number);
     // Only an exact match with a payment code shows that the debit is no payout or refund, which
     // could bounce.
     const bool is_return =
@@ -141,9 +153,9 @@ class ReturnMatcher {
     if (credits.empty()) credits = credits_.take_latest(keys.accounts, amounts);
     if (!credits.empty()) return credits;
     // An unmarked debit below a credit is a refund of a part.
-    if (!debit.is_reversal && has_payment_code(debit.accounts))
-      return credits_.take_all(keys.accounts, 0, amount);
-    if (!debit.is_reversal) return credits_.take_all(keys.texts, amount / kMaxAmountFactor, amount);
+    if (!debit.is_reversal)
+      return has_payment_code(debit.accounts) ? credits_.take_all(keys.accounts, 0, amount)
+                                              : credits;
     if (!debit.accounts.empty())
       return credits_.take_all(keys.accounts, 0, amount * kMaxAmountFactor);
     // Without an account, the amount suffices where only one transfer has it.

@@ -26,6 +26,10 @@ inline std::vector<std::string> describe_rows(const Result<BankExport>& file) {
   std::vector<std::string> lines;
   lines.reserve(file->rows.size());
   for (const auto& [number, description, deposit, booking_date] : file->rows) {
+    if (deposit && !deposit->return_reason().empty()) {
+      lines.push_back(deposit->return_reason());
+      continue;
+    }
     lines.push_back(deposit
                         ? fmt::format("{} {} {}", number, deposit->reference(), deposit->amount())
                         : deposit.error().message);

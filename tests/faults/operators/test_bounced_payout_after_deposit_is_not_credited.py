@@ -13,7 +13,19 @@ HEADER = "Date,Transaction ID,Description,Amount\n"
 DEPOSIT_EUROS = 20 if IS_CONTROL else 30
 PAYOUT_ROWS = ["2027-01-04,TX1002,Payout ACCOUNT,-50.00", "2027-01-06,TX1003,Payout ACCOUNT,50.00"]
 DEPOSIT_ROW = f"2027-01-02,TX1001,Storage ACCOUNT,{DEPOSIT_EUROS}.00"
-CASES = {"smaller_deposit": ([DEPOSIT_ROW, *PAYOUT_ROWS], DEPOSIT_EUROS)}
+CASES = {
+    "smaller_deposit": ([DEPOSIT_ROW, *PAYOUT_ROWS], DEPOSIT_EUROS),
+    "larger_bounce": ([PAYOUT_ROWS[0], "2027-01-06,TX1003,Payout ACCOUNT,50.40"], 0),
+    "equal_deposit": ([*PAYOUT_ROWS, "2027-01-05,TX1001,Storage CODE,50.00"], 0),
+    "same_day": (
+        [
+            "2027-01-02,TX1001,Storage ACCOUNT,50.00",
+            PAYOUT_ROWS[0],
+            "2027-01-04,TX1003,Payout ACCOUNT,48.00",
+        ],
+        0,
+    ),
+}
 
 
 @pytest.mark.parametrize("case", CASES)
