@@ -13,11 +13,15 @@ RELEASE_VARIABLES = RELEASED_BIN=$(abspath $(RELEASED_BIN)) \
 
 earlier-releases: $(RELEASED_BIN) $(PREVIOUS_BIN) $(RELEASE_0_3_BIN) $(RELEASE_0_4_BIN)
 
+# The fault tests start the log replicas of 0.4.0 too.
+build/e787c440/build/release/bin: TEST_PROGRAMS := larkspur-log-replica
+
 # The programs of a commit.
 build/%/build/release/bin:
 	mkdir -p build/$*
 	git archive $* | tar -x -C build/$*
 	$(MAKE) -C build/$* programs
+	cmake --build build/$*/build/release --target programs $(TEST_PROGRAMS)
 
 test-upgrade: release packages-test earlier-releases
 	$(RELEASE_VARIABLES) $(PYTHON) -m pytest -rA tests/upgrade/filled_networks.py \

@@ -11,8 +11,8 @@ import pytest
 from harness import programs
 from harness.administration import stop_for_upgrade
 from harness.bank_exports import UNITS_PER_EURO, import_later, save_profile
-from harness.fault_network import start_network
 from harness.fault_test import assert_no_bug
+from harness.ledger import create_ledger_network
 
 HEADER = "Date,Transaction ID,Description,Amount\n"
 
@@ -21,7 +21,8 @@ HEADER = "Date,Transaction ID,Description,Amount\n"
 def test_earlier_profile_guesses_no_date_order(stack, directory, is_upgraded):
     if is_upgraded:
         programs.PROGRAM_DIRECTORY = Path(os.environ["RELEASE_0_4_BIN"])
-    network = start_network(stack, directory, 3, replica_node_count=3, currency="EUR")
+    network = stack.enter_context(create_ledger_network(directory, currency="EUR"))
+    network.start_ledgers()
     client = network.create_client("client")
     code = client.run_command("wallet", "balance")["payment_code"]
     path = directory / "export.csv"
@@ -31,7 +32,6 @@ def test_earlier_profile_guesses_no_date_order(stack, directory, is_upgraded):
     if is_upgraded:
         stop_for_upgrade(network)
         network.start_ledgers()
-        network.start_nodes()
 
     path.write_text(
         f"{HEADER}01/05/2027,TX1002,Storage {code},50.00\n02/01/2027,TX1003,Storage {code},70.00\n"
