@@ -40,6 +40,21 @@ TEST_F(NodeTest, ACoordinatorAdmitsItsCreditAndThenRefusesAtOnce) {
   EXPECT_LT(world.get_time() - start_time, 100ms);
 }
 
+// Its table lacks nearer nodes, so it would take itself and others for holders.
+TEST_F(NodeTest, ANodeWithAnIncompleteViewCoordinatesNoUpload) {
+  NodeHost& outsider = *std::ranges::find_if(
+      cluster.nodes, [&](NodeHost& node) { return std::ranges::count(holders, &node) == 0; });
+  outsider.kill_node();
+  outsider.host.disk.content = {};
+  outsider.host.link.latency = 200ms;
+  outsider.start_node();
+  ASSERT_TRUE(world.run_until([&] { return outsider.get_record()->has_positions(); }, 60s, 10ms));
+  outsider.host.link.latency = 1ms;
+  ASSERT_FALSE(outsider.get_node()->get_membership().has_complete_view());
+  EXPECT_EQ(get_outcome_name(store(outsider, proof, payload)), "syncing");
+  expect_no_copy();
+}
+
 TEST_F(NodeTest, CountsForwardsThatSucceedAndFail) {
   holders[3]->kill_node();
   ASSERT_TRUE(store(*holders[0], proof, payload));

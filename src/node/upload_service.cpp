@@ -9,6 +9,12 @@ using transfer::PartialChunk;
 // The result of write_chunk for a chunk that this node only forwards.
 constexpr Amount kTransitPrice{-1};
 
+// A table that lacks nearer nodes ranks the own node, and others, as holders.
+Result<> check_forwarding(const Membership& membership) {
+  if (membership.has_complete_view()) return {};
+  return make_error(ErrorCode::kSyncing, "the node does not know all nodes of its section yet");
+}
+
 }  // namespace
 
 UploadService::UploadService(ServiceContext context, Attester& attester, RpcServer& server)
@@ -79,6 +85,7 @@ Task<Result<Amount>> UploadService::write_chunk(Distributor::Key key,
   if (request.uses_credit() && replicator.get_upload_credit() < incoming.payload_size)
     co_return make_busy_error("the node's credit is spent");
   if (request.should_forward()) {
+    CO_RETURN_IF_ERROR(check_forwarding(context_.membership));
     listener = [&](Payload payload) {
       if (arriving_chunk) return arriving_chunk->set_verified_payload(std::move(payload));
       distributor_.start_forwarding(key, request,
@@ -103,6 +110,7 @@ Task<Result<wire::CollectReceiptsResponse>> UploadService::collect_receipts(
   CO_ASSIGN_OR_RETURN(const AttestationQuery query, attester_.parse_query(request));
   const Distributor::Key key{query.address, query.nonce};
   if (!distributor_.has_distribution(key)) {
+    CO_RETURN_IF_ERROR(check_forwarding(context_.membership));
     CO_ASSIGN_OR_RETURN(const StoredChunk chunk,
                         co_await context_.replicator.read_chunk(query.address, incoming.peer_key,
                                                                 Priority::kClient));

@@ -91,6 +91,7 @@ void Checker::check_events() {
                                                 client.host.index, kCallTimeout / 1s));
     }
   }
+  check_transit_copies();
 }
 
 template <typename T>
@@ -192,27 +193,46 @@ void Checker::check_transfer(const Transfer& transfer) {
     uint64_t& byte_count = repaired_replicas_[{transfer.address, receiver->host.index}];
     if (byte_count == 0) repair_traffic_.missing_bytes += transfer.size;
     byte_count += transfer.size;
+    transit_transfers_.erase({transfer.address, transfer.receiver_key});
   }
   // Any node of the section may coordinate. A client can know the section from before a split.
   const auto section =
       AddressRange::from_prefix(transfer.address.get_prefix(), initial_section_depth_);
-  if (transfer.is_transit && section.contains(receiver->identity.id.get_prefix())) return;
+  if (transfer.is_transit && section.contains(receiver->identity.id.get_prefix())) {
+    transit_transfers_[{transfer.address, transfer.receiver_key}] = transfer;
+  } else {
+    check_recipient(*receiver, transfer);
+  }
+}
+
+void Checker::check_transit_copies() {
+  std::erase_if(transit_transfers_, [&](const auto& entry) {
+    const Transfer& transfer = entry.second;
+    const NodeMachine& coordinator = *fleet_.find_node(transfer.receiver_key);
+    const auto& replicas = coordinator.host.disk.content.replicas;
+    const auto replica = replicas.find(transfer.address);
+    const bool is_stored = replica != replicas.end() && replica->second.write_time >= transfer.time;
+    if (is_stored && coordinator.is_honest()) check_recipient(coordinator, transfer);
+    return is_stored || fleet_.world.get_time() - transfer.time > kViewDelay;
+  });
+}
+
+void Checker::check_recipient(const NodeMachine& receiver, const Transfer& transfer) {
   const NetworkParameters& parameters = fleet_.get_parameters();
   const auto is_night_member = [&] {
     return transfer.is_repair &&
-           !truth_.is_outranked(*receiver, transfer.address, parameters.group_size, transfer.time,
+           !truth_.is_outranked(receiver, transfer.address, parameters.group_size, transfer.time,
                                 /*ignores_part_time_nodes=*/true) &&
-           !truth_.is_outranked(*receiver, transfer.address, 2 * parameters.get_copy_count(),
+           !truth_.is_outranked(receiver, transfer.address, 2 * parameters.get_copy_count(),
                                 transfer.time);
   };
-  if (truth_.is_outranked(*receiver, transfer.address, parameters.get_copy_count(),
-                          transfer.time) &&
+  if (truth_.is_outranked(receiver, transfer.address, parameters.get_copy_count(), transfer.time) &&
       !is_night_member()) {
     spdlog::debug("the true holders are{}", describe_nodes(truth_.get_holders(transfer.address)));
     add_violation(Check::kRecipients,
                   fmt::format("chunk {} went by {} to {}, which is neither member nor standby",
                               transfer.address.to_hex(), transfer.is_repair ? "repair" : "upload",
-                              receiver->get_name()));
+                              receiver.get_name()));
   }
 }
 

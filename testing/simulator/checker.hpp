@@ -64,6 +64,9 @@ class Checker {
  private:
   template <typename T>
   void check_completion(const Outcome<T>& outcome, CallStatistics& statistics);
+  void check_recipient(const NodeMachine& receiver, const Transfer& transfer);
+  // Checks each coordinator that has stored a chunk in transit as its recipient.
+  void check_transit_copies();
   void check_receipts(const Outcome<SavedChunk>& upload);
   void check_signer(const NodeStatement& statement, const ChunkAddress& address,
                     TimePoint start_time, Check check);
@@ -76,6 +79,7 @@ class Checker {
   std::map<ChunkAddress, Amount> saved_prices_;
   std::multimap<ChunkAddress, const NodeMachine*> signers_;
   std::set<ChunkAddress> charged_addresses_;
+  std::map<std::pair<ChunkAddress, PublicKey>, Transfer> transit_transfers_;
   Outcome<SavedChunk> latest_upload_;
   CallStatistics uploads_;
   CallStatistics reads_;

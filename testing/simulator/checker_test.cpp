@@ -350,6 +350,19 @@ TEST_F(CheckerTest, ANodeThatClaimsTransitForAnOutsiderFails) {
   expect_failure(Check::kRecipients);
 }
 
+TEST_F(CheckerTest, AnOutsiderThatStoresAChunkInTransitFails) {
+  checker.check_transfer({.address = upload.address,
+                          .receiver_key = get_outsider().identity.key_pair.public_key,
+                          .is_transit = true,
+                          .time = simulation.world.get_time()});
+  checker.check_events();
+  EXPECT_THAT(list_failed_checks(), testing::IsEmpty());
+  get_outsider().host.disk.content.replicas[upload.address].write_time =
+      simulation.world.get_time();
+  checker.check_events();
+  expect_failure(Check::kRecipients);
+}
+
 TEST_F(CheckerTest, ARepeatedRepairTransferFails) {
   checker.reset_repair_traffic();
   const Transfer transfer{upload.address, get_member().identity.key_pair.public_key, kMiB, true};
