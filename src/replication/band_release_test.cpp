@@ -98,6 +98,17 @@ TEST_F(BandRelease, FollowsALackOfSpaceThatTheCapacityDoesNotShow) {
   EXPECT_TRUE(network.wait_until_active(20min));
 }
 
+TEST_F(BandRelease, IsDroppedIfSpaceReturnsWhileThePeersAreAsked) {
+  machine.host.link.latency = 200ms;
+  const size_t request_count = network.count_requests<wire::GetRepairStatusRequest>();
+  set_fullness(machine, 4);
+  ASSERT_TRUE(network.world.run_until(
+      [&] { return network.count_requests<wire::GetRepairStatusRequest>() > request_count; }, 5min,
+      50ms));
+  machine.host.disk.capacity_bytes = 1024 * kGiB;
+  EXPECT_FALSE(network.world.run_until([&] { return count_bands() < 16; }, 30s, 50ms));
+}
+
 TEST_F(BandRelease, IsNotUndoneAgainAndAgain) {
   for (const size_t position_count : {2, 1}) {
     machine.host.disk.capacity_bytes = 1024 * kGiB;

@@ -143,39 +143,46 @@ Task<bool> SpaceManager::reduce_usage() {
   if (!co_await delete_optional_copies()) co_return false;
   const bool has_failed = had_no_room && context_.counters.deleted_chunk_count == deleted_count;
   failed_attempt_count_ = has_failed ? failed_attempt_count_ + 1 : 0;
-  if (!is_nearly_full() || bands_.count_kept_bands() == 0) co_return false;
-
-  // Copies in place of absent nodes count only once they leave no room, since those often return.
-  StoreUsage usage =
-      get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby, kSubstituteMember});
-  if (had_no_room) {
-    usage.stored_bytes += section_.get_index().get_byte_count(kSubstituteMember) +
-                          reconciler_.count_missing_member_bytes();
-  }
-  // Whatever keeps the node from making room, its groups must be complete within kRepairDeadline.
-  const size_t overdue_count =
-      failed_attempt_count_ - std::min(failed_attempt_count_, kToleratedAttemptCount);
-  const bool is_too_slow = update_no_room_time();
-  if (get_fullness(usage) < kReclaimDownTo && overdue_count == 0 && !is_too_slow) co_return false;
+  if (count_excess_bands(had_no_room) == 0) co_return false;
   const size_t releasable_count = co_await count_releasable_bands(had_no_room);
-  if (releasable_count == 0) {
+  if (releasable_count == 0)
     failed_attempt_count_ = std::min(failed_attempt_count_, kToleratedAttemptCount + 1);
-    co_return false;
-  }
-  // The required bytes fall in proportion to the bands.
-  const auto kept_count = static_cast<double>(bands_.count_kept_bands());
-  const double excess_share =
-      is_too_slow ? 1 : std::max(0.0, 1 - kReclaimDownTo / get_fullness(usage));
-  const size_t count = std::clamp<size_t>(
-      std::max(static_cast<size_t>(kept_count * excess_share),
-               overdue_count * std::max<size_t>(1, bands_.count_kept_bands() / kMaxStepCount)),
-      1, releasable_count);
+  // The capacity can change while the peers answer.
+  const size_t count = std::min(count_excess_bands(had_no_room), releasable_count);
+  if (count == 0) co_return false;
+  const StoreUsage usage = get_required_usage(had_no_room);
   spdlog::warn(
       "releasing a position and {} more: {} are stored, {} are required, and the capacity is {}",
       count - 1, format_size(store_.get_usage().stored_bytes), format_size(usage.stored_bytes),
       format_size(usage.capacity_bytes));
   release_bands(count);
   co_return true;
+}
+
+// Copies in place of absent nodes count only once they leave no room, since those often return.
+StoreUsage SpaceManager::get_required_usage(bool had_no_room) const {
+  StoreUsage usage =
+      get_usage_without({kDistant, kSurplus, kRefilledStandby, kStandby, kSubstituteMember});
+  if (had_no_room) {
+    usage.stored_bytes += section_.get_index().get_byte_count(kSubstituteMember) +
+                          reconciler_.count_missing_member_bytes();
+  }
+  return usage;
+}
+
+size_t SpaceManager::count_excess_bands(bool had_no_room) {
+  const size_t kept_count = bands_.count_kept_bands();
+  if (!is_nearly_full() || kept_count == 0) return 0;
+  const double fullness = get_fullness(get_required_usage(had_no_room));
+  // Whatever keeps the node from making room, its groups must be complete within kRepairDeadline.
+  const size_t overdue_count =
+      failed_attempt_count_ - std::min(failed_attempt_count_, kToleratedAttemptCount);
+  const bool is_too_slow = update_no_room_time();
+  if (fullness < kReclaimDownTo && overdue_count == 0 && !is_too_slow) return 0;
+  // The required bytes fall in proportion to the bands.
+  const double excess_share = is_too_slow ? 1 : std::max(0.0, 1 - kReclaimDownTo / fullness);
+  return std::max({size_t{1}, static_cast<size_t>(static_cast<double>(kept_count) * excess_share),
+                   overdue_count * std::max<size_t>(1, kept_count / kMaxStepCount)});
 }
 
 bool SpaceManager::update_no_room_time() {

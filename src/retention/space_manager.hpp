@@ -34,6 +34,9 @@ class SpaceManager {
   Task<> run_checks();
   // Returns whether it has released a band.
   Task<bool> reduce_usage();
+  // For both, `had_no_room` says that the disk had no room for a chunk before the last deletions.
+  StoreUsage get_required_usage(bool had_no_room) const;
+  size_t count_excess_bands(bool had_no_room);
   // Returns whether member copies have found no room for kMaxNoRoomDuration.
   bool update_no_room_time();
   Task<Result<>> delete_optional_copies();
