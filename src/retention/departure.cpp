@@ -143,7 +143,8 @@ std::vector<Departure::Interval> Departure::split_store() const {
 }
 
 Task<> Departure::run_pass(std::vector<Interval>& intervals) {
-  if (std::exchange(needs_full_pass_, false)) {
+  is_full_pass_ = std::exchange(needs_full_pass_, false);
+  if (is_full_pass_) {
     intervals = split_store();
     proved_corrupt_addresses_.clear();
     unreadable_addresses_.clear();
@@ -299,7 +300,7 @@ Task<> Departure::verify_interval(Interval interval, std::vector<Interval>& rema
       }
       remaining[*last_index].last = addresses.back();
     }
-    checked_count_ += addresses.size();
+    if (is_full_pass_) checked_count_ += addresses.size();
     interval.after = addresses.back();
   }
 }

@@ -87,12 +87,13 @@ class Departure {
   std::optional<Error> store_error_;             // Of the running or the last pass.
   bool has_pass_failed_ = false;                 // The running pass has set store_error_.
   std::optional<ChunkAddress> sample_cursor_;
-  uint64_t checked_count_ = 0;
+  uint64_t checked_count_ = 0;                   // In the last full pass.
   uint64_t unproved_count_ = 0;                  // In the running pass.
   std::optional<uint64_t> last_unproved_count_;  // In the last complete pass.
   uint64_t declined_count_ = 0;  // Of the running pass's chunks, those whose targets are full.
   bool lacks_space_ = false;     // That count has not fallen between the last two passes.
   bool needs_full_pass_ = true;
+  bool is_full_pass_ = false;  // Other passes cover only the intervals with unproved chunks.
   bool is_check_requested_ = false;
   std::optional<Stopwatch> verdict_age_;
   Semaphore offer_slot_;  // One batch of pushes already fills the uplink.
