@@ -115,6 +115,63 @@ TEST_F(SignerTest, StarvedNodesDoNotSignInPlaceOfJoinersWhoseActivationIsLate) {
   EXPECT_TRUE(std::ranges::all_of(cluster.nodes, &NodeHost::is_active));
 }
 
+class StarvedSignerTest : public SignerTest, public testing::WithParamInterface<int> {};
+
+// The parameter is the CPU time of a handshake, in ms.
+TEST_P(StarvedSignerTest, NoNodeSignsInPlaceOfManyConcurrentJoiners) {
+  for (int index = 0; index < 15; ++index)
+    cluster.register_node({}, make_delaying_wrapper(Rpc<wire::GossipRequest>::kMethod, 1min));
+  cluster.start_nodes();
+  for (NodeHost& node : cluster.nodes) {
+    node.host.loop.set_processor(
+        world.add_processor({.handshake = GetParam() * 1ms, .message = 200ms}));
+  }
+  world.run_for(3min);
+  for (int index = 0; index < 8; ++index)
+    cluster.register_node({}, make_delaying_wrapper(Rpc<wire::GossipRequest>::kMethod, 1min))
+        .start_node();
+  for (int step = 0; step < 150; ++step) {
+    ASSERT_EQ(count_wrong_attestations(), 0) << step;
+    world.run_for(2s);
+  }
+  EXPECT_TRUE(std::ranges::all_of(cluster.nodes, &NodeHost::is_active));
+}
+
+INSTANTIATE_TEST_SUITE_P(HandshakeDuration, StarvedSignerTest, testing::Values(500, 1500));
+
+TEST_F(SignerTest, JoinersThatNoNodeHasAdmittedDoNotSignInPlaceOfEachOther) {
+  register_nodes_with_late_dials(14);
+  cluster.start_nodes();
+  for (int index = 0; index < 6; ++index)
+    late_keys.insert(cluster.register_node().identity.key_pair.public_key);
+  cluster.start_nodes();
+  EXPECT_EQ(count_wrong_attestations(), 0);
+}
+
+TEST_F(SignerTest, NoNodeSignsInPlaceOfAJoinerWhoseNewRecordIsStillInTransit) {
+  for (int index = 0; index < 15; ++index) cluster.register_node().host.link.latency = 200ms;
+  cluster.start_nodes();
+  for (int index = 0; index < 4; ++index) cluster.register_node().start_node();
+  const auto has_finished = [&] {
+    EXPECT_EQ(count_wrong_attestations(), 0);
+    return HasFailure() || std::ranges::all_of(cluster.nodes, &NodeHost::is_active);
+  };
+  EXPECT_TRUE(world.run_until(has_finished, 1min, 100ms));
+}
+
+TEST_F(SignerTest, StoppedSiblingsDelayAnActivationOnlyUntilTheirEviction) {
+  cluster.add_nodes(15);
+  NodeHost& joiner = cluster.register_node();
+  joiner.start_node();
+  ASSERT_TRUE(world.run_until(
+      [&] { return joiner.get_node()->get_status().routing.peer_count == 15; }, 1min, 1ms));
+  ASSERT_FALSE(joiner.is_active());
+  cluster.nodes[7].host.loop.set_paused(true);
+  cluster.nodes[8].host.is_online = false;
+  EXPECT_TRUE(world.run_until([&] { return joiner.is_active(); }, 65s, 1s));
+  cluster.nodes[7].host.loop.set_paused(false);
+}
+
 TEST_F(SignerTest, OnePeerThatReplaysRecordsOfStoppedNodesStallsNoUpload) {
   cluster.add_nodes(30);
   wire::GossipRequest replay;

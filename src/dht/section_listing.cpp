@@ -18,12 +18,14 @@ uint64_t get_fingerprint(const RecordPtr& record) { return compute_fingerprint(*
 
 Task<Result<SectionListing>> query_section(NetworkContext context, RecordPtr responder,
                                            int min_depth, std::vector<RecordPtr> known_records,
-                                           std::optional<ChunkAddress> source_address) {
+                                           std::optional<ChunkAddress> source_address,
+                                           bool includes_activating) {
   std::vector<RecordPtr> records = std::move(known_records);
   records.resize(std::min(records.size(), kMaxPeerCount));
   for (size_t page = 0; page <= kMaxPeerCount / kPageSize; ++page) {
     wire::ListSectionRequest request;
     request.set_min_depth(min_depth);
+    request.set_includes_activating(includes_activating);
     if (source_address) request.set_source_address(source_address->to_bytes());
     for (const RecordPtr& record : records) request.add_known_fingerprints(get_fingerprint(record));
     CO_ASSIGN_OR_RETURN(auto reply,

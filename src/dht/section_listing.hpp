@@ -17,7 +17,8 @@ struct SectionListing {
 // `source_address`, it returns the sources that the responder lists for that chunk instead.
 Task<Result<SectionListing>> query_section(NetworkContext context, RecordPtr responder,
                                            int min_depth, std::vector<RecordPtr> known_records,
-                                           std::optional<ChunkAddress> source_address = {});
+                                           std::optional<ChunkAddress> source_address = {},
+                                           bool includes_activating = false);
 
 // `records` are those of the responder's subtree of `depth`.
 Result<wire::ListSectionResponse> encode_section(const wire::ListSectionRequest& request, int depth,

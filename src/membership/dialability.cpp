@@ -18,8 +18,8 @@ bool are_most_witnesses_silent(const RoundResult& result) {
 
 }  // namespace
 
-Dialability::Dialability(TimePoint now, wire::NatVerdict stored_nat)
-    : complete_log_time_(now + kMaxNatTimeout) {
+Dialability::Dialability(TimePoint now, wire::NatVerdict stored_nat, bool lacks_proof)
+    : lacks_proof_(lacks_proof), complete_log_time_(now + kMaxNatTimeout) {
   if (stored_nat == wire::NAT_VERDICT_STATEFUL) record_coverage<"self_check.restart_behind_nat">();
   inherit_nat_state(stored_nat);
 }
@@ -70,7 +70,8 @@ std::optional<RoundOptions> Dialability::choose_options(const RoundPlan& plan,
     return std::nullopt;
   }
   RoundOptions options{.has_unknown_contacts =
-                           nat_state_ != wire::NAT_VERDICT_ABSENT && has_short_log(evidence.now)};
+                           (nat_state_ != wire::NAT_VERDICT_ABSENT || lacks_proof_) &&
+                           has_short_log(evidence.now)};
   if (nat != nullptr || std::holds_alternative<Closed>(state_)) options.failure_limit = 1;
   // Sequential attempts spare handshakes.
   if (options.failure_limit == 1 || (evidence.is_overloaded && !failures_))
@@ -119,6 +120,7 @@ Duration Dialability::apply_round(const RoundResult& result, const Evidence& evi
 
 // A witness can be wrong about its contacts, so it takes a second one to refute a NAT.
 Duration Dialability::apply_pass() {
+  lacks_proof_ = false;
   blocked_newcomers_.clear();
   failed_witnesses_.clear();
   if (!std::holds_alternative<BehindNat>(state_)) return become_dialable();
@@ -144,7 +146,9 @@ Duration Dialability::apply_unproven_round(const RoundResult& result, const Evid
   const Duration max_wait = has_untried_witnesses ? kDropDeferral : kProbeTimeout;
   if ((is_probing() || !has_no_witness) && evidence.now - *unproven_time_ < max_wait)
     return std::min(backoff_.take_delay(), kRedialDelay);
-  return std::holds_alternative<NatSuspected>(state_) ? confirm_nat() : become_dialable();
+  if (std::holds_alternative<NatSuspected>(state_)) return confirm_nat();
+  lacks_proof_ = true;
+  return become_dialable();
 }
 
 Duration Dialability::apply_failure(const RoundResult& result, const Evidence& evidence) {
@@ -158,13 +162,15 @@ Duration Dialability::apply_failure(const RoundResult& result, const Evidence& e
     backoff_ = kUndialableBackoff;
     // A member now rejoins through relays, which can leave no witness for another round.
     if (nat_round_count >= 2) return confirm_nat();
-    state_ = NatSuspected{evidence.now};
+    state_ = NatSuspected{evidence.now, result.dialled_address.has_value()};
     // A second round rules out a firewall that has opened during the first.
     if (suggests_nat) return 0s;
   }
   if (std::holds_alternative<Reopening>(state_)) return confirm_nat();
-  if (std::holds_alternative<NatSuspected>(state_)) {
-    if (suggests_nat && result.dialled_address) return confirm_nat();
+  if (auto* suspected = std::get_if<NatSuspected>(&state_)) {
+    // Only a dial that fails after a contacted node has passed shows a NAT.
+    if (suggests_nat && result.dialled_address)
+      return std::exchange(suspected->has_open_port, true) ? confirm_nat() : 0s;
     if (!suggests_nat) state_ = Closed();
   }
   return backoff_.take_delay();
@@ -215,6 +221,7 @@ Duration Dialability::become_dialable() {
 Duration Dialability::confirm_nat() {
   record_coverage<"self_check.stateful_nat">();
   state_ = BehindNat();
+  lacks_proof_ = false;
   nat_state_ = wire::NAT_VERDICT_STATEFUL;
   return backoff_.take_delay();
 }

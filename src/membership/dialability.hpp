@@ -22,13 +22,15 @@ class Dialability {
   };
 
   // `stored_nat` is that of the previous process, whose contacts are unknown.
-  Dialability(TimePoint now, wire::NatVerdict stored_nat);
+  Dialability(TimePoint now, wire::NatVerdict stored_nat, bool lacks_proof = false);
 
   bool is_probing() const { return std::holds_alternative<Probing>(state_); }
   bool is_dialable() const { return std::holds_alternative<Dialable>(state_); }
   bool is_undialable() const { return !is_probing() && !is_dialable(); }
   // Returns what a later process at this endpoint needs to judge an unproven round.
   wire::NatVerdict get_nat_state() const { return nat_state_; }
+  // Returns whether the node became dialable by unproven rounds alone, and has not passed since.
+  bool lacks_proof() const { return lacks_proof_; }
   // Returns whether the node is undialable, and no longer needs to keep witnesses uncontacted.
   bool may_use_relays(TimePoint now) const;
   // Returns whether a NAT may still have mappings from before this process started.
@@ -66,6 +68,7 @@ class Dialability {
   struct Closed {};
   struct NatSuspected {
     TimePoint start_time;
+    bool has_open_port;  // Whether a contacted node passed in the previous round.
   };
   struct BehindNat {
     TimePoint min_round_time;  // Until then, the NAT may admit any address.
@@ -83,6 +86,7 @@ class Dialability {
 
   std::variant<Probing, Dialable, Closed, NatSuspected, BehindNat, Reopening> state_;
   wire::NatVerdict nat_state_ = wire::NAT_VERDICT_UNKNOWN;
+  bool lacks_proof_;
   bool is_successor_ = false;
   TimePoint complete_log_time_;
   Backoff backoff_ = kJoinBackoff;

@@ -62,6 +62,12 @@ TEST_F(DialabilityTest, FirewallThatOpensDuringARoundIsNoNat) {
   EXPECT_TRUE(state.is_dialable());
 }
 
+TEST_F(DialabilityTest, FirewallThatOpensAfterARoundWithSilentServersIsNoNat) {
+  const RoundResult silent_servers = make_result(RoundOutcome::kUncontactedFailed, 3, false, 3);
+  apply_rounds({pass, drop, silent_servers, uncontacted_drop, contacted_pass});
+  EXPECT_TRUE(state.is_dialable());
+}
+
 TEST_F(DialabilityTest, MissingResultsOfContactedNodesDoNotRuleOutANat) {
   apply_rounds({make_result(RoundOutcome::kUncontactedFailed, 3, false, 3)});
   EXPECT_TRUE(state.may_use_relays(evidence.now + kDropDeferral));

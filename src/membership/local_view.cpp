@@ -14,6 +14,7 @@ LocalView::LocalView(NetworkContext network_context, NodeIdentity identity, Endp
       own(context, std::move(identity), endpoint),
       health(context.loop),
       overloaded_peers(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
+      unproven_peers(context.loop, 2 * kMaxNatTimeout, dht::kMaxPeerCount),
       new_positions(context.loop, kMaxFailureDetectionTime, dht::kMaxPeerCount),
       revocations(context.get_codec()),
       evicted_keys(context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
@@ -66,18 +67,27 @@ std::vector<RecordPtr> LocalView::list_pending_siblings() const {
   return nodes;
 }
 
+std::vector<RecordPtr> LocalView::list_activating_siblings() const {
+  std::vector<RecordPtr> nodes = activations_.list_siblings(get_time());
+  std::erase_if(nodes, [&](const RecordPtr& node) { return revocations.is_revoked(node->id); });
+  return nodes;
+}
+
 bool LocalView::may_be_outranked(Position target) const {
-  const std::vector<RecordPtr> nodes = list_pending_siblings();
-  // Under overload gossip is late, so a sibling may have activated its positions unnoticed.
+  dht::RecordIndex nodes;
+  for (RecordPtr& node : list_activating_siblings()) nodes.insert_record(std::move(node));
+  for (RecordPtr& node : list_pending_siblings()) nodes.insert_if_newer(std::move(node));
+  // Release 0.4.0 announces no activation, and under overload the gossip of one is late.
   const bool may_lack_news = health.is_overloaded() || health.is_overload_shared();
-  if (nodes.empty() && !may_lack_news) return false;
+  if (nodes.get_records().empty() && !may_lack_news) return false;
   const NetworkParameters& parameters = context.get_parameters();
   const auto ranks_within = [&](size_t count, PositionSet set) {
     const dht::Query query =
         dht::Query{target, count, set, parameters.failure_domain}.with_sanctions(
             revocations.get_sanctions(), parameters);
     std::vector<RecordPtr> candidates = rank_members(query);
-    std::ranges::copy(nodes, std::back_inserter(candidates));
+    std::erase_if(candidates, [&](const RecordPtr& peer) { return nodes.find_record(peer->id); });
+    std::ranges::copy(nodes.get_records(), std::back_inserter(candidates));
     return std::ranges::count(query.rank_candidates(candidates), get_own_record()) > 0;
   };
   if (!ranks_within(parameters.group_size, PositionSet::kActive)) return true;
@@ -176,12 +186,25 @@ void LocalView::report_sibling(const RecordPtr& record, std::optional<uint64_t> 
     new_positions.insert_key(dht::compute_fingerprint(*record));
 }
 
+void LocalView::record_activation(const RecordPtr& sender, BandMask mask) {
+  if (!table.is_sibling(*sender) || evicted_peers.is_withdrawn(*sender)) return;
+  activations_.record_message(sender, mask, get_time());
+  if (const RecordPtr known = find_peer(sender->id)) {
+    activations_.apply_record(known);
+    activations_.confirm_record(*known);
+  }
+}
+
+// A full accept queue drops a dial, as a firewall does.
+bool LocalView::may_be_late(const Error& error) const {
+  return is_caused_by_load(error) || classify_error(error) == ErrorClass::kLocal ||
+         (error.code == ErrorCode::kTimeout && health.is_overload_shared());
+}
+
 void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {
-  // A full accept queue drops a dial, as a firewall does.
-  const bool may_be_late = is_caused_by_load(error) ||
-                           classify_error(error) == ErrorClass::kLocal ||
-                           (error.code == ErrorCode::kTimeout && health.is_overload_shared());
-  if (!may_be_late) pending_siblings_.remove_sibling(record);
+  if (may_be_late(error)) return;
+  pending_siblings_.remove_sibling(record);
+  activations_.remove_sibling(record);
 }
 
 void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
@@ -194,6 +217,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
     erase_if(id_prefixes_by_key_prefix_,
              [&](const auto& entry) { return !find_peer(entry.second); });
   pending_siblings_.remove_sibling(*record);
+  activations_.confirm_record(*record);
   admissions_.insert_key(record->id.get_prefix());
   evicted_keys.erase_key(record->key.get_prefix());
   const bool was_evicted = evicted_peers.record_admission(record->id);
@@ -212,6 +236,7 @@ void LocalView::admit_peer(const dht::VerifiedPeer& peer) {
 
 void LocalView::apply_record(const RecordPtr& record) {
   undialable_peers.apply_record(record);
+  activations_.apply_record(record);
   if (!record->has_positions() && table.is_sibling(*record)) apply_withdrawal(record);
   const RecordPtr known = find_peer(record->id);
   if (!known || known->sequence >= record->sequence) return;
@@ -220,6 +245,7 @@ void LocalView::apply_record(const RecordPtr& record) {
     on_withdrawal(known);
   } else if (dht::has_same_route(*known, *record)) {
     table_.update_record(record);
+    activations_.confirm_record(*record);
   } else {
     return;
   }
@@ -247,6 +273,7 @@ void LocalView::evict_peer(RecordPtr record, EvictionReason reason, std::string_
   ++eviction_count;
   if (table.is_sibling(*record)) evicted_peers.record_eviction(*record, get_time());
   evicted_keys.insert_key(record->key.get_prefix());
+  activations_.remove_sibling(*record);
   if (!revocations.is_revoked(record->id)) undialable_peers.record_failure(record);
   table_.erase_peer(record->id);
   report_table_change();

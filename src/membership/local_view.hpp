@@ -6,6 +6,7 @@
 #include "dht/peer_table.hpp"
 #include "dht/records.hpp"
 #include "dht/revocation_list.hpp"
+#include "membership/announced_activations.hpp"
 #include "membership/change_notifier.hpp"
 #include "membership/evicted_peers.hpp"
 #include "membership/eviction_reason.hpp"
@@ -60,6 +61,8 @@ class LocalView {
   std::vector<RecordPtr> rank_members(const dht::Query& request) const;
   // Omits the returning ones, which rank_members includes.
   std::vector<RecordPtr> list_pending_siblings() const;
+  // See AnnouncedActivations::list_siblings.
+  std::vector<RecordPtr> list_activating_siblings() const;
   // See Membership for both.
   bool may_be_outranked(Position target) const;
   std::vector<NodeId> list_withdrawn() const;
@@ -82,6 +85,10 @@ class LocalView {
   bool needs_dial(const NodeRecord& record) const;
   // Calls PendingSiblings::add_report if the table lacks the sibling.
   void report_sibling(const RecordPtr& record, std::optional<uint64_t> reporter = {});
+  // Records a ping or an answer of `sender`, which is about to activate `mask`.
+  void record_activation(const RecordPtr& sender, BandMask mask);
+  // Returns whether a call to a running and dialable node can fail with `error`.
+  bool may_be_late(const Error& error) const;
   // Ends the rank of a pending sibling, unless lateness can explain `error`.
   void record_failed_dial(const NodeRecord& record, const Error& error);
   void admit_peer(const dht::VerifiedPeer& peer);
@@ -101,9 +108,9 @@ class LocalView {
   OwnRecord own;
   LocalHealth health;
   dht::ExpiringSet overloaded_peers;  // The id prefixes of those whose last message said so.
+  dht::ExpiringSet unproven_peers;    // The same for those that lack a proof of their dialability.
   // The fingerprints of siblings' records with new positions. Each is passed on only once it
-  // arrives
-  // by gossip, because its node may have told all siblings itself.
+  // arrives by gossip, because its node may have told all siblings itself.
   dht::ExpiringSet new_positions;
   dht::RevocationList revocations;
   const dht::PeerTable& table = table_;
@@ -115,7 +122,9 @@ class LocalView {
   // NodeCondition::dense_depth.
   std::optional<int> known_depth;
   std::optional<int> dense_depth;
-  // The self-check sets both.
+  BandMask activating_mask = 0;  // The ActivationAnnouncer sets it.
+  // The self-check sets all three.
+  bool lacks_proof = false;  // See Dialability::lacks_proof.
   wire::NatVerdict nat_state = wire::NAT_VERDICT_UNKNOWN;
   TimePoint self_check_pass_time;
   uint64_t admission_count = 0;
@@ -136,6 +145,7 @@ class LocalView {
   mutable std::optional<std::tuple<uint64_t, uint64_t, Position, int>> digest_key_;
   dht::ExpiringSet admissions_;
   PendingSiblings pending_siblings_;
+  AnnouncedActivations activations_;
 };
 
 }  // namespace larkspur::membership

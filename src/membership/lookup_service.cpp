@@ -51,8 +51,15 @@ Task<Result<wire::ListSectionResponse>> LookupService::list_section(
                             ? view_.context.get_parameters().section_depth
                             : view_.get_known_range().prefix_length;
   const int depth = std::max(dht::decode_depth(request.min_depth()), own_depth);
-  co_return dht::encode_section(request, depth,
-                                view_.list_members(view_.table.get_own_subtree(depth)));
+  const AddressRange range = view_.table.get_own_subtree(depth);
+  std::vector<RecordPtr> records = view_.list_members(range);
+  if (request.includes_activating()) {
+    for (RecordPtr& sibling : view_.list_activating_siblings()) {
+      if (range.contains(sibling->id.get_prefix()) && !view_.find_peer(sibling->id))
+        records.push_back(std::move(sibling));
+    }
+  }
+  co_return dht::encode_section(request, depth, records);
 }
 
 }  // namespace larkspur::membership

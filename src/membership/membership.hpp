@@ -32,6 +32,11 @@ class Membership {
   // kUnreachable and no positions instead, and the caller must publish again afterwards.
   virtual void publish_positions(NodeState state, const Bands& bands) = 0;
 
+  // Returns the bands of `mask` that the node may now publish as active, which it must do at once.
+  // For syncing ones, every sibling first acknowledges that it no longer signs in this node's
+  // place. Until then the result is 0; the listeners are called when it is time to ask again.
+  virtual BandMask announce_activation(BandMask mask) = 0;
+
   // Signs and gossips the own record with a new sequence alone. The nodes that hand off chunks then
   // offer them to this node again.
   virtual void renew_record() = 0;
@@ -47,8 +52,8 @@ class Membership {
   virtual std::vector<RecordPtr> rank_nearest(Position target, size_t count,
                                               PositionSet set) const = 0;
   // Returns whether siblings that the table lacks, but that have called this node or that its peers
-  // list, would take its rank in the group of `target`. Under overload, up to two syncing ones
-  // count too.
+  // list, or announced activations, would take its rank in the group of `target`. Under overload,
+  // up to two syncing siblings count too.
   virtual bool may_be_outranked(Position target) const = 0;
   // Looks up `target` in the network, as GroupFinder::find_nearest does. The result includes this
   // node if it ranks. It works in every state.

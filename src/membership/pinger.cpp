@@ -138,6 +138,9 @@ wire::NodeCondition Pinger::get_own_condition() const {
   condition.set_is_starved(view_.health.is_starved());
   if (view_.dense_depth) condition.set_dense_depth(*view_.dense_depth);
   condition.set_nat_verdict(view_.nat_state);
+  condition.set_lacks_dialability_proof(view_.lacks_proof);
+  condition.set_activating_mask(view_.activating_mask.get_low_word());
+  condition.set_high_activating_mask(view_.activating_mask.encode_high_bytes());
   condition.set_is_self_check_stale(view_.get_time() - view_.self_check_pass_time >
                                     add_max_jitter(kSelfCheckInterval) + kProbeTimeout);
   return condition;

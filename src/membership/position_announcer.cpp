@@ -6,7 +6,29 @@ namespace {
 constexpr size_t kMinSiblingCountPerDial = 8;
 constexpr size_t kWindowSize = 128;
 
+Task<> count_call(Task<> call, size_t& pending_count, Condition& answered) {
+  co_await call;
+  --pending_count;
+  answered.notify_all();
+}
+
 }  // namespace
+
+// The answers to a burst would keep a node that lacks CPU time from serving its monitors.
+Task<> call_siblings(const LocalView& view, std::vector<RecordPtr> siblings,
+                     std::function<Task<>(RecordPtr)> call) {
+  std::ranges::shuffle(siblings, view.context.random);
+  Condition answered(view.context.loop);
+  size_t pending_count = 0;
+  TaskScope calls(view.context.loop);
+  for (RecordPtr& sibling : siblings) {
+    if (pending_count >= (view.health.is_overloaded() ? kWindowSize / 8 : kWindowSize))
+      co_await answered.wait_for(kRedialDelay);
+    ++pending_count;
+    calls.spawn(count_call(call(std::move(sibling)), pending_count, answered));
+  }
+  co_await calls.wait_for_all();
+}
 
 bool PositionAnnouncer::announce_record() {
   const RecordPtr record = view_.get_own_record();
@@ -37,26 +59,13 @@ bool PositionAnnouncer::announce_record() {
   return true;
 }
 
-// The answers to a burst would keep a node that lacks CPU time from serving its monitors.
 Task<> PositionAnnouncer::ping_siblings(std::vector<RecordPtr> siblings) {
-  std::ranges::shuffle(siblings, view_.context.random);
-  Condition answered(view_.context.loop);
-  size_t pending_count = 0;
-  TaskScope pings(view_.context.loop);
-  for (RecordPtr& sibling : siblings) {
-    if (pending_count >= (view_.health.is_overloaded() ? kWindowSize / 8 : kWindowSize))
-      co_await answered.wait_for(kRedialDelay);
-    ++pending_count;
-    pings.spawn(ping_sibling(std::move(sibling), pending_count, answered));
-  }
-  co_await pings.wait_for_all();
+  return call_siblings(view_, std::move(siblings),
+                       std::bind_front(&PositionAnnouncer::ping_sibling, this));
 }
 
-Task<> PositionAnnouncer::ping_sibling(RecordPtr sibling, size_t& pending_count,
-                                       Condition& answered) {
+Task<> PositionAnnouncer::ping_sibling(RecordPtr sibling) {
   std::ignore = co_await pinger_.ping_node(std::move(sibling), {.use_fresh_connection = false});
-  --pending_count;
-  answered.notify_all();
 }
 
 }  // namespace larkspur::membership

@@ -4,6 +4,10 @@
 
 namespace larkspur::membership {
 
+// Runs `call` for each of `siblings`, in random order and within a window.
+Task<> call_siblings(const LocalView& view, std::vector<RecordPtr> siblings,
+                     std::function<Task<>(RecordPtr)> call);
+
 // Sends a change of the own positions to every sibling over the kept connections. That takes a few
 // round trips, and half of the requests of gossip. A sibling that misses it compares its table.
 class PositionAnnouncer {
@@ -20,7 +24,7 @@ class PositionAnnouncer {
 
  private:
   Task<> ping_siblings(std::vector<RecordPtr> siblings);
-  Task<> ping_sibling(RecordPtr sibling, size_t& pending_count, Condition& answered);
+  Task<> ping_sibling(RecordPtr sibling);
 
   const LocalView& view_;
   Pinger& pinger_;

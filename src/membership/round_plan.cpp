@@ -20,7 +20,8 @@ const IpAddress& get_address(const RoundCandidate& candidate) {
 }  // namespace
 
 RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& own_address,
-                     bool prefers_v4, std::optional<TimePoint> max_contact_time) {
+                     bool prefers_v4, std::optional<TimePoint> max_contact_time,
+                     bool spares_silent_nodes) {
   prefer_candidates(candidates, 1,
                     [&](const auto& node) { return get_address(node).is_v4() == prefers_v4; });
   prefer_candidates(candidates, 1,
@@ -28,6 +29,8 @@ RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& ow
   // Nobody has verified that a node without positions is dialable.
   prefer_candidates(candidates, kMaxWitnessCount + 1,
                     [](const auto& node) { return node.record->has_positions(); });
+  prefer_candidates(candidates, kMaxWitnessCount + 1,
+                    [](const auto& node) { return !node.lacks_proof; });
   const auto is_neighbor = [&](const RoundCandidate& node) {
     return get_address(node).get_subnet() == own_address.get_subnet();
   };
@@ -55,7 +58,7 @@ RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& ow
     return std::tuple(plan.neighbor_subnet && is_neighbor(node), node.server_rank, distance);
   });
   // Without other witnesses, all nodes take turns, so that a filter of some addresses shows.
-  if (witnesses.empty() && !candidates.empty()) {
+  if (witnesses.empty() && !candidates.empty() && !spares_silent_nodes) {
     const auto oldest = std::ranges::min_element(candidates, {}, &RoundCandidate::contact_time);
     std::rotate(candidates.begin(), oldest, oldest + 1);
   }

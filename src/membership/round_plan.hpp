@@ -29,11 +29,14 @@ struct RoundCandidate {
   // Lower ranks are used first.
   uint64_t witness_rank = 0;
   uint64_t server_rank = 0;
+  bool lacks_proof = false;  // It needs its contacts to expire.
 };
 
 // Fills all of the plan but `failed_witnesses`. Without candidates, it has no servers. A contact
-// up to `max_contact_time` does not disqualify a witness, but the oldest are preferred.
+// up to `max_contact_time` does not disqualify a witness, but the oldest are preferred. With
+// `spares_silent_nodes`, the servers do not take turns, so that some contacts expire.
 RoundPlan plan_round(std::vector<RoundCandidate> candidates, const IpAddress& own_address,
-                     bool prefers_v4, std::optional<TimePoint> max_contact_time);
+                     bool prefers_v4, std::optional<TimePoint> max_contact_time,
+                     bool spares_silent_nodes);
 
 }  // namespace larkspur::membership

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "dht/group_finder.hpp"
+#include "membership/activation_announcer.hpp"
 #include "membership/admission_probe.hpp"
 #include "membership/delivery_service.hpp"
 #include "membership/detour_transport.hpp"
@@ -38,6 +39,7 @@ struct Router::Components {
         pinger(view, server),
         position_announcer(view, pinger),
         admission(view, pinger),
+        activation_announcer(view, pinger, admission),
         admission_probe(view, pinger),
         subnet_check(view, transport, admission, server),
         gossip(view, admission, server),
@@ -59,6 +61,8 @@ struct Router::Components {
   void connect_table();
   void connect_reachability();
   void connect_mutual_admission();
+  // Is called for each ping and each answer.
+  void handle_message(const RecordPtr& peer, const wire::NodeCondition& condition);
   void update_outbound_state();
   // Brings the own record in line with the self-check and the relays.
   void update_reachability();
@@ -77,6 +81,7 @@ struct Router::Components {
   Pinger pinger;
   PositionAnnouncer position_announcer;
   Admission admission;
+  ActivationAnnouncer activation_announcer;
   AdmissionProbe admission_probe;
   SubnetCheck subnet_check;
   Gossip gossip;
@@ -135,26 +140,34 @@ void Router::Components::connect_table() {
     view.report_sibling(record);
     admission.nominate_candidate(std::move(record), Admission::Source::kSelf);
   };
-  pinger.on_message = [this](const RecordPtr& peer, const wire::NodeCondition& condition) {
-    revocations.observe_count(peer, condition.revocation_count());
-    const uint64_t id_prefix = peer->id.get_prefix();
-    view.overloaded_peers.erase_key(id_prefix);
-    if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
-    if (view.find_peer(peer->id)) {
-      view.health.record_peer_condition(id_prefix, condition.is_overloaded());
-      if (condition.is_starved()) view.health.record_starvation();
-    }
-    view.undialable_peers.record_ping(*peer, condition.has_is_self_check_stale()
-                                                 ? std::optional(condition.is_self_check_stale())
-                                                 : std::nullopt);
-    if (view.is_outbound_blocked || !view.find_peer(peer->id)) update_outbound_state();
-    monitor.record_message(id_prefix);
-    discovery.record_dense_depth(*peer, condition);
-    witness.record_nat_state(*peer, condition.nat_verdict());
-  };
+  pinger.on_message = std::bind_front(&Components::handle_message, this);
   pinger.verify_subnet = std::bind_front(&SubnetCheck::verify_subnet, &subnet_check);
   pinger.on_subject_depth = [this](int depth) { discovery.record_subject_depth(depth); };
   pinger.on_table_mismatch = [this](RecordPtr peer) { discovery.compare_tables(std::move(peer)); };
+}
+
+void Router::Components::handle_message(const RecordPtr& peer,
+                                        const wire::NodeCondition& condition) {
+  revocations.observe_count(peer, condition.revocation_count());
+  const uint64_t id_prefix = peer->id.get_prefix();
+  view.overloaded_peers.erase_key(id_prefix);
+  if (condition.is_overloaded()) view.overloaded_peers.insert_key(id_prefix);
+  view.unproven_peers.erase_key(id_prefix);
+  if (condition.lacks_dialability_proof()) view.unproven_peers.insert_key(id_prefix);
+  if (view.find_peer(peer->id)) {
+    view.health.record_peer_condition(id_prefix, condition.is_overloaded());
+    if (condition.is_starved()) view.health.record_starvation();
+  }
+  view.undialable_peers.record_ping(*peer, condition.has_is_self_check_stale()
+                                               ? std::optional(condition.is_self_check_stale())
+                                               : std::nullopt);
+  if (view.is_outbound_blocked || !view.find_peer(peer->id)) update_outbound_state();
+  monitor.record_message(id_prefix);
+  const auto activating_mask =
+      BandMask::decode(condition.activating_mask(), condition.high_activating_mask());
+  view.record_activation(peer, activating_mask.value_or(0));
+  discovery.record_dense_depth(*peer, condition);
+  witness.record_nat_state(*peer, condition.nat_verdict());
 }
 
 void Router::Components::connect_reachability() {
@@ -326,6 +339,10 @@ void Router::publish_positions(NodeState state, const Bands& bands) {
   components_->view.own.set_positions(state, bands);
   // A node that withdraws all positions keeps its table, which it needs to hand off its chunks.
   if (!was_member && get_own_record()->has_positions()) components_->discovery.join_section();
+}
+
+BandMask Router::announce_activation(BandMask mask) {
+  return components_->activation_announcer.announce_activation(mask);
 }
 
 void Router::renew_record() {

@@ -51,6 +51,7 @@ class Router final : public Membership {
   std::string get_reachability_reason() const override;
   Result<> check_mutual_admission() const override;
   void publish_positions(NodeState state, const Bands& bands) override;
+  BandMask announce_activation(BandMask mask) override;
   void renew_record() override;
   bool has_complete_view() const override;
   AddressRange get_known_range() const override;

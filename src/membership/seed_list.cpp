@@ -63,15 +63,18 @@ uint64_t SeedList::get_witness_rank(const NodeRecord& record) const {
   return (~distance >> 63 << 63) | SeededRandom(distance)() >> 1;
 }
 
-void SeedList::expire_dials(Duration max_age) {
-  std::erase_if(dial_times_,
-                [&](const auto& dial) { return view_.get_time() - dial.second > max_age; });
+void SeedList::expire_dials(Duration max_age, Duration max_failed_age) {
+  std::erase_if(dial_times_, [&](const auto& dial) {
+    const auto& [address, time] = dial;
+    const bool has_failed = view_.context.transport.get_last_contact_time(address) < time;
+    return view_.get_time() - time > (has_failed ? max_failed_age : max_age);
+  });
 }
 
-bool SeedList::is_last_uncontacted(const IpAddress& address) const {
-  return !get_contact_time(address) && std::ranges::all_of(contacts_, [&](const Contact& contact) {
+size_t SeedList::count_other_uncontacted(const IpAddress& address) const {
+  return std::ranges::count_if(contacts_, [&](const Contact& contact) {
     const IpAddress& other = contact.record->endpoint.address;
-    return contact.has_failed || other == address || get_contact_time(other);
+    return !contact.has_failed && other != address && !get_contact_time(other);
   });
 }
 
@@ -116,7 +119,8 @@ std::vector<RoundCandidate> SeedList::list_round_candidates() const {
         view_.context.transport.is_connected(record->key) ? 0 : get_call_rank(*record) | 1;
     candidates.push_back(
         {record, get_contact_time(record->endpoint.address), get_witness_rank(*record),
-         is_bootstrap && contacts_.size() > kMaxWitnessCount + 3 ? UINT64_MAX : server_rank});
+         is_bootstrap && contacts_.size() > kMaxWitnessCount + 3 ? UINT64_MAX : server_rank,
+         view_.unproven_peers.contains(record->id.get_prefix())});
   };
   for (const Contact& contact : contacts_) {
     const RecordPtr peer = view_.find_peer(contact.record->id);

@@ -52,14 +52,15 @@ class SeedList {
   // calls, which open a NAT mapping even if they fail.
   void record_dial(const IpAddress& address) { dial_times_[address] = view_.get_time(); }
   bool has_dialled(const IpAddress& address) const { return dial_times_.contains(address); }
-  void expire_dials(Duration max_age);
+  // The transport's log lacks a dial that has failed, so that one has its own maximum age.
+  void expire_dials(Duration max_age, Duration max_failed_age);
   void record_request(const IpAddress& address) {
     has_unsolicited_request_ |= !has_dialled(address);
   }
   // Returns whether a request came from an address that this node had not dialled.
   bool has_unsolicited_request() const { return has_unsolicited_request_; }
-  // Returns whether no other usable contact is at an uncontacted address.
-  bool is_last_uncontacted(const IpAddress& address) const;
+  // Counts the usable contacts at uncontacted addresses other than `address`.
+  size_t count_other_uncontacted(const IpAddress& address) const;
 
   // Asks a peer, a contact or a bootstrap node for more contacts. Fails if none answers.
   // With `spares_witnesses`, a few uncontacted nodes stay so even if no other node answers.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/coverage_probe.hpp"
 #include "core/scope_exit.hpp"
 
@@ -63,13 +64,14 @@ SelfCheck::SelfCheck(LocalView& view, SeedList& seeds, RpcServer& server, Router
       options_(options),
       state_(view.get_time(), wire::NAT_VERDICT_UNKNOWN),
       witnessed_addresses_(view.context.loop, kMaxNatTimeout, dht::kMaxPeerCount),
+      declined_addresses_(view.context.loop, kMaxGracePeriod, dht::kMaxPeerCount),
       expedited_(view.context.loop),
       finished_(view.context.loop) {
   server.add_method(this, &SelfCheck::receive_nonce);
 }
 
-void SelfCheck::start_checks(wire::NatVerdict stored_nat) {
-  state_ = Dialability(view_.get_time(), stored_nat);
+void SelfCheck::start_checks(wire::NatVerdict stored_nat, bool lacks_proof) {
+  state_ = Dialability(view_.get_time(), stored_nat, lacks_proof);
   scope_.emplace(view_.context.loop).spawn(run_checks());
 }
 
@@ -111,14 +113,28 @@ std::string SelfCheck::get_reason() const {
 
 bool SelfCheck::permit_witness_dial(const IpAddress& caller, const IpAddress& target) {
   seeds_.record_request(caller);
+  if (reserve_witness(target)) return false;
   witnessed_addresses_.insert_key(boost::hash_value(target.bytes));
   // A request to an undialable node suggests that its firewall has opened. It must check before it
   // has contacted every possible witness.
   if (state_.is_undialable()) expedite_check();
   if (round_ != nullptr && round_->reserved_addresses.contains(target)) return false;
-  return !state_.is_probing() || seeds_.has_unsolicited_request() ||
-         view_.get_time() >= reservation_end_time_.value_or(TimePoint::max()) ||
-         !seeds_.is_last_uncontacted(target);
+  if (!state_.is_probing() || seeds_.has_unsolicited_request() || seeds_.get_contact_time(target))
+    return true;
+  // Where the nodes are few, all would wait for each other if each kept its witnesses.
+  if (seeds_.list_usable_records().size() > 2 * kMaxWitnessCount)
+    return seeds_.count_other_uncontacted(target) >= kFailureQuorum;
+  return view_.get_time() >= reservation_end_time_.value_or(TimePoint::max()) ||
+         seeds_.count_other_uncontacted(target) > 0;
+}
+
+// The other node needs a result too, and may have no other witness, so its next request is served.
+bool SelfCheck::reserve_witness(const IpAddress& address) {
+  if (!view_.lacks_proof || seeds_.get_contact_time(address)) return false;
+  const uint64_t hash = boost::hash_value(address.bytes);
+  if (declined_addresses_.contains(hash)) return false;
+  declined_addresses_.insert_key(hash);
+  return true;
 }
 
 bool SelfCheck::may_have_contacted(const IpAddress& address) const {
@@ -170,6 +186,7 @@ Task<> SelfCheck::run_checks() {
       if (result.skipped_count > 0) on_partial_pass();
     }
     view_.nat_state = state_.get_nat_state();
+    view_.lacks_proof = state_.is_dialable() && state_.lacks_proof();
     on_round();
     finished_.notify_all();
     // Handshakes are much of the routine work of a node that lacks CPU time.
@@ -195,14 +212,27 @@ Task<> SelfCheck::wait_for_next_check(Duration delay) {
 Task<RoundResult> SelfCheck::run_check() {
   // A dialable node calls many addresses, and only a call that is still dialling affects its
   // rounds.
-  seeds_.expire_dials(state_.is_dialable() ? kProbeTimeout : kMaxNatTimeout);
+  seeds_.expire_dials(
+      state_.is_dialable() ? kProbeTimeout : kMaxNatTimeout,
+      state_.is_dialable() && !state_.lacks_proof() ? kMinWitnessSilence : kMaxNatTimeout);
   RoundPlan plan = co_await prepare_plan();
   const auto options = state_.choose_options(plan, get_evidence());
   if (!options) co_return RoundResult();
-  RoundResult result = co_await run_round(std::move(plan), *options);
+  RoundResult result = co_await run_round(plan, *options);
   // The confirmation contacts two nodes, which an undecided node may still need as witnesses.
   Dialability next_state = state_;
   next_state.apply_round(result, get_evidence());
+  if (result.outcome == RoundOutcome::kUncontactedFailed &&
+      state_.get_nat_state() != wire::NAT_VERDICT_STATEFUL &&
+      next_state.get_nat_state() == wire::NAT_VERDICT_STATEFUL &&
+      result.remembered_nat != wire::NAT_VERDICT_STATEFUL &&
+      co_await is_filtered_after_contact(std::move(plan.servers), result.failed_witnesses)) {
+    record_coverage<"self_check.address_filter">();
+    // The fault can be that of a few witnesses, so for a member the admission probe decides.
+    const bool is_undecided = state_.is_dialable() && state_.get_failed_witnesses().empty();
+    result.outcome = is_undecided ? RoundOutcome::kUnproven : RoundOutcome::kFailed;
+    co_return result;
+  }
   if (!result.dialled_address || !next_state.is_dialable()) co_return result;
   if (co_await confirm_address(*result.dialled_address)) {
     confirmed_endpoint_ = Endpoint{*result.dialled_address, get_checked_endpoint().port};
@@ -210,6 +240,26 @@ Task<RoundResult> SelfCheck::run_check() {
     co_return RoundResult();
   }
   co_return result;
+}
+
+Task<bool> SelfCheck::is_filtered_after_contact(std::vector<RecordPtr> servers,
+                                                std::vector<RecordPtr> witnesses) {
+  // A second round has no quorum with one witness.
+  if (witnesses.size() < 2) co_return false;
+  witnesses.resize(std::min(witnesses.size(), kFailureQuorum));
+  // The first packet opens the NAT, so no answer is needed.
+  wire::ListContactsRequest request;
+  request.set_sender_record(view_.get_own_record()->encoded);
+  std::vector<Task<Result<Reply<wire::ListContactsResponse>>>> calls;
+  calls.reserve(witnesses.size());
+  for (const RecordPtr& witness : witnesses) {
+    calls.push_back(call_rpc(view_.context.transport, get_destination(*witness), request,
+                             {.timeout = kSeedHedgeDelay + view_.health.get_path_delay()}));
+  }
+  co_await gather(view_.context.loop, std::move(calls));
+  RoundPlan plan{.servers = std::move(servers), .failed_witnesses = std::move(witnesses)};
+  const RoundResult result = co_await run_round(std::move(plan), {});
+  co_return result.outcome == RoundOutcome::kFailed && !is_stall(result.failure);
 }
 
 Task<RoundPlan> SelfCheck::prepare_plan() {
@@ -232,10 +282,10 @@ Task<RoundPlan> SelfCheck::prepare_plan() {
 RoundPlan SelfCheck::make_plan() const {
   // Every peer can dial IPv4.
   const IpAddress address = options_.advertised_endpoint.value_or(options_.listen_endpoint).address;
-  // A node that has been dialable needs no proof, so it uses any witness that a new NAT may stop.
+  // A node that has a proof needs no other, so it uses any witness that a new NAT may stop.
   std::optional<TimePoint> max_contact_time;
-  if (state_.get_nat_state() == wire::NAT_VERDICT_ABSENT)
-    max_contact_time = view_.get_time() - kMaxNatTimeout / 5;
+  if (state_.get_nat_state() == wire::NAT_VERDICT_ABSENT && !state_.lacks_proof())
+    max_contact_time = view_.get_time() - kMinWitnessSilence;
   std::vector<RoundCandidate> candidates = seeds_.list_round_candidates();
   // One failure ends a round of an undialable node, so one faulty witness must not be in each.
   for (RoundCandidate& candidate : candidates) {
@@ -243,8 +293,9 @@ RoundPlan SelfCheck::make_plan() const {
         candidate.record->id == last_failure_.failed_witnesses.back()->id)
       candidate.witness_rank = UINT64_MAX;
   }
-  RoundPlan plan = plan_round(std::move(candidates), view_.get_own_record()->endpoint.address,
-                              address.is_v4() || address.is_unspecified(), max_contact_time);
+  RoundPlan plan =
+      plan_round(std::move(candidates), view_.get_own_record()->endpoint.address,
+                 address.is_v4() || address.is_unspecified(), max_contact_time, view_.lacks_proof);
   for (const RecordPtr& witness : state_.get_failed_witnesses()) {
     if (!view_.revocations.is_revoked(witness->id)) plan.failed_witnesses.push_back(witness);
   }

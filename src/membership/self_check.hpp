@@ -20,8 +20,8 @@ class SelfCheck {
   // Is called after a round in which one witness passed, but an earlier one did not.
   std::function<void()> on_partial_pass = [] {};
 
-  // Checks now and then periodically. `stored_nat` is that of the previous process.
-  void start_checks(wire::NatVerdict stored_nat);
+  // Checks now and then periodically. The arguments are those of the previous process.
+  void start_checks(wire::NatVerdict stored_nat, bool lacks_proof);
   // Cancels a running check, and checks now. Has no effect unless the checks have started.
   void restart_checks();
   void stop_checks() { scope_.reset(); }
@@ -61,9 +61,15 @@ class SelfCheck {
 
   // Returns whether the node is a dialable sibling, and has never been in the complete table.
   bool is_newcomer(const NodeRecord& node) const;
+  // Returns whether a node that lacks a proof keeps silent toward `address`, to get one from there.
+  bool reserve_witness(const IpAddress& address);
   Task<> run_checks();
   Task<> wait_for_next_check(Duration delay);
   Task<RoundResult> run_check();
+  // Contacts `witnesses`, which opens a stateful NAT to them, and has them dial this node again.
+  // Returns whether they still fail, so that a NAT is not the cause.
+  Task<bool> is_filtered_after_contact(std::vector<RecordPtr> servers,
+                                       std::vector<RecordPtr> witnesses);
   Task<RoundPlan> prepare_plan();
   RoundPlan make_plan() const;
   Task<RoundResult> run_round(RoundPlan plan, RoundOptions options);
@@ -88,6 +94,7 @@ class SelfCheck {
   // Until then a joining node does not dial its last uncontacted witness. Set once a node answers.
   std::optional<TimePoint> reservation_end_time_;
   dht::ExpiringSet witnessed_addresses_;  // Hashes of those dialled for the checks of other nodes.
+  dht::ExpiringSet declined_addresses_;   // Hashes of those that reserve_witness has kept.
   RoundOutcome last_outcome_ = RoundOutcome::kInconclusive;
   Condition expedited_;
   Condition finished_;

@@ -40,7 +40,7 @@ Task<> SnapshotWriter::run() {
   if (!loaded && loaded.error().code != ErrorCode::kNotFound) {
     spdlog::warn("starting without the stored list of nodes: {}", loaded.error().message);
   }
-  self_check_.start_checks(stored_nat_);
+  self_check_.start_checks(stored_nat_, lacks_proof_);
   // The list changes fast after a start and slowly later.
   for (Backoff backoff = kSnapshotBackoff;;) {
     if (self_check_.get_state().get_nat_state() == stored_nat_) {
@@ -71,6 +71,7 @@ Task<Result<>> SnapshotWriter::load_state() {
   }
   view_.own.supersede_record(state.own_record());
   revocations_.extend_list(state.revocations());
+  lacks_proof_ = state.lacks_dialability_proof();
   if (wire::NatVerdict_IsValid(state.nat_verdict())) stored_nat_ = state.nat_verdict();
   co_return Result<>();
 }
@@ -86,6 +87,7 @@ wire::RoutingSnapshot SnapshotWriter::make_state() const {
   for (const RecordPtr& peer : recovery_.get_evicted_peers())
     state.add_evicted_records(peer->encoded);
   state.set_nat_verdict(stored_nat_);
+  state.set_lacks_dialability_proof(self_check_.get_state().lacks_proof());
   state.set_own_record(view_.get_own_record()->encoded);
   for (const wire::Signed& revocation : view_.revocations.get_envelopes()) {
     *state.add_revocations() = revocation;

@@ -33,6 +33,7 @@ class SnapshotWriter {
   PartitionRecovery& recovery_;
   StateStore& store_;
   wire::NatVerdict stored_nat_ = wire::NAT_VERDICT_UNKNOWN;
+  bool lacks_proof_ = false;  // As the previous process stored it.
   Condition woken_;
   TaskScope scope_;
 };

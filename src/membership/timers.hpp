@@ -17,6 +17,11 @@ inline constexpr Duration kSlowRelayGracePeriod = 100s;
 // How long a node remembers an eviction, or that its address comes from a pool.
 inline constexpr Duration kHistoryLifetime = 1h;
 inline constexpr Duration kMaxNatTimeout = 10min;
+// After this time without a contact, a witness can reveal a new NAT with a usual timeout.
+inline constexpr Duration kMinWitnessSilence = 2min;
+// How long an announced activation ranks without news of its node. That awaits the acknowledgements
+// for kMaxGracePeriod, and uses them within kMaxFailureDetectionTime.
+inline constexpr Duration kActivationLifetime = 2 * kMaxGracePeriod;
 
 // The intervals of routine requests. Jitter only shortens those of probes.
 inline constexpr Duration kAdmissionInterval = 80ms;

@@ -208,10 +208,12 @@ void BandController::advance_catch_up() {
       !context_.membership.has_complete_view())
     return;
 
-  const BandMask ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
+  BandMask ready_mask = pending_mask_ & ~reconciler_.compute_pending_mask();
   const bool is_batch_due = ready_mask == pending_mask_ ||
                             context_.get_time() - activation_time_ >= kPartialActivationInterval;
   if (ready_mask == 0 || !is_batch_due) return;
+  ready_mask = context_.membership.announce_activation(ready_mask);
+  if (ready_mask == 0) return;
   pending_mask_ &= ~ready_mask;
   bands_.active_mask |= ready_mask;
   bands_.syncing_mask &= ~ready_mask;

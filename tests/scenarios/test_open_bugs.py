@@ -30,8 +30,6 @@ KNOWN_FAILED_CHECKS = {
 KNOWN_VIOLATIONS = {
     "bandwidth-short-mixed --seed 2": "repair takes at most 1.5 times the bandwidth bound",
     "overload-churn --seed 1": "the worst overloaded window has 80% of the peak goodput",
-    "random-parameters --seed 8894": "released 1 positions because the disk is nearly full",
-    "tiny-network --seed 9106": "with 16 active positions at 11.0.6.1:7000: ",
 }
 
 

@@ -14,7 +14,6 @@ DETECTION_TIMEOUT_S = 150
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_node_goes_direct_after_false_nat_verdict(stack, directory):
     network = start_network(stack, directory, 12)
     node = network.add_node(starts=False)
