@@ -5,7 +5,9 @@
 namespace larkspur::transport {
 namespace {
 
-constexpr Duration kMinBlockedDuration = 4s;
+// A witness gives up after 5 s. The last packet of its TCP handshake carries the ClientHello, so a
+// firewall that drops that also delays the accept until a retransmission, by 1 s or more.
+constexpr Duration kMinBlockedDuration = 2s;
 
 }  // namespace
 

@@ -60,6 +60,18 @@ TEST_F(ListenerTest, ClosesConnectionOnInvalidFrames) {
   EXPECT_THAT(send_heartbeat(), succeeds());
 }
 
+TEST_F(ListenerTest, CountsHandshakeAsBlockedOnlyAfterSecondsWithoutBytes) {
+  start_server();
+  for (const Duration duration : {Duration(0s), Duration(2500ms)}) {
+    auto peer = open_silent_peer();
+    ASSERT_TRUE(wait_for_connection_count(1));
+    run_for(duration);
+    peer.reset();
+    ASSERT_TRUE(wait_for_connection_count(0));
+    EXPECT_EQ(server->get_statistics().blocked_handshake_count, duration > 0s ? 1 : 0);
+  }
+}
+
 TEST_F(ListenerTest, ReadsTheBytesOfAnUnfinishedFrameAfterADelay) {
   start_server();
   const auto peer = connect_raw_peer();
