@@ -55,6 +55,7 @@ struct ConnectionFaults {
   bool is_cut_from_nodes = false;
   // The ledger's answers to this many further appends of a catalog record are lost.
   int lost_append_answer_count = 0;
+  bool drops_appends = false;
 };
 
 class FaultyTransport final : public ForwardingTransport {
@@ -72,6 +73,8 @@ class FaultyTransport final : public ForwardingTransport {
     const auto sync = parse_message<wire::SyncCatalogRequest>(request.body);
     const bool is_append = method == Rpc<wire::SyncCatalogRequest>::kMethod && sync &&
                            (sync->is_conditional() || !sync->team_ciphertext().empty());
+    if (is_append && faults_.drops_appends)
+      co_return make_error(ErrorCode::kTimeout, "the request is lost");
     auto result =
         co_await ForwardingTransport::call(destination, method, std::move(request), options);
     if (!is_append || faults_.lost_append_answer_count == 0) co_return result;

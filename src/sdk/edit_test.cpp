@@ -32,6 +32,8 @@ class EditTest : public AccountTest {
   }
   // Ends the Account, as a crash would, once the move has paid for its manifest.
   void interrupt_move(const std::string& source, const std::string& destination) {
+    // The manifest's chunks can all be saved at once, and the append then follows at that instant.
+    laptop.transports.faults.drops_appends = true;
     {
       const auto job = laptop.account->create_job();
       const auto count_saved_chunks = [&] {
@@ -42,6 +44,7 @@ class EditTest : public AccountTest {
       task.start();
       EXPECT_TRUE(world.run_until([&] { return count_saved_chunks() > earlier_count; }, 1min, 1ms));
     }
+    laptop.transports.faults = {};
     laptop.open_account();
     EXPECT_THAT(list_uploads(laptop).unfinished, testing::SizeIs(1));
   }
