@@ -272,13 +272,13 @@ Task<Result<>> Catalog::fetch_missing_records(Job& job) {
 }
 
 std::set<ChunkAddress> Catalog::list_missing_records() const {
-  std::set<ChunkAddress> addresses = log_->get_absent_addresses();
+  std::set<ChunkAddress> addresses = log_->list_absent_addresses();
   std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
   return addresses;
 }
 
 std::set<ChunkAddress> Catalog::list_unknown_entries() const {
-  std::set<ChunkAddress> addresses = log_->get_absent_addresses();
+  std::set<ChunkAddress> addresses = log_->list_absent_addresses();
   addresses.merge(index_.list_undecrypted_entries());
   return addresses;
 }
@@ -390,6 +390,15 @@ Task<Result<>> Catalog::append_control_record(
 
 Result<> Catalog::check_listing() const {
   RETURN_IF_ERROR(indexing_);
+  if (const auto& address = log_->get_untraced_address();
+      address && !index_.is_loss_accepted(*address)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "uploads may be missing or outdated: the ledger was restored while many nodes were absent, "
+        "and only those may have the latest records of the catalog; wait for them, or run "
+        "`larkspur ls` on the account's other computers and then `larkspur repair --all "
+        "--accept-lost-records`; links still work");
+  }
   if (const size_t missing_count = list_missing_records().size(); missing_count > 0) {
     return make_error(
         ErrorCode::kUnavailable,

@@ -31,6 +31,13 @@ void submit_record(StateDatabase& state, const std::string& value, bool is_at_le
   });
 }
 
+// If this write is lost, a later command stores the chunk again.
+void submit_replicated_address(StateDatabase& state, const ChunkAddress& address) {
+  state.submit_mutation([address](Database& database) {
+    return database.execute("INSERT OR IGNORE INTO replicated_records VALUES (?)", {address});
+  });
+}
+
 // The catalog entries of a home of version 1 are valid records, but SQL cannot compute addresses.
 Result<> migrate_entries(Database& database) {
   std::vector<std::string> values;
@@ -80,6 +87,12 @@ Result<> CatalogLog::read_home(Database& database) {
           addresses_at_ledger_.insert(*address);
         }
       });
+}
+
+std::set<ChunkAddress> CatalogLog::list_absent_addresses() const {
+  std::set<ChunkAddress> addresses = absent_addresses_;
+  if (untraced_address_) addresses.insert(*untraced_address_);
+  return addresses;
 }
 
 bool CatalogLog::add_record(const ChunkAddress& address, const std::string& value) {
@@ -176,7 +189,20 @@ Task<Result<>> CatalogLog::append_record(Job& job, std::string value) {
   co_return {};
 }
 
+Task<Result<>> CatalogLog::replicate_roster(Job& job) {
+  const Team* team = job.get_session().get_team();
+  if (team == nullptr || records_.empty()) co_return {};
+  const ChunkAddress id =
+      compute_chunk_address(fmt::format("roster {}", team->get_roster().version()));
+  if (replicated_addresses_.contains(id)) co_return {};
+  CO_ASSIGN_OR_RETURN(const bool is_stored, co_await store_roster_on_nodes(job));
+  replicated_addresses_.insert(id);
+  if (is_stored) submit_replicated_address(job.get_state(), id);
+  co_return {};
+}
+
 Task<Result<>> CatalogLog::replicate_record(Job& job, ChunkAddress address) {
+  CO_RETURN_IF_ERROR(co_await replicate_roster(job));
   if (!unused_proofs_.contains(address))
     CO_RETURN_IF_ERROR(co_await append_record(job, records_.at(address)));
   wire::Signed proof = std::move(unused_proofs_.extract(address).mapped());
@@ -200,10 +226,7 @@ Task<Result<>> CatalogLog::store_record(Job& job, ChunkAddress address, wire::Si
   replicated_addresses_.insert(address);
   unused_proofs_.erase(address);
   appended_addresses_.erase(address);
-  // If this write is lost, a later command stores the record again.
-  job.get_state().submit_mutation([address](Database& database) {
-    return database.execute("INSERT OR IGNORE INTO replicated_records VALUES (?)", {address});
-  });
+  submit_replicated_address(job.get_state(), address);
   co_return {};
 }
 
@@ -226,6 +249,8 @@ Task<Result<>> CatalogLog::replicate_backlog(Job& job, std::set<ChunkAddress> ad
     return replicated_addresses_.contains(address);
   });
   EventLoop& loop = job.get_loop();
+  // A record's proof tells a restored ledger of the roster, so the roster is stored first.
+  CO_RETURN_IF_ERROR(co_await run_with_timeout(loop, kBacklogStoreTimeout, replicate_roster(job)));
   Result<> outcome;
   for (bool has_progress = true; has_progress && !addresses.empty();) {
     std::vector<Task<Result<>>> stores;
@@ -271,6 +296,7 @@ Task<Result<wire::SyncCatalogResponse>> CatalogLog::exchange_records(
     has_more = page.has_more();
     roster_version_ = page.roster_version();
     ledger_unix_time_s_ = page.unix_time_s();
+    untraced_address_ = ChunkAddress::from_bytes(page.untraced_address());
     CO_RETURN_IF_ERROR(co_await apply_page(job, std::move(page)));
   }
   co_await fetch_absent_records(job);

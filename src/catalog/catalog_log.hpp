@@ -21,8 +21,10 @@ class CatalogLog {
   Records take_new_records() { return std::exchange(new_records_, {}); }
   // With these keys, a record whose group does not answer is stored as another variant.
   void set_catalog_keys(std::vector<CipherKey> keys) { catalog_keys_ = std::move(keys); }
-  // Returns the records of which only the address is known.
-  const std::set<ChunkAddress>& get_absent_addresses() const { return absent_addresses_; }
+  // Returns the records of which only the address is known, and get_untraced_address.
+  std::set<ChunkAddress> list_absent_addresses() const;
+  // See wire::SyncCatalogResponse.
+  const std::optional<ChunkAddress>& get_untraced_address() const { return untraced_address_; }
 
   const std::set<ChunkAddress>& get_replicated_addresses() const { return replicated_addresses_; }
   // Returns that of its last answer, or 0.
@@ -66,6 +68,8 @@ class CatalogLog {
   Task<Result<bool>> append_team_record(Job& job, std::string ciphertext,
                                         std::string latest_record);
   Task<Result<>> apply_page(Job& job, wire::SyncCatalogResponse page);
+  // Stores the copy of a team's roster on the nodes, unless this home has done so.
+  Task<Result<>> replicate_roster(Job& job);
   Task<Result<>> store_record(Job& job, ChunkAddress address, wire::Signed proof);
   Task<Result<wire::Signed>> fetch_proof(Job& job, std::string value);
   Task<Result<>> store_backlog_record(Job& job, ChunkAddress address);
@@ -78,10 +82,12 @@ class CatalogLog {
   Records records_;
   Records new_records_;
   std::set<ChunkAddress> absent_addresses_;
+  std::optional<ChunkAddress> untraced_address_;
   // The absent records that the nodes were asked for since the last `synchronize` began.
   std::set<ChunkAddress> requested_addresses_;
-  std::set<ChunkAddress> addresses_at_ledger_;   // Of the records that the ledger has intact.
-  std::set<ChunkAddress> replicated_addresses_;  // For which this home has seen receipts.
+  std::set<ChunkAddress> addresses_at_ledger_;  // Of the records that the ledger has intact.
+  // The records for which this home has seen receipts, and an id for each such roster.
+  std::set<ChunkAddress> replicated_addresses_;
   std::map<ChunkAddress, wire::Signed> unused_proofs_;
   std::set<ChunkAddress> appended_addresses_;  // Until the nodes have them.
   int64_t ledger_unix_time_s_ = 0;

@@ -1,6 +1,7 @@
 #include "catalog/record_storage.hpp"
 
 #include "core/async.hpp"
+#include "rpc/team_rpc.hpp"
 
 namespace larkspur {
 namespace {
@@ -41,7 +42,32 @@ Task<Result<>> store_other_variant(Job& job, const std::vector<std::string>& var
   }
 }
 
+Task<Result<wire::GetTeamResponse>> fetch_roster_copy(Job& job, uint32_t variant) {
+  wire::GetTeamRequest request;
+  request.set_team_account(job.get_session().get_team()->get_roster().team());
+  request.set_copy_variant(variant);
+  return job.call_ledger(std::move(request));
+}
+
+Task<Result<wire::Signed>> fetch_roster_proof(Job& job, std::string roster_copy) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_roster_copy(job, roster_copy.back()));
+  if (response.roster_copy() == roster_copy) co_return response.copy_proof();
+  co_return make_error(ErrorCode::kBusy, "an owner has changed the team meanwhile");
+}
+
 }  // namespace
+
+Task<Result<bool>> store_roster_on_nodes(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto response, co_await fetch_roster_copy(job, 0));
+  if (response.roster_copy().empty()) co_return false;
+  std::vector<std::string> variants(kRosterCopyVariantCount, response.roster_copy());
+  for (size_t variant = 0; variant < variants.size(); ++variant)
+    variants[variant].back() = static_cast<char>(variant);
+  CO_RETURN_IF_ERROR(
+      co_await store_record_on_nodes(job, std::move(variants), response.copy_proof(),
+                                     std::bind_front(fetch_roster_proof, std::ref(job))));
+  co_return true;
+}
 
 Task<Result<>> store_record_on_nodes(Job& job, std::vector<std::string> variants,
                                      wire::Signed proof, RecordAppender append_record) {

@@ -12,4 +12,8 @@ using RecordAppender = std::function<Task<Result<wire::Signed>>(std::string valu
 Task<Result<>> store_record_on_nodes(Job& job, std::vector<std::string> variants,
                                      wire::Signed proof, RecordAppender append_record);
 
+// Stores the copy of the roster of the job's team in the same way. Returns false if the ledger
+// gives the team none.
+Task<Result<bool>> store_roster_on_nodes(Job& job);
+
 }  // namespace larkspur

@@ -1,12 +1,16 @@
 #include "ledger/absence_check.hpp"
 
 #include "core/async.hpp"
+#include "ledger/accounting/node_scan.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "rpc/possession.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
 constexpr CallOptions kChallengeOptions{.timeout = 8s, .priority = Priority::kClient};
+// After this time, repair has brought a running node's chunk to the group that a census asks.
+constexpr Duration kRepairDuration = 10min;
 
 using Answer = Result<Reply<wire::ProvePossessionResponse>>;
 
@@ -14,35 +18,60 @@ bool is_denial(const Answer& answer) {
   return !answer && answer.error().is_answer && answer.error().code == ErrorCode::kUnavailable;
 }
 
-// Returns `present_nodes`, and the other known nodes that were not yet offline at `time`.
-std::vector<RecordPtr> list_candidates(const Census& census,
-                                       const std::vector<RecordPtr>& present_nodes,
-                                       TimePoint time) {
-  std::vector<RecordPtr> candidates = census.list_known_nodes();
-  std::erase_if(candidates, [&](const RecordPtr& record) {
-    return census.find_failure_time(record->id).value_or(time) < time ||
-           std::ranges::count(present_nodes, record->id, &NodeRecord::id) > 0;
-  });
-  candidates.insert(candidates.end(), present_nodes.begin(), present_nodes.end());
-  return candidates;
+// Returns the nodes of `section` that can have `chunk` although no census has seen a copy, or
+// nullopt if the ledger tables cannot exclude that it was saved.
+Result<std::optional<std::set<NodeId>>> list_possible_holders(sql::Connection& connection,
+                                                              const RequiredChunk& chunk,
+                                                              AddressRange section) {
+  ASSIGN_OR_RETURN(const accounting::ScanState scan, accounting::get_scan_state(connection));
+  if (chunk.record_unix_time_s < scan.recovery_unix_time_s) return std::nullopt;
+  ASSIGN_OR_RETURN(const auto payments, accounting::find_payments(connection, {&chunk.address, 1}));
+  const auto payment = payments.find(chunk.address);
+  // An unchanged client saves a team's manifest at the expense of that team.
+  if (payment == payments.end() || payment->second.payer != chunk.team) return std::set<NodeId>();
+  if (payment->second.unconfirmed_journal_id == 0) return std::nullopt;
+  constexpr std::string_view kQuery = R"(
+    SELECT node_id FROM nodes
+    WHERE node_id >= $1 AND node_id <= $2 AND has_departed = 0 AND registration_unix_time_s <= $3
+      AND (failure_unix_time_s = 0 OR failure_unix_time_s >= $3) AND last_seen_unix_time_s < $4)";
+  const std::string suffix(NodeId::kSize - sizeof(Position), '\xff');
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          kQuery, {sql::Blob{encode_big_endian(section.first)},
+                   sql::Blob{encode_big_endian(section.get_last()) + suffix},
+                   chunk.record_unix_time_s, chunk.record_unix_time_s + kRepairDuration / 1s}));
+  std::set<NodeId> ids;
+  for (const sql::Row& row : rows) ids.insert(row[0].get_id<NodeId>());
+  return ids;
 }
 
 }  // namespace
 
-Task<bool> is_chunk_absent(const Context& context, const Census& census, ChunkAddress address,
-                           TimePoint save_time) {
+Task<bool> is_chunk_absent(const Context& context, SnapshotPtr snapshot, RequiredChunk chunk) {
   const NetworkParameters& parameters = context.get_parameters();
-  const auto present_nodes =
-      co_await context.finder.find_nearest(address, parameters.get_copy_count());
-  if (!present_nodes) co_return false;
-  std::vector<RecordPtr> nodes =
-      rank_nodes(list_candidates(census, *present_nodes, save_time), address.get_prefix(),
-                 parameters.group_size, parameters.failure_domain);
-  const size_t member_count = nodes.size();
-  for (const RecordPtr& record : *present_nodes) {
-    if (std::ranges::count(nodes, record) == 0) nodes.push_back(record);
+  const auto holders =
+      co_await context.finder.find_nearest(chunk.address, parameters.get_copy_count());
+  if (!snapshot || !holders) co_return false;
+  int section_depth = parameters.section_depth;
+  for (const RecordPtr& record : *holders) {
+    section_depth =
+        std::min({section_depth, get_section(*record).prefix_length,
+                  std::countl_zero(record->id.get_prefix() ^ chunk.address.get_prefix())});
   }
-  const auto request = make_possession_request(address, context.random);
+  auto listing = co_await context.read_database(
+      list_possible_holders, chunk,
+      AddressRange::from_prefix(chunk.address.get_prefix(), section_depth));
+  if (!listing || !*listing) co_return false;
+  std::set<NodeId>& possible_holders = **listing;
+
+  std::vector<RecordPtr> nodes = *holders;
+  for (const NodeId& id : possible_holders) {
+    RecordPtr record = snapshot->find_record(id);
+    if (record && std::ranges::count(*holders, id, &NodeRecord::id) == 0)
+      nodes.push_back(std::move(record));
+  }
+  const auto request = make_possession_request(chunk.address, context.random);
   std::vector<Task<Answer>> calls;
   calls.reserve(nodes.size());
   for (const RecordPtr& record : nodes) {
@@ -50,16 +79,16 @@ Task<bool> is_chunk_absent(const Context& context, const Census& census, ChunkAd
         call_rpc(context.transport, get_destination(*record), request, kChallengeOptions));
   }
   const std::vector<Answer> answers = co_await gather(context.loop, std::move(calls));
-  size_t denial_count = 0;
+  size_t denial_count = 0;  // In today's close group.
   for (size_t rank = 0; rank < answers.size(); ++rank) {
     // A copy that cannot be read now may be readable later.
     if (answers[rank] || answers[rank].error().code == ErrorCode::kIoError) co_return false;
-    // A node that has joined or returned since `save_time` knows nothing of that time.
-    if (rank < member_count && is_denial(answers[rank]) &&
-        census.is_online_since(nodes[rank]->id, save_time))
-      ++denial_count;
+    if (!is_denial(answers[rank])) continue;
+    possible_holders.erase(nodes[rank]->id);
+    if (rank < std::min<size_t>(holders->size(), parameters.group_size)) ++denial_count;
   }
-  co_return std::cmp_greater_equal(denial_count, parameters.get_majority());
+  co_return std::cmp_greater_equal(denial_count, parameters.get_majority()) &&
+      std::cmp_less(possible_holders.size(), parameters.get_majority());
 }
 
 }  // namespace larkspur::ledger

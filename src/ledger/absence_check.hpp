@@ -1,14 +1,21 @@
 #pragma once
 
-#include "ledger/census.hpp"
+#include "ledger/context.hpp"
+#include "ledger/node_snapshot.hpp"
 
 namespace larkspur::ledger {
 
-// Returns whether the chunk `address` was not saved at `save_time`: no node claims a copy, and a
-// majority of the close group of that time has been online since and denies having one. A saved
-// chunk has the receipts of another majority, so an outage of its holders gives false. So does a
-// `save_time` before this process's first census.
-Task<bool> is_chunk_absent(const Context& context, const Census& census, ChunkAddress address,
-                           TimePoint save_time);
+// A chunk that a record of a team needs.
+struct RequiredChunk {
+  AccountId team;
+  ChunkAddress address;
+  int64_t record_unix_time_s = 0;
+};
+
+// Returns whether `chunk` was not saved at the time of its record: the team has not paid for it, or
+// the ledger has never seen a copy, and fewer than a majority of a group can have one unnoticed. A
+// saved chunk has the receipts of a majority, so an outage of its holders gives false. So does a
+// record from before a restore without the log. `snapshot` may be null.
+Task<bool> is_chunk_absent(const Context& context, SnapshotPtr snapshot, RequiredChunk chunk);
 
 }  // namespace larkspur::ledger

@@ -88,7 +88,7 @@ Task<Result<>> Auditor::audit_payment(accounting::StoredPayment payment) {
   CO_RETURN_IF_ERROR(co_await registry_.adopt_certificates(std::move(records)));
   CO_ASSIGN_OR_RETURN(accounting::AuditReport report,
                       co_await challenge_holders(context_, payment.address, holders));
-  if (report.health == accounting::ChunkHealth::kMissing && payment.unconfirmed_journal_id != 0) {
+  if (report.health == accounting::ChunkHealth::kMissing && !payment.is_known_as_sent()) {
     co_return make_error(ErrorCode::kNotFound, "its payer has not sent it");
   }
   // While the holders are syncing, all copies may still be on earlier ones.

@@ -3,57 +3,16 @@
 #include "core/hash.hpp"
 #include "ledger/accounting/catalog.hpp"
 #include "ledger/accounting/catalog_leases.hpp"
+#include "ledger/accounting/node_scan.hpp"
+#include "ledger/catalog_proof.hpp"
+#include "ledger/roster_copy.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
 using accounting::OwnedRecord;
 
-constexpr size_t kNonceSize = 16;
-
-// Encrypts or decrypts, so that nodes cannot tell which records have the same owner.
-std::string apply_key_stream(const Context& context, const std::string& nonce, std::string bytes) {
-  std::string key_stream;
-  while (key_stream.size() < bytes.size()) {
-    key_stream += compute_hmac(context.key_pair.seed.get_view(),
-                               fmt::format("catalog owner{}{}", nonce, key_stream.size()))
-                      .get_view();
-  }
-  std::ranges::transform(bytes, key_stream, bytes.begin(), std::bit_xor<char>());
-  return bytes;
-}
-
-wire::Signed sign_proof(const Context& context, const OwnedRecord& record) {
-  wire::AccountKey owner;
-  owner.set_account(record.owner.account.key.to_bytes());
-  owner.set_public_key(record.owner.public_key.to_bytes());
-  owner.set_generation(record.owner.generation);
-  owner.set_roster_version(record.roster_version);
-  owner.set_record_sequence(record.sequence);
-  const std::string nonce = context.random.generate_bytes(kNonceSize);
-  wire::PaymentProof proof;
-  proof.set_address(record.address.to_bytes());
-  proof.set_unix_time_s(context.get_unix_seconds());
-  proof.set_sealed_catalog_owner(nonce +
-                                 apply_key_stream(context, nonce, owner.SerializeAsString()));
-  return context.get_codec().sign(context.key_pair, proof);
-}
-
-Result<OwnedRecord> verify_proof(const Context& context, const wire::Signed& envelope) {
-  ASSIGN_OR_RETURN(const auto proof,
-                   context.get_codec().verify_from_ledger<wire::PaymentProof>(envelope));
-  const std::string nonce = proof.sealed_catalog_owner().substr(0, kNonceSize);
-  ASSIGN_OR_RETURN(const auto owner,
-                   parse_message<wire::AccountKey>(apply_key_stream(
-                       context, nonce, proof.sealed_catalog_owner().substr(nonce.size()))));
-  OwnedRecord record{.owner = {.generation = owner.generation()},
-                     .roster_version = owner.roster_version(),
-                     .sequence = owner.record_sequence()};
-  ASSIGN_OR_RETURN(record.owner.account.key, parse_id<PublicKey>(owner.account(), "account"));
-  ASSIGN_OR_RETURN(record.owner.public_key, parse_id<PublicKey>(owner.public_key(), "public_key"));
-  ASSIGN_OR_RETURN(record.address, parse_id<ChunkAddress>(proof.address(), "address"));
-  return record;
-}
+constexpr Duration kRecoveryCacheDuration = 1s;
 
 }  // namespace
 
@@ -78,6 +37,8 @@ Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
                                                     request.lease_id(), request.releases_lease(),
                                                     context_.get_unix_seconds()));
   }
+  // This precedes the transaction too, which so has the records of each node that is scanned.
+  CO_ASSIGN_OR_RETURN(const int64_t recovery_unix_time_s, co_await find_incomplete_recovery());
   const Amount floor = context_.get_parameters().price_floor;
   const accounting::TeamSigner signer{context_.get_codec(), context_.key_pair,
                                       context_.get_unix_seconds()};
@@ -88,11 +49,28 @@ Task<Result<wire::SyncCatalogResponse>> CatalogService::sync_catalog(
                                                    request, signer, floor);
   CO_ASSIGN_OR_RETURN(accounting::CatalogSync sync, co_await transaction);
   if (sync.first_record) {
-    *sync.response.mutable_proof() = sign_proof(context_, *sync.first_record);
+    *sync.response.mutable_proof() = sign_catalog_proof(context_, *sync.first_record);
     sync.response.set_proof_address(sync.first_record->address.to_bytes());
   }
   sync.response.set_is_lease_refused(!has_lease);
+  if (recovery_unix_time_s != 0) {
+    sync.response.set_untraced_address(
+        compute_hmac(context_.key_pair.seed.get_view(),
+                     fmt::format("untraced records {}", recovery_unix_time_s))
+            .to_bytes());
+  }
   co_return std::move(sync.response);
+}
+
+Task<Result<int64_t>> CatalogService::find_incomplete_recovery() {
+  const TimePoint now = context_.loop.get_time();
+  if (now >= cache_expiry_time_) {
+    CO_ASSIGN_OR_RETURN(incomplete_recovery_unix_time_s_,
+                        co_await context_.read_database(accounting::find_incomplete_recovery,
+                                                        context_.get_parameters().group_size));
+    cache_expiry_time_ = now + kRecoveryCacheDuration;
+  }
+  co_return incomplete_recovery_unix_time_s_;
 }
 
 Task<Result<wire::RotateKeyResponse>> CatalogService::rotate_key(
@@ -106,11 +84,11 @@ Task<Result<wire::RotateKeyResponse>> CatalogService::rotate_key(
                           accounting::rotate_catalog_key, incoming.peer_key, AccountId{account},
                           new_key, request.catalog_value(), context_.get_parameters().price_floor));
   wire::RotateKeyResponse response;
-  *response.mutable_proof() = sign_proof(context_, record);
+  *response.mutable_proof() = sign_catalog_proof(context_, record);
   co_return response;
 }
 
-Task<Result<>> recover_catalog_records(const Context& context,
+Task<Result<>> recover_catalog_records(const Context& context, const NodeRecord& node,
                                        google::protobuf::RepeatedPtrField<wire::Signed>& proofs) {
   const auto catalog_proofs =
       std::partition(proofs.begin(), proofs.end(), [](const wire::Signed& envelope) {
@@ -119,10 +97,13 @@ Task<Result<>> recover_catalog_records(const Context& context,
       });
   std::vector<OwnedRecord> records;
   for (auto proof = catalog_proofs; proof != proofs.end(); ++proof) {
-    CO_ASSIGN_OR_RETURN(records.emplace_back(), verify_proof(context, *proof));
+    CO_ASSIGN_OR_RETURN(records.emplace_back(), verify_catalog_proof(context, *proof));
   }
   proofs.erase(catalog_proofs, proofs.end());
   if (records.empty()) co_return {};
+  for (const OwnedRecord& record : records) {
+    if (record.is_roster_copy) CO_RETURN_IF_ERROR(co_await recover_roster(context, node, record));
+  }
   co_return co_await context.write_database(accounting::recover_catalog_records,
                                             std::move(records));
 }

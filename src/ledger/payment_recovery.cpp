@@ -74,7 +74,7 @@ Task<Result<std::string>> recover_page(const Context& context, const NodeRecord&
                                        wire::RecoverPaymentsResponse& totals) {
   CO_ASSIGN_OR_RETURN(auto reply, co_await call_rpc(context.transport, get_destination(node),
                                                     request, kPageOptions));
-  CO_RETURN_IF_ERROR(co_await recover_catalog_records(context, *reply.body.mutable_proofs()));
+  CO_RETURN_IF_ERROR(co_await recover_catalog_records(context, node, *reply.body.mutable_proofs()));
   CO_ASSIGN_OR_RETURN(const auto page,
                       co_await context.read_database(remove_known_proofs, reply.body));
   if (page.proofs().empty()) co_return reply.body.last_address();
@@ -178,6 +178,8 @@ Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
     }
     CO_ASSIGN_OR_RETURN(const ScanState state,
                         co_await context_.read_database(accounting::get_scan_state));
+    CO_RETURN_IF_ERROR(
+        co_await context_.write_database(accounting::waive_unscanned_nodes, listed_ids));
     CO_RETURN_IF_ERROR(co_await context_.write_database(
         accounting::mark_payments_recovered, state.restore_count, context_.get_unix_seconds()));
   }

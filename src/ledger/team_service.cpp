@@ -3,6 +3,7 @@
 #include "core/async.hpp"
 #include "ledger/absence_check.hpp"
 #include "ledger/accounting/catalog.hpp"
+#include "ledger/roster_copy.hpp"
 
 namespace larkspur::ledger {
 
@@ -27,6 +28,10 @@ Task<Result<wire::GetTeamResponse>> TeamService::get_team(const wire::GetTeamReq
                       co_await context_.read_database(accounting::get_team_state, credential));
   if (request.joins_team())
     CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::join_team, credential));
+  if (request.has_copy_variant()) {
+    CO_RETURN_IF_ERROR(
+        co_await add_roster_copy(context_, credential, request.copy_variant(), response));
+  }
   co_return response;
 }
 
@@ -53,16 +58,18 @@ Task<Result<wire::AttestAbsenceResponse>> TeamService::attest_absence(
   }
   CO_RETURN_IF_ERROR(absence_checks_.admit_request(incoming.peer_endpoint.address));
   const auto credential = accounting::Credential::from_request(incoming.peer_key, request);
-  CO_ASSIGN_OR_RETURN(
-      const std::chrono::seconds age,
-      co_await context_.read_database(accounting::get_record_age, credential, claim.sequence(),
-                                      context_.get_unix_seconds()));
+  const int64_t unix_time_s = context_.get_unix_seconds();
+  CO_ASSIGN_OR_RETURN(const std::chrono::seconds age,
+                      co_await context_.read_database(accounting::get_record_age, credential,
+                                                      claim.sequence(), unix_time_s));
   // After a step of the clock, the census cannot tell which nodes were online at the record.
   if (age < 0s) co_return wire::AttestAbsenceResponse();
   std::vector<Task<bool>> checks;
+  CO_ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(request.team(), "team"));
   for (const std::string& bytes : claim.addresses()) {
     CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
-    checks.push_back(is_chunk_absent(context_, census_, address, context_.loop.get_time() - age));
+    checks.push_back(is_chunk_absent(context_, census_.get_snapshot(),
+                                     {{team_key}, address, unix_time_s - age.count()}));
   }
   const std::vector<bool> is_absent = co_await gather(context_.loop, std::move(checks));
   wire::ChunkAbsence absence;

@@ -6,6 +6,7 @@
 namespace larkspur {
 
 inline constexpr int kMaxAbsentChunkCount = 16;
+inline constexpr uint32_t kRosterCopyVariantCount = 8;
 
 LARKSPUR_DEFINE_RPC(AttestAbsence, 50);
 LARKSPUR_DEFINE_RPC(GetTeam, 51);

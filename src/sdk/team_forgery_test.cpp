@@ -5,6 +5,8 @@
 #include "archive/same_content.hpp"
 #include "archive/tree_editor.hpp"
 #include "core/hash.hpp"
+#include "ledger/accounting/confirmations.hpp"
+#include "ledger/accounting/payments.hpp"
 #include "rpc/team_rpc.hpp"
 #include "sdk/changed_client_fixture.hpp"
 #include "testing/support/known_bug.hpp"
@@ -94,6 +96,22 @@ class TeamForgeryTest : public ChangedClientTest {
                PutOptions{.paths = {card}, .project_path = "Film", .is_update = true});
     EXPECT_TRUE(is_success(outcome.result));
     return outcome.sources.at(0).update.value().added_file_count;
+  }
+
+  // The team pays for `address`, and a member reports that chunk as saved.
+  void add_reported_payment(const ChunkAddress& address) {
+    const accounting::PaymentBatch batch{
+        .payer = team_id,
+        .reference = address.to_hex(),
+        .unix_time_s = to_unix_seconds(laptop.host.loop.get_unix_time()),
+        .orders = {{address, Amount{100}}}};
+    const auto pay_and_report = [&](sql::Connection& connection) -> Result<> {
+      RETURN_IF_ERROR(accounting::charge_batch(connection, batch));
+      ASSIGN_OR_RETURN(const auto payments,
+                       accounting::find_unconfirmed_payments(connection, team_id, {&address, 1}));
+      return accounting::confirm_payments(connection, payments);
+    };
+    cluster.get_database().run_transaction(sql::Access::kWrite, pay_and_report).value();
   }
 
   Result<bool> request_attestation(int64_t sequence, const std::vector<ChunkAddress>& addresses) {
@@ -219,7 +237,8 @@ TEST_F(TeamForgeryTest, LedgerWithoutPeerCacheDetachesNoVersionInOutage) {
 
 TEST_F(TeamForgeryTest, NodesThatJoinAfterRecordAttestNothingAboutIt) {
   const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
-  cluster.add_nodes(32);
+  for (sim::NodeHost& node : cluster.nodes | std::views::drop(5)) node.kill_node();
+  for (int count = 0; count < 32; ++count) cluster.register_node().start_node();
   world.run_for(20min);
   const auto is_early_node = [&](const sim::NodeHost* node) {
     return std::ranges::any_of(cluster.nodes | std::views::take(8),
@@ -229,6 +248,7 @@ TEST_F(TeamForgeryTest, NodesThatJoinAfterRecordAttestNothingAboutIt) {
   do {
     address = world.get_random().generate_id<ChunkAddress>();
   } while (std::ranges::any_of(cluster.rank_holders(address), is_early_node));
+  add_reported_payment(address);
   EXPECT_EQ(request_attestation(sequence, {address}), false);
   ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
   const auto later_sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
@@ -263,8 +283,52 @@ TEST_F(TeamForgeryTest, WithheldManifestIsDecidedAfterRestartOfLedger) {
   cluster.start_ledger();
   world.run_for(5min);
   const auto location = run_as(reader.get_team(), &Account::resolve_location, "Film");
-  ASSERT_TRUE(location || location.error().code == ErrorCode::kUnavailable);
-  EXPECT_KNOWN_BUG(location.has_value());
+  EXPECT_TRUE(is_success(location));
+}
+
+TEST_F(TeamForgeryTest, ManifestThatIsPaidAndReportedButWithheldIsDecidedAfterRestart) {
+  const Link link = write_version("B001", {});
+  for (const ChunkAddress& address : std::views::keys(sink.chunks)) add_reported_payment(address);
+  ASSERT_TRUE(is_success(replace_project(writer, link.to_text())));
+  cluster.kill_ledger();
+  cluster.start_ledger();
+  world.run_for(15min);
+  // A census has asked these nodes since the record.
+  for (sim::NodeHost& node : cluster.nodes | std::views::drop(5)) node.kill_node();
+  world.run_for(15min);
+  EXPECT_TRUE(is_success(run_as(reader.get_team(), &Account::resolve_location, "Film")));
+}
+
+// The group was offline only at the record, so other nodes have signed the receipts.
+TEST_F(TeamForgeryTest, VersionThatLedgerHasSeenIsNotDetached) {
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const Slice root = Link::from_text(fetch_entry(colleague.get_team()).link()).value().record;
+  world.run_for(1min);
+  for (sim::NodeHost& node : cluster.nodes) {
+    node.get_replicas().erase(root.chunk.address);
+    node.get_replicas().erase(root.mirror->address);
+  }
+  EXPECT_EQ(get_outcome_name(run_as(reader.get_team(), &Account::resolve_location, "Film")),
+            "unavailable");
+}
+
+TEST_F(TeamForgeryTest, ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline) {
+  cluster.add_nodes(8);
+  world.run_for(20min);
+  const ChunkAddress address = compute_chunk_address("on the nodes after the group");
+  add_reported_payment(address);
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
+  const std::vector<sim::NodeHost*> holders = cluster.rank_holders(address);
+  auto others = cluster.nodes | std::views::filter([&](const sim::NodeHost& node) {
+                  return std::ranges::count(holders, &node) == 0;
+                });
+  for (sim::NodeHost& node : others | std::views::take(3)) node.kill_node();
+  world.run_for(20min);
+  EXPECT_EQ(request_attestation(sequence, {address}), false);
+  cluster.start_nodes();
+  world.run_for(20min);
+  EXPECT_EQ(request_attestation(sequence, {address}), true);
 }
 
 TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasOmitted) {

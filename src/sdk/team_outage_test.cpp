@@ -161,6 +161,7 @@ TEST_F(TeamOutageTest, LaterVersionsKeepProjectOfDetachedOne) {
   ASSERT_TRUE(is_success(put_card(owner, write_card("D001", 4), "Movie")));
   const std::string expected_link = fetch_entry(owner.get_team(), "Movie").link();
   lose_root(lost_link);
+  ASSERT_EQ(accept_losses(colleague).lost_record_count, 1);
   for (Member* member : {&colleague, &owner}) {
     EXPECT_EQ(fetch_entry(member->get_team(), "Movie").link(), expected_link);
     EXPECT_THAT(list_unique_names(member->get_team().get_catalog().get_index().list_uploads()),

@@ -2,6 +2,7 @@
 
 #include "core/file.hpp"
 #include "ledger/accounting/accounts.hpp"
+#include "rpc/team_rpc.hpp"
 #include "sdk/changed_client_fixture.hpp"
 #include "testing/support/known_bug.hpp"
 
@@ -43,12 +44,24 @@ class TeamRecoveryTest : public ChangedClientTest {
     ASSERT_TRUE(is_success(cluster.get_database().run_transaction(sql::Access::kWrite, unfreeze)));
   }
 
+  // A client of release 0.4.0 stores no such copy.
+  void erase_roster_copy() {
+    wire::GetTeamRequest request;
+    request.set_team_account(team_id.key.to_bytes());
+    request.set_copy_variant(0);
+    const ChunkAddress address =
+        compute_chunk_address(call_ledger(owner.get_team(), request).value().roster_copy());
+    world.run_for(1min);
+    for (sim::NodeHost& node : cluster.nodes) node.get_replicas().erase(address);
+  }
+
   // The restore loses the reader's removal and its secret, under which the writer has added B001.
   // `colleague` then repeats the removal.
   void replace_lost_roster() {
     create_backup();
     ASSERT_EQ(run_as(owner.get_team(), remove_member, reader.get_id()), true);
     ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+    erase_roster_copy();
     restore_ledger(*backup, true);
     ASSERT_FALSE(run_as(colleague.get_team(), remove_member, reader.get_id()));
     unfreeze_team();
@@ -123,7 +136,7 @@ TEST_F(TeamRecoveryTest, UnfreezeAdmitsNoRemovedOwner) {
   restore_ledger(*backup, true);
   ASSERT_FALSE(run_as(colleague.get_team(), Account::fetch_balance));
   unfreeze_team();
-  EXPECT_KNOWN_BUG(!run_as(colleague.get_team(), Account::fetch_balance));
+  EXPECT_FALSE(run_as(colleague.get_team(), Account::fetch_balance));
 }
 
 TEST_F(TeamRecoveryTest, KitFindsTeamThatBackupAndAllHomesLack) {
@@ -136,7 +149,38 @@ TEST_F(TeamRecoveryTest, KitFindsTeamThatBackupAndAllHomesLack) {
   founder.recover_home(world);
   const TeamListing listing = run_as(founder.get_account(), synchronize_teams);
   ASSERT_TRUE(is_success(listing.result));
-  EXPECT_KNOWN_BUG(listing.teams.size() == 1);
+  ASSERT_THAT(listing.teams, testing::SizeIs(1));
+  EXPECT_THAT(list_cards(founder), ElementsAre("Film/B001"));
+}
+
+TEST_F(TeamRecoveryTest, LedgerRecoversRosterThatNoHomeReturns) {
+  create_backup();
+  ASSERT_EQ(run_as(owner.get_team(), remove_member, reader.get_id()), true);
+  ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+  restore_ledger(*backup, true);
+  EXPECT_THAT(list_cards(colleague), ElementsAre("Film/A001", "Film/B001"));
+  EXPECT_EQ(get_outcome_name(run_as(reader.get_team(), Account::fetch_balance)),
+            "permission_denied");
+}
+
+TEST_F(TeamRecoveryTest, RecordWithoutTraceGivesNoOlderProject) {
+  hide_record(writer, [&] { put_card(writer, write_card("B001", 2)).value(); });
+  const auto location = run_as(reader.get_team(), &Account::resolve_location, "Film/B001");
+  ASSERT_TRUE(location || location.error().code == ErrorCode::kUnavailable);
+  EXPECT_KNOWN_BUG(!location || list_cards(reader).contains("Film/B001"));
+}
+
+TEST_F(TeamRecoveryTest, EarlierKitOpensNoLaterRoster) {
+  const Secret stolen_secret = writer.kit.secret;
+  run_as(writer.get_account(), &Account::rotate_key, drive.get_path())
+      .value()
+      .finish_rotation()
+      .value();
+  const uint32_t generation = get_generation(get_known_team(owner).get_roster());
+  list_files(owner);
+  const Team team = get_known_team(owner);
+  ASSERT_GT(get_generation(team.get_roster()), generation);
+  EXPECT_KNOWN_BUG(!Team::from_roster(team.get_envelope(), stolen_secret));
 }
 
 TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {

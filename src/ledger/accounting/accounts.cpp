@@ -170,10 +170,7 @@ Result<wire::ListAccountsResponse> list_accounts(Connection& connection,
   return response;
 }
 
-Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
-                      Amount price_floor) {
-  ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
-  if (account.is_frozen) return check_spendable(account, {});
+Result<int64_t> sum_net_credits(Connection& connection, std::string_view name) {
   // Money that left by a reversal, transfer or payout has bought no chunk and earns no quota.
   constexpr std::string_view kNetCreditQuery = R"(
     SELECT CAST(SUM(amount) AS BIGINT) FROM (
@@ -181,8 +178,19 @@ Result<> charge_entry(Connection& connection, std::string_view name, size_t valu
       UNION ALL
       SELECT -amount FROM journal WHERE debit_account = $1 AND kind <> 'payment' AND kind <> 'refund'
     ) AS postings)";
-  ASSIGN_OR_RETURN(const int64_t credited_amount,
-                   connection.query_integer(kNetCreditQuery, {name}));
+  return connection.query_integer(kNetCreditQuery, {name});
+}
+
+bool is_within_entry_quota(int64_t entry_bytes, int64_t credited_amount, Amount price_floor) {
+  return (entry_bytes - kBaseEntryQuota) / kEntryQuotaPerChunk <=
+         credited_amount / price_floor.value;
+}
+
+Result<> charge_entry(Connection& connection, std::string_view name, size_t value_size,
+                      Amount price_floor) {
+  ASSIGN_OR_RETURN(const Account account, get_account(connection, name));
+  if (account.is_frozen) return check_spendable(account, {});
+  ASSIGN_OR_RETURN(const int64_t credited_amount, sum_net_credits(connection, name));
   if (credited_amount <= 0) {
     return make_error(ErrorCode::kInsufficientFunds, "account {} has not had a deposit yet", name);
   }
@@ -190,8 +198,7 @@ Result<> charge_entry(Connection& connection, std::string_view name, size_t valu
                    connection.query_integer("UPDATE accounts SET entry_bytes = entry_bytes + $1 "
                                             "WHERE account = $2 RETURNING entry_bytes",
                                             {kEntryOverhead + value_size, name}));
-  const int64_t excess_bytes = entry_bytes - kBaseEntryQuota;
-  if (excess_bytes / kEntryQuotaPerChunk <= credited_amount / price_floor.value) return {};
+  if (is_within_entry_quota(entry_bytes, credited_amount, price_floor)) return {};
   return make_error(ErrorCode::kInsufficientFunds,
                     "{} bytes of catalog and variant entries exceed the quota of account {}; a "
                     "deposit raises it",

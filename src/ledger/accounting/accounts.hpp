@@ -22,6 +22,10 @@ inline constexpr size_t kEntryOverhead = 128;
 inline constexpr int64_t kBaseEntryQuota = kMiB;
 inline constexpr int64_t kEntryQuotaPerChunk = 4 * kKiB;
 
+// Returns the amount that earns the account `name` its quota.
+Result<int64_t> sum_net_credits(Connection& connection, std::string_view name);
+bool is_within_entry_quota(int64_t entry_bytes, int64_t credited_amount, Amount price_floor);
+
 struct Account {
   Amount balance;
   // The earnings that are neither spent nor paid out. Only this part of the balance is paid out.

@@ -8,6 +8,7 @@ namespace larkspur::accounting {
 namespace {
 
 constexpr size_t kMaxRotationValueSize = 128;
+constexpr int64_t kRosterCopyQuotaFactor = 64;
 constexpr size_t kRecordFramingSize = 48;
 constexpr size_t kMaxPageValueSize = kMaxBodySize - kPageSize * kRecordFramingSize - 16 * kKiB;
 
@@ -214,6 +215,7 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
   if (first_value && actor.is_team()) {
     ASSIGN_OR_RETURN(const auto record, parse_message<wire::TeamRecord>(*first_value));
     sync.first_record->sequence = record.sequence();
+    sync.first_record->member = actor.key.account;
   }
   ASSIGN_OR_RETURN(sync.response, list_records(connection, account, request.after()));
   sync.response.set_roster_version(actor.roster_version);
@@ -231,12 +233,35 @@ Result<> append_absence_record(Connection& connection, const Credential& credent
   return {};
 }
 
+Result<std::optional<RosterCopy>> prepare_roster_copy(Connection& connection,
+                                                      const Credential& credential,
+                                                      Amount price_floor) {
+  ASSIGN_OR_RETURN(const Actor actor, resolve_actor(connection, credential));
+  const std::string team = actor.account.to_text();
+  ASSIGN_OR_RETURN(const StoredRoster stored, read_roster(connection, actor.account));
+  ASSIGN_OR_RETURN(const wire::CatalogCursor end, get_log_end(connection, team));
+  ASSIGN_OR_RETURN(const int64_t credited_amount, sum_net_credits(connection, team));
+  // A restriction is never refused, but each adds a record, so this bounds the sum of all copies.
+  const auto total_size = static_cast<int64_t>(end.sequence() * stored.envelope.ByteSizeLong());
+  if (end.sequence() == 0 || stored.is_outdated ||
+      !is_within_entry_quota(total_size / kRosterCopyQuotaFactor, credited_amount, price_floor))
+    return std::nullopt;
+  return RosterCopy{stored.envelope,
+                    {.owner = {actor.account, actor.account.key},
+                     .address = {},
+                     .roster_version = actor.roster_version,
+                     .member = actor.key.account,
+                     .is_roster_copy = true}};
+}
+
 Result<> recover_catalog_records(Connection& connection, const std::vector<OwnedRecord>& records) {
-  for (const auto& [owner, address, roster_version, sequence] : records) {
+  for (const auto& [owner, address, roster_version, sequence, member, is_roster_copy] : records) {
     if (roster_version > 0) {
       RETURN_IF_ERROR(require_roster_version(connection, owner.account, roster_version));
       RETURN_IF_ERROR(raise_sequence(connection, owner.account, sequence));
     }
+    if (member) RETURN_IF_ERROR(restore_member(connection, owner.account, *member));
+    if (is_roster_copy) continue;
     RETURN_IF_ERROR(create_account(connection, owner.account.to_text()));
     RETURN_IF_ERROR(record_key(connection, owner));
     RETURN_IF_ERROR(append_record(connection, owner.account.to_text(), address, ""));

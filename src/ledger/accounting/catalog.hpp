@@ -11,8 +11,15 @@ namespace larkspur::accounting {
 struct OwnedRecord {
   AccountKey owner;
   ChunkAddress address;
-  int64_t roster_version = 0;  // Of a team, when the proof was signed.
-  int64_t sequence = 0;        // Of a team's record.
+  int64_t roster_version = 0;         // Of a team, when the proof was signed.
+  int64_t sequence = 0;               // Of a team's record.
+  std::optional<AccountId> member{};  // Of a team, who has requested the proof.
+  bool is_roster_copy = false;        // `address` is not that of a record.
+};
+
+struct RosterCopy {
+  wire::Signed envelope;
+  OwnedRecord record;  // Without its address.
 };
 
 struct CatalogSync {
@@ -33,6 +40,12 @@ Result<CatalogSync> sync_catalog(Connection& connection, const PublicKey& caller
 Result<> append_absence_record(Connection& connection, const Credential& credential,
                                const wire::ChunkAbsence& absence, const TeamSigner& signer,
                                Amount price_floor);
+
+// Returns nullopt if the catalog of the caller's team is empty, or if its rosters are too many and
+// too large for the money that it has had.
+Result<std::optional<RosterCopy>> prepare_roster_copy(Connection& connection,
+                                                      const Credential& credential,
+                                                      Amount price_floor);
 
 // Calls rotate_key and appends `value`. The call that changes the key works beyond the quota, so
 // that the holder of a stolen key cannot prevent it. Any other new `value` counts against the

@@ -22,17 +22,24 @@ Result<std::vector<UnconfirmedPayment>> list_unconfirmed(Connection& connection,
 
 Result<> confirm_payments(Connection& connection, std::span<const UnconfirmedPayment> payments) {
   std::vector<sql::Row> rows;
-  for (const auto& [journal_id, address] : payments) rows.push_back({journal_id, address});
-  return connection.delete_rows("unconfirmed_payments", "journal_id, address", rows);
+  std::vector<sql::Row> reported_rows;
+  for (const auto& [journal_id, address, is_team_report] : payments) {
+    rows.push_back({journal_id, address});
+    if (is_team_report) reported_rows.push_back({kReportedJournalId, address});
+  }
+  RETURN_IF_ERROR(connection.delete_rows("unconfirmed_payments", "journal_id, address", rows));
+  return connection.insert_rows("INSERT INTO unconfirmed_payments VALUES {} ON CONFLICT DO NOTHING",
+                                reported_rows);
 }
 
 Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
     Connection& connection, const AccountId& payer, std::span<const ChunkAddress> addresses) {
   ASSIGN_OR_RETURN(const PaymentMap payments, find_payments(connection, addresses));
+  ASSIGN_OR_RETURN(const bool is_team, is_team_account(connection, payer));
   std::vector<UnconfirmedPayment> unconfirmed;
   for (const auto& [address, payment] : payments) {
-    if (payment.payer == payer && payment.unconfirmed_journal_id != 0)
-      unconfirmed.push_back({payment.unconfirmed_journal_id, address});
+    if (payment.payer == payer && !payment.is_known_as_sent())
+      unconfirmed.push_back({payment.unconfirmed_journal_id, address, is_team});
   }
   return unconfirmed;
 }

@@ -10,9 +10,14 @@ namespace larkspur::accounting {
 // did not record whether a chunk was sent.
 inline constexpr int64_t kUndeterminedJournalId = -1;
 
+// Replaces that of a team's payment that a member has reported. The chunk counts as sent, but only
+// a copy shows that the member has not withheld it.
+inline constexpr int64_t kReportedJournalId = -2;
+
 struct UnconfirmedPayment {
-  int64_t journal_id = kUndeterminedJournalId;
+  int64_t journal_id = kReportedJournalId;
   ChunkAddress address{};
+  bool is_team_report = false;  // confirm_payments then gives it kReportedJournalId.
 };
 
 // Returns the first `limit` ones that follow `after`, oldest first.

@@ -13,9 +13,9 @@ Result<ScanState> get_scan_state(Connection& connection) {
 }
 
 Result<std::set<NodeId>> list_unscanned_nodes(Connection& connection) {
-  ASSIGN_OR_RETURN(const auto rows,
-                   connection.query_rows("SELECT node_id FROM nodes WHERE is_reconciled = $1",
-                                         {NodeScanState::kUnscanned}));
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(
+                                        "SELECT node_id FROM nodes WHERE is_reconciled IN ($1, $2)",
+                                        {NodeScanState::kUnscanned, NodeScanState::kWaived}));
   std::set<NodeId> ids;
   for (const sql::Row& row : rows) ids.insert(row[0].get_id<NodeId>());
   return ids;
@@ -53,7 +53,8 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
     // `min_count` omits a departed node too, so its scan must not replace that of another node.
     if (row[4].get_integer() != 0 && !is_listed) continue;
     const bool was_online = state == RestoreState::kRestored && row[2].get_integer() != 0;
-    if (row[1].get_integer() != 0) {
+    if (const auto scan_state = static_cast<NodeScanState>(row[1].get_integer());
+        scan_state == NodeScanState::kScanned || scan_state == NodeScanState::kReported) {
       ++scanned_count;
       ++expected_count;
     } else if (row[3].get_integer() != 0) {
@@ -69,6 +70,38 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
     return {};
   return make_error(ErrorCode::kUnavailable, "only {} of {} nodes have listed their proofs",
                     scanned_count, expected_count);
+}
+
+Result<> waive_unscanned_nodes(Connection& connection, const std::set<NodeId>& listed_ids) {
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state != RestoreState::kRestored) return {};
+  ASSIGN_OR_RETURN(
+      const auto rows,
+      connection.query_rows(
+          "SELECT node_id, was_online, has_departed FROM nodes WHERE is_reconciled = $1",
+          {NodeScanState::kUnscanned}));
+  for (const sql::Row& row : rows) {
+    if (!listed_ids.contains(row[0].get_id<NodeId>()) &&
+        (row[1].get_integer() == 0 || row[2].get_integer() != 0))
+      continue;
+    RETURN_IF_ERROR(connection.execute("UPDATE nodes SET is_reconciled = $1 WHERE node_id = $2",
+                                       {NodeScanState::kWaived, row[0]}));
+  }
+  return {};
+}
+
+Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t group_size) {
+  ASSIGN_OR_RETURN(const ScanState state, get_scan_state(connection));
+  if (state.recovery_unix_time_s == 0) return 0;
+  constexpr std::string_view kQuery = R"(
+    SELECT COUNT(CASE WHEN is_reconciled = $1 THEN 1 END), COUNT(*) FROM nodes
+    WHERE (is_reconciled = $1 OR was_online = 1) AND NOT EXISTS (
+      SELECT 1 FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0))";
+  ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {NodeScanState::kWaived}));
+  const int64_t waived_count = rows.at(0)[0].get_integer();
+  return waived_count >= group_size && 10 * waived_count > rows.at(0)[1].get_integer()
+             ? state.recovery_unix_time_s
+             : 0;
 }
 
 Result<> mark_payments_recovered(Connection& connection, int64_t restore_count,

@@ -7,8 +7,9 @@
 // The progress of the scan with which restored ledger tables catch up from the nodes.
 namespace larkspur::accounting {
 
-// The values of nodes.is_reconciled. The next `reconcile` scans a kReported node again.
-enum class NodeScanState { kUnscanned, kScanned, kReported };
+// The values of nodes.is_reconciled. The next `reconcile` scans a kReported node again. A kWaived
+// one is unscanned, and the administrator has ended the wait for it.
+enum class NodeScanState { kUnscanned, kScanned, kReported, kWaived };
 
 struct ScanState {
   RestoreState restore_state = RestoreState::kNone;
@@ -29,6 +30,11 @@ Result<> replace_scan_state(Connection& connection, NodeScanState old_state,
 // departed. Fewer than `receipt_count` of them may be missing, or a tenth.
 Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& listed_ids,
                              int64_t receipt_count);
+// In the state kRestored, marks the unscanned nodes that check_scan_coverage expects as kWaived.
+Result<> waive_unscanned_nodes(Connection& connection, const std::set<NodeId>& listed_ids);
+// Returns ScanState::recovery_unix_time_s while the kWaived nodes that are not revoked can be a
+// whole group of `group_size` and exceed a tenth, and otherwise 0.
+Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t group_size);
 Result<> mark_payments_recovered(Connection& connection, int64_t restore_count,
                                  int64_t unix_time_s);
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/wallet.hpp"
@@ -11,12 +12,12 @@ namespace larkspur::accounting {
 namespace {
 
 // SQLite keeps the order of a CROSS JOIN, and so always starts from the address.
-// The -1 is kUndeterminedJournalId.
+// The -1 is kUndeterminedJournalId, and the -2 kReportedJournalId.
 constexpr std::string_view kSelectPayments = R"(
   SELECT address, price, debit_account, unix_time_s + delay_s, reference,
          (SELECT tag FROM payment_tags WHERE payment_tags.address = payments.address),
          (SELECT unconfirmed.journal_id FROM unconfirmed_payments AS unconfirmed
-          WHERE unconfirmed.journal_id IN (payments.journal_id, -1)
+          WHERE unconfirmed.journal_id IN (payments.journal_id, -1, -2)
             AND unconfirmed.address = payments.address),
          (SELECT base_address FROM payment_tags WHERE payment_tags.address = payments.address)
   FROM payments CROSS JOIN journal WHERE journal.id = journal_id AND )";
@@ -169,6 +170,10 @@ Result<PaymentMap> find_variant_payments(Connection& connection,
 }
 
 }  // namespace
+
+bool StoredPayment::is_known_as_sent() const {
+  return unconfirmed_journal_id == 0 || unconfirmed_journal_id == kReportedJournalId;
+}
 
 Result<PaymentMap> find_payments(Connection& connection, std::span<const ChunkAddress> addresses) {
   ASSIGN_OR_RETURN(const auto rows,

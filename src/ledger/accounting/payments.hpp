@@ -26,8 +26,11 @@ struct Payment {
 
 struct StoredPayment : Payment {
   std::string reference;  // Of its journal entry: "recovered", or starts with the batch id.
-  // Its journal id, or kUndeterminedJournalId, until it is confirmed, and from then on 0.
+  // Its journal id, kUndeterminedJournalId or kReportedJournalId until it is confirmed, and from
+  // then on 0.
   int64_t unconfirmed_journal_id = 0;
+
+  bool is_known_as_sent() const;
 };
 
 using PaymentMap = std::map<ChunkAddress, StoredPayment>;

@@ -20,7 +20,7 @@ constexpr std::array kRebuildStatements = {
        WHERE NOT EXISTS (SELECT 1 FROM payments WHERE address = payment_tags.address))",
     R"(DELETE FROM unconfirmed_payments WHERE NOT EXISTS (
          SELECT 1 FROM payments WHERE address = unconfirmed_payments.address
-           AND unconfirmed_payments.journal_id IN (journal_id, -1)))",
+           AND unconfirmed_payments.journal_id IN (journal_id, -1, -2)))",
     R"(DELETE FROM journal WHERE id IN (
          SELECT id FROM journal WHERE kind = 'payment' EXCEPT SELECT journal_id FROM payments))",
     R"(UPDATE journal SET amount = total, chunk_count = row_count

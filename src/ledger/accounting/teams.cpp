@@ -186,6 +186,13 @@ Result<> restore_author(Connection& connection, const AccountId& team, uint32_t 
   return mark_joined(connection, team, get_member_account(*author));
 }
 
+Result<> restore_member(Connection& connection, const AccountId& team, const AccountId& member) {
+  RETURN_IF_ERROR(connection.execute(
+      "INSERT INTO team_members (member, team) VALUES ($1, $2) ON CONFLICT DO NOTHING",
+      {member.to_text(), team.to_text()}));
+  return mark_joined(connection, team, member);
+}
+
 Result<std::chrono::seconds> get_record_age(Connection& connection, const Credential& credential,
                                             int64_t sequence, int64_t unix_time_s) {
   ASSIGN_OR_RETURN(const Actor actor, resolve_actor(connection, credential));

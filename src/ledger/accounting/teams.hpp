@@ -18,6 +18,8 @@ Result<int64_t> take_sequence(Connection& connection, const AccountId& team, int
 Result<> raise_sequence(Connection& connection, const AccountId& team, int64_t sequence);
 // Records that the author of a returned record has joined the team.
 Result<> restore_author(Connection& connection, const AccountId& team, uint32_t member_number);
+// Records that `member` has used the team, whose roster a restore may have lost.
+Result<> restore_member(Connection& connection, const AccountId& team, const AccountId& member);
 // Returns how long ago the caller's team has used `sequence`, which is negative if the clock has
 // gone back since. Fails if a later record may get it.
 Result<std::chrono::seconds> get_record_age(Connection& connection, const Credential& credential,

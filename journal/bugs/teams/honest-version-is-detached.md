@@ -1,0 +1,22 @@
+# An honest version is detached, and a withheld one is not after a restart
+
+**Found by:** a reviewer (a model), by reading.
+
+**Symptom:** If its holders were offline and its group had been offline between two censuses, a saved version became `NAME (detached)`. After a restart of the ledger, or 72 hours,
+a withheld one blocked its project's name until an owner acted.
+
+**Cause:** The ledger reconstructed the group at the record from what its process remembered of the censuses, and took that group's denial for proof.
+
+**Fix:** It ranks nothing, and uses only its database. A chunk that a census has seen is never attested, and one that the team has not paid for was never saved. For any other, all
+nodes of the section that were online at the record must deny it or have been asked by a later census, except for two. A team's report of a saved chunk no longer ends the census's search for it.
+
+**Rejected:** Trusting that report: a changed client could then block any name. Storing the online times: that keeps the wrong detachment. A list of the manifest's chunks in each
+append: a writer would pose as a client of 0.4.0.
+
+**Cost:** The census asks the nodes once about each chunk of a team. A manifest that was saved and then lost needs an owner's `repair --all --accept-lost-records`. So does a withheld one while three nodes
+of its section have been offline since within 10 minutes of its record.
+
+**Remains:** Five of seven holders that were online only between two censuses are unknown to the ledger.
+
+**Tests:** `TeamForgeryTest.VersionThatLedgerHasSeenIsNotDetached`, `ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline`, `WithheldManifestIsDecidedAfterRestartOfLedger`,
+`ManifestThatIsPaidAndReportedButWithheldIsDecidedAfterRestart`.
