@@ -14,26 +14,29 @@ bool is_unreachable(const Result<>& exchange) {
 
 }  // namespace
 
-CatalogFollower::CatalogFollower(Source source, Duration min_poll_interval,
-                                 SourceRenewal renew_source)
-    : state_(make_state(std::move(source))),
-      loop_(state_->job.get_loop()),
+CatalogFollower::CatalogFollower(Session& session, Catalog& catalog, Duration min_poll_interval)
+    : catalog_(catalog),
+      job_(session, {.on_message = std::bind_front(&CatalogFollower::log_once, this)}),
+      loop_(job_.get_loop()),
       min_poll_interval_(min_poll_interval),
-      renew_source_(std::move(renew_source)),
       requested_start_time_(loop_.get_time()),
       poll_requested_(loop_),
       poll_ended_(loop_),
       tasks_(loop_) {}
 
-std::shared_ptr<CatalogFollower::State> CatalogFollower::make_state(Source source) {
-  const auto log_once = [this](spdlog::level::level_enum level, const std::string& text) {
-    if (std::exchange(last_warning_, text) != text) spdlog::log(level, text);
-  };
-  return std::make_shared<State>(std::move(source), JobOptions{.on_message = log_once});
+void CatalogFollower::log_once(spdlog::level::level_enum level, const std::string& text) {
+  if (std::exchange(last_warning_, text) != text) spdlog::log(level, text);
 }
 
 bool CatalogFollower::is_synchronized() const {
   return last_poll_ && last_poll_->result && last_poll_->has_reached_ledger;
+}
+
+Result<> CatalogFollower::check_synchronized() const {
+  if (is_synchronized()) return {};
+  return make_error(
+      ErrorCode::kLedgerUnavailable,
+      "uploads from other computers may be missing: the ledger's catalog was not read");
 }
 
 Task<Result<>> CatalogFollower::wait_for_records(Duration max_age, Duration timeout) {
@@ -52,17 +55,12 @@ Task<Result<>> CatalogFollower::wait_for_records(Duration max_age, Duration time
 }
 
 Task<Result<LinkPath>> CatalogFollower::resolve_name(std::string text) {
-  const std::shared_ptr<State> state = state_;
-  const auto upload = state->source.catalog.get_index().find_name(text.substr(0, text.find('/')));
+  const auto upload = catalog_.get_index().find_name(text.substr(0, text.find('/')));
   if (upload && !*upload && !resembles_link(text)) {
-    if (!is_synchronized()) {
-      co_return make_error(
-          ErrorCode::kLedgerUnavailable,
-          "uploads from other computers may be missing: the ledger's catalog was not read");
-    }
-    CO_RETURN_IF_ERROR(state->source.catalog.get_index().check_all_decided());
+    CO_RETURN_IF_ERROR(check_synchronized());
+    CO_RETURN_IF_ERROR(catalog_.get_index().check_all_decided());
   }
-  co_return co_await resolve_in_catalog(state->job, state->source.catalog, std::move(text));
+  co_return co_await resolve_in_catalog(job_, catalog_, std::move(text));
 }
 
 Link CatalogFollower::find_current_link(const Link& link) const {
@@ -77,14 +75,9 @@ Task<CatalogFollower::Poll> CatalogFollower::run_poll() {
     poll.has_reached_ledger = !is_ledger_unreachable_;
     if (poll.has_reached_ledger) poll.result = exchange;
   };
-  std::shared_ptr<State> state = state_;
-  if (renew_source_) {
-    if (auto source = renew_source_()) state = make_state(*std::move(source));
-  }
-  const Result<> loaded = co_await state->source.catalog.poll_ledger(state->job, record_exchange);
+  Result<> loaded = job_.get_session().renew_secrets();
+  if (loaded) loaded = co_await catalog_.poll_ledger(job_, record_exchange);
   if (!loaded) poll.result = std::unexpected(loaded.error());
-  // The new catalog was empty until now.
-  state_ = state;
   co_return poll;
 }
 
@@ -93,11 +86,9 @@ Task<> CatalogFollower::poll_ledger() {
     last_poll_ = co_await run_poll();
     poll_ended_.notify_all();
     if (!last_poll_->result) {
-      state_->job.log_warning("projects cannot be read by name: {}",
-                              last_poll_->result.error().message);
+      job_.log_warning("projects cannot be read by name: {}", last_poll_->result.error().message);
     } else if (is_ledger_unreachable_) {
-      state_->job.log_warning(
-          "the ledger does not answer, so projects show their last known version");
+      job_.log_warning("the ledger does not answer, so projects show their last known version");
     }
     const TimePoint start_time = last_poll_->start_time;
     co_await sleep_for(loop_, is_synchronized() ? min_poll_interval_ : kRetryInterval);

@@ -10,27 +10,20 @@ class CatalogFollower {
  public:
   static constexpr Duration kPollInterval = 8s;
 
-  // A session and a catalog that no commit locks.
-  struct Source {
-    Session& session;
-    Catalog& catalog;
-    std::shared_ptr<void> owner{};
-  };
-  // Returns another Source if the home has a new secret.
-  using SourceRenewal = std::function<std::optional<Source>()>;
-
-  // `min_poll_interval` bounds the load on the ledger that requests can cause.
-  CatalogFollower(Source source, Duration min_poll_interval, SourceRenewal renew_source = {});
+  // No commit may lock `catalog`. `min_poll_interval` bounds the load on the ledger that requests
+  // can cause. Each poll calls Session::renew_secrets.
+  CatalogFollower(Session& session, Catalog& catalog, Duration min_poll_interval);
 
   // Returns once the catalog has all records that the ledger had `max_age` before the call, or the
   // ledger cannot be reached. Fails if they cannot be read, or are still being read after
   // `timeout`.
   Task<Result<>> wait_for_records(Duration max_age, Duration timeout);
-  // The reference is valid until the caller suspends.
-  const Catalog& get_catalog() const { return state_->source.catalog; }
+  const Catalog& get_catalog() const { return catalog_; }
   bool is_ledger_unreachable() const { return is_ledger_unreachable_; }
   // Returns whether the last poll has read the ledger's whole catalog.
   bool is_synchronized() const;
+  // Fails unless is_synchronized. The last known state does not show that an upload is absent.
+  Result<> check_synchronized() const;
 
   // Resolves "NAME[/PATH]", after wait_for_records.
   Task<Result<LinkPath>> resolve_name(std::string text);
@@ -38,28 +31,21 @@ class CatalogFollower {
   Link find_current_link(const Link& link) const;
 
  private:
-  struct State {
-    State(Source new_source, JobOptions options)
-        : source(std::move(new_source)), job(source.session, std::move(options)) {}
-
-    Source source;
-    Job job;  // It has no retry_duration, so that each poll is one short attempt.
-  };
   struct Poll {
     TimePoint start_time;
     Result<> result{};
     bool has_reached_ledger = false;
   };
 
-  std::shared_ptr<State> make_state(Source source);
+  void log_once(spdlog::level::level_enum level, const std::string& text);
   Task<Poll> run_poll();
   Task<> poll_ledger();
 
   std::string last_warning_;
-  std::shared_ptr<State> state_;
+  Catalog& catalog_;
+  Job job_;  // It has no retry_duration, so that each poll is one short attempt.
   EventLoop& loop_;
   Duration min_poll_interval_;
-  SourceRenewal renew_source_;
   std::optional<Poll> last_poll_;
   bool is_ledger_unreachable_ = false;  // According to the running poll, or else to the last one.
   TimePoint requested_start_time_;      // A waiter needs a poll that starts no earlier.

@@ -81,8 +81,7 @@ std::string normalize_path(std::string_view path) {
 
 Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
                                                  std::optional<std::filesystem::path> home,
-                                                 Catalog* catalog, CacheOptions options,
-                                                 CatalogFollower::SourceRenewal renew_source) {
+                                                 Catalog* catalog, CacheOptions options) {
   std::optional<HomeRecords> records = open_records(home);
   std::string settings_bytes = records ? records->read_settings_bytes() : "";
   auto disk = co_await run_with_timeout(
@@ -96,8 +95,7 @@ Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
   } else if (*disk == nullptr) {
     disk = make_error(ErrorCode::kInvalidArgument, "the cache is off; pass --cache-size");
   }
-  auto workspace =
-      std::make_unique<Workspace>(job, records, catalog, std::move(disk), std::move(renew_source));
+  auto workspace = std::make_unique<Workspace>(job, records, catalog, std::move(disk));
   if (records && job.get_options().is_server) {
     workspace->tasks_.spawn(
         workspace->follow_settings(*home, std::move(options), std::move(settings_bytes)));
@@ -106,8 +104,7 @@ Task<std::unique_ptr<Workspace>> Workspace::open(Job& job,
 }
 
 Workspace::Workspace(Job& job, std::optional<HomeRecords> records, Catalog* catalog,
-                     Result<std::shared_ptr<DiskCache>> disk,
-                     CatalogFollower::SourceRenewal renew_source)
+                     Result<std::shared_ptr<DiskCache>> disk)
     : job_(job),
       catalog_(catalog),
       records_(std::move(records)),
@@ -115,8 +112,7 @@ Workspace::Workspace(Job& job, std::optional<HomeRecords> records, Catalog* cata
       source_(job.get_loop(), job, nullptr),
       reader_(job.get_loop(), source_) {
   if (catalog != nullptr) {
-    follower_.emplace(CatalogFollower::Source{job.get_session(), *catalog}, kMinPollInterval,
-                      std::move(renew_source));
+    follower_.emplace(job.get_session(), *catalog, kMinPollInterval);
   }
   if (disk_) use_disk(*disk_);
 }

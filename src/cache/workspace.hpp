@@ -21,10 +21,9 @@ class Workspace {
   // warns and reads without one. Without a `catalog`, it accepts only links. A server adopts the
   // home's later settings, where `options` has none.
   static Task<std::unique_ptr<Workspace>> open(Job& job, std::optional<std::filesystem::path> home,
-                                               Catalog* catalog, CacheOptions options,
-                                               CatalogFollower::SourceRenewal renew_source = {});
+                                               Catalog* catalog, CacheOptions options);
   Workspace(Job& job, std::optional<HomeRecords> records, Catalog* catalog,
-            Result<std::shared_ptr<DiskCache>> disk, CatalogFollower::SourceRenewal renew_source);
+            Result<std::shared_ptr<DiskCache>> disk);
 
   ArchiveReader& get_reader() { return reader_; }
   const CachingSource& get_source() const { return source_; }

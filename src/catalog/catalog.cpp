@@ -17,7 +17,8 @@ constexpr uint64_t kRevisionsPerSecond = uint64_t{1} << 24;
 // Each conflict is the success of another writer.
 constexpr int kMaxConflictCount = 100;
 constexpr Duration kLeasePollInterval = 250ms;
-// A writer continues without the lease if its holder changes nothing for this long.
+// A writer continues without the lease if its holders change nothing for this long, or for
+// JobOptions::retry_duration. The lease of a dead holder expires first.
 constexpr Duration kLeaseWaitTimeout = 2min;
 // Covers one window of the ledger's rate limit.
 constexpr Duration kAttestationTimeout = 90s;
@@ -69,6 +70,7 @@ bool has_all_earlier_generations(const RecoveryKit& secrets) {
 
 Catalog::Catalog(EventLoop& loop, const RecoveryKit& secrets)
     : mutex_(loop, 1),
+      index_secret_(secrets.secret),
       index_(secrets.secret),
       has_all_earlier_generations_(has_all_earlier_generations(secrets)) {}
 
@@ -167,8 +169,16 @@ Task<Result<>> Catalog::exchange_records(Job& job, std::optional<Duration> reque
 Task<Result<>> Catalog::update_index(Job& job) {
   const Team* team = job.get_session().get_team();
   if (team == nullptr) {
-    if (indexing_) indexing_ = index_.add_records(log_->take_new_records());
-    co_return indexing_;
+    CatalogLog::Records records = log_->take_new_records();
+    // A server's session has adopted the secret of a rotation.
+    const bool is_rotated = std::exchange(index_secret_, job.get_secret()) != job.get_secret();
+    if (is_rotated) {
+      index_ = CatalogIndex(index_secret_);
+      has_all_earlier_generations_ = has_all_earlier_generations(job.get_session().get_secrets());
+      records = log_->get_records();
+    }
+    if (indexing_) indexing_ = index_.add_records(std::move(records));
+    co_return indexing_&& is_rotated ? add_missing_keys(job) : indexing_;
   }
   if (const auto version = log_->take_roster_version();
       version && *version != team->get_roster().version())
@@ -500,8 +510,9 @@ Result<> Catalog::check_complete() const {
 
 Task<Result<>> Catalog::wait_for_lease(Job& job, uint64_t lease_id) {
   EventLoop& loop = job.get_loop();
-  for (TimePoint change_time = loop.get_time();
-       loop.get_time() - change_time < kLeaseWaitTimeout;) {
+  const Duration timeout = std::clamp(job.get_options().retry_duration.value_or(kLeaseWaitTimeout),
+                                      kCatalogLeaseDuration + 1s, kLeaseWaitTimeout);
+  for (TimePoint change_time = loop.get_time(); loop.get_time() - change_time < timeout;) {
     const uint64_t revision = index_.get_last_revision();
     CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_->try_acquire_lease(job, lease_id));
     CO_RETURN_IF_ERROR(co_await update_index(job));

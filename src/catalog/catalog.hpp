@@ -147,6 +147,7 @@ class Catalog {
 
   Semaphore mutex_;
   std::optional<CatalogLog> log_;
+  Secret index_secret_;  // For the home's own account.
   CatalogIndex index_;
   TeamValidator team_validator_;
   bool has_all_earlier_generations_;

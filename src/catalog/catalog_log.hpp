@@ -19,6 +19,7 @@ class CatalogLog {
 
   // Returns the intact records that no earlier call has returned.
   Records take_new_records() { return std::exchange(new_records_, {}); }
+  const Records& get_records() const { return records_; }
   // With these keys, a record whose group does not answer is stored as another variant.
   void set_catalog_keys(std::vector<CipherKey> keys) { catalog_keys_ = std::move(keys); }
   // Returns the records of which only the address is known, and get_untraced_address.

@@ -193,8 +193,20 @@ Task<Result<LinkPath>> check_shown_entry(const RequestJob& request, const ApiArg
                        shown.path);
 }
 
+Task<Result<Semaphore::Permit>> acquire_edit_mutex(ApiContext& context) {
+  co_return co_await context.edit_mutex.acquire();
+}
+
+// In an outage, each waiting edit would otherwise add its timeout to those of the later ones.
+Task<Result<Semaphore::Permit>> lock_edits(ApiContext& context) {
+  constexpr Duration kLockTimeout = 20s;
+  auto lock = co_await run_with_timeout(context.loop, kLockTimeout, acquire_edit_mutex(context));
+  if (lock) co_return std::move(lock);
+  co_return make_error(ErrorCode::kBusy, "nothing was done, because another edit is still running");
+}
+
 Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments) {
-  const Semaphore::Permit lock = co_await context.edit_mutex.acquire();
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await lock_edits(context));
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const LinkPath source, co_await check_shown_entry(request, arguments));
   const std::string path = arguments.get_text("path");
@@ -212,7 +224,7 @@ Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments
 }
 
 Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& arguments) {
-  const Semaphore::Permit lock = co_await context.edit_mutex.acquire();
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await lock_edits(context));
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_RETURN_IF_ERROR(co_await check_shown_entry(request, arguments));
   co_return co_await format_edit(
@@ -221,7 +233,7 @@ Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& argumen
 
 // The argument "link" is that of the edit to revert, so a repeated request reverts no other.
 Task<Result<Json>> undo_edit(ApiContext& context, const ApiArguments& arguments) {
-  const Semaphore::Permit lock = co_await context.edit_mutex.acquire();
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await lock_edits(context));
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const std::string link, arguments.require_text("link"));
   Catalog& catalog = request.account.get_catalog();

@@ -51,13 +51,20 @@ Task<Result<>> FileSender::send_file(http::Connection& connection, const http::R
   response.status = is_mutable && time_s
                         ? http::evaluate_preconditions(request, entity_tag, has_changed_since)
                         : http::evaluate_preconditions(request, entity_tag, time_s);
+  // There it can also get one with the same time, so a date never shows that the peer has this
+  // file.
+  if (is_mutable && response.status == 304 && request.get_header("if-none-match").empty())
+    response.status = 200;
   if (response.status == 412) return send_status(connection, 412, "the file is another version");
   if (response.status == 304 || request.method == "HEAD") return connection.write_header(response);
 
-  // There it can also get one with the same time, so a date is no strong validator.
   const auto range =
       http::select_range(request, size, entity_tag, is_mutable ? std::nullopt : date);
-  if (!range) return send_range(connection, std::move(response), location, file, 0);
+  const bool is_resumed_by_date = request.get_header("if-match").empty() &&
+                                  request.get_header("if-range").empty() &&
+                                  !request.get_header("if-unmodified-since").empty();
+  if (!range || (is_mutable && is_resumed_by_date))
+    return send_range(connection, std::move(response), location, file, 0);
   if (range->length == 0) {
     return send_status(connection, 416, fmt::format("the file has {} bytes", size),
                        {{"Content-Range", fmt::format("bytes */{}", size)}});

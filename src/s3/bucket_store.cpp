@@ -21,13 +21,16 @@ BucketStore::BucketStore(Job& job, Catalog& catalog)
     : job_(job),
       catalog_(catalog),
       followed_catalog_(job.get_loop(), job.get_session().get_secrets()),
-      follower_({job.get_session(), followed_catalog_}, 0s),
+      follower_(job.get_session(), followed_catalog_, 0s),
       cache_(job),
       reader_(job.get_loop(), cache_),
       commits_(job, catalog, reader_, make_chunk_observer()) {}
 
 StreamSink::Observer BucketStore::make_chunk_observer() {
-  return std::bind_front(&ManifestCache::record_saved_chunk, &cache_);
+  return [this](const ChunkReference& reference, const Payload& chunk, bool is_manifest) {
+    outages_.record_saved_chunk();
+    cache_.record_saved_chunk(reference, chunk, is_manifest);
+  };
 }
 
 Task<Result<>> BucketStore::load_catalog() {
@@ -69,6 +72,9 @@ Task<Outcome<>> BucketStore::refresh_catalog(Freshness freshness) {
 Task<Outcome<std::vector<wire::CatalogEntry>>> BucketStore::list_buckets() {
   CO_RETURN_IF_ERROR(co_await refresh_catalog(Freshness::kRecent));
   if (!follower_.is_ledger_unreachable()) CO_RETURN_IF_ERROR(get_index().check_all_decided());
+  // A home without records has no last known state.
+  if (get_index().get_decrypted_addresses().empty())
+    CO_RETURN_IF_ERROR(follower_.check_synchronized());
   co_return get_index().list_uploads();
 }
 
@@ -79,7 +85,9 @@ Task<Outcome<wire::CatalogEntry>> BucketStore::find_bucket(std::string name, Fre
   // Another computer may just have created it.
   CO_RETURN_IF_ERROR(co_await follower_.wait_for_records(0s, kRefreshTimeout));
   CO_RETURN_IF_ERROR(get_latest_catalog().check_current());
-  co_return find_known_bucket(name);
+  bucket = find_known_bucket(name);
+  if (!bucket) CO_RETURN_IF_ERROR(follower_.check_synchronized());
+  co_return bucket;
 }
 
 Outcome<wire::CatalogEntry> BucketStore::find_known_bucket(const std::string& name) {
@@ -117,6 +125,7 @@ Task<Outcome<Entry>> BucketStore::open_object(std::string bucket_name, std::stri
 }
 
 Task<Outcome<std::optional<Entry>>> BucketStore::find_object(std::string link, std::string key) {
+  if (link.empty()) co_return std::nullopt;
   wire::CatalogEntry version;
   version.set_link(std::move(link));
   CO_ASSIGN_OR_RETURN(Entry root, co_await open_root(version));
@@ -135,6 +144,8 @@ Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::str
   // A chain of links can have a cycle.
   auto entry = entries.find(bucket.link());
   for (size_t count = 0; entry != entries.end() && count < entries.size(); ++count) {
+    // The catalog has no time of a `rename`, before which the name was that of another project.
+    if (entry->second.name() != bucket.name()) break;
     if (entry->second.unix_time_s() <= unix_time_s) {
       links.push_back(entry->first);
       co_return links;
@@ -142,7 +153,8 @@ Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::str
     if (entry->second.has_edit()) links.push_back(entry->second.replaced_link());
     entry = entries.find(entry->second.replaced_link());
   }
-  co_return std::vector<std::string>();
+  links.emplace_back();
+  co_return links;
 }
 
 Task<Outcome<>> BucketStore::create_bucket(std::string name) {
@@ -206,6 +218,7 @@ Task<Outcome<>> BucketStore::apply_change(std::string bucket_name, ObjectChange 
     CO_ASSIGN_OR_RETURN(wire::CatalogEntry bucket, co_await find_bucket(bucket_name, freshness));
     const Outcome<> outcome =
         co_await commits_.apply_change(bucket_name, std::move(bucket), change);
+    if (!outcome) outages_.record_failure(outcome.error());
     if (outcome || outcome.error().code.name != kBucketChanged.name ||
         freshness == Freshness::kCurrent)
       co_return outcome;

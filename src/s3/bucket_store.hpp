@@ -3,6 +3,7 @@
 #include "cache/catalog_follower.hpp"
 #include "s3/commit_queue.hpp"
 #include "s3/manifest_cache.hpp"
+#include "s3/outage_tracker.hpp"
 
 namespace larkspur::s3 {
 
@@ -22,6 +23,7 @@ class BucketStore {
   Job& get_job() const { return job_; }
   // For manifests only. Job::get_reader reads content.
   ArchiveReader& get_reader() { return reader_; }
+  OutageTracker& get_outages() { return outages_; }
   StreamSink::Observer make_chunk_observer();
 
   Task<Outcome<std::vector<wire::CatalogEntry>>> list_buckets();
@@ -32,7 +34,7 @@ class BucketStore {
   // Returns the object of `key` in the version `link` of a bucket, or nullopt if that lacks it.
   Task<Outcome<std::optional<Entry>>> find_object(std::string link, std::string key);
   // Returns the bucket's versions since `unix_time_s` that can have another object at a present
-  // key: that of that time, and each before an edit. The result is empty if the bucket is younger.
+  // key: each before an edit, and that of that time, which is "" if the bucket or its name may be younger.
   Task<Outcome<std::vector<std::string>>> list_earlier_links(std::string bucket_name,
                                                              int64_t unix_time_s);
   // Returns the latest index that the store has. It is valid until the caller suspends.
@@ -63,6 +65,7 @@ class BucketStore {
   Catalog& catalog_;  // For changes. A commit locks it while its content is saved.
   Catalog followed_catalog_;
   cache::CatalogFollower follower_;
+  OutageTracker outages_{job_};
   ManifestCache cache_;
   ArchiveReader reader_;
   // A lookup by name is linear in the catalog's records.

@@ -74,11 +74,10 @@ Task<Result<Link>> write_pieces(TreeWriter& writer, std::string name, const Byte
   co_return co_await writer.finish_manifest();
 }
 
-}  // namespace
-
-Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_name, ObjectKey key,
-                                         ByteSource source, SliceObserver on_piece_saved,
-                                         std::vector<UploadLog>* logs) {
+Task<Outcome<SavedContent>> write_content(BucketStore& store, std::string bucket_name,
+                                          ObjectKey key, ByteSource source,
+                                          SliceObserver on_piece_saved,
+                                          std::vector<UploadLog>* logs) {
   SavedPrefix prefix(store.get_job().get_loop(), std::move(on_piece_saved));
   // Only `writer` makes the sink call it.
   const auto on_saved = [&prefix, cache_chunk = store.make_chunk_observer()](
@@ -97,6 +96,18 @@ Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_
   if (!link) co_return std::unexpected(failure.value_or(link.error()));
   CO_ASSIGN_OR_RETURN(Entry file, co_await store.get_reader().open_entry({*link, ""}));
   co_return SavedContent{std::move(file), upload};
+}
+
+}  // namespace
+
+Task<Outcome<SavedContent>> save_content(BucketStore& store, std::string bucket_name, ObjectKey key,
+                                         ByteSource source, SliceObserver on_piece_saved,
+                                         std::vector<UploadLog>* logs) {
+  Outcome<SavedContent> content =
+      co_await write_content(store, std::move(bucket_name), std::move(key), std::move(source),
+                             std::move(on_piece_saved), logs);
+  if (!content) store.get_outages().record_failure(content.error());
+  co_return content;
 }
 
 }  // namespace larkspur::s3

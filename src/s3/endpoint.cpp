@@ -9,7 +9,6 @@ constexpr uint64_t kBufferSpace = 128 * kMiB;
 // Four of the smallest parts that S3 permits.
 constexpr uint64_t kMinSpoolSize = 20 * kMiB;
 constexpr uint64_t kMaxStreamCount = 16;
-constexpr Duration kRestartDelay = 3s;
 
 class Endpoint final : public http::Handler {
  public:
@@ -18,8 +17,7 @@ class Endpoint final : public http::Handler {
         credentials_(options.credentials),
         state_{.buffer_space{job.get_loop(), kBufferSpace},
                .stream_slots{job.get_loop(), kMaxStreamCount},
-               .store{job, catalog},
-               .is_secret_changing = options.is_secret_changing} {}
+               .store{job, catalog}} {}
 
   Task<Result<>> load_catalog() { return state_.store.load_catalog(); }
 
@@ -33,10 +31,7 @@ class Endpoint final : public http::Handler {
     Exchange exchange{.state = state_, .connection = connection};
     const Outcome<> outcome = co_await run_operation(exchange, std::move(request));
     if (outcome) co_return {};
-    const Failure failure = exchange.classify_failure(outcome.error());
-    // An immediate answer would let a tool use up its attempts before the endpoint restarts.
-    if (failure.code.name != outcome.error().code.name)
-      co_await sleep_for(job_.get_loop(), kRestartDelay);
+    const Failure& failure = outcome.error();
     if (failure.code.status >= 500 || failure.code.status == kAccessDenied.status)
       job_.log_warning("{} {}: {}", exchange.request.method, exchange.request.path,
                        failure.message);

@@ -16,8 +16,6 @@ struct EndpointOptions {
   Credentials credentials;
   std::filesystem::path spool_directory;
   std::optional<uint64_t> spool_size{};  // See Spool::open.
-  // Returns whether the home has a pending or a newer secret than the Job.
-  std::function<bool()> is_secret_changing = [] { return false; };
 };
 
 // Returns the handler that serves the projects of `catalog` as buckets. Its Server must not buffer

@@ -35,11 +35,6 @@ class Download {
 
 }  // namespace
 
-Failure Exchange::classify_failure(const Failure& failure) const {
-  if (failure.cause != ErrorCode::kPermissionDenied || !state.is_secret_changing()) return failure;
-  return {kServiceUnavailable, "`larkspur key rotate` is replacing the secret of this home"};
-}
-
 Outcome<BodyReader> Exchange::open_body(uint64_t max_size) const {
   return BodyReader::open(get_loop(), connection, request, signatures, max_size);
 }
@@ -90,8 +85,7 @@ Task<Outcome<>> Exchange::send_slow_document(Task<Outcome<std::string>> compute_
     CO_RETURN_IF_ERROR(*root);
     co_return co_await send_document(**root);
   }
-  const std::string text =
-      *root ? **root : format_parent("Error", format_failure(classify_failure(root->error())));
+  const std::string text = *root ? **root : format_parent("Error", format_failure(root->error()));
   CO_RETURN_IF_ERROR(co_await connection.write_body(text));
   // The response to a failure stays incomplete, so that a client that reads only the status fails
   // too.

@@ -15,7 +15,6 @@ struct EndpointState {
   BucketStore store;
   ContentChecker checker{store.get_job()};
   std::unique_ptr<Spool> spool;
-  std::function<bool()> is_secret_changing;
 };
 
 // One authenticated request. A handler that fails before it has sent anything gets an error
@@ -23,9 +22,6 @@ struct EndpointState {
 struct Exchange {
   EventLoop& get_loop() const { return state.store.get_job().get_loop(); }
   int64_t get_unix_time_s() const { return to_unix_seconds(get_loop().get_unix_time()); }
-
-  // Makes the refusal of a secret that is being replaced temporary, so that tools repeat it.
-  Failure classify_failure(const Failure& failure) const;
 
   Outcome<BodyReader> open_body(uint64_t max_size) const;
   Task<Outcome<pugi::xml_document>> read_document(std::string_view root_name) const;

@@ -5,8 +5,10 @@
 namespace larkspur::s3 {
 namespace {
 
-// A stream that has waited this long for a part gives its slot to another upload.
+// The stream of an upload that has had no part for this long, or for JobOptions::retry_duration,
+// gives its slot to another upload. The wait for the slot counts, so idle uploads do not add up.
 constexpr Duration kIdleStreamTimeout = 1min;
+constexpr Duration kIdleCheckInterval = 1s;
 // How long a resent part waits for the stream's check of its earlier copy. Replacing that copy
 // restarts the stream.
 constexpr Duration kCheckTimeout = 10s;
@@ -62,6 +64,7 @@ Task<Outcome<>> MultipartUpload::add_part(uint32_t number, uint64_t size, ByteSo
   }
   const auto arrival = arriving_numbers_.insert(number);
   const ScopeExit end_arrival([&] { arriving_numbers_.erase(arrival); });
+  last_part_time_ = loop_.get_time();
   changed_.notify_all();
   const auto part = std::make_shared<Part>(number);
   CO_ASSIGN_OR_RETURN(part->space, co_await services_.space.reserve_bytes(
@@ -135,6 +138,7 @@ Task<Result<bool>> MultipartUpload::replace_part(PartPointer part) {
   CO_RETURN_IF_ERROR(co_await write_record(part->number, part->record,
                                            earlier ? earlier->record.file_name() : ""));
   parts_[part->number] = part;
+  last_part_time_ = loop_.get_time();
   if (stream_ && (stream_->final_parts || std::ranges::count(stream_->read_parts, earlier) > 0))
     restart_stream();
   changed_.notify_all();
@@ -180,7 +184,13 @@ void MultipartUpload::restart_stream() {
 Task<> MultipartUpload::run_stream(std::shared_ptr<Stream> stream) {
   while (!stream->final_parts && !parts_.contains(1) && !arriving_numbers_.contains(1))
     co_await changed_.wait();
-  const Semaphore::Permit slot = co_await services_.stream_slots.acquire();
+  const Outcome<Semaphore::Permit> slot =
+      co_await services_.store.get_outages().acquire_permit(services_.stream_slots);
+  if (!slot) {
+    stream->result = std::unexpected(slot.error());
+    changed_.notify_all();
+    co_return;
+  }
   stream->has_slot = true;
   services_.space.notify_waiters();
   const ObjectKey key{split_path(record_.key())};
@@ -199,8 +209,11 @@ Task<> MultipartUpload::run_stream(std::shared_ptr<Stream> stream) {
 Task<Outcome<MultipartUpload::PartPointer>> MultipartUpload::wait_for_next_part(Stream& stream) {
   const size_t index = stream.read_parts.size();
   const auto is_known = [&] { return stream.final_parts || parts_.contains(index + 1); };
-  while (!co_await wait_until(loop_, changed_, kIdleStreamTimeout, is_known)) {
-    if (services_.stream_slots.get_waiter_count() > 0 && !arriving_numbers_.contains(index + 1))
+  const Duration idle_timeout = limit_attempt_duration(
+      kIdleStreamTimeout, services_.store.get_job().get_options().retry_duration);
+  while (!co_await wait_until(loop_, changed_, kIdleCheckInterval, is_known)) {
+    if (services_.stream_slots.get_waiter_count() > 0 && !arriving_numbers_.contains(index + 1) &&
+        loop_.get_time() - last_part_time_ >= idle_timeout)
       co_return make_failure(kSlowDown, "other uploads needed the stream");
   }
   if (!stream.final_parts) co_return parts_.at(index + 1);

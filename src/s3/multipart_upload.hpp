@@ -84,6 +84,7 @@ class MultipartUpload {
   std::shared_ptr<Stream> stream_;
   std::vector<UploadLog> logs_;  // Of all streams.
   bool is_removed_ = false;
+  TimePoint last_part_time_;  // When a part last began or ended to arrive.
   Condition changed_;
   Semaphore file_mutex_;
   TaskScope file_tasks_;

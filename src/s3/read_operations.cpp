@@ -18,10 +18,26 @@ Task<Outcome<bool>> is_modified_since(BucketStore& store, const Request& locatio
   if (unix_time_s <= own_time_s) co_return unix_time_s < own_time_s;
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> links,
                       co_await store.list_earlier_links(location.bucket, unix_time_s));
-  if (links.empty() || links.size() > kMaxComparedVersionCount) co_return true;
+  if (links.back().empty() || links.size() > kMaxComparedVersionCount) co_return true;
   for (const std::string& link : links) {
     CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
     if (!earlier || compute_entity_tag(*earlier) != compute_entity_tag(object)) co_return true;
+  }
+  co_return false;
+}
+
+// Returns whether the key may have had another object with the Last-Modified of `object`.
+Task<Outcome<bool>> has_ambiguous_date(BucketStore& store, const Request& location,
+                                       const Entry& object) {
+  const int64_t time_s = get_modification_time_s(object);
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> links,
+                      co_await store.list_earlier_links(location.bucket, time_s - 1));
+  if (links.size() > kMaxComparedVersionCount) co_return true;
+  for (const std::string& link : links) {
+    CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
+    if (earlier && get_modification_time_s(*earlier) == time_s &&
+        compute_entity_tag(*earlier) != compute_entity_tag(object))
+      co_return true;
   }
   co_return false;
 }
@@ -41,6 +57,12 @@ Task<Outcome<unsigned>> evaluate_conditions(Exchange& exchange, std::string pref
           modifications[*time_s],
           co_await is_modified_since(exchange.state.store, location, object, *time_s));
     }
+  }
+  if (std::string& date = conditions.headers["if-modified-since"];
+      http::parse_http_date(date) == get_modification_time_s(object)) {
+    CO_ASSIGN_OR_RETURN(const bool is_ambiguous,
+                        co_await has_ambiguous_date(exchange.state.store, location, object));
+    if (is_ambiguous) date.clear();
   }
   co_return http::evaluate_preconditions(conditions, compute_entity_tag(object),
                                          [&](int64_t time_s) { return modifications.at(time_s); });

@@ -55,7 +55,7 @@ Spool::Spool(BucketStore& store, std::filesystem::path path, uint64_t capacity, 
       loop_(store.get_job().get_loop()),
       path_(std::move(path)),
       lock_(std::move(lock)),
-      space_(loop_, capacity, std::bind_front(&Spool::resume_uploads, this)),
+      space_(loop_, store.get_outages(), capacity, std::bind_front(&Spool::resume_uploads, this)),
       stream_slots_(loop_, kMaxStreamCount),
       tasks_(loop_) {
   tasks_.spawn(expire_uploads());

@@ -7,6 +7,7 @@ namespace larkspur::s3 {
 namespace {
 
 constexpr Duration kSpaceTimeout = 1min;
+constexpr Duration kOutageCheckInterval = 1s;
 
 }  // namespace
 
@@ -14,9 +15,14 @@ uint64_t SpoolSpace::get_max_part_size() const { return std::min(capacity_ / 4, 
 
 Task<Outcome<SpoolSpace::Reservation>> SpoolSpace::reserve_bytes(
     uint64_t size, std::function<uint64_t()> compute_headroom) {
+  const TimePoint start_time = loop_.get_time();
   while (used_size_ + size + compute_headroom() > capacity_) {
     on_shortage_();
-    if (!co_await changed_.wait_for(kSpaceTimeout)) {
+    const TimePoint deadline = loop_.get_time() + kSpaceTimeout;
+    while (true) {
+      CO_RETURN_IF_ERROR(outages_.check_wait(start_time));
+      if (co_await changed_.wait_for(kOutageCheckInterval)) break;
+      if (loop_.get_time() < deadline) continue;
       co_return make_failure(kSlowDown,
                              "unfinished multipart uploads take {} of the spool's {}; send their "
                              "missing parts, abort them, or raise --spool-size",

@@ -4,7 +4,7 @@
 
 #include "core/condition.hpp"
 #include "core/task.hpp"
-#include "s3/failure.hpp"
+#include "s3/outage_tracker.hpp"
 
 namespace larkspur::s3 {
 
@@ -15,8 +15,13 @@ class SpoolSpace {
   using Reservation = std::shared_ptr<void>;
 
   // Calls `on_shortage` whenever a reservation has to wait.
-  SpoolSpace(EventLoop& loop, uint64_t capacity, std::function<void()> on_shortage)
-      : capacity_(capacity), on_shortage_(std::move(on_shortage)), changed_(loop) {}
+  SpoolSpace(EventLoop& loop, const OutageTracker& outages, uint64_t capacity,
+             std::function<void()> on_shortage)
+      : loop_(loop),
+        outages_(outages),
+        capacity_(capacity),
+        on_shortage_(std::move(on_shortage)),
+        changed_(loop) {}
 
   uint64_t get_max_part_size() const;
   uint64_t get_used_size() const { return used_size_; }
@@ -25,7 +30,7 @@ class SpoolSpace {
   uint64_t get_reserve_size() const { return 2 * get_max_part_size(); }
 
   // Waits until the spool has room for `size` bytes and for the result of `compute_headroom`. Fails
-  // with kSlowDown if nothing changes for a minute.
+  // with kSlowDown if nothing changes for a minute, or as OutageTracker::check_wait.
   Task<Outcome<Reservation>> reserve_bytes(uint64_t size,
                                            std::function<uint64_t()> compute_headroom);
   // Follows a change that can lower the result of a `compute_headroom`.
@@ -34,6 +39,8 @@ class SpoolSpace {
   Reservation count_bytes(uint64_t size);
 
  private:
+  EventLoop& loop_;
+  const OutageTracker& outages_;
   uint64_t capacity_;
   std::function<void()> on_shortage_;
   uint64_t used_size_ = 0;

@@ -90,12 +90,16 @@ Task<Outcome<std::optional<Entry>>> find_equal_object(Exchange& exchange, Payloa
 }
 
 Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChange& change) {
+  OutageTracker& outages = exchange.state.store.get_outages();
   if (body.get_size() <= kMaxBufferedSize) {
-    const auto permit = std::make_shared<Semaphore::Permit>(
-        co_await exchange.state.buffer_space.acquire(body.get_size()));
+    const auto permit = std::make_shared<Semaphore::Permit>();
+    CO_ASSIGN_OR_RETURN(
+        *permit, co_await outages.acquire_permit(exchange.state.buffer_space, body.get_size()));
     CO_ASSIGN_OR_RETURN(const Payload content, co_await body.read_all());
     // A tool whose request has timed out repeats it while the first one is still being saved.
+    const TimePoint start_time = exchange.get_loop().get_time();
     co_await exchange.state.store.wait_for_changes(change.key);
+    CO_RETURN_IF_ERROR(outages.check_wait(start_time));
     CO_ASSIGN_OR_RETURN(std::optional<Entry> equal_object,
                         co_await find_equal_object(exchange, content, body.compute_md5()));
     if (equal_object) {
@@ -105,7 +109,8 @@ Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChan
     }
     co_return {};
   }
-  const Semaphore::Permit slot = co_await exchange.state.stream_slots.acquire();
+  CO_ASSIGN_OR_RETURN(const Semaphore::Permit slot,
+                      co_await outages.acquire_permit(exchange.state.stream_slots));
   CO_ASSIGN_OR_RETURN(SavedContent content,
                       co_await save_content(exchange.state.store, exchange.request.bucket,
                                             change.key, [&] { return body.read_next(); }));
@@ -202,8 +207,7 @@ Task<Outcome<>> handle_delete_objects(Exchange& exchange) {
   for (size_t index = 0; index < keys.size(); ++index) {
     const std::string key = format_element("Key", keys[index]);
     if (!outcomes[index]) {
-      result += format_parent(
-          "Error", key + format_failure(exchange.classify_failure(outcomes[index].error())));
+      result += format_parent("Error", key + format_failure(outcomes[index].error()));
     } else if (!is_quiet) {
       result += format_parent("Deleted", key);
     }

@@ -143,14 +143,6 @@ bool Account::is_secret_outdated() const {
   return kit && (kit->secret != used.secret || kit->other_secrets != used.other_secrets);
 }
 
-bool Account::has_pending_secret() const {
-  if (!session_->has_secret()) return false;
-  const RecoveryKit& used = session_->get_own_secrets();
-  return std::ranges::any_of(used.other_secrets, [&](const Secret& other) {
-    return other.get_generation() > used.secret.get_generation();
-  });
-}
-
 Task<Result<>> Account::classify_failure(Job& job, Result<> result) const {
   result = co_await job.classify_outage(std::move(result));
   if (result || result.error().code != ErrorCode::kPermissionDenied) co_return result;

@@ -45,8 +45,7 @@ class Account {
   // Returns whether another program has given the home a new secret since `open`, which must then
   // be repeated. A pending secret counts, because the ledger adopts it before the home does.
   bool is_secret_outdated() const;
-  // Returns whether the ledger may have adopted a secret that the home still has as pending.
-  bool has_pending_secret() const;
+  bool has_pending_secret() const { return session_->has_pending_secret(); }
   // Adds to Job::classify_outage that a refusal of an outdated secret is temporary.
   Task<Result<>> classify_failure(Job& job, Result<> result) const;
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/file.hpp"
 
 namespace larkspur {
@@ -37,7 +38,8 @@ Result<> Session::connect(ClientOptions options) {
                                                                  random_key, files_.network));
   const KeyPair ledger_key =
       has_secret() ? get_own_secrets().secret.derive_account_key_pair() : random_key;
-  ASSIGN_OR_RETURN(ledger_transport_, create_ledger_transport(ledger_key));
+  ASSIGN_OR_RETURN(auto transport, create_ledger_transport(ledger_key));
+  ledger_transport_.emplace(std::move(transport));
   ledger_.emplace(environment_, *ledger_transport_, files_.network);
   if (files_.team) ledger_->set_team(files_.team->get_id());
 
@@ -53,6 +55,42 @@ Result<> Session::connect(ClientOptions options) {
     if (cache) client_->import_peer_cache(*cache);
   }
   return {};
+}
+
+Result<> Session::renew_secrets() {
+  ledger_transport_->set_denial_handler([this] { return handle_ledger_denial(); });
+  const Result<RecoveryKit> kit = get_home().read_secrets();
+  const Secret& secret = files_.secrets->secret;
+  if (!kit || kit->secret.key != secret.key) return {};
+  if (kit->secret != secret) {
+    ASSIGN_OR_RETURN(auto transport,
+                     create_ledger_transport(kit->secret.derive_account_key_pair()));
+    ledger_transport_->replace_transport(std::move(transport));
+    spdlog::info("continuing with the new secret of the home");
+  }
+  *files_.secrets = *kit;
+  return {};
+}
+
+Task<Result<>> Session::handle_ledger_denial() {
+  const Secret refused_secret = files_.secrets->secret;
+  CO_RETURN_IF_ERROR(renew_secrets());
+  if (files_.secrets->secret != refused_secret || !has_pending_secret()) co_return {};
+  // The ledger adopts the secret of a running rotation before the home does.
+  const bool is_rotating =
+      co_await run_offloaded(environment_.loop, WorkKind::kBlockingIo,
+                             [home = get_home()] { return !home.lock_secrets(); });
+  CO_RETURN_IF_ERROR(renew_secrets());
+  if (files_.secrets->secret != refused_secret || !is_rotating) co_return {};
+  co_return make_error(ErrorCode::kBusy,
+                       "`larkspur key rotate` is replacing the secret of this home");
+}
+
+bool Session::has_pending_secret() const {
+  return has_secret() &&
+         std::ranges::any_of(files_.secrets->other_secrets, [&](const Secret& other) {
+           return other.get_generation() > files_.secrets->secret.get_generation();
+         });
 }
 
 void Session::update_team(const Team& team) {

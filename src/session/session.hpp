@@ -8,6 +8,7 @@
 #include "home/state_database.hpp"
 #include "home/team.hpp"
 #include "session/network_follower.hpp"
+#include "session/renewing_transport.hpp"
 #include "session/transport_factory.hpp"
 #include "session/work_counting_loop.hpp"
 
@@ -57,6 +58,11 @@ class Session {
   const RecoveryKit& get_own_secrets() const { return *files_.secrets; }
   const Home& get_home() const { return *files_.home; }
   StateDatabase& get_state() const { return *files_.state; }
+  // For a server, which outlasts `key rotate`: adopts the secrets that the home has now. From then
+  // on, a call that the ledger refuses for a replaced key is repeated with the new one.
+  Result<> renew_secrets();
+  // Returns whether the ledger may have adopted a secret that the home still has as pending.
+  bool has_pending_secret() const;
 
   // Returns null for the home's own account.
   const Team* get_team() const { return files_.team ? &*files_.team : nullptr; }
@@ -82,6 +88,7 @@ class Session {
           SessionFiles files);
 
   Result<> connect(ClientOptions options);
+  Task<Result<>> handle_ledger_denial();
 
   Environment environment_;
   const WorkCountingLoop& loop_;
@@ -89,7 +96,7 @@ class Session {
   SessionFiles files_;
   RecordVerifier records_;
   std::unique_ptr<Transport> node_transport_;
-  std::unique_ptr<Transport> ledger_transport_;
+  std::optional<RenewingTransport> ledger_transport_;
   std::optional<LedgerClient> ledger_;
   std::optional<NetworkFollower> network_follower_;
   std::optional<Client> client_;

@@ -54,13 +54,16 @@ class DaemonApi:
     """`url` is the one that `larkspur ui` prints."""
 
     url: str
+    timeout_s: float = 60
 
     def call_method(
         self, name: str, headers: dict[str, str] | None = None, **arguments: object
     ) -> tuple[int, Json]:
         parts = urlsplit(self.url)
         token = {"Authorization": "Bearer " + parts.fragment.removeprefix("token=")}
-        with closing(http.client.HTTPConnection(parts.netloc, timeout=60)) as connection:
+        with closing(
+            http.client.HTTPConnection(parts.netloc, timeout=self.timeout_s)
+        ) as connection:
             connection.request(
                 "POST", f"/api/{name}", urlencode(arguments), token | (headers or {})
             )

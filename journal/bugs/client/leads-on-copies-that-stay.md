@@ -9,4 +9,4 @@
 | A copy drive that hangs stops the command | A blocked system call cannot be cancelled. |
 | A resumed `get NAME/PATH` keeps the finished files of an earlier card at that path | `get` never removes a file, and one that differs is a failure |
 | A repeated `put --into` of a remounted exFAT card paid two chunks | Not examined. The tester suspects the root's time, which exFAT does not store |
-| `put --update` can add names that differ only in letter case | They are distinct on the source, and `get` reports a drive that merges them |
+| `put --update` and `undo` can add names that differ only in letter case | They are distinct on the source and as S3 keys, whose exact name an `undo` must restore, and `get` reports a drive that merges them |

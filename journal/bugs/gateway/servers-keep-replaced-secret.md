@@ -21,5 +21,7 @@ amount now counts as spent (`test_s3_upload_survives_key_rotation.py`, `test_spe
 **Failed attempt:** An immediate 503 used up the three attempts of aws before the restart, in 3 of 8 runs. The answer now waits 3 s, and the
 endpoint no longer restarts for the pending secret too.
 
-**Remains:** Each rotation still costs a running request one attempt, so several in a row can fail an upload. That test has since passed 4 of 4
-runs, but stays an expected failure.
+**Second fix:** Each rotation still cost a running request one attempt, so several in a row could fail an upload. A server's `Session` now adopts the new secret in place, and repeats a call that the ledger has refused
+for the replaced key. The catalog rebuilds its index, and an entry under the earlier secret loses its compare-and-swap to the key record. That replaces both the restart and the follower's second account
+(`test_rotations_fail_no_request`).
+It also ends a regression of the first fix, which a tester (a model) found: after a failed rotation, a writer's `AccessDenied` was a 503 (`test_writer_deletion_is_denied_after_failed_rotation.py`).

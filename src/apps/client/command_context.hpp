@@ -26,11 +26,6 @@ struct CommandContext {
     deferred_signal.emplace(loop.wait_for_stop_signal()).start();
   }
 
-  // For a server that has outlasted a rotation: opens the home with its present secret.
-  Result<std::unique_ptr<Account>> reopen_account() const {
-    return Account::open(job.get_session().get_environment(), transports, options.account);
-  }
-
   const CommandOptions& options;
   AsioLoop& loop;
   SocketTransports& transports;

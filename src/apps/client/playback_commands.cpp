@@ -23,18 +23,6 @@ struct Arguments {
   MountArguments mount;
 };
 
-// Only names need the new secret, so open files and connections outlast a rotation.
-cache::CatalogFollower::SourceRenewal make_source_renewal(CommandContext& context) {
-  return [&context, renewed = std::shared_ptr<Account>()]() mutable
-             -> std::optional<cache::CatalogFollower::Source> {
-    if (!(renewed ? *renewed : context.account).is_secret_outdated()) return std::nullopt;
-    auto account = context.reopen_account();
-    if (!account) return std::nullopt;
-    renewed = *std::move(account);
-    return {{renewed->create_job()->get_session(), renewed->get_catalog(), renewed}};
-  };
-}
-
 Task<Result<>> run_in_workspace(const cache::CacheOptions& options, const WorkspaceCommand& command,
                                 CommandContext& context) {
   const bool has_account = context.job.get_session().has_secret();
@@ -47,8 +35,7 @@ Task<Result<>> run_in_workspace(const cache::CacheOptions& options, const Worksp
                          "with --network, --cache-size needs --cache-dir");
   }
   const auto workspace = co_await Workspace::open(
-      context.job, home_directory, has_account ? &context.account.get_catalog() : nullptr, options,
-      make_source_renewal(context));
+      context.job, home_directory, has_account ? &context.account.get_catalog() : nullptr, options);
   // A server ends by its cancellation.
   const ScopeExit report_traffic([&] {
     Json& json = context.report.get_output().json;
@@ -128,8 +115,10 @@ void add_gateway_command(CommandBuilder& builder, const std::shared_ptr<Argument
       ->type_name("NAME");
   gateway.add_flag_function(
       "--names,!--no-names", [&options](int64_t count) { options.serves_names = count > 0; },
-      "Serve all uploads of this account by name, to whoever can connect (default: "
-      "only on a loopback address, without --allow-host and --network)");
+      "Serve all uploads of this account by name, to whoever can connect");
+  gateway.add_flag("--local-names", options.serves_local_names,
+                   "The same for the programs of this user, which include any tunnel that they run "
+                   "(Linux only)");
   add_cache_options(gateway, arguments->cache);
   builder.add_transfer_options(gateway);
   gateway.get_option("--retry-for")

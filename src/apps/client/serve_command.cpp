@@ -8,8 +8,6 @@ namespace larkspur::client_app {
 namespace {
 
 constexpr size_t kMaxConnectionCount = 256;
-constexpr Duration kSecretCheckInterval = 1s;
-constexpr Duration kRotationTimeout = 30s;
 
 struct ServeOptions {
   http::ServerOptions server{
@@ -30,18 +28,9 @@ Result<std::string> read_key(const char* variable_name) {
                     variable_name);
 }
 
-Task<> wait_for_new_secret(EventLoop& loop, const Account& account, const Job& job) {
-  const Secret& secret = job.get_session().get_own_secrets().secret;
-  while (!account.is_secret_outdated()) co_await sleep_for(loop, kSecretCheckInterval);
-  // A rotation first adds a pending secret. Each restart costs a tool one of its few attempts.
-  const TimePoint deadline = loop.get_time() + kRotationTimeout;
-  while (account.get_home().read_secret() == secret && loop.get_time() < deadline)
-    co_await sleep_for(loop, kSecretCheckInterval);
-}
-
-// Returns once the home has another secret than `account`. It sets the port in `options`.
-Task<Result<>> serve_account(CommandContext& context, Account& account, Job& job,
-                             ServeOptions& options, const s3::Credentials& credentials) {
+Task<Result<>> run_endpoint(CommandContext& context, ServeOptions options,
+                            s3::Credentials credentials) {
+  context.progress.stop();
   const std::filesystem::path spool_directory =
       options.spool_directory.empty() ? context.account.get_home().get_directory() / "s3-spool"
                                       : std::filesystem::path(options.spool_directory);
@@ -50,51 +39,17 @@ Task<Result<>> serve_account(CommandContext& context, Account& account, Job& job
   CO_ASSIGN_OR_RETURN(
       const auto handler,
       co_await s3::open_endpoint(
-          job, account.get_catalog(),
-          {credentials, spool_directory / context.account.get_id().to_text(), options.spool_size,
-           [&] { return account.has_pending_secret() || account.is_secret_outdated(); }}));
+          context.job, context.account.get_catalog(),
+          {credentials, spool_directory / context.account.get_id().to_text(), options.spool_size}));
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(context.loop, *handler, options.server));
-  options.server.endpoint = server->get_endpoint();
   const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
   context.report.get_output().json = {{"url", url}};
   spdlog::info("serving S3 at {}", url);
   TaskScope monitor(context.job.get_loop());
-  monitor.spawn(log_delay_causes(context.transports, job));
-  monitor.spawn(server->run_accept_loop());
-  co_await wait_for_new_secret(context.loop, account, job);
+  monitor.spawn(log_delay_causes(context.transports, context.job));
+  co_await server->run_accept_loop();
   co_return {};
-}
-
-// Includes the payments whose answers `job` will no longer get.
-Amount get_spent_amount(const Job& job) {
-  return {job.get_budget()->paid_amount.value + job.get_budget()->reserved_amount.value};
-}
-
-Task<Result<>> run_endpoint(CommandContext& context, ServeOptions options,
-                            s3::Credentials credentials) {
-  context.progress.stop();
-  CO_RETURN_IF_ERROR(
-      co_await serve_account(context, context.account, context.job, options, credentials));
-  // --max-total applies to the whole run.
-  for (Amount spent_amount = get_spent_amount(context.job);;) {
-    spdlog::info("the home has a new secret, so the endpoint starts again");
-    CO_ASSIGN_OR_RETURN(const auto account, context.reopen_account());
-    {
-      const auto job = account->create_job(context.job.get_options());
-      job->get_budget()->paid_amount = spent_amount;
-      const Result<> result = co_await serve_account(context, *account, *job, options, credentials);
-      // The ledger adopts a secret before the home does.
-      if (!result && result.error().code == ErrorCode::kPermissionDenied &&
-          (account->has_pending_secret() || account->is_secret_outdated())) {
-        co_await wait_for_new_secret(context.loop, *account, *job);
-      } else {
-        CO_RETURN_IF_ERROR(result);
-      }
-      spent_amount = get_spent_amount(*job);
-    }
-    co_await account->close();
-  }
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ def test_copy_of_lost_object_fails(stack, directory):
     # A failure after 10 s follows the status, and leaves the response incomplete.
     except (ClientError, ConnectionClosedError):
         assert not IS_CONTROL
+        assert_no_bug(s3.list_objects_v2(Bucket="archive")["KeyCount"], "no object is left")
         return
     get = client.try_command("get", "archive/clip.mov", directory / "output", "--retry-for", 0)
     assert_no_bug(get.exit_status != 0, f"CopyObject succeeded; get: {describe_outcome(get)}")

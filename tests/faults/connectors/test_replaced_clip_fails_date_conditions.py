@@ -1,4 +1,4 @@
-"""A date condition tells a client that a name now leads to another clip, even to an older one.
+"""A date condition tells a client that a name now leads to another clip, even if it is no newer.
 
 In the control, the clip that takes the name has a later modification time.
 """
@@ -7,6 +7,7 @@ import os
 import time
 from email.utils import formatdate
 
+import pytest
 from botocore.exceptions import ClientError
 
 from harness.connectors import send_request, start_gateway
@@ -20,12 +21,13 @@ FIRST_TIME_S = 1_700_000_000
 PATH = "/film/edit/cut.mov"
 
 
-def test_replaced_clip_fails_date_conditions(stack, directory):
+@pytest.mark.parametrize("time_offset_s", [-3600, 0])
+def test_replaced_clip_fails_date_conditions(stack, directory, time_offset_s):
     network = start_network(stack, directory, 5)
     client = network.create_client("client", 10**9)
     source = write_clips(directory / "edit", "cut.mov", "other.mov")
     os.utime(source / "cut.mov", (0, FIRST_TIME_S))
-    os.utime(source / "other.mov", (0, FIRST_TIME_S + (3600 if IS_CONTROL else -3600)))
+    os.utime(source / "other.mov", (0, FIRST_TIME_S + (3600 if IS_CONTROL else time_offset_s)))
     client.run_command("put", source, "--into", "film")
     address = start_gateway(stack, client, directory / "gateway.log")
     s3 = stack.enter_context(run_s3_endpoint(client)).create_sdk_client()

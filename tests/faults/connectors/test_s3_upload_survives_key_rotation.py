@@ -1,12 +1,10 @@
 """`aws s3 cp` must complete an upload during which the account's secret is rotated.
 
-Each rotation closes its connections, so the test rotates up to MAX_ROTATION_COUNT times.
+It makes three attempts, and the test rotates up to MAX_ROTATION_COUNT times.
 In the control, the secret is rotated before the upload.
 """
 
 import time
-
-import pytest
 
 from harness.devnet import run_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug
@@ -27,7 +25,6 @@ def try_upload(endpoint, clip):
     return "ok"
 
 
-@pytest.mark.known_bug
 def test_s3_upload_survives_key_rotation(stack, directory):
     devnet = stack.enter_context(run_devnet(directory / "net", 3, group_size=3, standby_count=0))
     client = devnet.client
@@ -47,6 +44,21 @@ def test_s3_upload_survives_key_rotation(stack, directory):
         time.sleep(2.3)
     result, _ = upload.result(120)
     assert_no_bug(result != "ok", f"after {rotation_count} rotations, the result is: {result}")
+
+
+def test_rotations_fail_no_request(stack, directory):
+    devnet = stack.enter_context(run_devnet(directory / "net", 3, group_size=3, standby_count=0))
+    s3 = create_sdk_client(start_endpoint(stack, devnet.client))
+    s3.create_bucket(Bucket=BUCKET)
+    rotations = start_thread(lambda: [devnet.client.run_command("key", "rotate") for _ in range(4)])
+    results = []
+    while not rotations.done() or len(results) < 2:
+        key = f"clip{len(results)}"
+        results.append(try_request(s3.put_object, Key=key, Body=key))
+    rotations.result()
+    assert_no_bug(set(results) != {"ok"}, f"{len(results)} requests: {set(results)}")
+    devnet.client.run_command("get", BUCKET, directory / "copy")
+    assert len(list((directory / "copy").iterdir())) == len(results)
 
 
 def test_rotation_gives_no_permanent_error(stack, directory):

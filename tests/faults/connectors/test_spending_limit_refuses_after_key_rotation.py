@@ -37,7 +37,7 @@ def test_spending_limit_refuses_after_key_rotation(stack, directory):
     if IS_CONTROL:
         first_request.result(60)
     client.run_command("key", "rotate")
-    wait_until(lambda: endpoint.log_path.read_text().count("serving S3") >= 2, 30, "the restart")
+    wait_until(lambda: "new secret" in endpoint.log_path.read_text(), 30, "the adoption")
     wait_until(lambda: try_request(s3.list_objects_v2) == "ok", 30, "the new secret is in use")
     log_message(endpoint.log_path.read_text())
     network.proxy.hold_replies = lambda: False
