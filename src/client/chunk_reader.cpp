@@ -315,8 +315,13 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address, RetryFilter
   // The first chunk is a manifest, and the chunks that it names can be in any section.
   if (!std::exchange(has_prefetched_routes_, true)) locator_.prefetch_routes(address);
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
+  const TimePoint start_time = context_.loop.get_time();
   Semaphore::Permit lead =
       co_await window_.acquire_lead(false, [&] { return get_fetch_rank(address); });
+  // Otherwise the queued fetches would wait through an outage in turn.
+  if (outage_ && outage_time_ > start_time &&
+      outage_time_ - std::max(start_time, fetch_time_) >= context_.options.read_retry_budget)
+    co_return std::unexpected(*outage_);
   while (true) {
     Result<Payload> payload =
         co_await Fetch(*this, address).run(std::exchange(lead, {}), retry.get_retry_count() > 0);
@@ -324,11 +329,15 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address, RetryFilter
       ++context_.statistics.fetched_chunk_count;
       context_.statistics.fetched_bytes += payload->get_size();
       context_.delays.record_progress();
+      fetch_time_ = context_.loop.get_time();
       co_return payload;
     }
-    if (Error error = to_client_error(payload.error()); may_retry && !may_retry(error)) {
-      co_return std::unexpected(std::move(error));
+    const Error error = to_client_error(payload.error());
+    if (error.code == ErrorCode::kNetworkUnreachable) {
+      outage_ = error;
+      outage_time_ = context_.loop.get_time();
     }
+    if (may_retry && !may_retry(error)) co_return std::unexpected(error);
     CO_RETURN_IF_ERROR(co_await wait_before_retry(context_, retry, std::move(payload).error()));
   }
 }

@@ -39,6 +39,9 @@ class ChunkReader {
   std::map<NodeId, std::weak_ptr<Semaphore>> block_slots_;
   std::multimap<ChunkAddress, size_t> fetch_ranks_;
   TimePoint busy_end_time_;
+  TimePoint fetch_time_;         // Of the last success.
+  std::optional<Error> outage_;  // Of the last attempt that has reached no node.
+  TimePoint outage_time_;
   size_t pending_count_ = 0;
   bool has_prefetched_routes_ = false;
 };
