@@ -24,7 +24,8 @@ BucketStore::BucketStore(Job& job, Catalog& catalog)
       follower_(job.get_session(), followed_catalog_, 0s),
       cache_(job),
       reader_(job.get_loop(), cache_),
-      commits_(job, catalog, reader_, make_chunk_observer()) {}
+      batches_(job, reader_, make_chunk_observer()),
+      commits_(job, catalog, reader_, batches_, make_chunk_observer()) {}
 
 StreamSink::Observer BucketStore::make_chunk_observer() {
   return [this](const ChunkReference& reference, const Payload& chunk, bool is_manifest) {

@@ -23,6 +23,7 @@ class BucketStore {
   Job& get_job() const { return job_; }
   // For manifests only. Job::get_reader reads content.
   ArchiveReader& get_reader() { return reader_; }
+  BatchSpool& get_batches() { return batches_; }
   OutageTracker& get_outages() { return outages_; }
   StreamSink::Observer make_chunk_observer();
 
@@ -34,7 +35,8 @@ class BucketStore {
   // Returns the object of `key` in the version `link` of a bucket, or nullopt if that lacks it.
   Task<Outcome<std::optional<Entry>>> find_object(std::string link, std::string key);
   // Returns the bucket's versions since `unix_time_s` that can have another object at a present
-  // key: each before an edit, and that of that time, which is "" if the bucket or its name may be younger.
+  // key: each before an edit, and that of that time, which is "" if the bucket or its name may be
+  // younger.
   Task<Outcome<std::vector<std::string>>> list_earlier_links(std::string bucket_name,
                                                              int64_t unix_time_s);
   // Returns the latest index that the store has. It is valid until the caller suspends.
@@ -71,6 +73,7 @@ class BucketStore {
   // A lookup by name is linear in the catalog's records.
   std::map<std::string, wire::CatalogEntry> found_buckets_;
   std::pair<const CatalogIndex*, size_t> found_version_;  // With its count of records.
+  BatchSpool batches_;
   CommitQueue commits_;
 };
 

@@ -86,11 +86,12 @@ Task<Outcome<bool>> check_permitted_change(const Session& session, TreeEditor& e
   co_return exists;
 }
 
-CommitQueue::CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader,
+CommitQueue::CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader, BatchSpool& spool,
                          StreamSink::Observer on_saved)
     : job_(job),
       catalog_(catalog),
       reader_(reader),
+      spool_(spool),
       on_saved_(std::move(on_saved)),
       item_added_(job.get_loop()),
       batch_finished_(job.get_loop()),
@@ -160,6 +161,7 @@ Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& ba
                                                                  const wire::CatalogEntry& bucket,
                                                                  TreeEditor& editor) {
   std::optional<TreeChange> total;
+  BatchSpool::Objects buffered_objects;
   const CommitBase base{catalog_.get_index(), bucket, editor};
   std::map<std::string, bool> valid_names;  // A lookup is linear in the catalog's records.
   for (const auto& item : batch) {
@@ -178,7 +180,10 @@ Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& ba
       total->edit =
           describe_removal(total->edit ? find_common_path(total->edit->path(), path) : path);
     if (change.upload) total->uploads.push_back(change.upload);
+    if (change.object && change.object->content && change.object->content->get_size() > 0)
+      buffered_objects[path] = *change.object->content;
   }
+  co_await spool_.begin_batch(bucket.name(), std::move(buffered_objects));
   co_return total;
 }
 
@@ -208,7 +213,10 @@ Task<> CommitQueue::run_commits() {
   for (size_t expected_count = 0;;) {
     co_await wait_for_batch(expected_count);
     running_batch_ = take_batch();
+    const Budget& budget = *job_.get_budget();
+    const Amount paid_amount = budget.paid_amount;
     const Result<> outcome = co_await commit_batch(running_batch_);
+    spool_.end_batch(!outcome && budget.paid_amount + budget.reserved_amount > paid_amount);
     Batch batch = std::exchange(running_batch_, {});
     if (!outcome && is_temporary(outcome.error().code)) take_overdue_items(batch);
     for (const auto& item : batch) {

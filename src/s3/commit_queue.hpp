@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "s3/object.hpp"
+#include "s3/batch_spool.hpp"
 #include "upload/project_commit.hpp"
 
 namespace larkspur::s3 {
@@ -35,7 +35,8 @@ Task<Outcome<bool>> check_permitted_change(const Session& session, TreeEditor& e
 // Group commit: the concurrent changes of a bucket share packs, a manifest and a catalog record.
 class CommitQueue {
  public:
-  CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader, StreamSink::Observer on_saved);
+  CommitQueue(Job& job, Catalog& catalog, ArchiveReader& reader, BatchSpool& spool,
+              StreamSink::Observer on_saved);
 
   // Returns once the change is saved and in the catalog. Cancelling does not withdraw it. Fails
   // with kBucketChanged if `bucket_name` no longer leads to the project of `bucket`.
@@ -67,6 +68,7 @@ class CommitQueue {
   Job& job_;
   Catalog& catalog_;
   ArchiveReader& reader_;
+  BatchSpool& spool_;
   StreamSink::Observer on_saved_;
   std::deque<std::shared_ptr<Item>> items_;
   Batch running_batch_;

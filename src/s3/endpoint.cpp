@@ -24,6 +24,7 @@ class Endpoint final : public http::Handler {
   Result<> open_spool(const EndpointOptions& options) {
     ASSIGN_OR_RETURN(state_.spool,
                      Spool::open(state_.store, options.spool_directory, options.spool_size));
+    state_.store.get_batches().open_directory(options.spool_directory);
     return {};
   }
 

@@ -89,6 +89,20 @@ Task<Outcome<std::optional<Entry>>> find_equal_object(Exchange& exchange, Payloa
   co_return is_equal ? std::optional(*std::move(object)) : std::nullopt;
 }
 
+// Gives `change` the chunks of an interrupted commit that had `content`, if there was one.
+Task<Outcome<bool>> adopt_interrupted_object(Exchange& exchange, Payload content,
+                                             ObjectChange& change) {
+  CO_ASSIGN_OR_RETURN(auto object,
+                      co_await exchange.state.store.get_batches().save_interrupted_object(
+                          exchange.request.bucket, join_path(change.key.names), content));
+  if (!object) co_return false;
+  change.upload = std::move(object->upload);
+  CO_ASSIGN_OR_RETURN(const bool is_equal, co_await exchange.state.checker.has_content(
+                                               object->file, std::move(content)));
+  if (is_equal) change.object = EditedEntry::from_stored(std::move(object->file));
+  co_return is_equal;
+}
+
 Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChange& change) {
   OutageTracker& outages = exchange.state.store.get_outages();
   if (body.get_size() <= kMaxBufferedSize) {
@@ -104,9 +118,12 @@ Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChan
                         co_await find_equal_object(exchange, content, body.compute_md5()));
     if (equal_object) {
       change.object = EditedEntry::from_stored(*std::move(equal_object));
-    } else {
-      change.object->content = content.attach_resource(permit);
+      co_return {};
     }
+    const Outcome<bool> is_adopted = co_await adopt_interrupted_object(exchange, content, change);
+    if (!is_adopted) outages.record_failure(is_adopted.error());
+    CO_RETURN_IF_ERROR(is_adopted);
+    if (!*is_adopted) change.object->content = content.attach_resource(permit);
     co_return {};
   }
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit slot,

@@ -14,4 +14,11 @@ bytes are equal. An unreadable object, or one without parity, is saved again.
 **Tests:** `tests/faults/connectors/test_repeated_small_objects_are_not_paid_again.py`,
 `tests/faults/connectors/test_s3_changes_take_effect_once.py`.
 
-**Remains:** The packs of a commit that was paid but never appended are paid again if the requests group differently. The guide says so.
+**Second fix:** The packs of a commit that was paid but never appended were still paid again if the requests grouped differently. A commit now writes its small objects to the spool first. When one
+of them is sent again, `BatchSpool` writes the same set as a tree of its own, and the requests take their entries from it after comparing the bytes (`test_interrupted_commit_is_not_paid_again.py`: 6 chunks instead of about 60).
+
+**Rejected:** A chunk of its own for each tail, which up to doubles the price. Completing the commit after a restart, which could overwrite a later confirmed write.
+
+**Cost:** One more write of each batch to disk, without a sync. The replay pays for a manifest, and for those of the batch's objects that are never sent again.
+
+**Remains:** A batch with at most 3 MiB in packs is not kept, since its replay would cost as much.

@@ -123,7 +123,9 @@ def test_slow_transfers_outlast_their_timeout(stack, directory):
     futures = {
         "put": start_thread(run_command, "put", new_clip),
         "get": start_thread(run_command, "get", link, directory / "copy.mov"),
-        "pin": start_thread(run_command, "pin", link, "--cache-dir", directory / "cache", "--cache-size", "1G"),
+        "pin": start_thread(
+            run_command, "pin", link, "--cache-dir", directory / "cache", "--cache-size", "1G"
+        ),
         "gateway": start_thread(compare_content, lambda: send_request(address, f"/{link}")[1]),
         "GetObject": start_thread(compare_content, lambda: read_object(reader, "clip.mov")),
         "PutObject": start_thread(try_request, writer.put_object, Key="a", Body=os.urandom(size)),

@@ -6,8 +6,6 @@ In the control, each object has exactly 1 MiB, so none is part of a pack.
 import os
 from concurrent.futures import ThreadPoolExecutor, wait
 
-import pytest
-
 from harness.fault_network import BALANCE, FaultNetwork
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
@@ -23,8 +21,6 @@ def generate_objects(prefix):
     return [(f"{prefix}{index:03}.dng", os.urandom(OBJECT_SIZE)) for index in range(OBJECT_COUNT)]
 
 
-@pytest.mark.slow
-@pytest.mark.known_bug
 def test_interrupted_commit_is_not_paid_again(stack, directory, monkeypatch):
     monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
     network = FaultNetwork(directory, stack)
@@ -64,3 +60,9 @@ def test_interrupted_commit_is_not_paid_again(stack, directory, monkeypatch):
         f"new objects pay for {baseline_count} chunks, and those with at least {PREPAID_COUNT} "
         f"paid chunks for {repeat_count}",
     )
+    client = endpoint.client
+    client.run_command("get", "film", directory / "copy")
+    assert all((directory / "copy" / key).read_bytes() == body for key, body in objects)
+    costs = [entry["cost"] for entry in client.run_command("ls")["entries"]]
+    assert_no_bug(costs != [BALANCE - client.get_balance()], f"the costs in `ls`: {costs}")
+    assert list(client.home.rglob("*.batch")) == []
