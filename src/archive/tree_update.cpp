@@ -132,11 +132,18 @@ class AbsenceSearch {
     const uint64_t audit_id = known_.audit_key ? compute_audit_id(*known_.audit_key, stored) : 0;
     const bool needs_audit =
         known_.is_damage_suspected || (known_.audit_key && !known_.ids.contains(audit_id));
-    if (!needs_audit && is_remembered && known_.ids.contains(comparison_id)) co_return true;
-    CO_ASSIGN_OR_RETURN(const bool is_equal, co_await compare_file(local, stored, needs_audit));
-    if (is_equal && is_remembered) known_.new_ids.push_back(comparison_id);
-    if (is_equal && needs_audit && known_.audit_key) known_.new_ids.push_back(audit_id);
-    co_return is_equal;
+    if (needs_audit || !is_remembered || !known_.ids.contains(comparison_id)) {
+      CO_ASSIGN_OR_RETURN(const bool is_equal, co_await compare_file(local, stored, needs_audit));
+      if (!is_equal) co_return false;
+      if (is_remembered) known_.new_ids.push_back(comparison_id);
+    }
+    if (needs_audit && known_.audit_key) known_.new_ids.push_back(audit_id);
+    for (LeafCursor pieces(reader_, stored); !needs_audit;) {
+      CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
+      if (!piece) break;
+      known_.unaudited_addresses.insert(piece->span.slice.chunk.address);
+    }
+    co_return true;
   }
 
   // The key of a piece is a keyed hash of its content. With `confirmations`, the piece's chunk must

@@ -32,6 +32,8 @@ struct KnownComparisons {
   // `ids` then also has those of the audited files, under this key, which the others lack.
   std::optional<CipherKey> audit_key{};
   bool is_damage_suspected = false;  // Each stored file gets an audit, whatever `ids` has.
+  // Gets the data chunks of the files that have counted as saved without an audit.
+  std::set<ChunkAddress> unaudited_addresses{};
 };
 
 // Compares the content of `source` with that of `directory`, and returns the entries that it lacks.

@@ -91,7 +91,8 @@ Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& ind
 }
 
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path) {
-  if (project.verdict().result() != "damaged" && have_overlap(path, project.verdict().path()))
+  if (project.verdict().result() != "damaged" &&
+      have_overlap(normalize_unicode(path), normalize_unicode(project.verdict().path())))
     project.clear_verdict();
 }
 

@@ -137,6 +137,10 @@ Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address,
   return components_->prober.probe_chunk(address, challenge);
 }
 
+Task<bool> Client::is_chunk_claimed(ChunkAddress address) {
+  return components_->prober.is_chunk_claimed(address);
+}
+
 client::DelayLog::Entry Client::record_ledger_wait() {
   return {components_->delays, client::make_ledger_delay_reason()};
 }

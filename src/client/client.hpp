@@ -88,6 +88,9 @@ class Client {
   // calls.
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address,
                                        std::optional<ChunkChallenge> challenge = {});
+  // Returns whether a member or standby says that its copy has the hash `address`. That is no
+  // proof, but needs no bytes of the chunk, and only one node reads it. Any error gives false.
+  Task<bool> is_chunk_claimed(ChunkAddress address);
 
   // Once no operation has finished for seconds, returns the latest error of the one that has been
   // delayed longest, or else the low rate of the running transfers.

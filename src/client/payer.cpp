@@ -270,8 +270,14 @@ Task<Result<std::vector<PaymentOutcome>>> Payer::send_batch(const Batch& batch,
   is_sent = true;
   const DelayLog::Entry delay(context_.delays, make_ledger_delay_reason());
   Result<wire::PayResponse> response;
+  // An attempt that has begun runs to its end, because its answer tells the exact charge.
+  const auto has_current_offers = [&] {
+    return std::ranges::all_of(batch, [](const auto& order) {
+      return order->is_withdrawn == order->budget->is_cancelled;
+    });
+  };
   do {
-    response = co_await context_.ledger.call(request, kLedgerCallTimeout);
+    response = co_await context_.ledger.call(request, kLedgerCallTimeout, has_current_offers);
     ledger_failure_ = response ? "" : response.error().message;
     if (!response && response.error().code == ErrorCode::kLedgerUnavailable)
       withdraw_cancelled_orders(batch, request);

@@ -113,6 +113,19 @@ Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
   }
 }
 
+Task<bool> Prober::is_chunk_claimed(ChunkAddress address) {
+  Semaphore::Permit slot = co_await lookup_slots_.acquire();
+  const auto nodes = co_await locator_.find_holders(address);
+  slot = {};
+  if (!nodes) co_return false;
+  for (const RecordPtr& node : *nodes) {
+    const auto answer = challenges_.add_challenge(node, address, Digest(),
+                                                  /*skips_verification=*/false);
+    if (!(co_await answer.wait_for_result()).value_or("").empty()) co_return true;
+  }
+  co_return false;
+}
+
 // An error counts against its node only if it repeats after a successful lookup, because an outage
 // of the client's own link causes the same errors.
 bool Prober::confirm_errors(const Round& round, const std::map<NodeId, Error>& previous_errors) {

@@ -18,6 +18,7 @@ class Prober {
   Task<ChunkChallenge> prepare_challenge(Payload payload);
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address,
                                        std::optional<ChunkChallenge> challenge);
+  Task<bool> is_chunk_claimed(ChunkAddress address);
 
  private:
   struct Round;

@@ -32,8 +32,9 @@ Json format_page_job(const QueuedJob& job) {
        {"is_withdrawn", review.has_withdrawal()},
        {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
        {"omissions", job.omissions()},
-       {"card_id",
-        job.fingerprint().empty() ? Json() : Json(job.volume_id() + " " + job.fingerprint())}});
+       {"card_id", job.fingerprint().empty()
+                       ? Json()
+                       : Json(job.volume_id() + " " + job.fingerprint() + job.sample_digest())}});
   return item;
 }
 
@@ -132,6 +133,8 @@ Task<Result<Json>> control_job(ApiContext& context, const ApiArguments& argument
   CO_ASSIGN_OR_RETURN(const QueuedJob job, co_await context.store.call_offloaded(
                                                context.loop, &QueueStore::control_job, id, kCommand,
                                                to_unix_seconds(context.loop.get_unix_time())));
+  if (kCommand != JobCommand::kResume && context.services)
+    CO_RETURN_IF_ERROR(co_await wait_for_queue(context.loop, context.store));
   co_return format_job(job);
 }
 

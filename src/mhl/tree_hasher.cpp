@@ -10,9 +10,9 @@ constexpr size_t kConcurrentReadCount = 4;
 
 }  // namespace
 
-Task<Result<>> TreeHasher::read_lists(PathPatterns included) {
+Task<Result<>> TreeHasher::read_lists(ListScope scope, PathPatterns included) {
   CO_ASSIGN_OR_RETURN(records_,
-                      co_await TreeRecords::read_tree(loop_, source_, std::move(included)));
+                      co_await TreeRecords::read_tree(loop_, source_, scope, std::move(included)));
   co_return {};
 }
 

@@ -17,7 +17,7 @@ class TreeHasher {
       : loop_(loop), source_(source), on_file_(std::move(on_file)) {}
 
   // Runs TreeRecords::read_tree. It precedes the other calls.
-  Task<Result<>> read_lists(PathPatterns included = {});
+  Task<Result<>> read_lists(ListScope scope, PathPatterns included = {});
   // Calls may overlap in any order. Each returns once the file is hashed up to the end of `bytes`.
   // An empty file has one empty piece.
   Task<> add_piece(const SourceEntry& file, uint64_t offset, Payload bytes);

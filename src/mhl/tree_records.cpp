@@ -24,12 +24,15 @@ std::string get_directory_prefix(const std::string& path) {
   return path.substr(0, path.rfind('/') + 1);
 }
 
-// A generation is read with its history, and a deleted list describes nothing.
+// A generation is read with its history.
 bool is_standalone_list(const SourceEntry& file) {
   if (file.depth == 0 || !has_list_name(file.metadata.name)) return false;
   const std::vector<std::string> names = split_path(get_directory_prefix(file.relative_path));
-  return std::ranges::none_of(names, is_system_name) &&
-         (names.empty() || names.back() != kHistoryDirectoryName);
+  return names.empty() || names.back() != kHistoryDirectoryName;
+}
+
+bool is_in_trash(const SourceEntry& file) {
+  return std::ranges::any_of(split_path(get_directory_prefix(file.relative_path)), is_system_name);
 }
 
 Task<Result<TreeListing>> list_tree(EventLoop& loop, const SourceSnapshot& source,
@@ -85,16 +88,24 @@ bool has_hashes(const FileRecord& record) { return !record.hashes.empty(); }
 }  // namespace
 
 Task<Result<TreeRecords>> TreeRecords::read_tree(EventLoop& loop, const SourceSnapshot& source,
-                                                 PathPatterns included) {
+                                                 ListScope scope, PathPatterns included) {
+  std::vector<OuterList> outer_lists;
+  if (scope == ListScope::kDrive) {
+    outer_lists = co_await run_offloaded(
+        loop, WorkKind::kBlockingIo,
+        std::bind_front(read_outer_lists, source.get_resolved_root(), source.get_excluded()));
+  }
   CO_ASSIGN_OR_RETURN(TreeListing listing, co_await list_tree(loop, source, false));
   TreeRecords records;
-  records.has_lists_ = !listing.history_directories.empty() || !listing.lists.empty();
+  records.has_lists_ =
+      !listing.history_directories.empty() || !listing.lists.empty() || !outer_lists.empty();
   if (!records.has_lists_) co_return records;
   // Only a tree with lists needs the memory for all paths.
   CO_ASSIGN_OR_RETURN(listing, co_await list_tree(loop, source, true));
   records.excluded_ = source.get_excluded();
   records.included_ = std::move(included);
   auto read_lists = [records = std::move(records), listing = std::move(listing),
+                     outer_lists = std::move(outer_lists),
                      root = source.get_resolved_root()]() mutable -> Result<TreeRecords> {
     const auto index = build_index(listing.files, listing.links, root);
     for (const SourceEntry& directory : listing.history_directories) {
@@ -104,13 +115,17 @@ Task<Result<TreeRecords>> TreeRecords::read_tree(EventLoop& loop, const SourceSn
     }
     records.add_references(*index);
     for (const SourceEntry& file : listing.lists) {
-      if (Result<HashList> list = read_hash_list(file.path)) {
+      Result<HashList> list = read_hash_list(file.path);
+      if (is_in_trash(file)) {
+        if (list) records.add_deleted_list(*index, file.relative_path, *std::move(list));
+      } else if (list) {
         records.add_list(*index, file.relative_path, *std::move(list));
       } else {
         records.unusable_lists_.emplace(file.relative_path,
                                         "cannot be used: " + list.error().message);
       }
     }
+    for (OuterList& list : outer_lists) records.add_outer_list(*index, std::move(list));
     return std::move(records);
   };
   co_return co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(read_lists));
@@ -162,6 +177,24 @@ void TreeRecords::add_list(const FileIndex& index, const std::string& list_path,
   } else {
     add_mapped_files(index, list_path, std::move(list));
   }
+}
+
+// Its other files may have been deleted separately, or not at all.
+void TreeRecords::add_deleted_list(const FileIndex& index, const std::string& list_path,
+                                   HashList list) {
+  std::erase_if(list.files, [&](const ListedFile& file) {
+    return find_listed_file(index, get_directory_prefix(list_path), file.path) == nullptr;
+  });
+  add_list(index, list_path, std::move(list));
+}
+
+void TreeRecords::add_outer_list(const FileIndex& index, OuterList list) {
+  if (!list.files) {
+    unusable_lists_.emplace(list.path, "cannot be used: " + list.files.error().message);
+    return;
+  }
+  lists_.push_back({fmt::format("the MHL list '{}'", list.path)});
+  for (ListedFile& file : *list.files) add_record(index, "", file.path, std::move(file.record));
 }
 
 void TreeRecords::add_mapped_files(const FileIndex& index, const std::string& list_path,

@@ -6,6 +6,7 @@
 #include "archive/source.hpp"
 #include "mhl/file_index.hpp"
 #include "mhl/history.hpp"
+#include "mhl/outer_lists.hpp"
 
 namespace larkspur::mhl {
 
@@ -23,6 +24,9 @@ struct MatchCounts {
   uint64_t size_only_count = 0;  // Their lists state that they have no hash.
 };
 
+// kDrive adds the lists above the tree; see read_outer_lists.
+enum class ListScope { kTree, kDrive };
+
 // What the ASC MHL histories and the other MHL lists at any depth of a tree record about its files.
 // Paths are relative to the root of the tree.
 class TreeRecords {
@@ -30,7 +34,7 @@ class TreeRecords {
   // Fails if a history is unreadable. With patterns in `included`, only the files that match are
   // expected in the tree.
   static Task<Result<TreeRecords>> read_tree(EventLoop& loop, const SourceSnapshot& source,
-                                             PathPatterns included = {});
+                                             ListScope scope, PathPatterns included = {});
 
   bool has_lists() const { return has_lists_; }
   // By the prefix that the paths of a history's files have in the tree, such as "" or "A001/".
@@ -71,6 +75,8 @@ class TreeRecords {
   void add_history(const FileIndex& index, const std::string& prefix, History history);
   void add_references(const FileIndex& index);
   void add_list(const FileIndex& index, const std::string& list_path, HashList list);
+  void add_deleted_list(const FileIndex& index, const std::string& list_path, HashList list);
+  void add_outer_list(const FileIndex& index, OuterList list);
   // Both add to the last of `lists_`.
   void add_mapped_files(const FileIndex& index, const std::string& list_path, HashList list);
   void add_record(const FileIndex& index, const std::string& prefix, const std::string& listed_path,

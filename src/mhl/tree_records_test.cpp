@@ -50,7 +50,7 @@ class TreeRecordsTest : public testing::Test {
   CheckResult check_tree(const std::vector<std::string>& excluded = {}) {
     snapshot = loop.run_task(SourceSnapshot::scan_tree(loop, root, PathPatterns(excluded))).value();
     hasher = std::make_unique<TreeHasher>(loop, snapshot);
-    loop.run_task(hasher->read_lists()).value();
+    loop.run_task(hasher->read_lists(ListScope::kDrive)).value();
     loop.run_task(hasher->read_files([](uint64_t /*byte_count*/) {})).value();
     findings = {};
     counts = hasher->check_files(findings);
@@ -196,6 +196,45 @@ TEST_F(TreeRecordsTest, IgnoresSystemMetadataAndDeletedLists) {
   write_text("._A001.mhl", "attributes");
   write_list(".Trashes/501/old.mhl", format_entry("deleted.mov"));
   EXPECT_EQ(check_clip("abc"), kPassed);
+}
+
+TEST_F(TreeRecordsTest, DeletedListCoversTheFilesBesideIt) {
+  write_list(".Trashes/501/A000/old.mhl", format_entry("b.mov") + format_entry("absent.mov"));
+  write_text(".Trashes/501/A000/b.mov", "abc");
+  EXPECT_EQ(check_tree(), kPassed);
+  write_text(".Trashes/501/A000/b.mov", "ab");
+  EXPECT_EQ(check_tree(), kFailed);
+}
+
+TEST_F(TreeRecordsTest, ListAboveTheTreeCoversOnlyItsFiles) {
+  write_text("a.mov", "abc");
+  write_list("../day.mhl", format_entry("a001\\a.mov") + format_entry("A0011/a.mov", kMd5, 9) +
+                               format_entry("a.mov", kMd5, 9));
+  EXPECT_EQ(check_tree(), kPassed);
+  EXPECT_EQ(counts.verified_count, 1);
+  EXPECT_EQ(check_clip("abd"), kFailed);
+  EXPECT_EQ(check_tree({"day.mhl"}), kPassed);
+  root /= "a.mov";
+  EXPECT_EQ(check_tree(), kFailed);
+  root = root.parent_path();
+  fs::remove(root / "a.mov");
+  EXPECT_EQ(check_tree(), kFailed);
+}
+
+TEST_F(TreeRecordsTest, HistoryAboveTheTreeCoversItsFile) {
+  add_generation(kMd5);
+  write_text("a.mov", "abd");
+  root /= "a.mov";
+  EXPECT_EQ(check_tree(), kFailed);
+  EXPECT_EQ(check_tree({"ascmhl"}), kPassed);
+}
+
+TEST_F(TreeRecordsTest, MalformedListAboveTheTreeCountsIfItNamesTheTree) {
+  write_text("a.mov", "abc");
+  write_text("../day.mhl", "<hashlist><hash><file>B001/a");
+  EXPECT_EQ(check_tree(), kPassed);
+  write_text("../day.mhl", "<hashlist><hash><file>A001/a");
+  EXPECT_EQ(check_tree(), kNotChecked);
 }
 
 TEST_F(TreeRecordsTest, OnlyAVerificationReplacesAnUnsupportedHash) {

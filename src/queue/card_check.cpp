@@ -8,24 +8,16 @@
 namespace larkspur {
 namespace {
 
-// A recorder without a clock gives a later take the name, size and time of an earlier one. A time
-// this close to the job's comes from a clock that runs.
-constexpr int64_t kMaxRecentAgeS = 30 * (24h / 1s);
-
-Task<Result<SourceSnapshot>> select_undated_files(EventLoop& loop, const SourceSnapshot& source,
-                                                  int64_t unix_time_s) {
-  PathSelection selection;
-  for (SourceWalker walker(loop, source);;) {
-    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry) co_return co_await source.select_entries(loop, std::move(selection));
-    const int64_t time_s = entry->metadata.modification_time.value_or(FileTime()).seconds;
-    if (entry->size > 0 &&
-        (time_s < unix_time_s - kMaxRecentAgeS || time_s > unix_time_s + kMaxRecentAgeS))
-      selection.add_path(entry->relative_path);
-  }
-}
-
 Task<> ignore_chunk(ChunkAddress /*address*/, Payload /*chunk*/) { co_return; }
+
+// A job of release 0.4.0 has only the number of its omissions.
+bool has_same_omissions(const QueuedJob& record, const SourceSnapshot& source) {
+  QueuedJob present;
+  record_omissions(present, source.get_omissions());
+  return present.skipped_count() == record.skipped_count() &&
+         (record.omissions().empty() ||
+          std::ranges::equal(present.omissions(), record.omissions()));
+}
 
 }  // namespace
 
@@ -46,16 +38,16 @@ Task<Result<bool>> is_same_card(Job& job, QueuedJob record) {
     co_return make_error(ErrorCode::kSourceUnreadable, "no card is mounted on '{}'",
                          record.source());
   }
-  CO_ASSIGN_OR_RETURN(const SourceSnapshot undated,
-                      co_await select_undated_files(loop, source, record.add_unix_time_s()));
-  if (undated.get_file_count() == 0) co_return true;
+  CO_RETURN_IF_ERROR(check_self_contained(source));
+  if (!excluded.empty() && !has_same_omissions(record, source)) co_return false;
+  // A file can change and keep its size, its time and the samples of the identity.
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
   CO_ASSIGN_OR_RETURN(Entry root, co_await job.get_reader().open_entry({link, record.path()}));
   const StoredNames names;
   CO_ASSIGN_OR_RETURN(
       const FailureList differences,
       co_await compare_tree(
-          job.get_reader(), std::move(root), undated, [](uint64_t) {}, ignore_chunk, {}, &names));
+          job.get_reader(), std::move(root), source, [](uint64_t) {}, ignore_chunk, {}, &names));
   co_return differences.count == 0;
 }
 

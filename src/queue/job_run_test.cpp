@@ -83,6 +83,17 @@ TEST_F(JobRunTest, CancelledJobPaysNothingWhenTheLedgerReturns) {
   EXPECT_EQ(fetch_spent_amount(), Amount());
 }
 
+TEST_F(JobRunTest, CancelledJobPaysNothingAfterAShortOutage) {
+  const int64_t id = add_job(write_card("A001", 1, 3 * kMiB));
+  laptop.transports.drops_payment_requests = true;
+  world.run_for(10s);
+  ASSERT_TRUE(store->control_job(id, JobCommand::kCancel, 0));
+  world.run_for(3s);
+  laptop.transports.drops_payment_requests = false;
+  world.run_for(2min);
+  EXPECT_EQ(fetch_spent_amount(), Amount());
+}
+
 TEST_F(JobRunTest, RepeatedRequestLowersTheLimitOfItsRunningJob) {
   laptop.host.is_online = false;
   const std::string path = write_card("A001", 1);

@@ -388,4 +388,21 @@ Result<> QueueStore::write_setting(const std::string& name, const std::string& v
       [&] { return database_.execute("REPLACE INTO settings VALUES (?, ?)", {name, value}); });
 }
 
+Result<int64_t> QueueStore::read_counter(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  ASSIGN_OR_RETURN(const auto value,
+                   database_.query_integer(
+                       "SELECT CAST(value AS INTEGER) FROM settings WHERE name = ?", {name}));
+  return value.value_or(0);
+}
+
+Result<int64_t> QueueStore::increment_counter(const std::string& name) {
+  return run_transaction([&]() -> Result<int64_t> {
+    ASSIGN_OR_RETURN(const int64_t value, read_counter(name));
+    RETURN_IF_ERROR(database_.execute("REPLACE INTO settings VALUES (?, ?)",
+                                      {name, std::to_string(value + 1)}));
+    return value + 1;
+  });
+}
+
 }  // namespace larkspur

@@ -108,6 +108,9 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   // An empty value stands for an absent setting.
   Result<std::string> read_setting(const std::string& name);
   Result<> write_setting(const std::string& name, const std::string& value);
+  // For a setting that is a number. An absent one is 0. The second returns the new value.
+  Result<int64_t> read_counter(const std::string& name);
+  Result<int64_t> increment_counter(const std::string& name);
 
  private:
   template <typename Body>

@@ -86,7 +86,7 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
 Task<Result<>> check_sample_digest(EventLoop& loop, const SourceSnapshot& source, QueuedJob job) {
   if (job.sample_digest().empty()) co_return {};
   CO_ASSIGN_OR_RETURN(const std::string digest, co_await sample_each_file(loop, source));
-  if (digest.empty() || digest == job.sample_digest()) co_return {};
+  if (digest.starts_with(job.sample_digest())) co_return {};
   co_return make_error(ErrorCode::kSourceChanged,
                        "'{}' has another card than the expected one, or its files have changed",
                        job.source());

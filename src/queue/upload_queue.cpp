@@ -9,6 +9,11 @@ using Stage = JobRun::Stage;
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kSettlementRetryDelay = 30s;
+constexpr Duration kAcknowledgementTimeout = 5s;
+constexpr Duration kAcknowledgementInterval = 50ms;
+// These settings count the calls of wait_for_queue, and those that the queue has answered.
+constexpr const char* kRequestCount = "request_count";
+constexpr const char* kAcknowledgedCount = "acknowledged_count";
 constexpr size_t kMaxCopyingCount = 2;
 constexpr size_t kMaxFinishingCount = 4;
 
@@ -83,14 +88,23 @@ Task<> UploadQueue::run_jobs() {
   co_await start_settlements(settlements);
   settlements.spawn(store_late_charges());
   Result<> previous_result;
+  int64_t acknowledged_count = 0;
   while (!is_stopping_ || !runs_.empty()) {
     is_step_requested_ = false;
+    const auto request_count =
+        co_await context_.store.call_offloaded(loop_, &QueueStore::read_counter, kRequestCount);
     auto jobs = co_await synchronize_store();
     if (!jobs && previous_result) spdlog::error("the queue is stopped: {}", jobs.error().message);
     previous_result = jobs ? Result<>() : std::unexpected(jobs.error());
     if (jobs) {
       runnable_jobs_ = is_stopping_ ? std::vector<QueuedJob>() : *std::move(jobs);
       schedule_runs();
+      if (request_count && *request_count != acknowledged_count &&
+          co_await context_.store.call_offloaded(loop_, &QueueStore::write_setting,
+                                                 kAcknowledgedCount,
+                                                 std::to_string(*request_count))) {
+        acknowledged_count = *request_count;
+      }
     }
     if (!is_step_requested_) co_await step_requested_.wait_for(kPollInterval);
   }
@@ -178,6 +192,22 @@ void UploadQueue::schedule_runs() {
     }
   }
   is_busy_ = std::ranges::count(runnable_jobs_, QueuedJob::RUNNING, &QueuedJob::state) > 0;
+}
+
+Task<Result<>> wait_for_queue(EventLoop& loop, QueueStore& store) {
+  CO_ASSIGN_OR_RETURN(
+      const int64_t request_count,
+      co_await store.call_offloaded(loop, &QueueStore::increment_counter, kRequestCount));
+  for (const TimePoint deadline = loop.get_time() + kAcknowledgementTimeout;
+       loop.get_time() < deadline;) {
+    co_await sleep_for(loop, kAcknowledgementInterval);
+    CO_ASSIGN_OR_RETURN(
+        const int64_t count,
+        co_await store.call_offloaded(loop, &QueueStore::read_counter, kAcknowledgedCount));
+    if (count >= request_count) co_return {};
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "the change is recorded, but the daemon has not applied it yet");
 }
 
 }  // namespace larkspur

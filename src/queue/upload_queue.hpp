@@ -57,4 +57,8 @@ class UploadQueue {
   std::map<int64_t, JobRun> runs_;
 };
 
+// Returns once the running UploadQueue of `store` has applied all earlier changes, so that a paused
+// or cancelled job starts no further payment. Fails with kTimeout if that takes a few seconds.
+Task<Result<>> wait_for_queue(EventLoop& loop, QueueStore& store);
+
 }  // namespace larkspur

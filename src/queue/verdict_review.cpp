@@ -1,6 +1,7 @@
 #include "queue/verdict_review.hpp"
 
 #include "catalog/edit_history.hpp"
+#include "verify/damaged_paths.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -9,8 +10,38 @@ namespace {
 constexpr Duration kReviewInterval = 1min;
 constexpr Duration kRetryDuration = 5s;
 
-Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& index,
+// The uploads of one card in one account share their chunks.
+bool has_same_card(const QueuedJob& left, const QueuedJob& right) {
+  return !left.fingerprint().empty() && left.fingerprint() == right.fingerprint() &&
+         left.sample_digest() == right.sample_digest() &&
+         left.options().team() == right.options().team();
+}
+
+// Returns the error that withdraws a verdict if the files of `record` have been found damaged.
+Task<Result<std::optional<Error>>> find_damage(Job& job, const CatalogIndex& index,
                                                const QueuedJob& record) {
+  const auto project = index.find_link(record.link());
+  if (!project) co_return std::nullopt;
+  CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
+  CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *project));
+  const DamagedPaths damaged_paths = read_damaged_paths(index, verdict);
+  if (damaged_paths.empty()) co_return std::nullopt;
+  const std::string path = follow_moves(index, {link, record.path()});
+  if (std::ranges::none_of(damaged_paths, [&](const std::string& damaged_path) {
+        return is_within_path(path, damaged_path) || is_within_path(damaged_path, path);
+      })) {
+    co_return std::nullopt;
+  }
+  co_return Error{
+      ErrorCode::kUnavailable,
+      fmt::format(
+          "a verification has found '{}' damaged; save the card again, and verify that upload",
+          project->name())};
+}
+
+Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& index,
+                                               const QueuedJob& record,
+                                               std::span<const QueuedJob> listed_records) {
   QueuedJob::Review review;
   const auto project = index.find_link(record.link());
   if (!project) {
@@ -32,15 +63,14 @@ Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& ind
     review.set_path(find_present_path(index, location).value_or(record.path()));
   }
   review.set_project_name(project->name());
-  CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *project));
-  if (!review.has_withdrawal() && verdict.result() == "damaged" &&
-      (is_within_path(review.path(), verdict.path()) ||
-       is_within_path(verdict.path(), review.path()))) {
-    *review.mutable_withdrawal() = encode_error(
-        {ErrorCode::kUnavailable,
-         fmt::format(
-             "a verification has found '{}' damaged; save the card again, and verify that upload",
-             project->name())});
+  std::vector<const QueuedJob*> card_records{&record};
+  for (const QueuedJob& other : listed_records) {
+    if (other.id() != record.id() && has_same_card(record, other)) card_records.push_back(&other);
+  }
+  for (const QueuedJob* card_record : card_records) {
+    if (review.has_withdrawal()) break;
+    CO_ASSIGN_OR_RETURN(const auto damage, co_await find_damage(job, index, *card_record));
+    if (damage) *review.mutable_withdrawal() = encode_error(*damage);
   }
   co_return review;
 }
@@ -52,10 +82,13 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   Catalog& catalog = account->get_catalog();
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(*job));
   CO_RETURN_IF_ERROR(catalog.check_current());
+  CO_ASSIGN_OR_RETURN(
+      const auto listed_records,
+      co_await store.call_offloaded(job->get_loop(), &QueueStore::list_jobs, kListedEndedJobCount));
   Result<> result;
   for (QueuedJob& record : records) {
     if (!record.is_safe_to_erase() || record.options().team() != team) continue;
-    const auto review = co_await compute_review(*job, catalog.get_index(), record);
+    const auto review = co_await compute_review(*job, catalog.get_index(), record, listed_records);
     if (!review) result = std::unexpected(review.error());
     if (!review || review->SerializeAsString() == record.review().SerializeAsString()) continue;
     *record.mutable_review() = *review;

@@ -41,7 +41,8 @@ Error make_unavailable_error(MethodId method, const std::string& body, const Err
 }  // namespace
 
 Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::string body,
-                                                          Duration timeout) {
+                                                          Duration timeout,
+                                                          std::function<bool()> may_retry) {
   EventLoop& loop = environment_.loop;
   const TimePoint deadline = loop.get_time() + timeout;
   if (is_ledger_command(method, body)) body += make_command_suffix(environment_.random);
@@ -77,10 +78,11 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     attempt_index_ = std::max(attempt_index_, attempt_index + 1);
     const Duration retry_delay =
         environment_.random.add_jitter(std::max(backoff.take_delay(), error.retry_delay));
-    if (loop.get_time() + retry_delay >= deadline)
+    const bool has_time = loop.get_time() + retry_delay < deadline;
+    if (has_time) co_await sleep_for(loop, retry_delay);
+    if (!has_time || (may_retry && !may_retry()))
       co_return std::unexpected(
           make_unavailable_error(method, body, refusal.value_or(error), timeout));
-    co_await sleep_for(loop, retry_delay);
   }
 }
 

@@ -17,15 +17,18 @@ class LedgerClient {
   void set_team(const AccountId& team) { team_ = team.key.to_bytes(); }
 
   // Repeats the request after temporary errors, and returns kLedgerUnavailable after `timeout`.
-  // That error has `is_answer` set if the ledger has refused the request.
+  // That error has `is_answer` set if the ledger has refused the request. It also comes in
+  // place of a repetition for which `may_retry` is false.
   template <typename Request>
-  Task<Result<ResponseOf<Request>>> call(Request request, Duration timeout) {
+  Task<Result<ResponseOf<Request>>> call(Request request, Duration timeout,
+                                         std::function<bool()> may_retry = {}) {
     if constexpr (requires { request.team(); }) {
       if (!team_.empty()) request.set_team(team_);
     }
     CO_ASSIGN_OR_RETURN(
         const std::string body,
-        co_await call_with_retries(Rpc<Request>::kMethod, request.SerializeAsString(), timeout));
+        co_await call_with_retries(Rpc<Request>::kMethod, request.SerializeAsString(), timeout,
+                                   std::move(may_retry)));
     co_return parse_message<ResponseOf<Request>>(body);
   }
 
@@ -39,7 +42,8 @@ class LedgerClient {
   }
 
  private:
-  Task<Result<std::string>> call_with_retries(MethodId method, std::string body, Duration timeout);
+  Task<Result<std::string>> call_with_retries(MethodId method, std::string body, Duration timeout,
+                                              std::function<bool()> may_retry);
   // Calls the addresses behind `attempt_index` if its dial stalls. Returns only an answer.
   Task<Result<std::string>> call_other_endpoints(size_t attempt_index, MethodId method,
                                                  std::string body);

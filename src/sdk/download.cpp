@@ -19,7 +19,7 @@ Task<Result<>> write_mhl_generation(Job& job, const std::string& output_path,
                           kMaxTreeDepth));
   job.get_progress().start_phase("hashing", tree.get_size());
   mhl::TreeHasher hasher(loop, tree);
-  CO_RETURN_IF_ERROR(co_await hasher.read_lists(options.included));
+  CO_RETURN_IF_ERROR(co_await hasher.read_lists(mhl::ListScope::kTree, options.included));
   CO_RETURN_IF_ERROR(co_await hasher.read_files(job.get_progress().get_callback()));
   CO_ASSIGN_OR_RETURN(const auto written,
                       mhl::write_generations(hasher.get_records(), hasher.get_files(), output_path,

@@ -8,17 +8,6 @@
 namespace larkspur {
 namespace {
 
-// A project's later link has all content of an earlier one, so a bad result still applies to it.
-void inherit_verdicts(const CatalogIndex& index, std::map<std::string, wire::Verdict>& verdicts) {
-  for (const auto& [link, verdict] : std::map(verdicts)) {
-    if (verdict.result() == "intact" || verdict.result() == "safe_to_erase") continue;
-    const auto upload = index.find_link(link);
-    if (!upload) continue;
-    wire::Verdict& latest = verdicts[upload->link()];
-    if (verdict.unix_time_s() > latest.unix_time_s()) latest = verdict;
-  }
-}
-
 // Returns the listed upload that `link` leads to, or else the unlisted one that has it.
 Result<wire::CatalogEntry> find_upload(const CatalogIndex& index, const std::string& link) {
   RETURN_IF_ERROR(index.check_decided(link));
@@ -74,20 +63,14 @@ Task<Result<bool>> forget_unfinished(Job& job, UploadFilter is_selected) {
 Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
   UploadListing listing;
   CO_ASSIGN_OR_RETURN(listing.status, co_await get_catalog().synchronize_for_listing(job));
-  CO_ASSIGN_OR_RETURN(auto verdicts, co_await read_verdicts(job.get_state()));
   if (state == UploadState::kListed) {
     CO_ASSIGN_OR_RETURN(listing.unfinished, co_await list_unfinished_uploads(job.get_state()));
     erase_repeated_cards(listing.unfinished);
   }
   const CatalogIndex& index = get_catalog().get_index();
-  inherit_verdicts(index, verdicts);
+  CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_local_verdicts(job, index));
   listing.uploads = index.list_uploads(state);
-  for (wire::CatalogEntry& entry : listing.uploads) {
-    const auto local = verdicts.find(entry.link());
-    if (local != verdicts.end() && local->second.unix_time_s() >= entry.verdict().unix_time_s()) {
-      *entry.mutable_verdict() = local->second;
-    }
-  }
+  for (wire::CatalogEntry& entry : listing.uploads) apply_local_verdict(verdicts, entry);
   co_return listing;
 }
 

@@ -131,7 +131,15 @@ class PutRun {
     // A cancellation also ends their probes.
     const ScopeExit release_verdicts([&] { verdicts_.clear(); });
     CO_RETURN_IF_ERROR(co_await run_step("verifying", &PutRun::verify_source, destination));
+    if (sources_.size() > 1) co_await confirm_contents();
     co_return co_await confirm_verdicts();
+  }
+
+  Task<> confirm_contents() {
+    for (auto& [item, verdict] : verdicts_) {
+      if (!item->has_failed())
+        record_failure(*item, record_check(*item, co_await verdict.confirm_content()));
+    }
   }
 
   // A part of the project's manifest that is lost may be one that these sources have produced.
@@ -163,7 +171,7 @@ class PutRun {
     }
     for (auto& [item, verdict] : verdicts_) {
       if (item->has_failed()) continue;
-      if (verdicts_.size() > 1)
+      if (sources_.size() > 1)
         record_failure(*item, record_check(*item, co_await verdict.confirm_unchanged()));
       item->is_finished = !item->has_failed();
       if (item->is_finished) item->erase_check = CheckResult::kPassed;
@@ -227,7 +235,10 @@ class PutRun {
         .settle_duration = std::max(kNewUploadSettleDuration, retry_duration),
         .is_reported_later = &item != &sources_.back(),
         .check_original = std::bind_front(&PutRun::check_original, this, std::ref(item))};
-    if (!item.copied_source) {
+    if (item.copied_source) {
+      options.reread_original =
+          std::bind_front(&CopiedSource::reread_card, item.copied_source, std::ref(job_));
+    } else {
       options.check_original = co_await prepare_card_check(job_.get_loop(), *item.source.snapshot,
                                                            *item.source.identity);
     }

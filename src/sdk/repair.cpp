@@ -64,7 +64,7 @@ Task<Result<>> repair_location(Job& job, Catalog* catalog, const LinkPath& locat
   CO_ASSIGN_OR_RETURN(repair.probe,
                       co_await restore_chunks(job, location, repair.restored_chunk_count));
   const TreeProbe& probe = *repair.probe;
-  co_await synchronize_probe_verdict(job, catalog, location, probe.chunks);
+  co_await synchronize_probe_verdict(job, catalog, location, probe);
   if (probe.chunks.is_damaged()) {
     co_return make_error(ErrorCode::kUnavailable,
                          "{} cannot be rebuilt; repeat this when more holders have returned, or "

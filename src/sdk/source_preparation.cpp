@@ -162,6 +162,8 @@ class SourceOpener {
                              options_.expected_identity.has_value()};
     std::ranges::transform(options_.copy_directories, std::back_inserter(copy_options.directories),
                            resolve_existing_prefix);
+    bool is_accepted = false;
+    copy_options.on_accepted = [&] { is_accepted = true; };
     const PendingCard uncopied = describe_card(get_uncopied_identity());
     CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
     if (!is_queued_job() && !describe_card(*source_.identity).is_listed_in(unfinished)) {
@@ -174,8 +176,9 @@ class SourceOpener {
     CO_RETURN_IF_ERROR(co_await record_copy_damage());
     if (!record) {
       // After a refusal, the user may eject this card to resume an earlier one.
-      if (record.error().code != ErrorCode::kSourceChanged &&
-          record.error().code != ErrorCode::kSourceUnreadable) {
+      const ErrorCode code = record.error().code;
+      if (code == ErrorCode::kAlreadyExists || (!is_accepted && code != ErrorCode::kSourceChanged &&
+                                                code != ErrorCode::kSourceUnreadable)) {
         CO_RETURN_IF_ERROR(co_await remove_pending_card(job_, uncopied));
       }
       item_.is_device_absent = record.error().code == ErrorCode::kNotFound;

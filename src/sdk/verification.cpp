@@ -85,7 +85,7 @@ class CatalogVerifier {
     const ChunkCounts& chunks = probe->chunks;
     if (probed) {
       const Semaphore::Permit permit = co_await verdict_lock_.acquire();
-      co_await record_probe_verdict(job_, catalog_, location, chunks);
+      co_await record_probe_verdict(job_, catalog_, location, *probe);
     }
     if (result) {
       const Result<> earlier = co_await verify_earlier_links(upload);
@@ -150,7 +150,7 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   CO_ASSIGN_OR_RETURN(
       *probe, co_await probe_tree(job, prober, location,
                                   {.sample_size = options.sample_size, .probes_siblings = true}));
-  co_await synchronize_probe_verdict(job, catalog_.get(), location, probe->chunks);
+  co_await synchronize_probe_verdict(job, catalog_.get(), location, *probe);
   Result<> result;
   if (options.report_path) {
     // The argument may be the link, which the report must not reveal.

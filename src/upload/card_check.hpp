@@ -3,11 +3,13 @@
 #include "archive/check_result.hpp"
 #include "upload/source_identity.hpp"
 
-// A SourceIdentity samples only some files. On a drive without change times, a recorder without a
-// clock can replace any other by one with the same status.
+// A SourceIdentity samples only some files. A recorder without a clock can replace any other by one
+// with the same size and modification time.
 namespace larkspur {
 
-// Returns a hash of a sample of each file of `source`, or "" if its change times show each write.
+// Returns a hash of the start, middle and end of each file of `source`, and of all up to the next
+// signal on both sides of a periodic middle. Its first half covers only the middles, and is all
+// that the jobs of earlier programs have.
 Task<Result<std::string>> sample_each_file(EventLoop& loop, const SourceSnapshot& source);
 
 // Returns an EraseVerdict::Options::check_original that passes while the card has `identity`, and

@@ -239,18 +239,29 @@ bool CopiedSource::has_renamed_clip() const {
 }
 
 // A recorder without a clock gives a new take the status of the one that it replaces.
-Task<bool> CopiedSource::has_same_samples(EventLoop& loop) {
+Task<bool> CopiedSource::has_same_content(EventLoop& loop, Progress* progress) {
   for (size_t index = 0; index < record_.entries.size(); ++index) {
-    const uint64_t size = record_.entries[index].size;
-    if (size == 0) continue;
-    const auto read = std::bind_front(&CopiedSource::read_piece, shared_from_this(), record_.root,
-                                      index, size / kPieceSize / 2);
-    if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, read)) co_return false;
+    const uint64_t middle_index = record_.entries[index].size / kPieceSize / 2;
+    for (size_t piece_index = 0; piece_index < record_.checksums[index].size(); ++piece_index) {
+      if (progress == nullptr && piece_index != middle_index) continue;
+      const Result<Payload> piece =
+          co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                 std::bind_front(&CopiedSource::read_piece, shared_from_this(),
+                                                 record_.root, index, piece_index));
+      if (!piece) co_return false;
+      if (progress != nullptr) progress->add_completed(piece->get_size());
+    }
   }
   co_return true;
 }
 
-Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
+Task<Result<>> CopiedSource::reread_card(Job& job) {
+  CO_RETURN_IF_ERROR(
+      co_await examine_card(job.get_loop(), job.get_session().get_home(), &job.get_progress()));
+  co_return {};
+}
+
+Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home, Progress* progress) {
   std::shared_ptr<PathSelection> selection;
   if (record_.has_selection) {
     selection = std::make_shared<PathSelection>();
@@ -265,8 +276,10 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home) {
   bool is_unchanged = present && present->get_entry_count() == record_.entries.size();
   for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
     is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
-  if (is_unchanged && !present->get_findings().has_change_times)
-    is_unchanged = co_await has_same_samples(loop);
+  if (is_unchanged && !present->get_findings().has_change_times) {
+    if (progress != nullptr) progress->start_phase("rereading", present->get_size());
+    is_unchanged = co_await has_same_content(loop, progress);
+  }
   if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
     co_return present ? present->has_user_data()
                       : !is_absent(record_.root) &&

@@ -25,8 +25,11 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   void update_status(LocalCopy& copy) const;
 
   // Marks the record in `home` if the card is at its path and has changed. Returns whether
-  // something else is there.
-  Task<Result<bool>> examine_card(EventLoop& loop, Home home);
+  // something else is there. Without change times it samples each file, or with `progress` reads
+  // it.
+  Task<Result<bool>> examine_card(EventLoop& loop, Home home, Progress* progress = nullptr);
+  // Runs examine_card for each byte.
+  Task<Result<>> reread_card(Job& job);
   // Fails if the card contradicts its MHL lists, or has been seen changed, now or earlier.
   Task<CheckOutcome> check_original(Job& job, bool& has_other_card);
 
@@ -42,7 +45,7 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   Task<Result<>> reread_copy(Job& job, std::filesystem::path root, bool trusts_cache);
   bool is_card_present() const;
   bool has_renamed_clip() const;
-  Task<bool> has_same_samples(EventLoop& loop);
+  Task<bool> has_same_content(EventLoop& loop, Progress* progress);
 
   const SourceRecord record_;
   const SourceRecordStore store_;

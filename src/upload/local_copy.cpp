@@ -80,7 +80,8 @@ class SourceCopier {
     CO_RETURN_IF_ERROR(co_await check_source_identity(loop_, source_, record_->identity));
     CO_RETURN_IF_ERROR(co_await list_entries());
     // A card whose history is damaged is copied all the same.
-    const Result<> lists = record_->mhl_result = co_await hasher_.read_lists();
+    const Result<> lists = record_->mhl_result =
+        co_await hasher_.read_lists(mhl::ListScope::kDrive);
     CO_ASSIGN_OR_RETURN(std::vector<RunningCopy> running, co_await select_targets(copies));
     for (size_t index = 0; index < copies.size(); ++index)
       copies[index].path = running[index].target->get_path();
@@ -235,6 +236,7 @@ class SourceCopier {
         if (!target->get_leftover_description().empty())
           job_.log_warning("{}", target->get_leftover_description());
       }
+      options_.on_accepted();
       CO_RETURN_IF_ERROR(
           co_await run_copy_pipeline(job_, record_, pending, hasher_, options_.trusts_cache));
       if (record_->checksums.empty()) co_return {};
@@ -262,7 +264,7 @@ class SourceCopier {
     CO_ASSIGN_OR_RETURN(const File lock, co_await lock_directory(loop_, path.parent_path()));
     CO_ASSIGN_OR_RETURN(const SourceSnapshot copy, co_await SourceSnapshot::scan_tree(loop_, path));
     mhl::TreeHasher copy_hasher(loop_, copy);
-    CO_RETURN_IF_ERROR(co_await copy_hasher.read_lists());
+    CO_RETURN_IF_ERROR(co_await copy_hasher.read_lists(mhl::ListScope::kTree));
     // Another program may have recorded an existing copy in a format that the card's lists lack.
     const bool has_all_formats = std::ranges::all_of(hasher_.get_files(), [&](const auto& file) {
       return std::ranges::all_of(copy_hasher.get_records().list_formats(file.first),

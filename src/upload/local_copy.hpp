@@ -21,6 +21,8 @@ struct CopyOptions {
   bool is_update = false;  // An existing copy may have files that the source lacks.
   bool trusts_cache = false;
   bool adds_number = false;  // If DIR/NAME has other content, the copy is "DIR/NAME (2)".
+  // Runs once no drive has refused the copy, before the first byte is written.
+  std::function<void()> on_accepted = [] {};
 };
 
 // Makes later copies to the resolved `directory` wait for the drive that it is on now. Blocks.

@@ -6,6 +6,8 @@
 namespace larkspur {
 namespace {
 
+constexpr size_t kMaxConcurrentClaimCount = 1024;
+
 Task<Result<KnownComparisons>> read_comparisons(StateDatabase& state, uint64_t source_id) {
   return state.run_query([source_id](sqlite::Database& database) -> Result<KnownComparisons> {
     KnownComparisons known;
@@ -26,6 +28,25 @@ void record_comparisons(StateDatabase& state, uint64_t source_id, std::vector<ui
   });
 }
 
+Task<> check_claim(Job& job, ChunkAddress address, bool& has_all_claims) {
+  if (!co_await job.get_client().is_chunk_claimed(address)) has_all_claims = false;
+  job.get_progress().add_completed(1);
+}
+
+Task<bool> are_chunks_claimed(Job& job, const std::set<ChunkAddress>& addresses) {
+  if (addresses.empty()) co_return true;
+  job.get_progress().start_phase("probing", addresses.size(), ProgressUnit::kChunks);
+  bool has_all_claims = true;
+  TaskScope checks(job.get_loop());
+  for (const ChunkAddress& address : addresses) {
+    checks.spawn(check_claim(job, address, has_all_claims));
+    co_await checks.wait_until_fewer_than(kMaxConcurrentClaimCount);
+    if (!has_all_claims) co_return false;
+  }
+  co_await checks.wait_for_all();
+  co_return has_all_claims;
+}
+
 Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
                                               const GraftPoint& point,
                                               UploadDestination& destination) {
@@ -37,13 +58,19 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
   CO_ASSIGN_OR_RETURN(known.is_damage_suspected,
                       co_await may_lack_chunks(job, destination.get_catalog().get_index(),
                                                point.get_root_link()->to_text()));
-  job.get_progress().start_phase("comparing", source.get_size());
-  auto additions = co_await select_absent_entries(
-      job.get_reader(), *point.get_stored_directory(), *source.additions,
-      job.get_secret().derive_archive_key(), job.get_progress().get_callback(), known,
-      destination.get_stored_names());
-  record_comparisons(job.get_state(), source_id, std::move(known.new_ids));
-  co_return additions;
+  const Entry& directory = *point.get_stored_directory();
+  StoredNames& names = destination.get_stored_names();
+  // The audit of the second pass stores the lost chunks again.
+  for (;; known.is_damage_suspected = true) {
+    job.get_progress().start_phase("comparing", source.get_size());
+    names.clear();
+    auto additions = co_await select_absent_entries(
+        job.get_reader(), directory, *source.additions, job.get_secret().derive_archive_key(),
+        job.get_progress().get_callback(), known, names);
+    record_comparisons(job.get_state(), source_id, std::exchange(known.new_ids, {}));
+    if (!additions || known.is_damage_suspected) co_return additions;
+    if (co_await are_chunks_claimed(job, known.unaudited_addresses)) co_return additions;
+  }
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ Task<Result<CheckFindings>> compare_source(Job& job, ChunkProber& prober, mhl::T
                                            LinkPath location, const SourceSnapshot& source,
                                            EraseEvidence& evidence,
                                            const std::optional<StoredNames>& names) {
-  if (!source.is_recorded()) CO_RETURN_IF_ERROR(co_await hasher.read_lists());
+  if (!source.is_recorded()) CO_RETURN_IF_ERROR(co_await hasher.read_lists(mhl::ListScope::kDrive));
   CO_ASSIGN_OR_RETURN(Entry root, co_await job.get_reader().open_entry(std::move(location)));
   job.get_progress().start_phase("comparing", source.get_size());
   // The source reproduces most chunks, so their probes need no download.
@@ -36,6 +36,10 @@ Task<Result<CheckFindings>> compare_source(Job& job, ChunkProber& prober, mhl::T
   if (hasher.get_records().has_lists()) evidence.mhl_counts = hasher.check_files(findings);
   evidence.findings = findings;
   co_return findings;
+}
+
+uint64_t hash_file(const std::string& path, const mhl::HashedFile& file) {
+  return compute_sha256({file.hashes.at(mhl::HashFormat::kXxh64), path}).get_prefix();
 }
 
 TreeProbe keep_damaged_files(const TreeProbe& probe) {
@@ -174,17 +178,20 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
   TreeProbeOptions options{.sample_size = sample_size,
                            .on_file = std::move(on_file),
                            .max_file_count = kMaxKeptFileCount};
-  if (!options_.stored_names) co_return co_await probe_tree(job_, prober_, location_, options);
   PathSelection selection;
-  SourceWalker walker(job_.get_loop(), source_);
-  for (size_t index = 0;; ++index) {
-    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry) break;
-    CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
-    selection.add_path(get_stored_path(*options_.stored_names, entry->relative_path));
+  if (options_.stored_names) {
+    SourceWalker walker(job_.get_loop(), source_);
+    for (size_t index = 0;; ++index) {
+      CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+      if (!entry) break;
+      CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
+      selection.add_path(get_stored_path(*options_.stored_names, entry->relative_path));
+    }
+    options.selection = &selection;
   }
-  options.selection = &selection;
-  co_return co_await probe_tree(job_, prober_, location_, options);
+  CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(job_, prober_, location_, options));
+  damaged_paths_ = probe.list_damaged_paths();
+  co_return probe;
 }
 
 Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
@@ -192,12 +199,15 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   if (!source_.is_recorded()) CO_RETURN_IF_ERROR(co_await check_source_mounted(job_, source_));
   SourceHashes hashes(job_.get_state());
   const auto add_hash = [&](const std::string& path, const mhl::HashedFile& file) {
+    content_hash_ += hash_file(path, file);
     hashes.add_file(options_.stored_names ? get_stored_path(*options_.stored_names, path) : path,
                     file);
   };
   mhl::TreeHasher hasher(job_.get_loop(), source_, add_hash);
+  const UnixTime start_unix_time = job_.get_loop().get_unix_time();
   const Result<CheckFindings> findings = co_await compare_source(
       job_, prober_, hasher, location_, source_, evidence, options_.stored_names);
+  if (!source_.is_recorded()) record_read(start_unix_time);
   const CheckOutcome comparison = summarize_comparison(findings, source_);
   if (options_.on_compared && findings)
     location_ = co_await options_.on_compared(comparison.get_result());
@@ -208,7 +218,6 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   FileVisitor on_file;
   if (comparison.has_passed()) on_file = std::bind_front(&SourceHashes::record_hash, &hashes);
   const Result<TreeProbe> probe = co_await probe_upload(sample_size, on_file);
-  has_found_damage_ = probe && probe->chunks.is_damaged();
   if (probe) evidence.probe = keep_damaged_files(*probe);
   if (!comparison.has_passed()) co_return comparison;
   if (!probe) co_return classify_source_error(std::unexpected(probe.error()));
@@ -217,6 +226,39 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
     job_.log_warning("reports will lack the hashes of the files: {}", recorded.error().message);
   }
   co_return CheckOutcome::from_finding(check_replicated(job_, *probe));
+}
+
+// The wall clock also counts the time in which the computer sleeps.
+void EraseVerdict::record_read(UnixTime start_unix_time) {
+  const UnixTime end_unix_time = job_.get_loop().get_unix_time();
+  reread_unix_time_ = end_unix_time + (end_unix_time - start_unix_time);
+}
+
+Task<Result<>> EraseVerdict::reread_source() {
+  if (source_.is_recorded()) co_return co_await options_.reread_original();
+  if (source_.get_findings().has_change_times) co_return {};
+  uint64_t content_hash = 0;
+  mhl::TreeHasher hasher(job_.get_loop(), source_,
+                         [&](const std::string& path, const mhl::HashedFile& file) {
+                           content_hash += hash_file(path, file);
+                         });
+  job_.get_progress().start_phase("rereading", source_.get_size());
+  CO_RETURN_IF_ERROR(co_await hasher.read_files(job_.get_progress().get_callback()));
+  if (content_hash == content_hash_) co_return {};
+  co_return make_error(ErrorCode::kSourceChanged,
+                       "a file of '{}' has other content than when it was compared",
+                       source_.get_root().string());
+}
+
+// Without change times, only a read shows a write. That read is itself as old as its duration when
+// it ends, so it replaces only an earlier one that has aged by more.
+Task<CheckOutcome> EraseVerdict::check_content() {
+  const UnixTime start_unix_time = job_.get_loop().get_unix_time();
+  if (!options_.is_reported_later && start_unix_time < reread_unix_time_)
+    co_return CheckOutcome::make_passed();
+  const Result<> result = co_await reread_source();
+  record_read(start_unix_time);
+  co_return classify_source_error(result);
 }
 
 Task<Result<>> EraseVerdict::check_listed() {
@@ -233,8 +275,8 @@ Task<CheckOutcome> EraseVerdict::check_present_state() {
 }
 
 Task<> EraseVerdict::publish_verdict(bool is_safe) {
-  if (!is_safe && has_found_damage_)
-    return record_verdict(job_, catalog_, location_, "damaged", 0, is_partial_);
+  if (!is_safe && !damaged_paths_.empty())
+    return record_damage(job_, catalog_, location_, damaged_paths_);
   return record_verdict(job_, catalog_, location_, is_safe ? "safe_to_erase" : "not_safe_to_erase",
                         is_safe ? source_.get_omissions().size() : 0, is_partial_);
 }
@@ -247,6 +289,10 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
     CO_ASSIGN_OR_RETURN(const Entry root, co_await job_.get_reader().open_entry(location_));
     is_partial_ = root.get_totals().size != source_.get_size();
   }
+  if (!options_.is_reported_later) {
+    const CheckOutcome content = co_await check_content();
+    if (!content.has_passed()) co_return content;
+  }
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
   co_return co_await check_present_state();
 }
@@ -257,6 +303,10 @@ Task<CheckOutcome> EraseVerdict::check_source(EraseEvidence& evidence) {
   co_await publish_verdict(true);
   // This comes last, because the card or the catalog may have changed meanwhile.
   co_return co_await confirm_unchanged();
+}
+
+Task<CheckOutcome> EraseVerdict::confirm_content() {
+  co_return co_await renew_verdict(co_await check_content());
 }
 
 Task<CheckOutcome> EraseVerdict::confirm_holders(EraseEvidence& evidence) {

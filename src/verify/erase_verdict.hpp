@@ -52,7 +52,7 @@ class EraseVerdict {
     // See ChunkProber.
     ProbeCallback on_probed{};
     Duration settle_duration{};
-    // Prepares for confirm_holders.
+    // Prepares for confirm_holders, and requires confirm_content.
     bool is_reported_later = false;
     // Runs once the whole source is compared, and returns the location that the verdict is about.
     std::function<Task<LinkPath>(CheckResult comparison)> on_compared{};
@@ -61,6 +61,8 @@ class EraseVerdict {
     // Required. Passes only if the card is unchanged and still the one that was scanned. For a
     // recorded source it also checks the MHL lists.
     std::function<Task<CheckOutcome>()> check_original{};
+    // Required for a recorded source. Makes check_original cover each byte of a present card.
+    std::function<Task<Result<>>()> reread_original{};
   };
 
   EraseVerdict(Job& job, Catalog& catalog, LinkPath location, const SourceSnapshot& source,
@@ -68,8 +70,10 @@ class EraseVerdict {
 
   // Rereads the source, and passes only if it is safe to erase. Fills `evidence` as it proceeds.
   Task<CheckOutcome> check_source(EraseEvidence& evidence);
-  // These renew a verdict of check_source that has aged, in this order. They challenge all holders
-  // again, read the catalog again, and check the card and its name in the catalog as last read.
+  // These renew a verdict of check_source that has aged, in this order. They reread a card without
+  // change times, challenge all holders again, read the catalog again, and check the card and its
+  // name in the catalog as last read.
+  Task<CheckOutcome> confirm_content();
   Task<CheckOutcome> confirm_holders(EraseEvidence& evidence);
   Task<CheckOutcome> confirm_catalog();
   Task<CheckOutcome> confirm_unchanged();
@@ -78,6 +82,9 @@ class EraseVerdict {
   Task<CheckOutcome> check_upload(EraseEvidence& evidence);
   Task<Result<TreeProbe>> probe_upload(std::optional<uint64_t> sample_size = {},
                                        FileVisitor on_file = {});
+  Task<CheckOutcome> check_content();
+  Task<Result<>> reread_source();
+  void record_read(UnixTime start_unix_time);
   Task<Result<>> check_listed();
   Task<CheckOutcome> check_present_state();
   Task<> publish_verdict(bool is_safe);
@@ -92,7 +99,10 @@ class EraseVerdict {
   Options options_;
   ChunkProber prober_;
   bool is_partial_ = false;  // The location has further files, which are not checked.
-  bool has_found_damage_ = false;
+  std::vector<std::string> damaged_paths_;  // See TreeProbe::list_damaged_paths.
+  uint64_t content_hash_ = 0;               // The sum of hash_file over the compared files.
+  // From then on, the last read of the whole card is older than its own duration.
+  UnixTime reread_unix_time_;
 };
 
 }  // namespace larkspur

@@ -4,7 +4,9 @@
 
 #include "archive/same_content.hpp"
 #include "core/async.hpp"
+#include "core/unicode.hpp"
 #include "protocol/signing.hpp"
+#include "verify/damaged_paths.hpp"
 
 namespace larkspur {
 namespace {
@@ -18,19 +20,36 @@ bool is_good(const wire::Verdict& verdict) {
   return verdict.result() == "intact" || verdict.result() == "safe_to_erase";
 }
 
-// Returns false if `previous` stays in place of `verdict`.
-bool merge_verdict(const wire::Verdict& previous, wire::Verdict& verdict, bool is_sampled) {
-  if (previous.result() != "damaged") {
-    return !is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous) ||
-           (verdict.result() == "safe_to_erase" && previous.result() == "not_safe_to_erase");
+// What one verification has found.
+struct Finding {
+  LinkPath location;
+  wire::Verdict verdict;
+  bool is_sampled = false;
+  std::vector<std::string> damaged_paths{};  // Below `location`.
+};
+
+// Returns the verdict for the present `link`, or nullopt if `previous` stays.
+std::optional<wire::Verdict> merge_finding(const CatalogIndex& index, const std::string& link,
+                                           const wire::Verdict& previous, const Finding& finding) {
+  const auto& [location, verdict, is_sampled, damaged_paths] = finding;
+  DamagedPaths paths = read_damaged_paths(index, previous);
+  for (const std::string& path : damaged_paths)
+    paths.insert(follow_moves(index, {location.link, location.path + "/" + path}));
+  if (!damaged_paths.empty()) return make_damaged_verdict(link, std::move(paths));
+  if (paths.empty()) {
+    if (!is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous) ||
+        (verdict.result() == "safe_to_erase" && previous.result() == "not_safe_to_erase")) {
+      return verdict;
+    }
+    return std::nullopt;
   }
-  const std::string common_path = find_common_path(previous.path(), verdict.path());
-  if (verdict.result() == "damaged") {
-    verdict.set_path(common_path);
-    return true;
-  }
-  return !is_sampled && verdict.result() != "not_safe_to_erase" &&
-         split_path(common_path) == split_path(verdict.path());
+  const auto is_covered = [directory = normalize_unicode(location.path)](const std::string& path) {
+    return is_within_path(path, directory);
+  };
+  if (is_sampled || verdict.result() == "not_safe_to_erase" ||
+      std::erase_if(paths, is_covered) == 0)
+    return std::nullopt;
+  return paths.empty() ? verdict : make_damaged_verdict(link, std::move(paths));
 }
 
 // Also true if the path now leads to another copy of a card, or to none.
@@ -46,6 +65,19 @@ Task<Result<bool>> has_grown(Job& job, const LinkPath& location, const wire::Cat
   co_return !is_same;
 }
 
+Task<Result<LocalVerdicts>> read_verdicts(StateDatabase& state) {
+  return state.run_query([](sqlite::Database& database) -> Result<LocalVerdicts> {
+    LocalVerdicts verdicts;
+    RETURN_IF_ERROR(database.for_each_row(
+        "SELECT link, verdict FROM verdicts", {}, [&](const sqlite::Row& row) {
+          if (auto verdict = parse_message<wire::Verdict>(row.get_bytes(1))) {
+            verdicts.emplace(row.get_bytes(0), std::move(*verdict));
+          }
+        }));
+    return verdicts;
+  });
+}
+
 void store_verdict(Job& job, const std::string& link, const wire::Verdict& verdict) {
   job.get_state().submit_mutation(
       [link, bytes = verdict.SerializeAsString()](sqlite::Database& database) {
@@ -54,19 +86,23 @@ void store_verdict(Job& job, const std::string& link, const wire::Verdict& verdi
       });
 }
 
-Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire::Verdict verdict,
-                             bool is_sampled) {
-  const auto upload = catalog.get_index().find_link(location.link.to_text());
+Task<Result<>> apply_finding(Job& job, Catalog& catalog, const Finding& finding) {
+  const CatalogIndex& index = catalog.get_index();
+  const auto upload = index.find_link(finding.location.link.to_text());
   if (!upload) co_return {};
-  CO_ASSIGN_OR_RETURN(const wire::Verdict previous,
-                      co_await find_verdict(job, catalog.get_index(), *upload));
-  if (is_good(verdict) || verdict.result() == "under_replicated") {
-    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await has_grown(job, location, *upload));
+  CO_ASSIGN_OR_RETURN(const wire::Verdict previous, co_await find_verdict(job, index, *upload));
+  if (is_good(finding.verdict) || finding.verdict.result() == "under_replicated") {
+    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await has_grown(job, finding.location, *upload));
     if (is_outdated) co_return {};
   }
-  if (!merge_verdict(previous, verdict, is_sampled)) co_return {};
+  // The paths of a damaged verdict are those of the latest link, which may have changed meanwhile.
+  const auto merged = merge_finding(index, index.find_link(upload->link()).value_or(*upload).link(),
+                                    previous, finding);
+  if (!merged) co_return {};
+  wire::Verdict verdict = *merged;
   // The later time decides, also between computers whose clocks differ.
-  const bool is_same = verdict.result() == previous.result() && verdict.path() == previous.path();
+  const bool is_same = verdict.result() == previous.result() && verdict.path() == previous.path() &&
+                       std::ranges::equal(verdict.damaged_paths(), previous.damaged_paths());
   verdict.set_unix_time_s(std::max(to_unix_seconds(job.get_loop().get_unix_time()),
                                    previous.unix_time_s() + (is_same ? 0 : 1)));
   store_verdict(job, upload->link(), verdict);
@@ -87,24 +123,60 @@ Task<Result<>> apply_verdict(Job& job, Catalog& catalog, LinkPath location, wire
   const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
   // The addition is usually another card, which leaves the verified part as it was.
   if (result || !has_new_link) co_return result;
-  co_return co_await apply_verdict(job, catalog, std::move(location), verdict, is_sampled);
+  co_return co_await apply_finding(job, catalog, finding);
+}
+
+Task<> record_finding(Job& job, Catalog& catalog, Finding finding) {
+  const Result<> outcome = co_await run_with_timeout(job.get_loop(), kVerdictRecordTimeout,
+                                                     apply_finding(job, catalog, finding));
+  if (!outcome)
+    job.log_warning("`ls` on other computers will not show this verdict: {}",
+                    outcome.error().message);
 }
 
 }  // namespace
 
-Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
-                                         const wire::CatalogEntry& upload) {
-  CO_ASSIGN_OR_RETURN(const auto verdicts, co_await read_verdicts(job.get_state()));
-  wire::Verdict latest = upload.verdict();
-  for (const auto& [link, verdict] : verdicts) {
-    const auto successor = index.find_link(link);
-    if (!successor || successor->link() != upload.link()) continue;
-    if (link == upload.link() ? verdict.unix_time_s() >= latest.unix_time_s()
-                              : !is_good(verdict) && verdict.unix_time_s() > latest.unix_time_s()) {
-      latest = verdict;
+Task<Result<LocalVerdicts>> read_local_verdicts(Job& job, const CatalogIndex& index) {
+  CO_ASSIGN_OR_RETURN(LocalVerdicts verdicts, co_await read_verdicts(job.get_state()));
+  // By the present link. A good verdict is outdated by an addition, but has still replaced all
+  // earlier ones, whichever home has made it.
+  std::map<std::string, int64_t> good_times_s;
+  LocalVerdicts inherited;
+  const auto add_earlier_verdict = [&](const std::string& link, const wire::Verdict& verdict) {
+    const auto upload = index.find_link(link);
+    if (!upload || upload->link() == link) return;
+    if (is_good(verdict)) {
+      int64_t& time_s = good_times_s[upload->link()];
+      time_s = std::max(time_s, verdict.unix_time_s());
+    } else if (verdict.unix_time_s() > inherited[upload->link()].unix_time_s()) {
+      inherited[upload->link()] = verdict;
+    }
+  };
+  for (const auto& [link, verdict] : verdicts) add_earlier_verdict(link, verdict);
+  if (inherited.empty()) co_return verdicts;
+  for (const wire::CatalogEntry& entry : index.list_uploads(UploadState::kReplaced)) {
+    if (is_good(entry.verdict())) add_earlier_verdict(entry.link(), entry.verdict());
+  }
+  for (const auto& [link, verdict] : inherited) {
+    if (verdict.unix_time_s() >= good_times_s[link] &&
+        (!verdicts.contains(link) || verdict.unix_time_s() > verdicts.at(link).unix_time_s())) {
+      verdicts[link] = verdict;
     }
   }
-  co_return latest;
+  co_return verdicts;
+}
+
+void apply_local_verdict(const LocalVerdicts& verdicts, wire::CatalogEntry& upload) {
+  const auto local = verdicts.find(upload.link());
+  if (local != verdicts.end() && local->second.unix_time_s() >= upload.verdict().unix_time_s())
+    *upload.mutable_verdict() = local->second;
+}
+
+Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
+                                         wire::CatalogEntry upload) {
+  CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_local_verdicts(job, index));
+  apply_local_verdict(verdicts, upload);
+  co_return upload.verdict();
 }
 
 Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
@@ -113,25 +185,27 @@ Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string
   verdict.set_result(result);
   verdict.set_skipped_count(skipped_count);
   verdict.set_path(location.path.substr(0, kMaxPathSize));
-  const Result<> outcome = co_await run_with_timeout(
-      job.get_loop(), kVerdictRecordTimeout,
-      apply_verdict(job, catalog, std::move(location), std::move(verdict), is_sampled));
-  if (!outcome)
-    job.log_warning("`ls` on other computers will not show this verdict: {}",
-                    outcome.error().message);
+  return record_finding(job, catalog, {std::move(location), std::move(verdict), is_sampled});
 }
 
-Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location,
-                            const ChunkCounts& chunks) {
+Task<> record_damage(Job& job, Catalog& catalog, LinkPath location,
+                     std::vector<std::string> paths) {
+  return record_finding(job, catalog, {std::move(location), {}, false, std::move(paths)});
+}
+
+Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location, const TreeProbe& probe) {
+  const ChunkCounts& chunks = probe.chunks;
+  if (chunks.is_damaged())
+    return record_damage(job, catalog, std::move(location), probe.list_damaged_paths());
   return record_verdict(job, catalog, std::move(location), std::string(chunks.get_result()), 0,
                         chunks.checked_count < chunks.chunk_count);
 }
 
 Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location,
-                                 ChunkCounts chunks) {
+                                 const TreeProbe& probe) {
   if (catalog == nullptr) co_return;
   const Result<CatalogStatus> status = co_await catalog->synchronize_for_listing(job);
-  if (status) co_return co_await record_probe_verdict(job, *catalog, std::move(location), chunks);
+  if (status) co_return co_await record_probe_verdict(job, *catalog, std::move(location), probe);
   job.log_warning("`ls` will not show this verdict: {}", status.error().message);
 }
 
@@ -140,20 +214,6 @@ Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::str
   if (!upload) co_return false;
   CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *upload));
   co_return verdict.result() == "damaged" || verdict.result() == "not_safe_to_erase";
-}
-
-Task<Result<std::map<std::string, wire::Verdict>>> read_verdicts(StateDatabase& state) {
-  return state.run_query(
-      [](sqlite::Database& database) -> Result<std::map<std::string, wire::Verdict>> {
-        std::map<std::string, wire::Verdict> verdicts;
-        RETURN_IF_ERROR(database.for_each_row(
-            "SELECT link, verdict FROM verdicts", {}, [&](const sqlite::Row& row) {
-              if (auto verdict = parse_message<wire::Verdict>(row.get_bytes(1))) {
-                verdicts.emplace(row.get_bytes(0), std::move(*verdict));
-              }
-            }));
-        return verdicts;
-      });
 }
 
 }  // namespace larkspur

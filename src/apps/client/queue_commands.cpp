@@ -4,7 +4,7 @@
 #include "apps/client/put_options.hpp"
 #include "daemon/daemon_control.hpp"
 #include "queue/queue_requests.hpp"
-#include "queue/queue_store.hpp"
+#include "queue/upload_queue.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -133,9 +133,17 @@ Result<CommandOutput> list_jobs(const QueueContext& context) {
   return output;
 }
 
+void wait_for_daemon(const QueueContext& context) {
+  if (!context.has_daemon) return;
+  AsioLoop loop;
+  if (const Result<> result = loop.run_task(wait_for_queue(loop, context.store)); !result)
+    spdlog::warn("{}", result.error().message);
+}
+
 Result<CommandOutput> control_job(JobCommand command, const QueueContext& context) {
   ASSIGN_OR_RETURN(const QueuedJob job,
                    context.store.control_job(context.arguments.id, command, std::time(nullptr)));
+  if (command != JobCommand::kResume) wait_for_daemon(context);
   return CommandOutput{format_job(job), describe_job(job)};
 }
 
@@ -174,6 +182,7 @@ Result<CommandOutput> remove_watches(const QueueContext& context) {
     output.json["watches"].push_back(format_watch(watch));
     output.text += "Removed" + describe_watch(watch);
   }
+  wait_for_daemon(context);
   if (!output.text.empty()) return output;
   return make_error(ErrorCode::kNotFound, "'{}' is not watched; see `larkspur watch list`",
                     context.arguments.watch);

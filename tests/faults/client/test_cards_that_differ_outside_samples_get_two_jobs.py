@@ -16,11 +16,22 @@ from harness.footage import write_random_file
 from harness.upload_queue import add_job
 
 DIFFERING_INDEX = 0 if IS_CONTROL else 1
+TAKE_SIZE = 50_000
+# The offset and the bytes that each card writes over an equal take, given its random bytes.
+DIFFERENCES = {
+    "take": lambda noise: (0, noise),
+    "header": lambda noise: (0, noise[:100]),
+    "around_silence": lambda noise: (10_000, noise[:5000] + bytes(20_000)),
+    "inner_bytes": lambda noise: (10_000, noise[:5000]),
+}
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
-def test_cards_that_differ_outside_samples_get_two_jobs(stack, directory):
+@pytest.mark.parametrize(
+    "difference",
+    ["take", "header", "around_silence", pytest.param("inner_bytes", marks=pytest.mark.known_bug)],
+)
+def test_cards_that_differ_outside_samples_get_two_jobs(stack, directory, difference):
     client = start_devnet(stack, directory).client
     reader, unix_time_s = directory / "CARD", int(time.time()) - 3600
     stack.callback(subprocess.run, ["umount", "--lazy", reader])
@@ -28,8 +39,14 @@ def test_cards_that_differ_outside_samples_get_two_jobs(stack, directory):
     for name in "AB":
         card = stack.enter_context(mount_image(directory / name, "exfat"))
         for index in range(100):
-            seed = None if index == DIFFERING_INDEX else index
-            take = write_random_file(card.mount_point / f"TAKE{index:03}.wav", 50_000, seed)
+            take = write_random_file(card.mount_point / f"TAKE{index:03}.wav", TAKE_SIZE, index)
+            if index == DIFFERING_INDEX:
+                offset, content = DIFFERENCES["take" if IS_CONTROL else difference](
+                    os.urandom(TAKE_SIZE)
+                )
+                with take.open("r+b") as file:
+                    file.seek(offset)
+                    file.write(content)
             os.utime(take, (unix_time_s, unix_time_s))
         card.remount()
         mount_volume(card.mount_point, reader)

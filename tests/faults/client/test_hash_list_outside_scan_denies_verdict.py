@@ -26,7 +26,6 @@ def write_hash_list(directory, clip):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 @pytest.mark.parametrize("location", ["parent", "trash"])
 def test_hash_list_outside_scan_denies_verdict(stack, directory, location):
     client = start_devnet(stack, directory).client

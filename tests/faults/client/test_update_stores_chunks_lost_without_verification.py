@@ -12,7 +12,6 @@ from harness.formats import corrupt_all_copies, list_full_chunks
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_update_stores_chunks_lost_without_verification(stack, directory):
     devnet = start_devnet(stack, directory)
     client = devnet.client

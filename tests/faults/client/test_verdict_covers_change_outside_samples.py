@@ -21,7 +21,6 @@ RECORDER_TIME = (10**9, 10**9)
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_verdict_covers_change_outside_samples(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

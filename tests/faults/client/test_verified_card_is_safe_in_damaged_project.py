@@ -3,7 +3,6 @@
 Only an earlier card has lost chunks. In the control, `verify` names that card, not the project.
 """
 
-import pytest
 
 from harness.cards import describe_job, fetch_contents, write_camera_card
 from harness.fault_network import BALANCE, start_network
@@ -13,7 +12,6 @@ from harness.formats import corrupt_all_copies, list_full_chunks
 from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
 
 
-@pytest.mark.known_bug
 def test_verified_card_is_safe_in_damaged_project(stack, directory):
     network = start_network(stack, directory, 3, group_size=3, standby_count=0)
     client = network.create_client("client", BALANCE)

@@ -23,7 +23,6 @@ def cancel_job(client, job_id):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_cancelled_job_pays_nothing_after_short_outage(stack, directory):
     network = start_network(stack, directory)
     client = network.create_client("client", BALANCE)

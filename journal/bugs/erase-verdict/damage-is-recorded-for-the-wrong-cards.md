@@ -1,0 +1,16 @@
+# The jobs of intact cards were DAMAGED, and those of damaged ones SAFE TO ERASE
+
+**Found by:** independent testers (models), checking the fix that withdraws a damaged card's verdict.
+
+**Symptom:** Once `verify` had found a project damaged, all of its jobs lost their verdicts, also later ones. A damaged card kept its verdict if it had been moved, had a name in NFD, or was
+verified in another project. A repaired project became damaged again with its next card.
+
+**Cause:** The record had the path that was verified, as it was typed, and not what was damaged. The home inherited an earlier link's bad verdict without regard to the good ones that followed it.
+
+**Fix:** The record lists the damaged files with the link that they belong to, and its readers follow the moves since. A full check clears the paths that it covers. The jobs of one card share their damage.
+A good verdict on any earlier link ends the inheritance, in one function for `ls` and the jobs.
+
+**Cost:** Two more fields in a verdict, which earlier programs ignore. To stay within a record's size, many files are listed as their directories, so the intact cards there still count as damaged.
+
+**Tests:** `test_verified_card_is_safe_in_damaged_project.py`, `test_damage_stays_with_its_cards.py`, `test_job_verdict_follows_damage_under_other_path.py`,
+`test_job_verdict_follows_damage_found_in_other_project.py`, `test_repaired_project_stays_undamaged.py`.
