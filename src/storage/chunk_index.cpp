@@ -172,6 +172,21 @@ std::string ChunkIndex::get_unlogged_damage() {
   return unlogged_damage_;
 }
 
+// Release 0.4.0 keeps this row, whereas it would take a further table or column for damage.
+std::optional<uint64_t> ChunkIndex::find_list_checksum() {
+  const std::scoped_lock lock(mutex_);
+  return database_.query_integer("SELECT checksum FROM segment_summaries WHERE id = 0")
+      .value_or(std::nullopt);
+}
+
+Result<> ChunkIndex::save_list_checksum(uint64_t checksum) {
+  if (find_list_checksum() == checksum) return {};
+  const std::scoped_lock lock(mutex_);
+  return run_transaction([&] {
+    return database_.execute("REPLACE INTO segment_summaries VALUES (0, 0, 0, 0, ?)", {checksum});
+  });
+}
+
 Result<std::vector<RecordLocation>> ChunkIndex::list_garbage() {
   const std::scoped_lock lock(mutex_);
   std::vector<RecordLocation> locations;

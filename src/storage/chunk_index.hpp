@@ -66,6 +66,11 @@ class ChunkIndex {
   void set_unlogged_damage(std::string entries);
   std::string get_unlogged_damage();
 
+  // The checksum of a SegmentList, all of whose segments this index has known. Returns nothing if
+  // there is none, or it is unreadable.
+  std::optional<uint64_t> find_list_checksum();
+  Result<> save_list_checksum(uint64_t checksum);
+
   // Garbage is the records that must still be erased from their segments.
   Result<std::vector<RecordLocation>> list_garbage();
   Result<> forget_garbage(const RecordLocation& location);

@@ -27,6 +27,15 @@ class DamageReportTest : public StoreFixture {
     overwrite_bytes(segment_path, offset, std::string(kBlockSize, byte));
   }
 
+  // Also closes the store.
+  void remove_later_segments() {
+    store.reset();
+    loop.run_for(0s);
+    for (const fs::path& path : list_segments()) {
+      if (path != segment_path) fs::remove(path);
+    }
+  }
+
   void expect_report(const std::vector<ChunkAddress>& addresses, uint64_t segment_count = 0) {
     ASSERT_TRUE(loop.run_task(store->refresh_index()));
     for (int start_count = 0; start_count < 2; ++start_count) {
@@ -65,7 +74,6 @@ TEST_F(DamageReportTest, HasASegmentThatIsLostWithTheIndexAndWithoutATable) {
 TEST_F(DamageReportTest, HasASegmentOfAnEarlierReleaseThatIsTruncatedWithTheIndex) {
   downgrade_index(3);
   fs::remove(options.directory / "segment-list");
-  fs::remove(options.directory / "segment-extents");
   reopen_store();
   store.reset();
   fs::resize_file(segment_path, first.get_record_size());
@@ -163,15 +171,12 @@ TEST_F(DamageReportTest, CountsNoSegmentThatAnEarlierReleaseHasRemoved) {
   reopen_store();
   ASSERT_TRUE(put_chunk(make_chunk(4)));
   store.reset();
-  const fs::path extents_path = options.directory / "segment-extents";
-  const std::string extents = read_file(extents_path, kMiB).value_or("");
-  // Release 0.4.0 updates neither that file nor the copy of the list.
+  // Release 0.4.0 does not update the copy of the list.
   options.list_copy_directory.clear();
   reopen_store();
   ASSERT_TRUE(remove_chunk(make_chunk(4)));
   store.reset();
   ASSERT_EQ(list_segments().size(), 1);
-  ASSERT_TRUE(write_file(extents_path, extents, Overwrite::kYes));
   options.list_copy_directory = directory.get_path();
   reopen_store();
   EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
@@ -182,13 +187,25 @@ TEST_F(DamageReportTest, CountsASegmentThatACopyOfAnEarlierReleaseLacks) {
   store.reset();
   const fs::path older_directory = directory.get_path() / "older";
   fs::copy(options.directory, older_directory);
-  fs::remove(older_directory / "segment-extents");
   options.list_copy_directory = directory.get_path();
   reopen_store();
   ASSERT_TRUE(put_chunk(make_chunk(4)));
-  store.reset();
-  fs::remove_all(options.directory);
-  fs::rename(older_directory, options.directory);
+  remove_later_segments();
+  fs::copy(older_directory, options.directory,
+           fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  reopen_store();
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
+}
+
+TEST_F(DamageReportTest, CountsASegmentThatIsLostWithTheIndexUnderAnEarlierRelease) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  ASSERT_TRUE(put_chunk(make_chunk(4)));
+  remove_later_segments();
+  fs::remove(options.directory / "segment-list");
+  options.list_copy_directory.clear();
+  reopen_without_index();
+  options.list_copy_directory = directory.get_path();
   reopen_store();
   EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
 }
@@ -219,7 +236,6 @@ TEST_F(DamageReportTest, CountsNoOrphanAfterRemovalsOrTheLossOfTheList) {
   ASSERT_TRUE(remove_chunk(full));
   store.reset();
   fs::remove(options.directory / "segment-list");
-  fs::remove(options.directory / "segment-extents");
   reopen_without_index();
   EXPECT_EQ(store->get_usage().orphaned_segment_count, 0);
   expect_report({});
@@ -258,11 +274,7 @@ TEST_F(DamageReportTest, HasALostSegmentThatIsNewerThanARestoredIndex) {
   const std::string old_index = read_file(index_path, kMiB).value();
   reopen_store();
   ASSERT_TRUE(put_chunk(make_chunk(4)));
-  store.reset();
-  loop.run_for(0s);
-  for (const fs::path& path : list_segments()) {
-    if (path != segment_path) fs::remove(path);
-  }
+  remove_later_segments();
   ASSERT_TRUE(write_file(index_path, old_index, Overwrite::kYes));
   reopen_store();
   expect_report({}, 1);

@@ -49,7 +49,7 @@ bool has_unexplained_holes(StoreParts store, SegmentId id, SegmentExtent extent,
 // Logs the losses that the index cannot know, because it is new or an older copy.
 void log_unindexed_losses(StoreParts store, const std::map<SegmentId, uint64_t>& file_sizes) {
   SegmentSummaryMap summaries = store.index.list_segments();
-  const StoreSegmentList list(store.segments.get_directory());
+  const SegmentList list(store.segments.get_directory());
   for (const auto& [id, extent] : list.get_extents()) {
     const auto file = file_sizes.find(id);
     const uint64_t file_size = file == file_sizes.end() ? 0 : file->second;

@@ -16,18 +16,23 @@ SegmentExtents list_damaged_extents(const DamageLog& log) {
 
 }  // namespace
 
-SegmentInventory::SegmentInventory(const PinnedDirectory& directory,
+SegmentInventory::SegmentInventory(PinnedDirectory directory,
                                    std::optional<PinnedDirectory> copy_directory)
-    : list_(directory) {
+    : list_(std::move(directory)) {
   if (!copy_directory) return;
   orphans_ = copy_.emplace(*std::move(copy_directory)).get_extents();
   // An older copy of the directory lists a shorter segment.
   std::erase_if(orphans_, [&](const auto& entry) {
-    return list_.has_listed(entry.first, entry.second.size);
+    return has_segment(entry.first) &&
+           list_.get_extents().at(entry.first).size >= entry.second.size;
   });
 }
 
 Result<> SegmentInventory::adopt_orphans(StoreParts store) {
+  // Such an index has logged each loss itself. So release 0.4.0, which does not update the copy,
+  // has removed the other segments after a rollback.
+  if (!orphans_.empty() && store.index.find_list_checksum() == copy_->compute_checksum())
+    orphans_.clear();
   if (orphans_.empty()) return {};
   ASSIGN_OR_RETURN(const auto file_sizes, store.segments.list_segments());
   SegmentSummaryMap summaries = store.index.list_segments();
@@ -63,7 +68,7 @@ void SegmentInventory::update_lists(StoreParts store) {
   if (store.log.get_pending_entries().empty()) {
     damaged_extents_ = list_damaged_extents(store.log);
   } else {
-    for (const auto& [id, listed] : copy_ ? copy_->get_extents() : list_.get_extents()) {
+    for (const auto& [id, listed] : (copy_ ? *copy_ : list_).get_extents()) {
       if (is_only_in_log(id)) continue;
       SegmentExtent& extent = extents[id];
       extent = {std::max(extent.size, listed.size),
@@ -71,7 +76,8 @@ void SegmentInventory::update_lists(StoreParts store) {
     }
     for (const auto& [id, extent] : orphans_) extents.erase(id);
   }
-  std::ignore = write_lists(std::move(extents));
+  if (write_lists(std::move(extents)) && copy_ && copy_->get_extents() == list_.get_extents())
+    std::ignore = store.index.save_list_checksum(copy_->compute_checksum());
 }
 
 Result<> SegmentInventory::remove_segment(SegmentId id) {

@@ -9,7 +9,7 @@ namespace larkspur::storage {
 // thread-safe.
 class SegmentInventory {
  public:
-  SegmentInventory(const PinnedDirectory& directory, std::optional<PinnedDirectory> copy_directory);
+  SegmentInventory(PinnedDirectory directory, std::optional<PinnedDirectory> copy_directory);
 
   bool has_segment(SegmentId id) const { return list_.get_extents().contains(id); }
   // Returns how many segments only the copy knows.
@@ -30,7 +30,7 @@ class SegmentInventory {
   }
   Result<> write_lists(SegmentExtents extents);
 
-  StoreSegmentList list_;
+  SegmentList list_;
   std::optional<SegmentList> copy_;
   SegmentExtents orphans_;
   // The damage log is lost with the store's directory, so the copy also lists its segments.

@@ -7,23 +7,24 @@
 namespace larkspur::storage {
 namespace {
 
-using Version = SegmentList::Version;
-
-constexpr size_t kHeaderSize = Digest::kSize + sizeof(Version);
+constexpr const char* kFileName = "segment-list";
+constexpr uint16_t kVersionWithoutRecordBytes = 1;
+constexpr uint16_t kFormatVersion = 2;
+constexpr size_t kHeaderSize = Digest::kSize + sizeof(kFormatVersion);
 constexpr size_t kFieldSize = sizeof(uint64_t);
 constexpr size_t kMaxFileSize = 64 * kMiB;
 
-std::string encode_list(const SegmentExtents& extents, Version version) {
-  std::string body = encode_big_endian(std::to_underlying(version));
+std::string encode_list(const SegmentExtents& extents, uint16_t version) {
+  std::string body = encode_big_endian(version);
   for (const auto& [id, extent] : extents) {
     body += encode_big_endian(std::to_underlying(id)) + encode_big_endian(extent.size);
-    if (version == Version::kWithRecordBytes) body += encode_big_endian(extent.record_bytes);
+    if (version != kVersionWithoutRecordBytes) body += encode_big_endian(extent.record_bytes);
   }
   return compute_sha256({body}).to_bytes() + body;
 }
 
-std::optional<SegmentExtents> decode_list(std::string_view bytes, Version version) {
-  const bool has_record_bytes = version == Version::kWithRecordBytes;
+std::optional<SegmentExtents> decode_list(std::string_view bytes, uint16_t version) {
+  const bool has_record_bytes = version != kVersionWithoutRecordBytes;
   const size_t entry_size = (has_record_bytes ? 3 : 2) * kFieldSize;
   SegmentExtents extents;
   for (size_t offset = kHeaderSize; offset + entry_size <= bytes.size(); offset += entry_size) {
@@ -38,55 +39,30 @@ std::optional<SegmentExtents> decode_list(std::string_view bytes, Version versio
 
 }  // namespace
 
-SegmentList::SegmentList(PinnedDirectory directory, Version version, std::string_view file_name)
-    : directory_(std::move(directory)),
-      version_(version),
-      path_(directory_.get_path() / file_name) {
-  if (is_absent(path_)) return;
-  const std::string bytes = read_file(path_, kMaxFileSize).value_or("");
-  for (const Version candidate : {Version::kWithRecordBytes, Version::kWithoutRecordBytes}) {
-    if (auto extents = decode_list(bytes, candidate)) {
+SegmentList::SegmentList(PinnedDirectory directory) : directory_(std::move(directory)) {
+  const std::filesystem::path path = directory_.get_path() / kFileName;
+  if (is_absent(path)) return;
+  const std::string bytes = read_file(path, kMaxFileSize).value_or("");
+  for (const uint16_t version : {kFormatVersion, kVersionWithoutRecordBytes}) {
+    if (auto extents = decode_list(bytes, version)) {
       extents_ = *std::move(extents);
-      is_intact_ = true;
       return;
     }
   }
-  spdlog::warn("'{}' is unreadable or has a wrong checksum", path_.string());
+  spdlog::warn("'{}' is unreadable or has a wrong checksum", path.string());
+}
+
+uint64_t SegmentList::compute_checksum() const {
+  return decode_big_endian<uint64_t>(encode_list(extents_, kFormatVersion).data());
 }
 
 Result<> SegmentList::set_extents(SegmentExtents extents) {
-  if (version_ == Version::kWithoutRecordBytes) {
-    for (auto& [id, extent] : extents) extent.record_bytes = 0;
-  }
-  if (extents == extents_ && (extents.empty() || !is_absent(path_))) return {};
+  const std::filesystem::path path = directory_.get_path() / kFileName;
+  if (extents == extents_ && (extents.empty() || !is_absent(path))) return {};
   RETURN_IF_ERROR(directory_.check_attached());
-  RETURN_IF_ERROR(write_file(path_, encode_list(extents, version_), Overwrite::kYes));
+  RETURN_IF_ERROR(write_file(path, encode_list(extents, kFormatVersion), Overwrite::kYes));
   extents_ = std::move(extents);
-  is_intact_ = true;
   return {};
-}
-
-StoreSegmentList::StoreSegmentList(const PinnedDirectory& directory)
-    : shared_list_(directory, Version::kWithoutRecordBytes),
-      full_list_(directory, Version::kWithRecordBytes, "segment-extents"),
-      extents_((shared_list_.is_intact() ? shared_list_ : full_list_).get_extents()) {
-  for (const auto& [id, extent] : full_list_.get_extents()) {
-    const auto entry = extents_.find(id);
-    if (entry != extents_.end() && entry->second == SegmentExtent{extent.size})
-      entry->second = extent;
-  }
-}
-
-bool StoreSegmentList::has_listed(SegmentId id, uint64_t size) const {
-  const SegmentExtents& extents = extents_.contains(id) ? extents_ : full_list_.get_extents();
-  return extents.contains(id) && extents.at(id).size >= size;
-}
-
-// In the other order, a failure would make a new segment look like a removed one.
-Result<> StoreSegmentList::set_extents(SegmentExtents extents) {
-  RETURN_IF_ERROR(shared_list_.set_extents(extents));
-  extents_ = extents;
-  return full_list_.set_extents(std::move(extents));
 }
 
 }  // namespace larkspur::storage

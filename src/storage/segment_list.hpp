@@ -19,39 +19,16 @@ using SegmentExtents = std::map<SegmentId, SegmentExtent>;
 // together with the index and its table. Blocking and not thread-safe.
 class SegmentList {
  public:
-  enum class Version : uint16_t { kWithoutRecordBytes = 1, kWithRecordBytes = 2 };
+  // An absent or damaged file counts as empty.
+  explicit SegmentList(PinnedDirectory directory);
 
-  // Reads any version, and writes `version`. An absent or damaged file counts as empty.
-  explicit SegmentList(PinnedDirectory directory, Version version = Version::kWithRecordBytes,
-                       std::string_view file_name = "segment-list");
-
-  bool is_intact() const { return is_intact_; }
   const SegmentExtents& get_extents() const { return extents_; }
+  uint64_t compute_checksum() const;
   // Writes the file unless it has `extents` already.
   Result<> set_extents(SegmentExtents extents);
 
  private:
   PinnedDirectory directory_;
-  Version version_;
-  std::filesystem::path path_;
-  SegmentExtents extents_;
-  bool is_intact_ = false;
-};
-
-// The SegmentList in the directory of a store. It has two files, of which release 0.4.0 updates
-// only the first. So their difference shows what that release has removed after a rollback.
-class StoreSegmentList {
- public:
-  explicit StoreSegmentList(const PinnedDirectory& directory);
-
-  const SegmentExtents& get_extents() const { return extents_; }
-  // Returns whether the directory has had `size` bytes of the segment. An older copy has not.
-  bool has_listed(SegmentId id, uint64_t size) const;
-  Result<> set_extents(SegmentExtents extents);
-
- private:
-  SegmentList shared_list_;
-  SegmentList full_list_;
   SegmentExtents extents_;
 };
 
