@@ -13,7 +13,7 @@ Independent testers (models) read each batch's changes of existing tests, withou
 | `DelegationTest.TheCoordinatorSendsTheCopies*` | It [failed on other seeds](../bugs/membership/four-tests-depend-on-their-seed.md) of 0.4.0 too | was weaker; it now bounds the abandoned forwards, which nobody has reviewed |
 | `Repair.AJoinerReportsItsBacklog*`, `LeaveVerdict.IsWithdrawnWithinOneSweep*` | The same | as strict; single estimates are bounded again |
 | `synchronized-start` without relays | The same. It has 90 nodes instead of 30 to 45 | the old test was wrong, and this is as strict |
-| The log's model | New faults, and losses that count as restores | **weaker**: under severe faults it skips an answer whose position the outbox has lost, and waits a minute longer |
-| `TwoCopiesTest`, `NetworkTest.ANodeThatDoesNotAnswerIsRevoked` | An empty disk counts as a restore; a census adds its timeout | **partly weaker**: needless restores are not bounded, and a revocation during a census is not tested |
-| `PublishedFileTest.NewRankingRefusesOlderPrograms*` | The refusal moved to `publish`, where `test_publish_keeps_time_of_new_ranking` requires it | not reviewed |
+| The log's model | New faults, and losses that count as restores | was weaker. It again judges every answer, by the restores of the term that confirmed it. Under severe faults on links of over 100 ms, recovery has 40 s more: seed 9952 needs over 60 s |
+| `TwoCopiesTest`, `NetworkTest.ANodeThatDoesNotAnswerIsRevoked` | An empty disk counts as a restore; a census adds its timeout | were partly weaker. A restore now needs empty disks and one restart that are a majority, and a second test revokes during a census, within 20 s |
+| `PublishedFileTest.NewRankingRefusesOlderPrograms*` | The refusal moved to `publish`, where `test_publish_keeps_time_of_new_ranking` requires it | was weaker; that test now has the old input too |
 | `test_copy_of_lost_object_fails` | It also accepts a closed connection as a failure | not reviewed |

@@ -40,6 +40,7 @@ struct Answers {
   accounting::ContactMap contacts;
   NodeMap recertified_nodes;
   std::map<NodeId, Amount> prices;
+  std::map<NodeId, uint64_t> chunk_counts;
   std::vector<NodeId> upgrading_ids;
   std::set<NodeId> upgraded_ids;
   std::map<AddressRange, int64_t> section_node_counts;
@@ -97,6 +98,7 @@ Task<Result<>> inspect_node(const Context& context, NetworkFileExchange& network
   const RecordPtr record = is_usable ? *own_record : listed;
   answers.records.push_back(record);
   answers.prices[record->id] = {usage.price()};
+  answers.chunk_counts[record->id] = usage.chunk_count();
   if (usage.protocol_version() >= kProtocolVersion) answers.upgraded_ids.insert(record->id);
   if (usage.has_certificate()) answers.recertified_nodes[record->id] = record;
   const bool is_syncing = record->syncing_mask != 0 || record->state == NodeState::kSyncing ||
@@ -312,7 +314,7 @@ Task<Result<wire::Census>> Census::run_census() {
     co_return make_error(ErrorCode::kNetworkUnreachable, "no node has answered");
   }
 
-  store_snapshot(std::move(answers.records), std::move(answers.prices));
+  store_snapshot(std::move(answers.records), std::move(answers.prices), answers.chunk_counts);
   // Logged writes fail without a majority of the replicas, and the next run repeats them.
   std::ignore = co_await record_returned_nodes(departed_ids);
   std::ignore = co_await update_contacts(context_, std::move(answers.contacts));
@@ -376,7 +378,8 @@ Task<Result<>> Census::count_older_nodes(const std::set<NodeId>& upgraded_ids,
   co_return {};
 }
 
-void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices) {
+void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices,
+                            const std::map<NodeId, uint64_t>& chunk_counts) {
   GroupFinder sample(context_, kPeerCacheSize);
   const TimePoint now = context_.loop.get_time();
   for (auto& [id, node] : known_nodes_) {
@@ -403,9 +406,9 @@ void Census::store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amo
   for (const RecordPtr& record : records) {
     if (registry_.get_sanctions().has_open_suspension(record->id)) suspended_ids.insert(record->id);
   }
-  snapshot_ = std::make_shared<const NodeSnapshot>(std::move(records), snapshot_.get(),
-                                                   context_.loop.get_time(),
-                                                   std::move(suspended_ids), std::move(prices));
+  snapshot_ = std::make_shared<const NodeSnapshot>(
+      std::move(records), snapshot_.get(), context_.loop.get_time(), std::move(suspended_ids),
+      std::move(prices), chunk_counts);
 }
 
 }  // namespace larkspur::ledger

@@ -58,7 +58,8 @@ class Census {
   Task<Result<>> exchange_certificates(NodeMap nodes);
   // `upgraded_ids` are those of the snapshot that speak kProtocolVersion.
   Task<Result<>> count_older_nodes(const std::set<NodeId>& upgraded_ids, wire::Census& census);
-  void store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices);
+  void store_snapshot(std::vector<RecordPtr> records, std::map<NodeId, Amount> prices,
+                      const std::map<NodeId, uint64_t>& chunk_counts);
 
   const Context& context_;
   NodeRegistry& registry_;

@@ -67,12 +67,40 @@ Result<std::vector<StoredPayment>> read_page(sql::Connection& connection,
   return page;
 }
 
-bool is_unsent(const StoredPayment& payment, size_t copy_count) {
-  return copy_count == 0 && payment.unconfirmed_journal_id > 0;
+// Returns whether a majority of the group, as it was at the payment, would still have the chunk.
+bool has_group_kept_chunks(const Context& context, const NodeSnapshot& snapshot,
+                           const StoredPayment& payment) {
+  const TimePoint payment_time =
+      context.loop.get_time() - (context.loop.get_unix_time() - UnixTime(payment.unix_time_s * 1s));
+  const auto has_kept_chunks = [&](const RecordPtr& record) {
+    return snapshot.has_kept_chunks_since(record->id, payment_time);
+  };
+  const auto neighbors = snapshot.get_neighbors(payment.address.get_prefix());
+  // The snapshot has forgotten the nodes that departed long ago.
+  if (context.loop.get_time() - payment_time > NodeSnapshot::kMaxAbsence ||
+      std::ranges::none_of(neighbors, has_kept_chunks))
+    return false;
+  std::vector<RecordPtr> candidates(neighbors.begin(), neighbors.end());
+  for (const NodeSnapshot::DepartedNode& node : snapshot.get_departed_nodes()) {
+    if (node.departure_time >= payment_time) candidates.push_back(node.record);
+  }
+  const NetworkParameters& parameters = context.get_parameters();
+  const auto group = rank_nodes(candidates, payment.address.get_prefix(), parameters.group_size,
+                                parameters.failure_domain);
+  return std::cmp_greater_equal(std::ranges::count_if(group, has_kept_chunks),
+                                parameters.get_majority());
 }
 
-bool is_undetermined(const StoredPayment& payment, size_t copy_count) {
-  return copy_count == 0 && payment.unconfirmed_journal_id == accounting::kUndeterminedJournalId;
+enum class Delivery { kSent, kUnsent, kUndetermined };
+
+Delivery classify_payment(const Context& context, const NodeSnapshot& snapshot,
+                          const StoredPayment& payment, size_t copy_count) {
+  if (copy_count > 0) return Delivery::kSent;
+  if (payment.unconfirmed_journal_id == accounting::kUndeterminedJournalId)
+    return Delivery::kUndetermined;
+  if (payment.unconfirmed_journal_id <= 0) return Delivery::kSent;
+  return has_group_kept_chunks(context, snapshot, payment) ? Delivery::kUnsent
+                                                           : Delivery::kUndetermined;
 }
 
 }  // namespace
@@ -104,12 +132,13 @@ Task<Result<>> sample_copy_counts(const Context& context, SnapshotPtr snapshot,
   CO_ASSIGN_OR_RETURN(const auto sample,
                       co_await context.read_database(draw_sample, context.random()));
   const auto counts =
-      co_await count_copies(context, std::move(snapshot), list_addresses(sample), {full_count});
+      co_await count_copies(context, snapshot, list_addresses(sample), {full_count});
   std::vector<int64_t> histogram(full_count + 1);
   for (size_t index = 0; index < sample.size(); ++index) {
-    if (is_unsent(sample[index], counts[index])) {
+    const Delivery delivery = classify_payment(context, *snapshot, sample[index], counts[index]);
+    if (delivery == Delivery::kUnsent) {
       census.set_unsent_count(census.unsent_count() + 1);
-    } else if (is_undetermined(sample[index], counts[index])) {
+    } else if (delivery == Delivery::kUndetermined) {
       census.set_undetermined_count(census.undetermined_count() + 1);
     } else {
       ++histogram[std::min(counts[index], full_count)];
@@ -132,8 +161,8 @@ Task<Result<wire::ListAtRiskResponse>> list_chunks_at_risk(const Context& contex
   }
   CO_ASSIGN_OR_RETURN(const auto page, co_await context.read_database(read_page, std::move(ranges),
                                                                       request.after_address()));
-  const auto counts = co_await count_copies(context, std::move(snapshot), list_addresses(page),
-                                            {request.min_copy_count()});
+  const auto counts =
+      co_await count_copies(context, snapshot, list_addresses(page), {request.min_copy_count()});
   wire::ListAtRiskResponse response;
   response.set_checked_chunk_count(std::ssize(page));
   if (page.size() == kAtRiskPageSize) response.set_last_address(page.back().address.to_bytes());
@@ -144,8 +173,9 @@ Task<Result<wire::ListAtRiskResponse>> list_chunks_at_risk(const Context& contex
     item.set_payer(page[index].payer.to_text());
     item.set_payment_unix_time_s(page[index].unix_time_s);
     item.set_copy_count(counts[index]);
-    item.set_is_unsent(is_unsent(page[index], counts[index]));
-    item.set_is_undetermined(is_undetermined(page[index], counts[index]));
+    const Delivery delivery = classify_payment(context, *snapshot, page[index], counts[index]);
+    item.set_is_unsent(delivery == Delivery::kUnsent);
+    item.set_is_undetermined(delivery == Delivery::kUndetermined);
   }
   co_return response;
 }

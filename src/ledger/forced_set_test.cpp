@@ -1,12 +1,31 @@
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/network_fixture.hpp"
+#include "rpc/forwarding_transport.hpp"
+#include "rpc/inspection_rpc.hpp"
 #include "rpc/ledger_command.hpp"
 
 namespace larkspur::ledger {
 namespace {
 
 constexpr CallOptions kLongCall{.timeout = 1h};
+
+// Delays the census's first request to each node, as a large network does.
+class SlowCensusTransport final : public ForwardingTransport {
+ public:
+  explicit SlowCensusTransport(sim::Process& process)
+      : ForwardingTransport(process.transport), process_(process) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message message,
+                                CallOptions options) override {
+    if (is_any_of<wire::GetUsageRequest>(method) && options.timeout > 1s)
+      co_await sleep_for(process_.context.loop, 1min);
+    co_return co_await process_.transport.call(destination, method, std::move(message), options);
+  }
+
+ private:
+  sim::Process& process_;
+};
 
 // A forced set has paid out the earnings of a backup. Then the ledger serves that backup, and the
 // dropped replicas return without having heard of the force.
@@ -101,6 +120,20 @@ TEST_F(ForcedSetTest, DroppedReplicasConfirmNothingWhileForcedSetIsDown) {
   ASSERT_THAT(call(administrator, force, kLongCall), succeeds());
   EXPECT_THAT(deposit(payer, 1, "bank"), succeeds());
   EXPECT_THAT(record_payout("february"), fails_with(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(ForcedSetTest, OlderBackupTakesNoPaymentBeforeItsFirstCensus) {
+  set_online(successors, false);
+  nodes.clear();
+  for (size_t index = 0; index < 5; ++index) nodes.push_back(hosts[index].identity);
+  const wire::PayRequest request = make_batch(1);
+  ledger_options.background_transport = std::make_shared<SlowCensusTransport>(ledger_process);
+  serve_with_first_network_file(backup);
+  for (int attempt = 0; attempt < 20; ++attempt) {
+    const auto response = call(payer, request);
+    ASSERT_FALSE(response && response->results(0).has_proof()) << attempt;
+    world.run_for(attempt * 10ms);
+  }
 }
 
 TEST_F(ForcedSetTest, WaiverOfDepositFinishesNoRestore) {

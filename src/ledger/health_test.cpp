@@ -1,7 +1,6 @@
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/sanctions.hpp"
 #include "ledger/network_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -102,10 +101,40 @@ TEST_F(HealthTest, SavedChunkThatNoCensusHasSeenIsMissing) {
 }
 
 // Like a client of release 0.2.0, upload_file does not call report_saved_chunks.
-TEST_F(HealthTest, UnreportedChunkThatNoCensusHasSeenIsMissing) {
+TEST_F(HealthTest, UnreportedChunkThatAllHoldersLostIsUndetermined) {
   upload_file("new", 1);
   erase_all_disks();
-  EXPECT_KNOWN_BUG(get_status().census().copy_histogram(0) == kChunkCount + 1);
+  const auto census = get_status().census();
+  EXPECT_EQ(census.copy_histogram(0), kChunkCount);
+  EXPECT_EQ(census.undetermined_count(), 1);
+  EXPECT_EQ(census.unsent_count(), 0);
+  EXPECT_EQ(std::ranges::count_if(list_at_risk(), &wire::ChunkAtRisk::is_undetermined), 1);
+}
+
+TEST_F(HealthTest, UnreportedChunkWhoseGroupHasDepartedIsUndetermined) {
+  ASSERT_THAT(call(payer, make_batch(10)), succeeds());
+  while (hosts.size() > 2) hosts.pop_back();
+  world.run_for(4min);
+  const auto census = get_status().census();
+  EXPECT_EQ(census.undetermined_count(), 10);
+  EXPECT_EQ(census.unsent_count(), 0);
+}
+
+TEST_F(HealthTest, OlderNodeCountsFromItsObservedFailure) {
+  const NodeId id = hosts.back().identity.id;
+  hosts.pop_back();
+  // As after four days without a ledger.
+  change_database(&sql::Connection::execute,
+                  "UPDATE nodes SET version = '0.3.0', last_seen_unix_time_s = "
+                  "last_seen_unix_time_s - 4 * 86400 WHERE node_id = $1",
+                  sql::Row{id});
+  world.run_for(4min);
+  EXPECT_EQ(get_status().census().version_2_node_count(), 1);
+  change_database(&sql::Connection::execute,
+                  "UPDATE nodes SET failure_unix_time_s = last_seen_unix_time_s WHERE node_id = $1",
+                  sql::Row{id});
+  world.run_for(1s);
+  EXPECT_EQ(get_status().census().version_2_node_count(), 0);
 }
 
 TEST_F(HealthTest, OnlyItsPayerCanReportChunkAsSaved) {

@@ -39,6 +39,17 @@ TEST_F(NetworkTest, ANodeThatDoesNotAnswerIsRevoked) {
   EXPECT_THAT(revoke_node(hosts[2].identity.id), succeeds());
 }
 
+TEST_F(NetworkTest, ANodeThatDoesNotAnswerIsRevokedDuringCensus) {
+  start_nodes(3);
+  upload_file("clip", 1);
+  ASSERT_EQ(get_status().census().reachable_node_count(), 3);
+  hosts[2].host.is_online = false;
+  wire::RevokeNodeRequest request;
+  request.set_node_id(hosts[2].identity.id.to_bytes());
+  // That census may still list the node, whose own timeout then follows the wait for the census.
+  EXPECT_THAT(call(administrator, request, {.timeout = 20s}), succeeds());
+}
+
 TEST_F(NetworkTest, ALastHolderThatIsBrieflyOfflineIsNotRevoked) {
   start_nodes(3);
   upload_file("clip", 1);

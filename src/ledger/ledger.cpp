@@ -181,7 +181,7 @@ struct Ledger::Components final : RequestHandler {
   ledger::AccountService accounts{context, server};
   ledger::CatalogService catalogs{context, server};
   ledger::TeamService teams{context, server, census};
-  ledger::PaymentService payments{context, server, registry, beacons, census};
+  ledger::PaymentService payments{context, server, registry, beacons, census, network_files};
   ledger::AdminService administration{context, server, registry, census, recovery, node_poll};
   ledger::PayoutService payouts{context, server, node_poll, publisher};
   ledger::ReplicaAdminService replicas{context, server};

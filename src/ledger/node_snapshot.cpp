@@ -4,7 +4,6 @@ namespace larkspur::ledger {
 namespace {
 
 constexpr size_t kMinNeighborCount = 32;
-constexpr Duration kMaxAbsence = 72h;
 
 Position get_id_prefix(const RecordPtr& record) { return record->id.get_prefix(); }
 
@@ -12,7 +11,8 @@ Position get_id_prefix(const RecordPtr& record) { return record->id.get_prefix()
 
 NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* previous,
                            TimePoint now, std::set<NodeId> suspended_ids,
-                           std::map<NodeId, Amount> prices)
+                           std::map<NodeId, Amount> prices,
+                           const std::map<NodeId, uint64_t>& chunk_counts)
     : records_(std::move(records)),
       suspended_ids_(std::move(suspended_ids)),
       prices_(std::move(prices)) {
@@ -21,7 +21,13 @@ NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* p
     if (!record->has_positions()) continue;
     min_section_depth_ = std::min(min_section_depth_, get_section(*record).prefix_length);
   }
+  for (const auto& [id, count] : chunk_counts) chunk_counts_[id] = {count, now};
   if (previous == nullptr) return;
+  for (const auto& [id, earlier] : previous->chunk_counts_) {
+    const auto found = chunk_counts_.find(id);
+    if (found != chunk_counts_.end() && found->second.value >= earlier.value)
+      found->second.growth_start_time = earlier.growth_start_time;
+  }
   departed_nodes_ = previous->departed_nodes_;
   for (const RecordPtr& record : previous->records_) departed_nodes_.push_back({record, now});
   std::erase_if(departed_nodes_, [&](const DepartedNode& node) {
@@ -32,6 +38,11 @@ NodeSnapshot::NodeSnapshot(std::vector<RecordPtr> records, const NodeSnapshot* p
 Amount NodeSnapshot::get_price(const NodeId& id) const {
   const auto found = prices_.find(id);
   return found == prices_.end() ? Amount{} : found->second;
+}
+
+bool NodeSnapshot::has_kept_chunks_since(const NodeId& id, TimePoint time) const {
+  const auto found = chunk_counts_.find(id);
+  return found != chunk_counts_.end() && found->second.growth_start_time <= time;
 }
 
 RecordPtr NodeSnapshot::find_record(const NodeId& id) const {

@@ -2,7 +2,6 @@
 
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/ledger_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -55,6 +54,7 @@ TEST_F(PagedCheckTest, ChecksStateOfFirstPageWhileAnEntryGrows) {
   pay_batch();
   const auto response = check_in_pages(*database, pay_batch);
   EXPECT_THAT(response.problems(), testing::IsEmpty());
+  // The sorting check, which follows a wrong sum, would return the current totals.
   EXPECT_EQ(response.totals().payment_count(), 52);
   EXPECT_GT(query_integer("SELECT MAX(chunk_count) FROM journal"), 4);
 }
@@ -93,7 +93,7 @@ TEST_F(PagedCheckTest, FindsWrongEntryThatGrows) {
   const bool has_problem = !check_in_pages(*database, pay_batch).problems().empty();
   ASSERT_FALSE(check_in_pages(*database, [] {}).problems().empty()) << "the next run finds it";
   add_to_price(address, -1);
-  EXPECT_KNOWN_BUG(has_problem);
+  EXPECT_TRUE(has_problem);
 }
 
 TEST_F(PagedCheckTest, FindsBalanceThatBecomesWrongAfterFirstPage) {

@@ -5,6 +5,7 @@
 #include "core/async.hpp"
 #include "core/hash.hpp"
 #include "ledger/accounting/confirmations.hpp"
+#include "ledger/bootstrap_files.hpp"
 #include "ledger/proof_codec.hpp"
 #include "rpc/inspection_rpc.hpp"
 
@@ -135,8 +136,13 @@ Task<SnapshotPtr> inspect_group(const Context& context, const QuotedChunk& chunk
 }  // namespace
 
 PaymentService::PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
-                               const BeaconService& beacons, const Census& census)
-    : context_(context), registry_(registry), beacons_(beacons), census_(census) {
+                               const BeaconService& beacons, const Census& census,
+                               NetworkFileExchange& network_files)
+    : context_(context),
+      registry_(registry),
+      beacons_(beacons),
+      census_(census),
+      network_files_(network_files) {
   server.add_method(this, &PaymentService::pay_batch);
 }
 
@@ -235,11 +241,21 @@ Task<Result<PaymentService::Prices>> PaymentService::compute_prices(std::vector<
     lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout,
                                        reprice_after_lookup(input, index, prices[index], permits)));
   }
+  if (lacks_groups && !lookups.empty())
+    lookups.push_back(run_with_timeout(context_.loop, kLookupTimeout, exchange_network_file()));
   for (const Result<>& result : co_await gather(context_.loop, std::move(lookups))) {
     if (!result && lacks_groups)
       co_return make_busy_error("the ledger has not found the close groups yet");
   }
   co_return prices;
+}
+
+Task<Result<>> PaymentService::exchange_network_file() {
+  const Semaphore::Permit lock = co_await exchange_mutex_.acquire();
+  if (has_exchanged_file_) co_return {};
+  CO_RETURN_IF_ERROR(co_await exchange_with_random_group(context_, network_files_));
+  has_exchanged_file_ = true;
+  co_return {};
 }
 
 Task<Result<>> PaymentService::reprice_after_lookup(std::shared_ptr<const PricingInput> input,

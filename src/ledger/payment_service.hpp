@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/semaphore.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/beacon_service.hpp"
@@ -13,7 +14,8 @@ namespace larkspur::ledger {
 class PaymentService {
  public:
   PaymentService(const Context& context, RpcServer& server, NodeRegistry& registry,
-                 const BeaconService& beacons, const Census& census);
+                 const BeaconService& beacons, const Census& census,
+                 NetworkFileExchange& network_files);
 
  private:
   using Prices = std::vector<Result<Amount>>;
@@ -29,6 +31,8 @@ class PaymentService {
   Task<Result<Prices>> compute_prices(std::vector<QuotedChunk> chunks, Permits permits);
   Task<Result<>> reprice_after_lookup(std::shared_ptr<const PricingInput> input, size_t index,
                                       Result<Amount>& price, Permits permits);
+  // Before the first census, this alone tells an older database of a `replica force`.
+  Task<Result<>> exchange_network_file();
   Task<Result<SignerMap>> find_signers(const std::vector<QuotedChunk>& chunks);
   Task<Result<>> adopt_group(ChunkAddress address);
 
@@ -36,6 +40,9 @@ class PaymentService {
   NodeRegistry& registry_;
   const BeaconService& beacons_;
   const Census& census_;
+  NetworkFileExchange& network_files_;
+  Semaphore exchange_mutex_{context_.loop, 1};
+  bool has_exchanged_file_ = false;
   std::shared_ptr<PaymentAdmission> admission_ = std::make_shared<PaymentAdmission>();
 };
 

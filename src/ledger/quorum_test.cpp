@@ -168,6 +168,8 @@ TEST_F(QuorumTest, ReplacedSetHasWholeLog) {
     request.Clear();
     request.set_removed_replica(get_address(index));
     ASSERT_EQ(call(administrator, request, kLongCall).value().log().replicas_size(), 5);
+    EXPECT_THAT(call(administrator, request, kLongCall), succeeds()) << "a repetition";
+    request.set_removed_replica(sim::get_host_port(caller_host).to_text());
     EXPECT_THAT(call(administrator, request, kLongCall), fails_with(ErrorCode::kNotFound));
     kill_replicas({index});
   }

@@ -35,6 +35,26 @@ bool is_forced_set(const ledger_log::WriterStatus& log,
   return log.forced_term > 0 && std::ranges::is_permutation(addresses, request.forced_addresses());
 }
 
+bool has_name(const ledger_log::Replica& replica, const std::string& name) {
+  return name == replica.key.to_hex() || name == replica.address.to_text();
+}
+
+Result<> require_former_replica(sql::Connection& connection, const ledger_log::EntryCodec& codec,
+                                const std::string& name) {
+  bool was_replica = false;
+  RETURN_IF_ERROR(connection.for_each_row(
+      "SELECT content FROM log_entries WHERE kind = 0", {}, [&](const sql::Row& row) -> Result<> {
+        ASSIGN_OR_RETURN(const auto entry, ledger_log::LogEntry::from_bytes(row[0].get_bytes()));
+        ASSIGN_OR_RETURN(const ledger_log::Control control, codec.open_control(entry));
+        for (const ledger_log::Replica& replica : control.replicas)
+          was_replica |= has_name(replica, name);
+        return {};
+      }));
+  if (was_replica) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "'{}' has never been a replica; `replica list` shows the set", name);
+}
+
 }  // namespace
 
 wire::LogStatus get_log_status(const ledger_log::LogWriter& writer) {
@@ -56,7 +76,7 @@ wire::LogStatus get_log_status(const ledger_log::LogWriter& writer) {
 }
 
 ReplicaAdminService::ReplicaAdminService(const Context& context, RpcServer& server)
-    : writer_(context.log.get_writer()) {
+    : context_(context), writer_(context.log.get_writer()) {
   server.add_method(this, &ReplicaAdminService::list_replicas);
   server.add_method(this, &ReplicaAdminService::change_replicas);
 }
@@ -97,15 +117,15 @@ Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasReque
   if (const std::string& name = request.removed_replica(); !name.empty()) {
     auto members = writer_.get_status().replicas;
     std::erase_if(members, [&](const ledger_log::ReplicaStatus& member) {
-      return name != member.replica.key.to_hex() && name != member.replica.address.to_text();
+      return !has_name(member.replica, name);
     });
     if (members.size() == 1)
       co_return co_await writer_.remove_replica(members.front().replica.key, kChangeTimeout);
     if (members.empty()) {
-      co_return make_error(ErrorCode::kNotFound,
-                           "'{}' is no replica, or has been removed already; `replica list` shows "
-                           "the set",
-                           name);
+      const ledger_log::Term term = writer_.get_status().term;
+      CO_RETURN_IF_ERROR(co_await context_.read_database(
+          require_former_replica, ledger_log::EntryCodec(context_.key_pair.seed), name));
+      co_return co_await context_.log.confirm_reads(term);
     }
     co_return make_error(
         ErrorCode::kNotFound,

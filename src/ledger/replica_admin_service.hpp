@@ -18,6 +18,7 @@ class ReplicaAdminService {
   Task<Result<>> apply_change(const wire::ChangeReplicasRequest& request);
   Task<Result<ledger_log::Replica>> identify_replica(std::string address);
 
+  const Context& context_;
   ledger_log::LogWriter& writer_;
 };
 

@@ -96,6 +96,9 @@ Task<Result<Message>> RequestGate::serve_in_one_term(IncomingRequest& request) {
     term = co_await publisher_.wait_until_current();
   }
   CO_RETURN_IF_ERROR(term);
+  // Another process may just have published other prices. The periodic call reports a failure.
+  if (is_any_of<wire::GetBeaconRequest, wire::PayRequest>(method))
+    std::ignore = co_await publisher_.synchronize_with_database();
 
   const uint64_t generation = context_.log.get_generation();
   Result<Message> response = co_await serve_request(request);

@@ -86,13 +86,17 @@ class TwoCopiesTest : public LedgerTest {
       old_disks[replica_index] = replica.host.disk.content;
     } else if (percentile < 78) {
       replica.kill_replica();
+      restarted_indexes.insert(replica_index);
     } else if (percentile < 88 || 2 * (damaged_disk_count + 1) >= replicas.size()) {
+      restarted_indexes.insert(replica_index);
       replica.start_replica();
     } else {
       ++damaged_disk_count;
       replica.kill_replica();
       replica.host.disk.content = percentile < 96 ? old_disks[replica_index] : sim::DiskContent();
-      has_empty_disk |= replica.get_log().get_entries().empty();
+      restarted_indexes.insert(replica_index);
+      if (replica.get_log().get_entries().empty() || replica.get_log().is_incomplete() == true)
+        empty_indexes.insert(replica_index);
       replica.start_replica();
     }
   }
@@ -122,9 +126,17 @@ class TwoCopiesTest : public LedgerTest {
     return copies[0];
   }
 
-  // With an empty disk and another restart, an election cannot exclude a loss. There is none.
+  // An election cannot exclude a loss if the empty disks and one more restarted replica are a
+  // majority.
+  bool may_count_as_restore() const {
+    return 2 * std::min(empty_indexes.size() + 1, restarted_indexes.size()) > replicas.size();
+  }
+
+  // Nothing has been lost, so this changes no balance.
   void finish_restore(LedgerHost& copy) {
-    const bool may_be_restored = std::exchange(has_empty_disk, false);
+    const bool may_be_restored = may_count_as_restore();
+    restarted_indexes.clear();
+    empty_indexes.clear();
     database = copy.database;
     if (query_integer("SELECT COUNT(*) FROM books WHERE restore_state <> 'none'") == 0) return;
     EXPECT_TRUE(may_be_restored);
@@ -169,7 +181,8 @@ class TwoCopiesTest : public LedgerTest {
     for (size_t attempt = 0; attempt < 4; ++attempt) {
       auto response =
           run_with_faults(12, send_request(copies[(first_index + attempt) % 2], caller, request));
-      if (!response && has_empty_disk && response.error().message.contains("payouts are frozen"))
+      if (!response && may_count_as_restore() &&
+          response.error().message.contains("payouts are frozen"))
         break;
       if (response || (response.error().is_answer && !is_temporary(response.error().code)))
         return response;
@@ -182,7 +195,8 @@ class TwoCopiesTest : public LedgerTest {
   std::vector<sim::DiskContent> old_disks;
   // Since all replicas have last caught up. No protocol survives the loss of a majority's disks.
   size_t damaged_disk_count = 0;
-  bool has_empty_disk = false;
+  std::set<size_t> restarted_indexes;
+  std::set<size_t> empty_indexes;
 };
 
 }  // namespace larkspur::ledger

@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kProbeTimeout = 3s;
 constexpr Duration kProbeInterval = 500ms;
+constexpr Duration kFormatPollInterval = 5s;
 
 struct RefusingHandler final : RequestHandler {
   Task<Result<Message>> handle_request(IncomingRequest& /*request*/) override {
@@ -65,6 +66,24 @@ Task<Result<>> wait_until_upgradable(NetworkContext context, std::shared_ptr<Dat
     if (std::exchange(handler.reason, reason) != reason) spdlog::warn("{}", reason);
     co_await sleep_for(context.loop, kProbeInterval);
   }
+}
+
+Task<Result<>> wait_for_earlier_format(EventLoop& loop, std::shared_ptr<Database> database) {
+  const auto has_earlier_format = [database] {
+    int64_t version = 0;
+    const Result<> result =
+        database->run_transaction(sql::Access::kRead, [&](sql::Connection& connection) -> Result<> {
+          ASSIGN_OR_RETURN(version, accounting::get_format_version(connection));
+          return {};
+        });
+    // The requests report a failure.
+    return result && version < accounting::kFormatVersion;
+  };
+  do {
+    co_await sleep_for(loop, kFormatPollInterval);
+  } while (!co_await run_offloaded(loop, WorkKind::kBlockingIo, has_earlier_format));
+  spdlog::warn("the database has returned to an earlier format version");
+  co_return {};
 }
 
 }  // namespace larkspur

@@ -11,4 +11,7 @@ namespace larkspur {
 Task<Result<>> wait_until_upgradable(NetworkContext context, std::shared_ptr<Database> database,
                                      std::vector<HostPort> seed_hosts);
 
+// Ends once `database` needs a conversion again, as after the rollback of its host.
+Task<Result<>> wait_for_earlier_format(EventLoop& loop, std::shared_ptr<Database> database);
+
 }  // namespace larkspur

@@ -46,15 +46,6 @@ class LogModel {
     Process(sim::World& world, sim::Host& host, std::vector<HostPort> seed_hosts)
         : TestWriter(world, host, std::move(seed_hosts)), outbox(get_outbox(host)) {}
 
-    std::set<Digest> list_restores() const {
-      std::set<Digest> hashes;
-      for (const auto& [index, entry] : outbox.get_entries()) {
-        if (entry.kind == EntryKind::kControl && codec.open_control(entry).value().is_forced)
-          hashes.insert(entry.hash);
-      }
-      return hashes;
-    }
-
     sim::MemoryLog& outbox;
     TaskScope clients{process.context.loop};
   };
@@ -66,6 +57,16 @@ class LogModel {
 
   uint64_t draw(uint64_t bound) { return world_.get_random().generate_below(bound); }
   sim::Host& get_host(size_t process_index) const { return *hosts_[process_index / 2]; }
+
+  // Only the first entry of a term can count as a restore.
+  void record_restores(const sim::MemoryLog& outbox) {
+    std::set<Digest> restores;
+    for (const auto& [index, entry] : outbox.get_entries()) {
+      if (entry.kind != EntryKind::kControl) continue;
+      if (codec_.open_control(entry).value().is_forced) restores.insert(entry.hash);
+      restores_by_term_[entry.term] = restores;
+    }
+  }
 
   void start_process(size_t index) {
     processes_[index] = nullptr;
@@ -90,10 +91,11 @@ class LogModel {
       const auto position = co_await request;
       if (!position) continue;
       // The database can have gone back since the request.
-      if (has_position(process.outbox, *position) == true)
-        restores_by_term_[position->term] = process.list_restores();
-      const Answer answer{*position, restores_by_term_[position->term]};
-      if (has_severe_faults_ && has_position(process.outbox, *position) == false) continue;
+      record_restores(process.outbox);
+      // A later term than the entry's may have confirmed it.
+      const Term term = process.writer.get_status().term;
+      EXPECT_TRUE(restores_by_term_.contains(term));
+      const Answer answer{*position, restores_by_term_[term]};
       forced_term_ = std::max(forced_term_, process.writer.get_status().forced_term);
       EXPECT_TRUE(position->index >= newest.position.index || answer.restores != newest.restores)
           << "an answer is stale";
@@ -214,6 +216,7 @@ class LogModel {
     const bool is_restore = has_expiry_ || draw(3) == 0;
     if (is_restore) processes_[index] = nullptr;
     if (is_restore) processes_[index ^ 1] = nullptr;
+    record_restores(get_outbox(get_host(index)));
     get_outbox(get_host(index)) = outbox_snapshots_[draw(3) == 0 ? draw(2) : index / 2];
     if (is_restore) start_process(index);
     if (is_restore && draw(2) == 0) interrupt_replay(index);
@@ -267,10 +270,8 @@ class LogModel {
     if (!processes_[index] || forced_term_ > 0) start_process(index);
     processes_[index]->clients.cancel_all();
     world_.run_for(40s);
-    // The latency stays, and comparing several diverged logs takes many round trips.
-    if (has_severe_faults_)
-      world_.run_until(
-          [&] { return processes_[index]->writer.get_state() == WriterState::kWriting; }, 1min);
+    // Severe faults leave several diverged logs, whose comparison takes up to 200 round trips.
+    if (has_severe_faults_ && get_host(index).link.latency > 100ms) world_.run_for(40s);
     auto last = world_.run_task(processes_[index]->commit_entry("last"));
     // Every copy of a forced log may have been erased.
     if (!last && last.error().message.contains("`replica force` has replaced")) {
@@ -280,7 +281,9 @@ class LogModel {
     EXPECT_TRUE(last) << last.error().message;
     if (!last) return false;
     world_.run_for(2s);
-    const std::set<Digest> restores = processes_[index]->list_restores();
+    const sim::MemoryLog& outbox = processes_[index]->outbox;
+    record_restores(outbox);
+    const std::set<Digest> restores = restores_by_term_[outbox.get_entries().rbegin()->second.term];
     retained_.push_back({*last, restores});
     std::vector<sim::MemoryLog*> logs = {&get_outbox(get_host(index))};
     for (const ReplicaStatus& status : processes_[index]->writer.get_status().replicas) {
@@ -302,6 +305,7 @@ class LogModel {
   }
 
   sim::World world_;
+  EntryCodec codec_{world_.get_ledger_key_pair().seed};
   bool has_expiry_;
   bool has_severe_faults_;
   bool has_anomaly_ = false;  // A stale answer, or two entries at one index.

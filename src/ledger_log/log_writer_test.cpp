@@ -84,6 +84,19 @@ TEST_F(LogWriterTest, CreatesFirstSetOnceAllSeedsAnswer) {
   expect_equal_logs();
 }
 
+TEST_F(LogWriterTest, PartOfSnapshotOnReplicaReplacesNoDatabase) {
+  replicas[2].kill_replica();
+  for (int index = 0; index < 3; ++index) ASSERT_TRUE(world.run_task(first->append_entry("part")));
+  first = nullptr;
+  restart_with_log(0, std::exchange(get_outbox(host), {}));
+  first = start_writer(host);
+  const LogPosition snapshot = world.run_task(first->append_entry("snapshot")).value();
+  replicas[2].start_replica();
+  commit_entry();
+  EXPECT_EQ(has_position(get_outbox(host), snapshot), true);
+  expect_equal_logs();
+}
+
 TEST(FirstSetTest, ProcessesThatStartTogetherReportNoLoss) {
   for (Duration delay = 0s; delay < 300ms; delay += 5ms) {
     sim::World world({});

@@ -190,7 +190,10 @@ Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
 std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogSummary& outbox,
                                         const std::vector<Vote>& votes) {
   std::vector<LogCopy> copies = {{outbox, std::nullopt}};
-  for (const Vote& vote : votes) copies.push_back({vote.log, vote.replica});
+  for (const Vote& vote : votes) {
+    // A log without a term has nothing committed, and may end inside an upgrade's snapshot.
+    if (vote.log.last.term > 0) copies.push_back({vote.log, vote.replica});
+  }
   std::ranges::sort(copies, std::greater(), [&](const LogCopy& copy) {
     return std::tuple(context.get_rank(copy.log), copy.log.last.index, !copy.holder);
   });

@@ -15,11 +15,14 @@ under their own name, and no node fails an audit for a chunk that nobody has.
 
 **Cost.** One added wire field, one more transaction per batch, and a round trip (3 s at most) at the end of a command
 that saved a chunk. Not benchmarked. The census remains the only evidence for older clients, and for the last chunks of
-a command that is interrupted or cannot reach the ledger (`HealthTest.UnreportedChunkThatNoCensusHasSeenIsMissing`).
+a command that is interrupted or cannot reach the ledger (`HealthTest.UnreportedChunk*`).
 
 **Tests.** `tests/faults/operators/test_lost_chunks_count_as_at_risk.py`,
 `HealthTest.SavedChunkThatNoCensusHasSeenIsMissing`, `HealthTest.OnlyItsPayerCanReportChunkAsSaved`.
 
-**Why the rest has no fix.** If the client never reports and every disk with a copy is erased before the ledger asks, then the books and all
+**Why the rest cannot count as lost.** If the client never reports and every disk with a copy is erased before the ledger asks, then the books and all
 nodes are in the same state as after a `put` that was killed before it sent the chunk. Only the window can shrink: the census now keeps
 running for 30 s after the last payment, where it could pause for 10 minutes before the chunk had arrived.
+
+**Second fix.** Such a chunk no longer counts as unsent without evidence. That needs a majority of its group to have answered every census since the payment, never with fewer chunks; otherwise it is undetermined.
+The evidence is in memory, so the chunks of a cancelled upload become undetermined after three days or a restart of the ledger. A node that gains and loses a chunk between two censuses leaves no trace.

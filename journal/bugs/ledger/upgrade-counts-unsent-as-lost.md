@@ -10,12 +10,12 @@
 all as unsent would hide such losses, so there is a third class. The conversion marks each payment as undetermined
 until a census sees a copy. `status` counts the rest apart, and `at-risk` warns and lists their addresses and payers.
 
-**Cost.** The conversion writes one row per payment, which the first census deletes. Books that 0.2.0 has converted do not
-record when that was, so their unsent chunks of 0.1.0 still count as lost until the cancelled `put` is repeated.
+**Cost.** The conversion writes one row per payment, which the first census deletes.
 
 **Tests.** `tests/faults/operators/test_upgrade_counts_no_unsent_chunk_as_lost.py`, `MigrationTest.MarksPaymentsUndetermined`,
 `HealthTest.PaymentOfVersion1IsUndeterminedUntilCopyIsSeen`.
 
-**Why the rest has no fix.** After a conversion by 0.2.0, an unsent chunk of 0.1.0 has the same rows as a chunk that a census of 0.2.0 has confirmed:
-both releases use 32 random bytes as the batch id, and the conversion wrote no time. Marking both as undetermined would take real losses out of
-`at_risk_share`. `test_upgrade_counts_no_unsent_chunk_as_lost[True]` is expected to fail.
+**Second fix.** After a conversion by 0.2.0, an unsent chunk of 0.1.0 has the same rows as a chunk that a census of 0.2.0 has confirmed:
+both releases use 32 random bytes as the batch id, and the conversion wrote no time. So the conversion from version 2 marks both as undetermined, up to the first
+payment that 0.2.0 has left unconfirmed. An earlier loss then moves from `at_risk_share` to `undetermined_chunk_count`. A database that 0.3.0 or 0.4.0 has converted again stays as it is:
+marking all its payments would put billions of rows into one entry of the log.

@@ -192,7 +192,7 @@ Result<CommandOutput> run_at_risk(const AdminOptions& admin, const AtRiskOptions
   ASSIGN_OR_RETURN(const RiskReport report, scan_payments(*client, min_copy_count, scan));
   if (report.total.undetermined_count > 0) {
     spdlog::warn(
-        "{} chunks that were paid under release 0.1.0 have no copy, and are either lost or were "
+        "{} paid chunks have no copy and were never seen, so they are either lost or were "
         "never sent; their payers can tell with `larkspur verify --all`",
         report.total.undetermined_count);
   }

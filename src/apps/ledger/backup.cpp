@@ -131,6 +131,21 @@ Result<> require_movable_file(const std::string& path) {
   return require_unused_file(path);
 }
 
+// Two mounts of one file system refuse a rename too, so this tries one.
+Result<> require_same_file_system(const std::string& source_path, const std::string& path) {
+  const fs::path probe_path = fs::absolute(source_path + ".probe");
+  const std::string moved_path = path + ".probe";
+  const ScopeExit remove_probe([&] {
+    std::error_code ignored;
+    fs::remove(probe_path, ignored);
+    fs::remove(moved_path, ignored);
+  });
+  Result<> result = write_file(probe_path, "", Overwrite::kYes);
+  if (result) result = rename_sibling(probe_path, moved_path, Overwrite::kYes);
+  if (!result) result.error().message += "; --move needs the backup on the database's file system";
+  return result;
+}
+
 // The rename is the last step, so an interruption leaves a whole backup or a whole database.
 Result<accounting::RestoreState> move_database(const LedgerDirectory& backup,
                                                const std::string& source_url,
@@ -143,15 +158,12 @@ Result<accounting::RestoreState> move_database(const LedgerDirectory& backup,
     return make_error(ErrorCode::kAlreadyExists,
                       "'{}' or its -wal file exists; move them away first", path);
   RETURN_IF_ERROR(require_movable_file(source_path));
+  RETURN_IF_ERROR(require_same_file_system(source_path, path));
   RETURN_IF_ERROR(restrict_to_owner(source_path));
   RETURN_IF_ERROR(remove_checksum(backup));
   ASSIGN_OR_RETURN(const auto state, mark_sqlite_copy(source_path));
   RETURN_IF_ERROR(require_unused_file(source_path));
-  if (const auto moved = rename_sibling(fs::absolute(source_path), path, Overwrite::kNo); !moved) {
-    return make_error(moved.error().code,
-                      "{}; --move needs the backup on the database's file system",
-                      moved.error().message);
-  }
+  RETURN_IF_ERROR(rename_sibling(fs::absolute(source_path), path, Overwrite::kNo));
   spdlog::warn("the backup was moved; once the ledger serves, write a new backup");
   return state;
 }

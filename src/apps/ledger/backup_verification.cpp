@@ -28,10 +28,6 @@ Result<std::string> compute_checksum(const std::string& path) {
   }
 }
 
-std::filesystem::path get_key_checksum_file(const LedgerDirectory& backup) {
-  return backup.get_path() / "admin.checksum";
-}
-
 std::string compute_key_checksum(const PublicKey& key) {
   return compute_sha256({key.get_view()}).to_hex() + "\n";
 }
@@ -88,7 +84,7 @@ Result<> verify_checksum(const LedgerDirectory& backup) {
 Result<> write_key_checksum(const LedgerDirectory& backup) {
   const auto public_key = backup.read_admin_public_key();
   if (!public_key) return {};
-  return write_file(get_key_checksum_file(backup), compute_key_checksum(*public_key),
+  return write_file(backup.get_key_checksum_file(), compute_key_checksum(*public_key),
                     Overwrite::kYes);
 }
 
@@ -99,7 +95,7 @@ Result<> verify_admin_keys(const LedgerDirectory& backup, Database& database) {
         "{} in '{}'; copy both admin.pub and admin.key from the administrator or another backup",
         problem, backup.get_path().string());
   };
-  const auto checksum = read_file(get_key_checksum_file(backup), kKiB);
+  const auto checksum = read_file(backup.get_key_checksum_file(), kKiB);
   if (!checksum && is_absent(backup.get_path() / "admin.pub")) return {};
   const auto public_key = backup.read_admin_public_key();
   if (!public_key) return refuse("admin.pub is damaged");

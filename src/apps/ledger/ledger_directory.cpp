@@ -137,7 +137,7 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
 }
 
 Result<> LedgerDirectory::verify_files(const NetworkConfig& network) const {
-  const bool is_backup = !is_absent(get_checksum_file());
+  const bool is_backup = !is_absent(get_checksum_file()) || !is_absent(get_key_checksum_file());
   if (is_backup || !is_absent(path_ / kLedgerKeyName)) RETURN_IF_ERROR(read_ledger_key(network));
   if (!is_absent(path_ / kAdminKeyName)) RETURN_IF_ERROR(read_admin_key());
   if (is_backup || !is_absent(path_ / kAdminPublicKeyName))

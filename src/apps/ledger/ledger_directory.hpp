@@ -34,8 +34,9 @@ class LedgerDirectory {
   std::filesystem::path get_network_file() const { return path_ / "network.json"; }
   std::filesystem::path get_peer_cache_file() const { return path_ / "peers.cache"; }
   std::filesystem::path get_bank_profile_file() const { return path_ / "bank-profiles.json"; }
-  // Only a backup has this file. An update removes it from a large one.
+  // Only a backup has these files. An update removes the first from a large one.
   std::filesystem::path get_checksum_file() const { return path_ / "database.checksum"; }
+  std::filesystem::path get_key_checksum_file() const { return path_ / "admin.checksum"; }
   const std::filesystem::path& get_path() const { return path_; }
   // Fails if one of the keys or the bank profiles exists and cannot be used.
   Result<> verify_files(const NetworkConfig& network) const;

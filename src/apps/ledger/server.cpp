@@ -73,7 +73,7 @@ LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeO
 }
 
 Task<Result<>> wait_for_stop(AsioLoop& loop, bool& is_stopped) {
-  co_await loop.wait_for_stop_signal();
+  spdlog::info("stopping on signal {}", co_await loop.wait_for_stop_signal());
   is_stopped = true;
   co_return {};
 }
@@ -92,9 +92,9 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   ASSIGN_OR_RETURN(Endpoint endpoint, get_listen_endpoint(options, network));
   ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network));
 
-  // One more blocking thread resolves names and writes files.
+  // One more blocking thread resolves names and writes files, and one watches the format version.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),
-                 .blocking_io_thread_count = ledger::ReplicatedDatabase::kThreadCount + 1});
+                 .blocking_io_thread_count = ledger::ReplicatedDatabase::kThreadCount + 2});
   TransportOptions dialing_options{.key_pair = key_pair,
                                    .network_id = network.id,
                                    .network_parameters = network.parameters,
@@ -135,16 +135,19 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
     ASSIGN_OR_RETURN(ledger_options.initial_replicas.emplace_back(), HostPort::from_text(address));
   }
   const NetworkContext context{{loop, random, signatures}, network, *transport, records};
-  const auto seed_hosts = list_seed_hosts(network, ledger_options.initial_replicas);
   bool is_stopped = false;
-  RETURN_IF_ERROR(loop.run_task(race(loop, wait_until_upgradable(context, database, seed_hosts),
-                                     wait_for_stop(loop, is_stopped))));
-  if (is_stopped) return {};
-  RETURN_IF_ERROR(upgrade_database(*database));
-  Ledger ledger(context, key_pair, std::move(database), std::move(ledger_options));
-  spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
-  spdlog::info("stopping on signal {}", loop.run_task(loop.wait_for_stop_signal()));
-  loop.run_task(ledger.finish_alerts(kAlertDrainTimeout));
+  while (!is_stopped) {
+    const auto seed_hosts = list_seed_hosts(network, ledger_options.initial_replicas);
+    RETURN_IF_ERROR(loop.run_task(race(loop, wait_until_upgradable(context, database, seed_hosts),
+                                       wait_for_stop(loop, is_stopped))));
+    if (is_stopped) return {};
+    RETURN_IF_ERROR(upgrade_database(*database));
+    Ledger ledger(context, key_pair, database, ledger_options);
+    spdlog::info("serving network {} on {}", network.id.to_hex(), endpoint.to_text());
+    RETURN_IF_ERROR(loop.run_task(
+        race(loop, wait_for_earlier_format(loop, database), wait_for_stop(loop, is_stopped))));
+    loop.run_task(ledger.finish_alerts(kAlertDrainTimeout));
+  }
   return {};
 }
 

@@ -49,4 +49,11 @@ Result<> mark_payments_undetermined(Connection& connection) {
       "INSERT INTO unconfirmed_payments SELECT {}, address FROM payments", kUndeterminedJournalId));
 }
 
+Result<> mark_early_payments_undetermined(Connection& connection) {
+  constexpr std::string_view kStatement = R"(
+    INSERT INTO unconfirmed_payments SELECT {}, address FROM payments
+    WHERE journal_id < COALESCE((SELECT MIN(journal_id) FROM unconfirmed_payments), journal_id + 1))";
+  return connection.execute(fmt::format(kStatement, kUndeterminedJournalId));
+}
+
 }  // namespace larkspur::accounting

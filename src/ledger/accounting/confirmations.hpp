@@ -34,4 +34,8 @@ Result<std::vector<UnconfirmedPayment>> find_unconfirmed_payments(
 // Converts ledger tables of format version 1.
 Result<> mark_payments_undetermined(Connection& connection);
 
+// Converts those of version 2, which may have taken all payments of version 1 for confirmed. These
+// precede its first unconfirmed one.
+Result<> mark_early_payments_undetermined(Connection& connection);
+
 }  // namespace larkspur::accounting

@@ -111,16 +111,30 @@ Result<uint64_t> sum_entries(Connection& connection, int64_t after_id, int64_t l
   return sum + totals.apply_weights();
 }
 
-Result<std::map<int64_t, int64_t>> count_open_chunks(Connection& connection,
-                                                     const wire::CheckCursor& cursor) {
-  ASSIGN_OR_RETURN(
-      const auto rows,
-      connection.query_rows(
-          "SELECT id, chunk_count FROM journal WHERE id > $1 AND id <= $2 AND kind = 'payment'",
-          {cursor.last_journal_id(), cursor.last_open_journal_id()}));
-  std::map<int64_t, int64_t> counts;
-  for (const sql::Row& row : rows) counts[row[0].get_integer()] = row[1].get_integer();
-  return counts;
+bool is_open_entry(const wire::CheckCursor& cursor, int64_t journal_id) {
+  return journal_id > cursor.last_journal_id() && journal_id <= cursor.last_open_journal_id();
+}
+
+// `row` has the journal_id and the price.
+uint64_t weigh_payment(const sql::Row& row) {
+  static const uint64_t kRowWeight = GlobalSums{.payment_count = 1}.apply_weights();
+  return kRowWeight + row[1].get_integer() * compute_entry_weight(row[0].get_integer());
+}
+
+Result<int64_t> count_open_chunks(Connection& connection, const wire::CheckCursor& cursor) {
+  return connection.query_integer(
+      "SELECT CAST(SUM(chunk_count) AS BIGINT) FROM journal WHERE id > $1 AND id <= $2",
+      {cursor.last_journal_id(), cursor.last_open_journal_id()});
+}
+
+Result<> record_open_state(Connection& connection, wire::CheckCursor& cursor) {
+  ASSIGN_OR_RETURN(const int64_t chunk_count, count_open_chunks(connection, cursor));
+  cursor.set_open_chunk_count(chunk_count);
+  ASSIGN_OR_RETURN(const int64_t version, get_format_version(connection));
+  if (version < kLogFormatVersion) return {};
+  ASSIGN_OR_RETURN(const auto position, get_log_position(connection));
+  cursor.set_log_index(position.index);
+  return {};
 }
 
 // Lowers last_journal_id to before the entries that can still grow. The second period allows for
@@ -135,29 +149,62 @@ Result<> separate_open_entries(Connection& connection, wire::CheckCursor& cursor
       const int64_t last_id,
       connection.query_integer(kQuery, {cursor.last_journal_id(), 2 * kPaymentPeriodS}));
   cursor.set_last_journal_id(last_id);
-  ASSIGN_OR_RETURN(const auto counts, count_open_chunks(connection, cursor));
-  cursor.mutable_open_chunk_counts()->insert(counts.begin(), counts.end());
-  return {};
+  return record_open_state(connection, cursor);
 }
 
-// The pages have seen only some payments of an entry that has grown. It counts like the entries
-// after the first page, and the others are checked.
-Result<uint64_t> compute_open_residual(Connection& connection, const wire::CheckCursor& cursor) {
-  ASSIGN_OR_RETURN(const auto counts, count_open_chunks(connection, cursor));
-  auto payment_sums = cursor.open_payment_sums();
-  uint64_t residual = 0;
-  for (const auto& [id, count] : counts) {
-    const auto first_count = cursor.open_chunk_counts().find(id);
-    if (first_count == cursor.open_chunk_counts().end() || first_count->second != count) {
-      payment_sums.erase(id);
-      continue;
-    }
-    ASSIGN_OR_RETURN(const uint64_t sum, sum_entries(connection, id - 1, id));
-    ASSIGN_OR_RETURN(const uint64_t trusting_sum, sum_entries(connection, id - 1, id, true));
-    residual += sum - trusting_sum;
+// Returns the addresses of the payments that the next entries of the log have added.
+Result<sql::Row> read_added_addresses(Connection& connection, const sql::Schema& schema,
+                                      wire::CheckCursor& cursor) {
+  constexpr int64_t kEntryCount = 64;
+  ASSIGN_OR_RETURN(
+      const auto entries,
+      connection.query_rows(
+          "SELECT log_index, undo_record FROM log_entries WHERE log_index > $1 ORDER BY 1 LIMIT $2",
+          {cursor.log_index(), kEntryCount}));
+  sql::Row addresses;
+  for (const sql::Row& entry : entries) {
+    cursor.set_log_index(entry[0].get_integer());
+    ASSIGN_OR_RETURN(Transaction inverse, decode_transaction(schema, entry[1].get_bytes()));
+    for (sql::Row& row : inverse.changes["payments"].removed_rows)
+      addresses.push_back(std::move(row[0]));
   }
-  for (const auto& [id, sum] : payment_sums) residual += sum;
-  return residual;
+  return addresses;
+}
+
+// Sums the payments that open entries have gained, since the last page, in ranges that are checked
+// already. If the log lacks any, the residual is wrong, and check_accounts decides.
+Result<> add_missed_payments(Connection& connection, int prefix_length, wire::CheckCursor& cursor) {
+  ASSIGN_OR_RETURN(int64_t added_count, count_open_chunks(connection, cursor));
+  added_count -= cursor.open_chunk_count();
+  if (added_count <= 0 || cursor.log_index() == 0) return record_open_state(connection, cursor);
+  ASSIGN_OR_RETURN(const sql::Schema schema, load_logged_schema(connection));
+  for (uint64_t previous_index = 0;
+       added_count > 0 &&
+       std::exchange(previous_index, cursor.log_index()) != cursor.log_index();) {
+    ASSIGN_OR_RETURN(const sql::Row addresses, read_added_addresses(connection, schema, cursor));
+    ASSIGN_OR_RETURN(
+        const auto rows,
+        connection.query_by_keys(
+            "SELECT journal_id, price, address FROM payments WHERE address IN {}", addresses));
+    for (const sql::Row& row : rows) {
+      if (!is_open_entry(cursor, row[0].get_integer())) continue;
+      --added_count;
+      const uint64_t range_index =
+          row[2].get_id<ChunkAddress>().get_prefix() >> 1 >> (63 - prefix_length);
+      if (range_index < cursor.checked_range_count())
+        cursor.set_open_payment_sum(cursor.open_payment_sum() + weigh_payment(row));
+    }
+  }
+  return record_open_state(connection, cursor);
+}
+
+// The last page sums the open entries as if their payments were right. This compares the two.
+Result<uint64_t> compute_open_residual(Connection& connection, const wire::CheckCursor& cursor) {
+  const int64_t after_id = cursor.last_journal_id();
+  const int64_t last_id = cursor.last_open_journal_id();
+  ASSIGN_OR_RETURN(const uint64_t sum, sum_entries(connection, after_id, last_id));
+  ASSIGN_OR_RETURN(const uint64_t trusting_sum, sum_entries(connection, after_id, last_id, true));
+  return sum - trusting_sum + cursor.open_payment_sum();
 }
 
 Result<> check_log_entries(Connection& connection) {
@@ -178,14 +225,13 @@ Result<> check_log_entries(Connection& connection) {
 Result<> check_next_range(Connection& connection, int prefix_length, wire::CheckCursor& cursor) {
   ASSIGN_OR_RETURN(const int64_t newest_id,
                    connection.query_integer("SELECT MAX(id) FROM journal"));
-  const uint64_t row_weight = GlobalSums{.payment_count = 1}.apply_weights();
   const auto add_payment = [&](const sql::Row& row) {
     const int64_t id = row[0].get_integer();
-    const uint64_t sum = row_weight + row[1].get_integer() * compute_entry_weight(id);
+    const uint64_t sum = weigh_payment(row);
     if (id <= cursor.last_journal_id() || id > newest_id) {
       cursor.set_residual(cursor.residual() - sum);
-    } else if (id <= cursor.last_open_journal_id()) {
-      (*cursor.mutable_open_payment_sums())[id] += sum;
+    } else if (is_open_entry(cursor, id)) {
+      cursor.set_open_payment_sum(cursor.open_payment_sum() + sum);
     }
     return Result<>();
   };
@@ -264,6 +310,7 @@ Result<wire::CheckBooksResponse> check_page(Connection& connection,
       static_cast<int>(std::bit_width<uint64_t>(cursor.totals().payment_count() / page_size)),
       kMaxPrefixLength);
   const auto has_payments_left = [&] { return cursor.checked_range_count() >> prefix_length == 0; };
+  RETURN_IF_ERROR(add_missed_payments(connection, prefix_length, cursor));
   if (has_payments_left()) RETURN_IF_ERROR(check_next_range(connection, prefix_length, cursor));
 
   if (has_payments_left() || cursor.checked_journal_id() < cursor.last_journal_id())

@@ -10,7 +10,7 @@ inline constexpr int64_t kCheckPageSize = 1 << 20;
 // many payments, in a transaction of its own and without sorting. Those rows never change. Each
 // rule's equations are multiplied by pseudorandom weights and added up, and only if that sum is
 // wrong does the last page call check_accounts. That page also checks the structure of the other
-// tables. Only the payment rows that are added after the first page stay unchecked.
+// tables. Only the payments of entries that are added after the first page stay unchecked.
 Result<wire::CheckBooksResponse> check_page(Connection& connection,
                                             const wire::CheckBooksRequest& request,
                                             int64_t page_size = kCheckPageSize);

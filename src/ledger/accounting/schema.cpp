@@ -277,6 +277,7 @@ Result<> convert_version_2_rows(Connection& connection) {
   } else {
     RETURN_IF_ERROR(log_freezes(connection));
   }
+  RETURN_IF_ERROR(mark_early_payments_undetermined(connection));
   RETURN_IF_ERROR(migrate_spent_earnings(connection));
   return record_backup_spent_earnings(connection);
 }

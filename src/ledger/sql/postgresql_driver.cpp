@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <condition_variable>
 #include <future>
 #include <map>
 #include <ranges>
@@ -94,6 +95,18 @@ Row decode_row(const PGresult* result) {
   return row;
 }
 
+constexpr const char* kStandbyAdvice =
+    "no synchronous standby has confirmed the commit; check that one is running, that "
+    "synchronous_standby_names is set, and that the role is a member of pg_read_all_stats";
+
+void report_slow_commit(const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, kStatementTimeout, [] { return false; });
+  if (!stop_token.stop_requested())
+    spdlog::warn("still waiting for the database: if it has a standby, {}", kStandbyAdvice);
+}
+
 class PostgresqlConnection final : public Connection {
  public:
   explicit PostgresqlConnection(ConnectionHandle handle) : handle_(std::move(handle)) {}
@@ -130,6 +143,10 @@ class PostgresqlConnection final : public Connection {
     if (PQtransactionStatus(handle_.get()) != PQTRANS_INTRANS) {
       return make_database_error("the transaction has failed");
     }
+    // A restore or conversion may wait for a day, and would give the reason only then.
+    std::jthread reporter;
+    if (access == Access::kWrite && timeout_ > kStatementTimeout)
+      reporter = std::jthread(report_slow_commit);
     RETURN_IF_ERROR(execute("COMMIT"));
     return access == Access::kWrite ? wait_for_standby() : Result<>();
   }
@@ -226,9 +243,7 @@ class PostgresqlConnection final : public Connection {
       if (is_at_risk == 0) return {};
       std::this_thread::sleep_for(delay);
     }
-    return make_database_error(
-        "no synchronous standby has confirmed the commit; check that one is running, that "
-        "synchronous_standby_names is set, and that the role is a member of pg_read_all_stats");
+    return make_database_error(kStandbyAdvice);
   }
 
   Result<> send_query(std::string_view sql, const Row& values) {

@@ -29,9 +29,7 @@ def cancel_upload(client: Client, path: Path) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "is_converted_by_previous_release", [False, pytest.param(True, marks=pytest.mark.known_bug)]
-)
+@pytest.mark.parametrize("is_converted_by_previous_release", [False, True])
 def test_upgrade_counts_no_unsent_chunk_as_lost(directory, is_converted_by_previous_release):
     select_released_programs()
     with create_ledger_network(directory) as network:
