@@ -84,7 +84,9 @@ Task<Result<>> ChunkWriter::write_data_chunk(Task<Result<PayloadBuffer>> read,
     return encrypt_pieces(key, std::move(buffer), sizes);
   };
   SealedChunk chunk = co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encrypt));
-  encrypted.set_result(EncryptedChunk{chunk.ciphertext, chunk.address});
+  // The sink may replace the ciphertext by another variant, so nothing here may keep it.
+  std::exchange(encrypted, SharedResult<EncryptedChunk>(loop_))
+      .set_result(EncryptedChunk{chunk.ciphertext, chunk.address});
   const size_t size = chunk.ciphertext.get_size();
   CO_RETURN_IF_ERROR(co_await store_chunk(std::move(chunk.ciphertext), chunk.address,
                                           std::move(chunk.piece_keys), std::move(result)));

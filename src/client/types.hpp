@@ -70,6 +70,9 @@ struct VariantPolicy {
   CipherKey tag_key{};
   // Returns whether release 0.1.0, whose payments have no tag, passed over a variant. Optional.
   std::function<bool(const ChunkAddress&)> is_abandoned{};
+  // Gets each variant that a chunk moves to. A caller that needs the bytes for a retry keeps these,
+  // so that the chunk is in memory once. Optional.
+  std::function<void(const Payload&, uint8_t variant)> on_selected{};
 };
 
 // The functions are optional.

@@ -32,6 +32,7 @@ bool VariantCursor::select_address(const ChunkAddress& address) {
 void VariantCursor::select_variant(uint8_t variant) {
   payload_ = apply_variant(apply_variant(payload_, reference_.variant), variant);
   reference_ = {compute_chunk_address(payload_.get_bytes()), variant};
+  if (policy_.on_selected) policy_.on_selected(payload_, variant);
 }
 
 void VariantCursor::skip_abandoned_variants() {

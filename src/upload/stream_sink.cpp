@@ -25,9 +25,10 @@ StreamSink::StreamSink(Job& job, VariantPolicy variants, UploadLog log, Observer
 Task<Result<ChunkReference>> StreamSink::store_chunk(ChunkAddress address, Payload chunk,
                                                      ReferenceCallback on_paid) {
   const bool is_manifest = has_input_ended_;
+  const Payload reported = is_manifest ? chunk : Payload();
   CO_ASSIGN_OR_RETURN(const ChunkReference reference,
-                      co_await sink_.store_chunk(address, chunk, std::move(on_paid)));
-  if (on_saved_) on_saved_(reference, chunk, is_manifest);
+                      co_await sink_.store_chunk(address, std::move(chunk), std::move(on_paid)));
+  if (on_saved_) on_saved_(reference, reported, is_manifest);
   co_return reference;
 }
 

@@ -8,8 +8,8 @@ namespace larkspur {
 // A SavingSink with a record of its own in the home, for content without a path to resume from.
 class StreamSink final : public ChunkSink {
  public:
-  // Gets each saved chunk as variant 0. `is_manifest` is false for a manifest chunk that precedes
-  // the end of the data.
+  // Gets each saved chunk, with the bytes of its variant 0 if `is_manifest`. That is false for a
+  // manifest chunk that precedes the end of the data.
   using Observer = std::function<void(const ChunkReference&, const Payload&, bool is_manifest)>;
 
   // A project's commits take turns, so each takes over the cost of the interrupted ones.

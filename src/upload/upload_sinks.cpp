@@ -91,7 +91,9 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
                                                     ReferenceCallback on_paid) {
   if (!get_log().find_saved_chunk(address)) get_log().record_offer(address);
   std::optional<ChunkReference> published;
-  const SaveOptions options{
+  const size_t size = chunk.get_size();
+  ChunkVariant current{std::move(chunk)};
+  SaveOptions options{
       .variants = variants_,
       .budget = job_.get_budget(),
       .payment_label = get_log().get_payment_label(),
@@ -105,9 +107,12 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
             if (!published) on_paid(published.emplace(reference));
           },
       .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
+  options.variants.on_selected = [&](const Payload& payload, uint8_t variant) {
+    current = {payload, variant};
+  };
   CO_ASSIGN_OR_RETURN(SavedChunk saved,
                       co_await job_.get_retry_policy().run_with_retries(
-                          retry_scope_, [&] { return try_save(address, chunk, options); },
+                          retry_scope_, [&] { return try_save(address, current, options); },
                           ErrorCode::kNoAgreement));
   const ChunkReference reference = saved.reference;
   if (published != reference) {
@@ -117,12 +122,12 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   }
   const Amount price = saved.price;
   UploadSummary& summary = *records_->summary;
-  if (saved.is_sent) summary.sent_size += chunk.get_size();
+  if (saved.is_sent) summary.sent_size += size;
   if (!saved.receipts.empty()) {
     archive_old_receipts();
     if (!saved.is_sent) CO_RETURN_IF_ERROR(co_await settle_charge(reference.address));
     CO_RETURN_IF_ERROR(
-        co_await get_log().record_saved_chunk(reference.address, chunk.get_size(), std::move(saved),
+        co_await get_log().record_saved_chunk(reference.address, size, std::move(saved),
                                               to_unix_seconds(job_.get_loop().get_unix_time())));
   }
   if (const auto prepaid = records_->prepaid_chunks.extract(reference.address))
@@ -131,14 +136,15 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   co_return reference;
 }
 
-Task<Result<SavedChunk>> SavingSink::try_save(ChunkAddress address, Payload chunk,
+Task<Result<SavedChunk>> SavingSink::try_save(ChunkAddress address, ChunkVariant& chunk,
                                               const SaveOptions& options) {
   const Duration timeout =
       limit_attempt_duration(RetryPolicy::kDefaultDuration, job_.get_options().retry_duration);
   for (int attempt_count = 1;; ++attempt_count) {
     const TimePoint start_time = job_.get_loop().get_time();
     const uint64_t sent_bytes = job_.get_session().get_sent_bytes();
-    Result<SavedChunk> saved = co_await job_.get_client().save_chunk(address, chunk, options);
+    chunk = {apply_variant(chunk.payload, chunk.variant)};
+    Result<SavedChunk> saved = co_await job_.get_client().save_chunk(address, chunk.payload, options);
     // Without a slow transfer, the client gives up after the timeout.
     if (saved || saved.error().code != ErrorCode::kUnavailable ||
         attempt_count == kMaxSlowAttemptCount ||

@@ -68,7 +68,12 @@ class SavingSink final : public ChunkSink {
   Task<Result<ChunkReference>> save_chunk(ChunkAddress address, Payload chunk,
                                           ReferenceCallback on_paid);
   // Client::save_chunk, repeated a few times if it has spent its timeout on sending.
-  Task<Result<SavedChunk>> try_save(ChunkAddress address, Payload chunk,
+  struct ChunkVariant {
+    Payload payload;
+    uint8_t variant = 0;
+  };
+  // `options` keeps `chunk` current.
+  Task<Result<SavedChunk>> try_save(ChunkAddress address, ChunkVariant& chunk,
                                     const SaveOptions& options);
   // Returns once the payment is durable in the home. Asks the ledger whether a request whose answer
   // was lost has made it.
