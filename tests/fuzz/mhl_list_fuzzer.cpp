@@ -32,7 +32,7 @@ bool run_input(std::string_view input) {
   const SourceSnapshot card =
       loop.run_task(SourceSnapshot::scan_tree(loop, root.get_path())).value();
   TreeHasher hasher(loop, card);
-  check_invariant(loop.run_task(hasher.read_lists()).has_value(),
+  check_invariant(loop.run_task(hasher.read_lists(ListScope::kTree)).has_value(),
                   "an unusable list is a finding, not an error");
   loop.run_task(hasher.read_files([](uint64_t /*byte_count*/) {})).value();
   CheckFindings findings;
