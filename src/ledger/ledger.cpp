@@ -170,11 +170,12 @@ struct Ledger::Components final : RequestHandler {
   NetworkFileExchange network_files;
   ledger::Census census;
   ledger::CheckpointImport checkpoint_import{context, census};
-  ledger::NetworkPublisher publisher{context, server, network_files, census, checkpoint_import};
+  ledger::NodePoll node_poll{context, server, census, network_files};
+  ledger::NetworkPublisher publisher{context,           server,   network_files, census,
+                                     checkpoint_import, node_poll};
   ledger::PaymentRecovery recovery{context,           registry,      census,
                                    checkpoint_import, network_files, publisher};
   ledger::AccessControl access{context, administrator_key, server};
-  ledger::NodePoll node_poll{context, server, census, network_files};
   ledger::RequestGate gate{context, publisher, checkpoint_import, recovery, node_poll, access};
   ledger::RequestAdmission admission{context, gate};
   ledger::LivenessService liveness{context, server, registry, census};

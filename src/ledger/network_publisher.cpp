@@ -85,8 +85,12 @@ Result<> store_own_file(sql::Connection& connection, const NetworkConfig& predec
 
 NetworkPublisher::NetworkPublisher(const Context& context, RpcServer& server,
                                    NetworkFileExchange& files, Census& census,
-                                   CheckpointImport& checkpoint_import)
-    : context_(context), files_(files), census_(census), checkpoint_import_(checkpoint_import) {
+                                   CheckpointImport& checkpoint_import, NodePoll& node_poll)
+    : context_(context),
+      files_(files),
+      census_(census),
+      checkpoint_import_(checkpoint_import),
+      node_poll_(node_poll) {
   files.serve_requests(server);
   server.add_method(this, &NetworkPublisher::publish_network);
 }
@@ -118,17 +122,21 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
                       co_await context_.read_database(accounting::find_command_response, command));
   if (earlier) co_return parse_message<wire::PublishNetworkResponse>(*earlier);
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(request));
+  const Result<> poll = co_await poll_if_restored();
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
-  const auto changed = apply_request(context_.network, request, context_.get_unix_seconds());
+  const NetworkConfig predecessor = context_.network;
+  const auto changed = apply_request(predecessor, request, context_.get_unix_seconds());
   if (!changed) co_return make_error(ErrorCode::kInvalidArgument, "{}", changed.error().message);
 
   wire::PublishNetworkResponse response;
-  response.set_is_new(*changed != context_.network || changed->sequence == 0);
+  response.set_is_new(*changed != predecessor || changed->sequence == 0);
   response.set_file(changed->signed_json);
   if (response.is_new()) {
+    if (!request.ignores_absent_nodes()) CO_RETURN_IF_ERROR(poll);
     CO_RETURN_IF_ERROR(co_await check_split(changed->parameters.section_depth));
     CO_RETURN_IF_ERROR(co_await check_activation(changed->parameters));
-    CO_ASSIGN_OR_RETURN(*response.mutable_file(), co_await publish_successor(*changed, command));
+    CO_ASSIGN_OR_RETURN(*response.mutable_file(),
+                        co_await publish_successor(predecessor, *changed, command));
   }
   census_.request_run();
   co_return response;
@@ -147,7 +155,8 @@ Task<Result<>> NetworkPublisher::publish_forced_set() {
   ForcedSet set{log.forced_term};
   for (const ledger_log::ReplicaStatus& member : log.replicas)
     set.replicas.push_back(member.replica.address);
-  CO_RETURN_IF_ERROR(co_await publish_successor(set.add_to_network(context_.network)));
+  CO_RETURN_IF_ERROR(
+      co_await publish_successor(context_.network, set.add_to_network(context_.network)));
   census_.request_run();
   co_return {};
 }
@@ -159,21 +168,22 @@ Task<Result<>> NetworkPublisher::publish_payout(wire::Payout payout) {
   // A restored database may know of a later payout, which the file must still state.
   CO_ASSIGN_OR_RETURN(const int64_t number,
                       co_await context_.read_database(accounting::get_max_known_payout_number));
-  if (context_.network.sequence != predecessor.sequence)
-    co_return make_busy_error("the ledger has just adopted another network file");
   const std::tuple key(synchronized_term_, payout.number(), payout.reference());
   if (key == published_payout_ && get_last_payout_number(predecessor) == number) co_return {};
-  CO_RETURN_IF_ERROR(co_await publish_successor(add_last_payout_number(predecessor, number)));
+  CO_RETURN_IF_ERROR(
+      co_await publish_successor(predecessor, add_last_payout_number(predecessor, number)));
   published_payout_ = key;
   census_.request_run();
   co_return {};
 }
 
 Task<Result<std::string>> NetworkPublisher::publish_successor(
-    NetworkConfig changed, std::optional<accounting::Command> command) {
+    NetworkConfig predecessor, NetworkConfig changed, std::optional<accounting::Command> command) {
+  if (context_.network.sequence != predecessor.sequence)
+    co_return make_busy_error("the ledger has just adopted another network file");
   std::string file = changed.sign_successor(context_.signatures, context_.key_pair);
   CO_RETURN_IF_ERROR(context_.network.verify_update(file, context_.signatures));
-  CO_RETURN_IF_ERROR(co_await context_.write_database(store_own_file, context_.network,
+  CO_RETURN_IF_ERROR(co_await context_.write_database(store_own_file, predecessor,
                                                       changed.sequence + 1, file, command));
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   co_return file;
@@ -181,6 +191,7 @@ Task<Result<std::string>> NetworkPublisher::publish_successor(
 
 Task<Result<>> NetworkPublisher::synchronize_with_database() {
   const NetworkConfig& network = context_.network;
+  const uint64_t sequence = network.sequence;
   CO_ASSIGN_OR_RETURN(const auto stored, co_await context_.read_database(
                                              accounting::find_network_file, network.sequence));
   if (stored.value_or("") == network.signed_json) co_return {};
@@ -188,6 +199,8 @@ Task<Result<>> NetworkPublisher::synchronize_with_database() {
     // Only a write confirms that the log has the file.
     CO_ASSIGN_OR_RETURN(const auto logged, co_await context_.write_database(
                                                accounting::find_network_file, network.sequence));
+    // A concurrent request or exchange may have adopted this file, or a later one.
+    if (logged && network.sequence != sequence) co_return co_await synchronize_with_database();
     co_return logged ? files_.adopt_file(*logged) : Result<>();
   }
   co_return co_await context_.write_database(store_adopted_file, network);
@@ -214,6 +227,13 @@ Task<Result<>> NetworkPublisher::fetch_newest_file(const wire::PublishNetworkReq
       ErrorCode::kUnavailable,
       "the restored database may lack a network file, and no node has answered; name "
       "a running one with --bootstrap");
+}
+
+Task<Result<>> NetworkPublisher::poll_if_restored() {
+  CO_ASSIGN_OR_RETURN(const auto state,
+                      co_await context_.read_database(accounting::get_restore_state));
+  if (state == accounting::RestoreState::kNone) co_return {};
+  co_return co_await node_poll_.poll_majority();
 }
 
 Task<Result<>> NetworkPublisher::check_activation(NetworkParameters changed) {

@@ -4,6 +4,7 @@
 #include "ledger/accounting/commands.hpp"
 #include "ledger/census.hpp"
 #include "ledger/checkpoint_import.hpp"
+#include "ledger/node_poll.hpp"
 #include "rpc/admin_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -12,7 +13,7 @@ namespace larkspur::ledger {
 class NetworkPublisher {
  public:
   NetworkPublisher(const Context& context, RpcServer& server, NetworkFileExchange& files,
-                   Census& census, CheckpointImport& checkpoint_import);
+                   Census& census, CheckpointImport& checkpoint_import, NodePoll& node_poll);
 
   // Runs forever.
   Task<> follow_database();
@@ -31,13 +32,17 @@ class NetworkPublisher {
  private:
   Task<Result<wire::PublishNetworkResponse>> publish_network(
       const wire::PublishNetworkRequest& request, IncomingRequest& incoming);
-  // Signs, logs and adopts `changed`, and returns its text.
-  Task<Result<std::string>> publish_successor(NetworkConfig changed,
+  // Signs, logs and adopts `changed`, and returns its text. Fails with kBusy unless `predecessor`,
+  // from which it derives, is still current.
+  Task<Result<std::string>> publish_successor(NetworkConfig predecessor, NetworkConfig changed,
                                               std::optional<accounting::Command> command = {});
   // Old ledger tables may lack a file, whose sequence number must not be used again. Fails if they
   // may be old and no node has answered. `request` may name the only bootstrap nodes that still
   // run.
   Task<Result<>> fetch_newest_file(const wire::PublishNetworkRequest& request);
+  // Fails if the database is restored and most nodes are absent, since their file may replace a new
+  // one.
+  Task<Result<>> poll_if_restored();
   Task<Result<>> check_split(int new_depth);
   // Fails if `changed` sets a time from which too many nodes would be refused for their version.
   Task<Result<>> check_activation(NetworkParameters changed);
@@ -46,6 +51,7 @@ class NetworkPublisher {
   NetworkFileExchange& files_;
   Census& census_;
   CheckpointImport& checkpoint_import_;
+  NodePoll& node_poll_;
   ledger_log::Term synchronized_term_ = 0;
   Semaphore payout_mutex_{context_.loop, 1};
   std::tuple<ledger_log::Term, int64_t, std::string> published_payout_;  // With its reference.

@@ -125,8 +125,8 @@ Task<Result<>> NodePoll::poll_nodes(bool needs_majority) {
   co_return make_error(
       ErrorCode::kUnavailable,
       "only {} of {} sampled nodes answer, and this needs {}: without them the ledger cannot "
-      "know whether `replica force` has replaced its log, or another copy has paid the "
-      "earnings. Repeat the command later or, if neither has happened, an operator can pass "
+      "know whether `replica force` has replaced its log, or its database lacks a payout or a "
+      "network file. Repeat the command later or, if neither is so, an operator can pass "
       "--ignore-absent-nodes",
       counts[0], counts[1], counts[2]);
 }

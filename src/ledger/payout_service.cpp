@@ -47,7 +47,14 @@ Task<Result<wire::RecordPayoutResponse>> PayoutService::record_payout(
                       co_await write_command(context_, incoming, start_payout, request,
                                              context_.get_parameters().currency,
                                              context_.get_unix_seconds(), confirms_export));
-  CO_RETURN_IF_ERROR(co_await announce_payout(response.payout(), request.ignores_absent_nodes()));
+  Result<> announcement =
+      co_await announce_payout(response.payout(), request.ignores_absent_nodes());
+  if (!announcement) {
+    announcement.error().message =
+        fmt::format("payout '{}' is recorded but not exported, so repeat its reference: {}",
+                    response.payout().reference(), announcement.error().message);
+  }
+  CO_RETURN_IF_ERROR(announcement);
   co_return response;
 }
 

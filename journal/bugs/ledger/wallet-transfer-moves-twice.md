@@ -9,3 +9,5 @@
 **Fix.** Both look in both tables for a transfer with that reference, those accounts and that amount. Another use of the reference still conflicts only within its own table.
 
 **Tests.** `test_lost_wallet_transfer_moves_once`, `LedgerTest.SenderAndAdministratorMakeEqualTransferOnce`.
+
+A second tester found that the administrator could not repeat the transfers of two senders with one reference. With `--repeated`, a reference now conflicts only for the same sender: `test_administrator_repeats_transfers_of_two_senders`.

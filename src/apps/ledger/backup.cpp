@@ -205,14 +205,25 @@ Result<int64_t> add_log_entries(Database& source, const LedgerDirectory& backup,
 
 // A backup of a damaged database is better than none, so it stays.
 Result<> verify_written_backup(const LedgerDirectory& backup) {
-  if (!is_small_backup(backup)) return {};
   ASSIGN_OR_RETURN(const auto database, open_existing_database(backup, ""));
-  Result<> result = verify_accounts(*database);
+  Result<> result = verify_admin_keys(backup, *database);
+  if (result && is_small_backup(backup)) result = verify_accounts(*database);
   if (!result) {
     result.error().message = fmt::format("'{}' is written, but keep an earlier backup too: {}",
                                          backup.get_path().string(), result.error().message);
   }
   return result;
+}
+
+// An update must not replace an intact key with a damaged one.
+Result<> require_intact_keys(const LedgerDirectory& directory, const LedgerDirectory& backup) {
+  const std::vector<std::string> names = directory.list_decayed_keys(backup);
+  if (names.empty()) return {};
+  ASSIGN_OR_RETURN(const auto database, open_existing_database(backup, ""));
+  if (!verify_admin_keys(backup, *database)) return {};
+  return make_error(ErrorCode::kCorruptData,
+                    "{} in '{}' is damaged; copy it from '{}', whose database is now up to date",
+                    names.front(), directory.get_path().string(), backup.get_path().string());
 }
 
 Result<> verify_source(const LedgerDirectory& backup, Database& source, bool skips_check) {
@@ -321,6 +332,7 @@ Result<int64_t> update_backup(const LedgerDirectory& directory, const std::strin
                                 : Result<>();
   RETURN_IF_ERROR(entry_count);
   RETURN_IF_ERROR(checksum);
+  RETURN_IF_ERROR(require_intact_keys(directory, backup));
   RETURN_IF_ERROR(directory.copy_network(backup, Overwrite::kYes));
   RETURN_IF_ERROR(write_key_checksum(backup));
   RETURN_IF_ERROR(verify_written_backup(backup));
@@ -334,6 +346,10 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(database_url));
   RETURN_IF_ERROR(Database::from_url(url));
   RETURN_IF_ERROR(verify_source(backup, *source, skips_check));
+  if (!skips_check) {
+    for (const std::string& name : directory.list_decayed_keys(backup))
+      RETURN_IF_ERROR(directory.set_aside_file(name));
+  }
   RETURN_IF_ERROR(backup.copy_network(directory));
   // Without a record, serving after an interrupted restore would create empty ledger tables.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));

@@ -38,6 +38,14 @@ bool is_damaged(const auto& key) {
   return !key && key.error().code != ErrorCode::kUnsupportedVersion;
 }
 
+// Two random keys differ in nearly all bytes.
+bool is_decayed_copy(std::string_view copy, std::string_view original) {
+  size_t difference_count = 0;
+  for (size_t index = 0; index < copy.size(); ++index)
+    difference_count += copy[index] != original[index] ? 1 : 0;
+  return difference_count > 0 && difference_count <= copy.size() / 2;
+}
+
 Result<> copy_small_file(const fs::path& source, const fs::path& destination, FileMode mode,
                          Overwrite overwrite, size_t max_size = kMaxFileSize) {
   if (overwrite == Overwrite::kNo && !is_absent(destination)) return {};
@@ -111,8 +119,7 @@ Result<> LedgerDirectory::copy_network(const LedgerDirectory& destination,
         read_admin_public_key() && is_damaged(destination.read_admin_public_key())}}};
   for (const auto& [name, needs_replacement] : keys) {
     if (!needs_replacement || is_absent(destination.path_ / name)) continue;
-    RETURN_IF_ERROR(
-        rename_sibling(name, destination.path_ / fmt::format("{}.damaged", name), Overwrite::kYes));
+    RETURN_IF_ERROR(destination.set_aside_file(name));
   }
   if (overwrite == Overwrite::kYes) {
     if (!verify_files(network) || !read_admin_public_key()) {
@@ -145,6 +152,22 @@ Result<> LedgerDirectory::verify_files(const NetworkConfig& network) const {
   const auto profiles = read_file(get_bank_profile_file(), bank::kMaxFileSize);
   if (!profiles || nlohmann::json::accept(*profiles)) return {};
   return make_error(ErrorCode::kCorruptData, "'{}' is no JSON", get_bank_profile_file().string());
+}
+
+std::vector<std::string> LedgerDirectory::list_decayed_keys(const LedgerDirectory& original) const {
+  std::vector<std::string> names;
+  const std::array keys = {read_admin_key(), original.read_admin_key()};
+  if (keys[0] && keys[1] && is_decayed_copy(keys[0]->seed.get_view(), keys[1]->seed.get_view()))
+    names.emplace_back(kAdminKeyName);
+  const std::array public_keys = {read_admin_public_key(), original.read_admin_public_key()};
+  if (public_keys[0] && public_keys[1] &&
+      is_decayed_copy(public_keys[0]->get_view(), public_keys[1]->get_view()))
+    names.emplace_back(kAdminPublicKeyName);
+  return names;
+}
+
+Result<> LedgerDirectory::set_aside_file(const std::string& name) const {
+  return rename_sibling(name, path_ / (name + ".damaged"), Overwrite::kYes);
 }
 
 Result<NetworkConfig> LedgerDirectory::read_network() const {

@@ -16,6 +16,7 @@ struct NetworkOptions {
 
 struct PublishOptions : NetworkOptions {
   bool is_forced = false;
+  bool ignores_absent_nodes = false;
 };
 
 struct InitOptions : NetworkOptions {
@@ -86,6 +87,7 @@ Result<CommandOutput> run_publish(const AdminOptions& admin, const PublishOption
   const LedgerDirectory directory(admin.directory);
   RETURN_IF_ERROR(directory.check_owner());
   wire::PublishNetworkRequest request;
+  request.set_ignores_absent_nodes(options.ignores_absent_nodes);
   for (const std::string& text : options.assignments) request.add_assignments(text);
   for (const std::string& text : options.ledger_endpoints) request.add_ledger_endpoints(text);
   for (const std::string& text : options.bootstrap_endpoints) request.add_bootstrap_endpoints(text);
@@ -240,6 +242,7 @@ void add_setup_commands(CommandLine& command_line) {
   add_network_options(publish.command, publish.options);
   publish.command.add_flag("--force", publish.options.is_forced,
                            "Publish an --endpoint that this host cannot reach");
+  add_absent_nodes_flag(publish.command, publish.options.ignores_absent_nodes);
   const auto backup =
       command_line.add_command("backup", "Copy the database and the keys, while the ledger runs",
                                "/mnt/backups/2027-01-31 --dir ledger", run_backup);

@@ -231,8 +231,12 @@ Result<wire::TransferResponse> record_transfer(Connection& connection,
   wire::TransferResponse response;
   response.set_is_new(!is_recorded);
   if (response.is_new()) {
-    ASSIGN_OR_RETURN(const auto earlier,
+    ASSIGN_OR_RETURN(auto earlier,
                      find_by_reference(connection, transfer.kind, transfer.reference));
+    // It may repeat a `wallet transfer`, and each sender has its own references.
+    std::erase_if(earlier, [&](const ReferencedTransfer& entry) {
+      return request.is_repeated() && entry.debit_account != transfer.debit_account;
+    });
     RETURN_IF_ERROR(compare_with_earlier(transfer, earlier));
     // A freeze does not stop the administrator, who may be rescuing a stolen account's balance.
     ASSIGN_OR_RETURN(const Account source, get_account(connection, transfer.debit_account));
