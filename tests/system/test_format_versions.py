@@ -175,7 +175,8 @@ def test_archived_catalog_accounts_and_network_file_keep_their_meaning(
     assert json.loads(json.dumps(describe_tree(tmp_path / "B"))) == expected["project_tree"]
     published = network.run_command("publish", "--param", "price_ceiling=2000")
     # The upgraded ledger announces the archive's payout, which adds a million.
-    assert (published["sequence"] % 10**6, published["is_new"]) == (1, False)
+    assert published["sequence"] in (1, 1_000_001)
+    assert not published["is_new"]
 
     account = Client(network.directory / "frozen").get_account()
     network.run_command("transfer", client.get_account(), account, 1, "--reference", "GIFT")

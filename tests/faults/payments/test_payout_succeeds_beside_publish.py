@@ -38,7 +38,7 @@ def test_payout_succeeds_beside_publish(stack, directory):
         if outcome.exit_status not in (0, 75) and is_recorded:
             assert_no_bug(
                 True,
-                f"payout {index} is recorded, but has {describe_outcome(outcome)}: {outcome.output}",
+                f"payout {index} is recorded, but {describe_outcome(outcome)}: {outcome.output}",
             )
         if outcome.exit_status != 0:
             network.run_command("payout", "--reference", f"run-{index}")

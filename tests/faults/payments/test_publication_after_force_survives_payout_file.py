@@ -1,4 +1,4 @@
-"""A confirmed `publish` that follows a `replica force` still holds when the nodes with a payout return.
+"""A confirmed `publish` after a `replica force` still holds when the nodes with a payout return.
 
 The bootstrap nodes are off during the payout. The ledger then loses its disk and its log, and is
 restored while only they run. In the control, all nodes run during the force.
