@@ -39,14 +39,32 @@ char* PageArena::allocate_buffer(size_t size) {
     const auto [start, gap_size] = *gap;
     gaps_.erase(gap);
     if (gap_size > size) gaps_.emplace(start + size, gap_size - size);
+    allocated_size_ += size;
     return start;
   }
   const size_t used_size = used_end_ - align_to_huge_page(mapping_.data());
   if (used_size + size + kHugePageSize > mapping_.size()) return nullptr;
   if (!make_writable_until(align_to_huge_page(used_end_ + size))) return nullptr;
   used_end_ += size;
+  allocated_size_ += size;
+  const size_t previous_extent = get_extent();
   resident_end_ = std::max(resident_end_, align_to_huge_page(used_end_));
+  if (previous_extent <= resident_limit_ && get_extent() > resident_limit_) {
+    for (const auto& [start, gap_size] : gaps_) platform::discard_pages({start, gap_size});
+  }
   return used_end_ - size;
+}
+
+size_t PageArena::get_extent() const { return resident_end_ - align_to_huge_page(mapping_.data()); }
+
+void PageArena::set_resident_limit(size_t size) {
+  const std::scoped_lock lock(mutex_);
+  resident_limit_ = size;
+}
+
+size_t PageArena::estimate_resident_size() {
+  const std::scoped_lock lock(mutex_);
+  return get_extent() > resident_limit_ ? allocated_size_ : get_extent();
 }
 
 bool PageArena::make_writable_until(char* end) {
@@ -60,6 +78,9 @@ void PageArena::free_buffer(char* buffer, size_t size) {
   char* start = buffer;
   char* end = buffer + round_up(size, kPageSize);
   const std::scoped_lock lock(mutex_);
+  allocated_size_ -= end - start;
+  const bool is_over_limit = get_extent() > resident_limit_;
+  if (is_over_limit) platform::discard_pages({start, end});
   if (const auto next = gaps_.extract(end)) end += next.mapped();
   if (const auto next = gaps_.lower_bound(start); next != gaps_.begin()) {
     const auto [previous_start, previous_size] = *std::prev(next);
@@ -71,7 +92,7 @@ void PageArena::free_buffer(char* buffer, size_t size) {
   }
   gaps_.erase(start);
   used_end_ = start;
-  release_free_memory_over(max_retained_size_);
+  release_free_memory_over(is_over_limit ? 0 : max_retained_size_);
 }
 
 void PageArena::release_free_memory(size_t retained_size) {

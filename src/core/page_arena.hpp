@@ -29,14 +29,21 @@ class PageArena {
   void free_buffer(char* buffer, size_t size);
   // Returns all memory above the highest buffer to the kernel, if it exceeds `retained_size`.
   void release_free_memory(size_t retained_size = 0);
+  // While the arena extends beyond `size`, its free ranges are returned to the kernel, so that
+  // fragmentation takes no memory. Call it before the arena is that large.
+  void set_resident_limit(size_t size);
+  size_t estimate_resident_size();
 
  private:
+  size_t get_extent() const;
   bool make_writable_until(char* end);
   void release_free_memory_over(size_t retained_size);
 
   std::span<char> mapping_;
   size_t max_retained_size_;
   std::mutex mutex_;
+  size_t resident_limit_ = SIZE_MAX;
+  size_t allocated_size_ = 0;
   // The sizes of the free ranges below `used_end_`, by address. No two are adjacent.
   std::map<char*, size_t> gaps_;
   char* used_end_;

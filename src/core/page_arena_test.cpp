@@ -49,6 +49,24 @@ TEST(PageArenaTest, HasNoRoomWithoutAddressSpace) {
   arena.release_free_memory();
 }
 
+TEST(PageArenaTest, KeepsNoGapResidentBeyondItsLimit) {
+  PageArena arena(16 * kMiB, 16 * kMiB);
+  arena.set_resident_limit(4 * kMiB);
+  std::array<char*, 4> buffers{};
+  for (char*& buffer : buffers) {
+    buffer = arena.allocate_buffer(kMiB);
+    std::fill_n(buffer, kMiB, 'x');
+  }
+  arena.free_buffer(buffers[0], kMiB);
+  EXPECT_TRUE(is_resident(buffers[0]));
+  arena.allocate_buffer(2 * kMiB);
+  EXPECT_FALSE(is_resident(buffers[0]));
+  arena.free_buffer(buffers[2], kMiB);
+  EXPECT_FALSE(is_resident(buffers[2]));
+  EXPECT_EQ(arena.estimate_resident_size(), 4 * kMiB);
+  for (char* kept : {buffers[1], buffers[3]}) EXPECT_EQ(std::count(kept, kept + kMiB, 'x'), kMiB);
+}
+
 TEST(PageArenaTest, ReleasesOnlyFreeMemory) {
   PageArena arena(16 * kMiB, 4 * kMiB);
   const auto allocate_and_touch = [&](size_t size) {

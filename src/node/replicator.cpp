@@ -21,6 +21,7 @@ struct Replicator::Components {
              StateStore& state_store, RpcServer& server, ReplicatorOptions options)
       : context{network_context, membership, counters},
         state(context.loop, state_store),
+        pool(context.loop, std::move(options.get_payload_budget)),
         store(context.loop, chunk_store,
               {.on_corruption = [this](const ChunkAddress& address) { refetch_chunk(address); },
                .on_read_error =
@@ -92,7 +93,7 @@ struct Replicator::Components {
   ReplicationCounters counters;
   ReplicationContext context;
   PersistentState state;
-  PayloadPool pool{context.loop};
+  PayloadPool pool;
   MonitoredStore store;
   ChunkAccess access{context, store, pool, std::bind_front(&Components::is_section_peer, this)};
   SourceTracker sources{context};
@@ -121,8 +122,8 @@ std::vector<RecordPtr> Placement::list_holders() const {
 
 Replicator::Replicator(NetworkContext context, Membership& membership, ChunkStore& store,
                        StateStore& state, RpcServer& server, ReplicatorOptions options)
-    : components_(
-          std::make_unique<Components>(context, membership, store, state, server, options)) {}
+    : components_(std::make_unique<Components>(context, membership, store, state, server,
+                                               std::move(options))) {}
 
 Replicator::~Replicator() = default;
 

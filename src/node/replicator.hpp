@@ -18,6 +18,8 @@ struct ReplicatorOptions {
   size_t position_count = 16;
   // Bounds the chunks that a start lists because their slots have changed since they were saved.
   uint64_t max_unsaved_chunk_count = 131'072;
+  // Returns how much memory the payloads may take now. May be empty.
+  std::function<uint64_t()> get_payload_budget{};
 };
 
 // The holders of an address as this node sees them, nearest first, this node included.

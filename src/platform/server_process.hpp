@@ -19,6 +19,8 @@ uint32_t get_group_id();
 void configure_heap(size_t retained_size);
 // Returns the heap's free pages to the system.
 void trim_heap();
+// Returns the physical memory of this process, shared pages included, or 0 without /proc.
+uint64_t get_resident_bytes();
 
 // Returns whether the kernel lets this process's sockets select the congestion control BBR.
 bool has_bbr();

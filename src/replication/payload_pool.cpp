@@ -117,7 +117,8 @@ class PayloadPool::Permit {
 
 class PayloadPool::State : public std::enable_shared_from_this<State> {
  public:
-  explicit State(EventLoop& loop) : loop_(loop) {
+  State(EventLoop& loop, std::function<uint64_t()> get_budget)
+      : loop_(loop), get_budget_(std::move(get_budget)) {
     for (const ClassLimits& limits : kClassLimits) classes_.push_back({DecayingSum(limits.window)});
   }
 
@@ -278,10 +279,12 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
       reserved_bytes += std::clamp(guaranteed_bytes, used_bytes, used_bytes + kMaxIdleReserveBytes);
       firm_bytes += std::max(used_bytes, std::min(guaranteed_bytes, kMaxIdleReserveBytes));
     }
+    const uint64_t capacity =
+        get_budget_ ? std::clamp(get_budget_(), kMinCapacity, kCapacity) : kCapacity;
     const uint64_t guaranteed_bytes =
         std::min(kClassLimits[class_index].guaranteed_bytes,
-                 std::max(kCapacity - std::min(kCapacity, firm_bytes), kMaxIdleReserveBytes));
-    return std::max(guaranteed_bytes, kCapacity - std::min(kCapacity, reserved_bytes));
+                 std::max(capacity - std::min(capacity, firm_bytes), kMaxIdleReserveBytes));
+    return std::max(guaranteed_bytes, capacity - std::min(capacity, reserved_bytes));
   }
 
   PermitPtr grant_permit(const Demand& demand) {
@@ -327,6 +330,7 @@ class PayloadPool::State : public std::enable_shared_from_this<State> {
   }
 
   EventLoop& loop_;
+  std::function<uint64_t()> get_budget_;
   std::vector<ClassUsage> classes_;
   std::list<Waiter*> waiters_;
   size_t next_class_index_ = 0;
@@ -336,7 +340,8 @@ PayloadPool::Permit::~Permit() {
   if (const auto state = state_.lock()) state->release_permit(*this);
 }
 
-PayloadPool::PayloadPool(EventLoop& loop) : state_(std::make_shared<State>(loop)) {}
+PayloadPool::PayloadPool(EventLoop& loop, std::function<uint64_t()> get_budget)
+    : state_(std::make_shared<State>(loop, std::move(get_budget))) {}
 
 PayloadPool::PermitPtr PayloadPool::try_acquire(PayloadClass payload_class, const PublicKey& peer,
                                                 uint64_t byte_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "core/endpoint.hpp"
@@ -34,6 +35,7 @@ class PayloadPool {
 
  public:
   static constexpr uint64_t kCapacity = 39 * kMiB;
+  static constexpr uint64_t kMinCapacity = 27 * kMiB;
   // A node inherits chunks in proportion to its bands, and one fetch carries a few Mbit/s.
   static constexpr uint64_t kRepairBytesPerBand = 768 * kKiB;
   static constexpr Duration kMaxWait = 2s;
@@ -42,7 +44,8 @@ class PayloadPool {
   class Permit;
   using PermitPtr = std::shared_ptr<Permit>;
 
-  explicit PayloadPool(EventLoop& loop);
+  // `get_budget` lowers the capacity to its result, but not below kMinCapacity. It may be empty.
+  explicit PayloadPool(EventLoop& loop, std::function<uint64_t()> get_budget = {});
 
   // Returns null if the request would have to wait.
   PermitPtr try_acquire(PayloadClass payload_class, const PublicKey& peer, uint64_t byte_count);

@@ -46,6 +46,21 @@ TEST_F(PayloadPoolTest, EveryClassKeepsAShareWithinTheCapacity) {
   EXPECT_EQ(pool.get_used_bytes(), PayloadPool::kCapacity);
 }
 
+TEST_F(PayloadPoolTest, FollowsItsBudgetAndKeepsAShareForEveryClass) {
+  uint64_t budget = 0;
+  pool = PayloadPool(loop, [&] { return budget; });
+  for (const uint64_t capacity : {31 * kMiB, PayloadPool::kMinCapacity}) {
+    budget = capacity == PayloadPool::kMinCapacity ? 0 : capacity;
+    for (int round = 0; round < 10; ++round) {
+      for (const PayloadClass payload_class : kClasses) fill_class(payload_class);
+    }
+    std::vector<std::vector<PayloadPool::PermitPtr>> permits;
+    for (const PayloadClass payload_class : kClasses)
+      EXPECT_FALSE(permits.emplace_back(fill_class(payload_class)).empty());
+    EXPECT_EQ(pool.get_used_bytes(), capacity);
+  }
+}
+
 TEST_F(PayloadPoolTest, UploadsBorrowTheIdleShareOfRepairUntilRepairNeedsIt) {
   for (int round = 0; round < 10; ++round) fill_class(PayloadClass::kRepairWrite);
   pool.set_send_rate(100 * kMiB);

@@ -20,7 +20,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 SIMULATION_TIMEOUT_S = 4 * 3600
 
 KNOWN_FAILED_CHECKS = {
-    "once-full-nodes": {"resources.node_memory"},
     "overload --set parameters.relayed_nodes='off'": {"P5.endings", "P5.goodput"},
     "overload-churn": {"P5.goodput", "liveness.active"},
     "saturated-cores": {"liveness.active"},

@@ -7,6 +7,7 @@
 #include "apps/node/advertised_endpoint.hpp"
 #include "apps/node/network_store.hpp"
 #include "apps/node/node_host.hpp"
+#include "apps/node/payload_budget.hpp"
 #include "apps/node/port_mapper.hpp"
 #include "apps/node/position_count.hpp"
 #include "apps/node/status_pages.hpp"
@@ -194,6 +195,8 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
     return choose_position_count(config, network.parameters, disk_size, identity.position_limit);
   };
   options.replication.position_count = count_positions();
+  options.replication.get_payload_budget =
+      std::bind_front(&PayloadBudget::get_byte_count, PayloadBudget(loop));
   const uint64_t uplink = config.uplink.value_or(config.upload_limit.value_or(0));
   options.uplink_bytes_per_second = std::min(uplink, config.upload_limit.value_or(uplink));
   options.contact = config.contact;

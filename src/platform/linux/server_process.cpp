@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <iterator>
 #include <sstream>
 
@@ -40,6 +41,13 @@ void configure_heap(size_t retained_size) {
 }
 
 void trim_heap() { malloc_trim(0); }
+
+uint64_t get_resident_bytes() {
+  uint64_t mapped_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_page_count >> resident_page_count;
+  return resident_page_count * getpagesize();
+}
 
 SystemResult<ProgramOutput> run_program(const CommandLine& command_line) {
   const int descriptor = memfd_create("output", MFD_CLOEXEC);

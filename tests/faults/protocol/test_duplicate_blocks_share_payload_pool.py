@@ -1,4 +1,4 @@
-"""All payloads that a node receives must share 25 MiB.
+"""All payloads that a node receives must share its pool.
 
 Three unregistered keys send 500 concurrent StoreChunk requests each, all for the same 64 KiB block
 of one paid chunk, and omit the last byte of each block. The control sends no block bytes.
