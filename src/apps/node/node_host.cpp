@@ -19,7 +19,7 @@ constexpr Duration kRegistrationTimeout = 30s;
 constexpr Duration kEarningsTimeout = 5s;
 constexpr Duration kDepartureTimeout = 5s;
 constexpr Duration kPaddingTimeout = 60s;
-// A log with a majority has sent entries to a replica that has run for this long.
+// A log with a majority has sent entries to a replica that has been reachable for this long.
 constexpr Duration kReplicaContactTimeout = 2min;
 
 // Stays the same if the content of the data directory is lost. A container that is created again
@@ -128,7 +128,7 @@ Task<Result<>> NodeHost::check_registration() {
       account->to_text(), config_.payout_account->to_text());
 }
 
-Task<Result<Earnings>> NodeHost::fetch_earnings() {
+Task<Result<Earnings>> NodeHost::fetch_earnings(Duration reachable_duration) {
   CO_ASSIGN_OR_RETURN(const auto response,
                       co_await ledger_.call(wire::GetEarningsRequest(), kEarningsTimeout));
   CO_ASSIGN_OR_RETURN(const auto key,
@@ -136,7 +136,7 @@ Task<Result<Earnings>> NodeHost::fetch_earnings() {
   std::optional<bool> is_log_replica;
   if (response.has_is_log_replica()) {
     is_log_replica = response.is_log_replica();
-  } else if (loop_.get_time() - start_time_ >= kReplicaContactTimeout &&
+  } else if (reachable_duration >= kReplicaContactTimeout &&
              ledger_log::get_log_file_size(config_.data_directory) > 0 &&
              co_await ledger_.call(wire::ListEntriesRequest(), kEarningsTimeout)) {
     // Release 0.4.0 names no replicas, but answers this request only if its log has a majority.

@@ -33,7 +33,8 @@ class NodeHost {
   Task<Result<NodeIdentity>> ensure_registered(bool is_implicit);
   // Fails if the registered node is revoked, or the payout_account setting is not its account.
   Task<Result<>> check_registration();
-  Task<Result<Earnings>> fetch_earnings();
+  // `reachable_duration` is the time for which the node has been reachable without interruption.
+  Task<Result<Earnings>> fetch_earnings(Duration reachable_duration = {});
   Task<Result<>> report_departure(bool has_returned);
 
   // Measures and saves the rate of each link, unless it is known or has no effect on the node's
@@ -57,7 +58,6 @@ class NodeHost {
 
   AsioLoop& loop_;
   const NodeConfig& config_;
-  TimePoint start_time_ = loop_.get_time();
   SystemRandom random_;
   NetworkConfig network_;
   DataDirectory directory_;

@@ -205,6 +205,7 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   const NetworkContext context{host.get_environment(), network, host.get_transport(), records};
   const auto decorated = decorate_transport ? decorate_transport(context, identity) : nullptr;
   ledger_log::SqliteLogStore log_store(loop, host.get_directory());
+  std::optional<TimePoint> reachable_time;  // Since then the node has been reachable.
   Node node({context, network, decorated ? *decorated : context.transport, records}, identity,
             *chunks, state, log_store, options);
   spdlog::info("node {} listens on {} with {} positions and {} chunks", identity.id.to_hex(),
@@ -215,7 +216,16 @@ Task<Result<>> serve_node(AsioLoop& loop, NodeConfig config, NodeHost& host,
   PortMapper port_mapper(loop, listen_endpoint,
                          is_port_mapping_enabled(config, network.parameters, listen_endpoint),
                          make_port_mapper_hooks(node));
-  EarningsCache earnings(loop, [&host] { return host.fetch_earnings(); });
+  node.get_membership().add_change_listener([&] {
+    if (node.get_membership().get_reachability() != Reachability::kReachable) {
+      reachable_time.reset();
+    } else if (!reachable_time) {
+      reachable_time = loop.get_time();
+    }
+  });
+  EarningsCache earnings(loop, [&] {
+    return host.fetch_earnings(reachable_time ? loop.get_time() - *reachable_time : Duration{});
+  });
   HistoryRecorder recorder(context, std::move(history), *chunks, state, earnings);
   const auto intent = read_file(config.data_directory / kIntentFileName, kKiB);
   bool is_returning = false;  // The node still leaves, until the ledger knows of the cancellation.
