@@ -137,6 +137,33 @@ TEST_F(BlockedFetches, MakeAMemberLeaveItsRanksToOtherNodes) {
   expect_recovery();
 }
 
+TEST_F(BlockedFetches, OfAnEarlierHourDoNotDeactivateANodeWhoseSourcesAreBusy) {
+  machine.start_node();
+  ASSERT_TRUE(network.wait_until_active(1min));
+  const auto seed_other_nodes = [&] {
+    machine.host.disk.is_over_quota = true;
+    network.seed_chunks(100);
+    machine.host.disk.is_over_quota = false;
+  };
+  is_blocked = true;
+  seed_other_nodes();
+  network.world.run_for(150s);
+  ASSERT_TRUE(machine.get_replicator().get_status().is_fetching_stalled);
+  // The chunks arrive without a fetch, as by a push.
+  for (const Machine& holder : network.nodes) {
+    for (const auto& [address, replica] : holder.get_replicas()) {
+      if (&holder != &machine && std::ranges::count(network.rank_holders(address), &machine) > 0)
+        ASSERT_TRUE(
+            network.world.run_task(machine.get_process().store.put_chunk(address, replica.chunk)));
+    }
+  }
+  is_blocked = false;
+  network.world.run_for(1h);
+  for (HolderControl& control : network.controls) control.misbehavior = Misbehavior::kEndlessBusy;
+  seed_other_nodes();
+  EXPECT_FALSE(network.wait_until([&] { return machine.get_record()->active_mask == 0; }, 8min));
+}
+
 TEST_F(BlockedFetches, OfBackgroundPriorityAloneDoNotDeactivateANode) {
   is_blocked = true;
   min_blocked_priority = Priority::kBackground;

@@ -36,6 +36,8 @@ constexpr double kMinWindowCoverage = 0.1;
 // The node cannot fetch once this many transfers in a row have failed, over this time.
 constexpr size_t kMaxFailureCount = 16;
 constexpr Duration kMaxFailureDuration = 3min;
+// A node that cannot fetch has failed again by then.
+constexpr Duration kFailureLifetime = 2 * kMaxPeerBackoff + kRetryInterval;
 static_assert(kMaxDetectionDelay + kMaxFailureDuration + placement::kReturnTimeout +
                   kRetryInterval <
               kRepairDeadline);
@@ -93,9 +95,15 @@ Result<> Fetcher::check_spare_link() const {
   return make_busy_error("the node needs its slow link for its own repair", kMaxPeerBackoff);
 }
 
+bool Fetcher::has_recent_failure() const {
+  return context_.get_time() - last_failure_time_ < kFailureLifetime;
+}
+
 bool Fetcher::is_failing() const {
   const TimePoint limit_time = context_.get_time() - kMaxFailureDuration;
-  if (urgent_failure_count_ < kMaxFailureCount || first_failure_time_ > limit_time) return false;
+  if (!has_recent_failure() || urgent_failure_count_ < kMaxFailureCount ||
+      first_failure_time_ > limit_time)
+    return false;
   const placement::SectionView& view = *section_.get_view();
   placement::SlotRanking ranking(view);
   return queue_.has_need([&](const Need& need) {
@@ -110,7 +118,7 @@ bool Fetcher::is_stalled() const {
   if (context_.transport.get_statistics().received_payload_bytes - received_bytes_at_failure_ >=
       kMaxChunkSize / 4)
     return false;
-  return failure_count_ >= kMinConcurrency && urgent_failure_count_ > 0 &&
+  return has_recent_failure() && failure_count_ >= kMinConcurrency && urgent_failure_count_ > 0 &&
          !queue_.get_needs().empty() &&
          context_.get_time() - first_failure_time_ >= kTransferIdleTimeout;
 }
@@ -388,6 +396,8 @@ void Fetcher::record_error(const Transfer& transfer, const Error& error) {
     sources_.record_busy(transfer.source->id, error, transfer.need.sources.size() == 1);
   } else {
     sources_.record_failure(transfer.source->id, error);
+    if (!has_recent_failure()) failure_count_ = urgent_failure_count_ = 0;
+    last_failure_time_ = context_.get_time();
     if (transfer.is_urgent) ++urgent_failure_count_;
     if (failure_count_++ == 0) {
       first_failure_time_ = context_.get_time();

@@ -64,6 +64,8 @@ class Fetcher {
     size_t max_arrival_count = 0;
   };
 
+  // Earlier failures say nothing, since their chunks can arrive without a transfer.
+  bool has_recent_failure() const;
   size_t get_concurrency_limit() const;
   // Records a deferral. Returns whether the arriving chunks are only as late as a slow link that
   // they fill explains, so that a second transfer would delay them further.
@@ -107,6 +109,7 @@ class Fetcher {
   // Both count since the last transfer that succeeded, and neither counts a busy source.
   size_t failure_count_ = 0;
   TimePoint first_failure_time_;
+  TimePoint last_failure_time_;
   uint64_t received_bytes_at_failure_ = 0;  // Of all payloads, at first_failure_time_.
   size_t urgent_failure_count_ = 0;         // Part of failure_count_.
   TimePoint next_link_test_time_;

@@ -263,6 +263,15 @@ TEST_F(LeavingNode, IsBlockedByAnUnreadableIndexUntilItIsReadable) {
   EXPECT_TRUE(wait_for_verdict(2min));
 }
 
+TEST_F(LeavingNode, IsBlockedWhileItsLookupsFail) {
+  network.seed_chunks(40);
+  leaver.host.is_online = false;
+  expect_blocked_by("the other holders cannot be found");
+  leaver.host.is_online = true;
+  EXPECT_TRUE(wait_for_verdict(5min));
+  EXPECT_FALSE(get_status().is_leave_blocked);
+}
+
 TEST_F(LeavingNode, IsBlockedByADamagedChunkThatOthersListButCannotProve) {
   network.seed_chunks(40);
   const ChunkAddress address = network.addresses.front();

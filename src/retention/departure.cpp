@@ -39,7 +39,7 @@ std::optional<Duration> Departure::get_verdict_age() const {
 }
 
 bool Departure::is_blocked() const {
-  return lacks_holders() || lacks_space_ || store_error_ ||
+  return lacks_holders() || lacks_space_ || store_error_ || lookup_error_ ||
          (get_confirmation_age() && !get_verdict_age());
 }
 
@@ -79,6 +79,12 @@ std::string Departure::describe_progress() const {
     return fmt::format(
         "cannot hand chunks off: {}; check the disk and its cable, and keep the node running",
         store_error_->message);
+  }
+  if (lookup_error_) {
+    return fmt::format(
+        "cannot hand chunks off: the other holders cannot be found: {}; check the connection, and "
+        "keep the node running",
+        lookup_error_->message);
   }
   if (lacks_holders()) {
     return fmt::format(
@@ -309,7 +315,9 @@ Task<Result<std::vector<replication::Offer>>> Departure::make_offers(
     std::span<const ChunkAddress> addresses, size_t target_count) {
   std::vector<replication::Offer> offers;
   for (const ChunkAddress& address : addresses) {
-    CO_ASSIGN_OR_RETURN(auto holders, co_await verifier_.find_other_holders(address));
+    auto found = co_await verifier_.find_other_holders(address);
+    lookup_error_ = found ? std::nullopt : std::optional(found.error());
+    CO_ASSIGN_OR_RETURN(auto holders, std::move(found));
     holder_count_ = holders.size();
     holders.resize(std::min(holders.size(), target_count));
     offers.push_back({address, std::move(holders)});

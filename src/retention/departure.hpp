@@ -29,8 +29,8 @@ class Departure {
   std::optional<Duration> get_verdict_age() const;
   // As get_verdict_age, for the chunks that the store lists.
   std::optional<Duration> get_confirmation_age() const;
-  // Returns whether the other nodes are too few or full, the store fails, or all that remains is
-  // unreadable or corrupt.
+  // Returns whether the other nodes are too few, full or not found, the store fails, or all that
+  // remains is unreadable or corrupt.
   bool is_blocked() const;
   // Describes the progress, for the operator.
   std::string describe_progress() const;
@@ -85,6 +85,7 @@ class Departure {
   std::set<ChunkAddress> proved_corrupt_addresses_;
   std::set<ChunkAddress> unreadable_addresses_;  // Listed, and not proved by other holders.
   std::optional<Error> store_error_;             // Of the running or the last pass.
+  std::optional<Error> lookup_error_;            // Of the last lookup of a chunk's holders.
   bool has_pass_failed_ = false;                 // The running pass has set store_error_.
   std::optional<ChunkAddress> sample_cursor_;
   uint64_t checked_count_ = 0;                   // In the last full pass.

@@ -386,6 +386,9 @@ Result<> BlockingStore::erase_record(const RecordLocation& location) {
 // that does the record go first. Another program may take the freed space, so few records are
 // erased that way.
 Result<> BlockingStore::remove_record(const RecordLocation& location) {
+  // The outdated index on the disk would make the next start take the record for lost.
+  if (index_->is_in_memory() && damage_log_.get_pending_entries().empty())
+    log_failure(remove_index_files(options_.directory / kIndexFileName));
   if (const auto removed = index_->remove_record(location); !removed) {
     if (removed.error().code != ErrorCode::kDiskFull ||
         index_->get_hidden_size() >= kMaxHiddenBytes) {

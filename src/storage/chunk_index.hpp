@@ -26,6 +26,8 @@ class ChunkIndex {
     bool is_last = false;
   };
 
+  static constexpr const char* kMemoryPath = ":memory:";
+
   // Reads only the summaries of a large database, unless it must compute them. Fails if it finds
   // damage.
   static Result<std::unique_ptr<ChunkIndex>> open(const std::filesystem::path& path);
@@ -84,6 +86,7 @@ class ChunkIndex {
   bool may_contain(Position prefix) const {
     return prefix > last_filtered_prefix_ || prefixes_.may_contain(prefix);
   }
+  bool is_in_memory() const { return path_ == kMemoryPath; }
   uint64_t get_chunk_count() const { return chunk_count_; }
   uint64_t get_byte_count() const { return byte_count_; }
 

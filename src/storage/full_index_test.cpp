@@ -56,6 +56,28 @@ TEST_F(FullIndexTest, NeverListsAnErasedChunk) {
   expect_exact_content(chunks);
 }
 
+TEST_F(FullIndexTest, TakesNoChunkForDamagedThatAnIndexInMemoryHasRemoved) {
+  const std::vector chunks = {make_chunk(1), make_chunk(2), make_chunk(3)};
+  ASSERT_EQ(put_concurrently({chunks[0], chunks[1]}), std::vector<Result<>>(2));
+  reopen_store();
+  // The start must add the next segment to this index, for which the disk has no space.
+  const std::string earlier_index = read_file(index_path, kMiB).value();
+  ASSERT_TRUE(put_chunk(chunks[2]));
+  store.reset();
+  loop.run_for(0s);
+  ASSERT_TRUE(write_file(index_path, earlier_index, Overwrite::kYes));
+  {
+    set_index_disk_full(true);
+    const ScopeExit restore([] { set_index_disk_full(false); });
+    ASSERT_NO_FATAL_FAILURE(reopen_store());
+  }
+  ASSERT_TRUE(remove_chunk(chunks[0]));
+  reopen_store();
+  expect_exact_content({chunks[1], chunks[2]});
+  EXPECT_EQ(loop.run_task(store->list_corrupt_chunks()).value().size(), 0);
+  EXPECT_EQ(store->get_usage().unreadable_segment_count, 0);
+}
+
 TEST_F(FullIndexTest, IsRebuiltInMemory) {
   ASSERT_TRUE(put_chunk(make_chunk(1)));
   {

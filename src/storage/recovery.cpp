@@ -135,11 +135,7 @@ Result<> update_index(StoreParts store) {
 }
 
 Result<std::unique_ptr<ChunkIndex>> open_empty_index(const std::filesystem::path& index_path) {
-  for (const std::string& path : {index_path.string() + "-wal", index_path.string()}) {
-    std::error_code error;
-    std::filesystem::remove(path, error);
-    if (error) return make_system_error(error.value(), fmt::format("cannot delete '{}'", path));
-  }
+  RETURN_IF_ERROR(remove_index_files(index_path));
   return ChunkIndex::open(index_path);
 }
 
@@ -147,12 +143,21 @@ Result<std::unique_ptr<ChunkIndex>> build_memory_index(const Error& cause,
                                                        const SegmentDirectory& segments,
                                                        DamageLog& log) {
   spdlog::warn("keeping the chunk index in memory until the next start: {}", cause.message);
-  ASSIGN_OR_RETURN(auto index, ChunkIndex::open(":memory:"));
+  ASSIGN_OR_RETURN(auto index, ChunkIndex::open(ChunkIndex::kMemoryPath));
   RETURN_IF_ERROR(update_index({*index, segments, log}));
   return index;
 }
 
 }  // namespace
+
+Result<> remove_index_files(const std::filesystem::path& index_path) {
+  for (const std::string& path : {index_path.string() + "-wal", index_path.string()}) {
+    std::error_code error;
+    std::filesystem::remove(path, error);
+    if (error) return make_system_error(error.value(), fmt::format("cannot delete '{}'", path));
+  }
+  return {};
+}
 
 bool may_be_index_damage(const Error& error) {
   using enum ErrorCode;

@@ -17,6 +17,7 @@ Result<std::unique_ptr<ChunkIndex>> recover_index(const std::filesystem::path& i
 // The same, but it discards the index without opening it, which would verify only a part.
 Result<std::unique_ptr<ChunkIndex>> replace_index(const std::filesystem::path& index_path,
                                                   const SegmentDirectory& segments, DamageLog& log);
+Result<> remove_index_files(const std::filesystem::path& index_path);
 // Returns whether a step of the recovery may have failed because of a damaged index. SQLite reports
 // damage with almost any code, such as that of a read-only database.
 bool may_be_index_damage(const Error& error);

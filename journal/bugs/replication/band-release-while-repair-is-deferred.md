@@ -26,7 +26,7 @@ The data does not fit on the survivors, so copies are missing in every variant.
 
 **Fix:** `SpaceManager::have_neighbors_spare_space` is false while the view has a `kAwaited` node. It adds no state or timer.
 
-**Cost:** A full node releases up to 3 minutes later after a mass absence. A rolling restart that keeps over 10% of a section away defers the release for as long as it lasts; that case was not measured.
+**Cost:** A full node releases up to 3 minutes later after a mass absence. A rolling restart that keeps over 10% of a section away defers the release for as long as it lasts; that case was not measured. Such a restart is churn, and the deferral ends 3 minutes after the last departure, within the 10 of P3.
 Meanwhile the node still deletes optional copies and refuses quotes.
 
 **Tests:** `BandReleaseAmongFullNodes.DoesNotCascade`, unchanged.
