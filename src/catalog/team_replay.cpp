@@ -103,11 +103,20 @@ TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
 
 void TeamReplay::add_owner_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
   if (defer_entry(entry, wire::TEAM_ROLE_OWNER)) return;
-  if (const auto return_sequence = find_late_return(entry)) {
-    detach_version(address, std::move(entry), *return_sequence, true);
-  } else {
-    accept_entry(address, std::move(entry));
+  if (const auto return_sequence = find_late_return(entry))
+    return detach_version(address, std::move(entry), *return_sequence, true);
+  const std::optional<wire::CatalogEntry> base = find_base(entry);
+  const bool is_listing = !entry.is_forgotten() && !entry.link().empty();
+  if (const auto sequence = find_accepted_loss(entry);
+      sequence && base && base->link() != entry.link())
+    return detach_version(address, std::move(entry), *sequence, true);
+  if (is_listing && has_lost_name(entry)) {
+    if (!base) return add_upload(address, std::move(entry));
+    // The members have continued with the earlier name.
+    used_names_.insert(get_name_stem(entry.name()));
+    entry.set_name(base->name());
   }
+  accept_entry(address, std::move(entry));
 }
 
 // The entries between a version and its objection were written while that version counted.
@@ -147,9 +156,8 @@ void TeamReplay::collect_objections(const TeamEntries& entries) {
       if (const auto address = ChunkAddress::from_bytes(bytes))
         get_objection(item.absence.sequence()).absent_addresses.insert(*address);
     }
-    if (item.role == wire::TEAM_ROLE_WRITER) {
-      for (const ChunkAddress& address : item.addresses) sequences[address.to_bytes()] = sequence;
-    } else if (item.role == wire::TEAM_ROLE_OWNER && item.entry && item.entry->is_forgotten()) {
+    for (const ChunkAddress& address : item.addresses) sequences[address.to_bytes()] = sequence;
+    if (item.role == wire::TEAM_ROLE_OWNER && item.entry && item.entry->is_forgotten()) {
       const auto discarded = sequences.find(item.entry->lost_record_address());
       if (discarded == sequences.end()) continue;
       Objection& objection = get_objection(discarded->second);
@@ -191,12 +199,29 @@ std::optional<int64_t> TeamReplay::find_rival_return(const SequenceSets& sets,
   return returned->second;
 }
 
+std::optional<int64_t> TeamReplay::find_accepted_loss(const wire::CatalogEntry& entry) const {
+  const auto objection = objections_.find(static_cast<int64_t>(entry.revision()));
+  if (objection == objections_.end() || !objection->second.is_record_unread) return std::nullopt;
+  return objection->second.first_sequence;
+}
+
+bool TeamReplay::was_lost(const wire::CatalogEntry& entry) const {
+  return find_accepted_loss(entry) ||
+         return_sequences_.contains(static_cast<int64_t>(entry.revision()));
+}
+
 bool TeamReplay::has_lost_name(const wire::CatalogEntry& entry) const {
-  const auto sequence = static_cast<int64_t>(entry.revision());
-  if (const auto objection = objections_.find(sequence);
-      objection != objections_.end() && objection->second.is_record_unread)
-    return true;
-  return find_rival_return(name_sequences_, get_name_stem(entry.name()), sequence).has_value();
+  return find_accepted_loss(entry) ||
+         find_rival_return(name_sequences_, get_name_stem(entry.name()),
+                           static_cast<int64_t>(entry.revision()));
+}
+
+std::string TeamReplay::choose_inherited_name(const wire::CatalogEntry& upload,
+                                              const wire::CatalogEntry& entry) {
+  if (!provisional_links_.contains(upload.link()) || was_lost(entry) ||
+      entry.name() == upload.name())
+    return upload.name();
+  return choose_free_name(entry.name());
 }
 
 void TeamReplay::detach_version(const ChunkAddress& address, wire::CatalogEntry entry,
@@ -251,6 +276,9 @@ bool TeamReplay::defer_entry(const wire::CatalogEntry& entry, wire::TeamRole rol
 
 void TeamReplay::accept_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
   std::set<std::string>& links = links_[fold_name(entry.name())];
+  const bool is_provisional =
+      provisional_links_.erase(entry.link()) + provisional_links_.erase(entry.replaced_link()) > 0;
+  if (is_provisional && was_lost(entry)) provisional_links_.insert(entry.link());
   links.erase(entry.replaced_link());
   links.insert(entry.link());
   bypassed_links_.erase(entry.link());
@@ -303,22 +331,31 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
   std::optional<wire::CatalogEntry> base = find_base(entry);
   if (const Result<> unlisted = check_unlisted(entry); !unlisted) {
     // A record that has returned after a restore has listed or replaced the link. If the content
-    // is still there, this entry adds nothing.
-    if (!index.has_removal_before(entry.link(), entry.revision()))
-      return has_base ? Result<>() : unlisted;
+    // is still there, this entry adds nothing but its name.
+    if (!index.has_removal_before(entry.link(), entry.revision())) {
+      wire::CatalogEntry upload = index.find_link(entry.link()).value();
+      if (!provisional_links_.contains(upload.link())) return has_base ? Result<>() : unlisted;
+      upload.set_name(choose_inherited_name(upload, entry));
+      upload.set_revision(entry.revision());
+      upload.set_marked_revision(entry.revision());
+      upload.set_amendment_revision(entry.revision());
+      accept_entry(address, std::move(upload));
+      return {};
+    }
     base.reset();
   }
   const bool is_amendment = base && base->link() == entry.link();
   // Such a record may also have changed the name of the base.
-  if (is_amendment && !used_names_.contains(get_name_stem(entry.name())))
+  if (is_amendment && !used_names_.contains(get_name_stem(entry.name())) &&
+      !provisional_links_.contains(entry.link()))
     return refuse_action("renaming an upload");
   attribute_verdict(entry, base);
   entry.set_amendment_revision(is_amendment ? entry.revision() : 0);
   if (!base) {
-    add_writer_upload(address, std::move(entry));
+    add_upload(address, std::move(entry));
     return {};
   }
-  entry.set_name(base->name());
+  entry.set_name(choose_inherited_name(*base, entry));
   if (!is_amendment) return add_writer_version(address, std::move(entry));
   entry.clear_replaced_link();
   accept_entry(address, std::move(entry));
@@ -327,9 +364,11 @@ Result<> TeamReplay::add_writer_entry(const ChunkAddress& address, wire::Catalog
 
 // An addition to a version whose record is lost also becomes an upload of its own. A repeated name
 // would make that of the earlier upload ambiguous.
-void TeamReplay::add_writer_upload(const ChunkAddress& address, wire::CatalogEntry entry) {
+void TeamReplay::add_upload(const ChunkAddress& address, wire::CatalogEntry entry) {
   entry.clear_replaced_link();
-  entry.set_name(choose_free_name(entry.name() + (has_lost_name(entry) ? " (detached)" : "")));
+  const bool is_provisional = has_lost_name(entry);
+  entry.set_name(choose_free_name(entry.name() + (is_provisional ? " (detached)" : "")));
+  if (is_provisional) provisional_links_.insert(entry.link());
   // A deferred record may free or take a name, and so change the number.
   if (!index.check_name_decided(entry.name(), false)) index.mark_undecided(entry.link());
   accept_entry(address, std::move(entry));

@@ -97,9 +97,14 @@ class TeamReplay {
   // The same for record `sequence`, if `sets` has a later one for `key`.
   std::optional<int64_t> find_rival_return(const SequenceSets& sets, const std::string& key,
                                            int64_t sequence) const;
-  // Returns whether a later record may have taken the name of the new upload `entry`, which was
-  // lost.
+  // Returns the sequence at which an owner has accepted that the record of `entry` is lost.
+  std::optional<int64_t> find_accepted_loss(const wire::CatalogEntry& entry) const;
+  bool was_lost(const wire::CatalogEntry& entry) const;
+  // Returns whether `entry` was lost, and a later record may have taken its name.
   bool has_lost_name(const wire::CatalogEntry& entry) const;
+  // Returns the name of `upload` after a writer's `entry` has repeated or continued it.
+  std::string choose_inherited_name(const wire::CatalogEntry& upload,
+                                    const wire::CatalogEntry& entry);
   // The project continues without `entry`, which is listed by itself from `sequence` on. `was_lost`
   // tells whether the members have continued without its record.
   void detach_version(const ChunkAddress& address, wire::CatalogEntry entry, int64_t sequence,
@@ -114,7 +119,8 @@ class TeamReplay {
   std::optional<wire::CatalogEntry> find_base(const wire::CatalogEntry& entry) const;
   // Fails if the link of `entry` is one of another upload than its base.
   Result<> check_unlisted(const wire::CatalogEntry& entry) const;
-  void add_writer_upload(const ChunkAddress& address, wire::CatalogEntry entry);
+  // For a writer's new upload, and an owner's whose name is lost.
+  void add_upload(const ChunkAddress& address, wire::CatalogEntry entry);
   Result<> add_writer_version(const ChunkAddress& address, wire::CatalogEntry entry);
   // Returns nullopt while the replacement in `entry` is undecided.
   std::optional<bool> evaluate_replacement(const ChunkAddress& address,
@@ -135,6 +141,9 @@ class TeamReplay {
   // By the link of each of those: the link that it was to replace.
   std::map<std::string, Bypass> bypassed_links_;
   std::set<std::string> detached_links_;  // Listed by list_detached_entry, and unchanged since.
+  // The uploads that only lost records list. The first other record of one has listed it in their
+  // absence, and so gives it its name.
+  std::set<std::string> provisional_links_;
   std::set<ChunkAddress> detached_addresses_;
   std::map<int64_t, int64_t> return_sequences_;  // By the sequence of the returned record.
   SequenceSets replacement_sequences_;           // By replaced link.

@@ -129,8 +129,31 @@ class TeamModelTest : public TeamTest, public testing::WithParamInterface<uint64
     backup_ = ledger::copy_database(cluster.get_database());
   }
 
+  // Only the homes then have the records since the backup.
+  void erase_recent_records() {
+    history_ += " without the records on the nodes";
+    const auto read_addresses = [](Database& database) {
+      std::set<ChunkAddress> addresses;
+      const auto read = [&](sql::Connection& connection) -> Result<> {
+        ASSIGN_OR_RETURN(const auto rows,
+                         connection.query_rows("SELECT address FROM catalog_records"));
+        for (const sql::Row& row : rows) addresses.insert(row[0].get_id<ChunkAddress>());
+        return {};
+      };
+      database.run_transaction(sql::Access::kRead, read).value();
+      return addresses;
+    };
+    world.run_for(1min);
+    const std::set<ChunkAddress> kept_addresses = read_addresses(*backup_);
+    for (const ChunkAddress& address : read_addresses(cluster.get_database())) {
+      if (kept_addresses.contains(address)) continue;
+      for (sim::NodeHost& node : cluster.nodes) node.get_replicas().erase(address);
+    }
+  }
+
   void restore_without_log() {
     history_ += "; restore";
+    if (choose_index(3) == 0) erase_recent_records();
     restore_ledger(*backup_, true);
     // The ledger scans the nodes.
     world.run_for(1min);

@@ -17,8 +17,10 @@ class TeamRecoveryTest : public ChangedClientTest {
 
   void create_backup() { backup = ledger::copy_database(cluster.get_database()); }
 
-  // After `change`, only the home of `author` has its record.
-  void hide_record(Member& author, const std::function<void()>& change) {
+  // After `change`, only the home of `author` has its record. With `is_loss_accepted`, the ledger
+  // has its address, and `colleague` accepts its loss.
+  void hide_record(Member& author, const std::function<void()>& change,
+                   bool is_loss_accepted = false) {
     const auto list_addresses = [&] {
       return author.get_team().get_catalog().get_index().get_decrypted_addresses();
     };
@@ -27,11 +29,16 @@ class TeamRecoveryTest : public ChangedClientTest {
     create_backup();
     change();
     world.run_for(1min);
+    if (is_loss_accepted) {
+      restore_ledger(*backup, true);
+      world.run_for(1min);
+    }
     for (const ChunkAddress& address : list_addresses()) {
       if (known_addresses.contains(address)) continue;
       for (sim::NodeHost& node : cluster.nodes) node.get_replicas().erase(address);
     }
-    restore_ledger(*backup, true);
+    if (!is_loss_accepted) return restore_ledger(*backup, true);
+    ASSERT_GT(accept_losses(colleague).lost_record_count, 0);
   }
 
   void unfreeze_team() {
@@ -128,6 +135,71 @@ TEST_F(TeamRecoveryTest, ReturnedUploadTakesNoNameFromLaterOne) {
   ASSERT_TRUE(is_success(put_card(reader, write_card("C001", 3), "Untitled")));
   EXPECT_THAT(list_cards(writer),
               ElementsAre("Film/A001", "Untitled (detached)/B001", "Untitled/C001"));
+}
+
+// The parameters tell whether the lost records are an owner's, and whether their loss is accepted.
+class ReturnedNameTest : public TeamRecoveryTest,
+                         public testing::WithParamInterface<std::tuple<bool, bool>> {
+ protected:
+  ReturnedNameTest() { admit_member(reader, wire::TEAM_ROLE_WRITER); }
+
+  void hide_cards(const std::vector<std::string>& cards, const std::string& project) {
+    const auto put_cards = [&] {
+      for (const std::string& card : cards) put_card(author, card, project).value();
+    };
+    hide_record(author, put_cards, std::get<1>(GetParam()));
+  }
+
+  // Returns the cards that `name` has once the records have returned.
+  std::set<std::string> list_cards_after_return(const std::string& name) {
+    EXPECT_TRUE(is_success(run_as(author.get_team(), &Account::repair_all_uploads, false,
+                                  UploadObserver<UploadRepair>())
+                               .result));
+    std::set<std::string> cards = list_cards(reader);
+    EXPECT_THAT(cards, testing::Contains(testing::EndsWith("/B001")));
+    std::erase_if(cards, [&](const std::string& card) { return !card.starts_with(name + "/"); });
+    return cards;
+  }
+
+  Member& author = std::get<0>(GetParam()) ? owner : writer;
+  std::string lost_card = write_card("B001", 2);
+  std::string later_card = write_card("C001", 3);
+};
+INSTANTIATE_TEST_SUITE_P(Losses, ReturnedNameTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(ReturnedNameTest, LaterUploadKeepsName) {
+  hide_cards({lost_card}, "Movie");
+  ASSERT_TRUE(is_success(put_card(reader, later_card, "Movie")));
+  EXPECT_THAT(list_cards_after_return("Movie"), ElementsAre("Movie/C001"));
+}
+
+TEST_P(ReturnedNameTest, LaterVersionKeepsName) {
+  hide_cards({lost_card}, "Film");
+  ASSERT_TRUE(is_success(put_card(reader, later_card)));
+  EXPECT_THAT(list_cards_after_return("Film"), ElementsAre("Film/A001", "Film/C001"));
+}
+
+TEST_P(ReturnedNameTest, UploadThatIsSavedAgainAndContinuedKeepsName) {
+  hide_cards({lost_card}, "Movie");
+  for (const std::string& card : {lost_card, later_card})
+    ASSERT_TRUE(is_success(put_card(reader, card, "Movie")));
+  EXPECT_THAT(list_cards_after_return("Movie"), ElementsAre("Movie/B001", "Movie/C001"));
+}
+
+TEST_P(ReturnedNameTest, UploadThatIsSavedAgainKeepsNameWhenItsSuccessorReturns) {
+  hide_cards({lost_card, later_card}, "Movie");
+  ASSERT_TRUE(is_success(put_card(reader, lost_card, "Movie")));
+  EXPECT_THAT(list_cards_after_return("Movie"), testing::Contains("Movie/B001"));
+}
+
+TEST_P(ReturnedNameTest, ReturnedRenameTakesNoLaterName) {
+  hide_record(
+      owner, [&] { run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie").value(); },
+      std::get<1>(GetParam()));
+  ASSERT_TRUE(is_success(put_card(reader, lost_card, "Movie")));
+  list_files(owner);
+  EXPECT_THAT(list_cards_after_return("Movie"), ElementsAre("Movie/B001"));
 }
 
 TEST_F(TeamRecoveryTest, UnfreezeAdmitsNoRemovedOwner) {
