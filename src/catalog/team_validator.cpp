@@ -10,6 +10,7 @@ namespace larkspur {
 namespace {
 
 constexpr size_t kMaxConcurrentComparisonCount = 16;
+constexpr Duration kConfirmationTimeout = 5s;
 constexpr size_t kCachedChunkCount = 2 * kMaxConcurrentComparisonCount;
 
 // The chunks of all comparisons. Unlike a Job, it does not wait for minutes for one that a writer
@@ -26,12 +27,16 @@ class ManifestFetcher {
     Result<Payload> chunk =
         co_await cache_.read_value(address, job_.get_client().fetch_chunk(address, may_retry));
     failure_count_ = chunk ? 0 : failure_count_ + 1;
+    if (chunk) fetched_addresses_.insert(address);
     if (!chunk && chunk.error().code == ErrorCode::kNetworkUnreachable) outage_ = chunk.error();
     co_return chunk;
   }
 
+  const std::set<ChunkAddress>& get_fetched_addresses() const { return fetched_addresses_; }
+
  private:
   Job& job_;
+  std::set<ChunkAddress> fetched_addresses_;
   ResultCache<ChunkAddress, Payload> cache_;
   size_t failure_count_ = 0;  // Since the last success.
   std::optional<Error> outage_;
@@ -91,6 +96,18 @@ Result<ExtensionResults> read_results(const std::vector<Replacement>& replacemen
     if (value) results[replacement] = {*value != 0};
   }
   return results;
+}
+
+// The ledger attests no chunk as absent once it has seen a copy. If this fails, its next census
+// looks for them.
+Task<Result<>> confirm_manifest(Job& job, std::set<ChunkAddress> addresses) {
+  while (!addresses.empty()) {
+    wire::AttestAbsenceRequest request;
+    while (!addresses.empty() && request.absence().addresses_size() < kMaxAbsentChunkCount)
+      request.mutable_absence()->add_addresses(addresses.extract(addresses.begin()).value().to_bytes());
+    CO_RETURN_IF_ERROR(co_await job.get_session().get_ledger().call(request, kConfirmationTimeout));
+  }
+  co_return {};
 }
 
 // Returns the records and chunks whose loss an owner has accepted.
@@ -190,6 +207,7 @@ Task<Result<>> TeamValidator::check_writer_entry(Job& job, wire::CatalogEntry en
       co_return make_error(ErrorCode::kUnavailable,
                            "no node supplies the project's new manifest; the same command resumes");
     }
+    std::ignore = co_await confirm_manifest(job, round.fetcher.get_fetched_addresses());
   }
   TeamReplay replay(job.get_secret(), decryption_.get_entries(), results_);
   CO_RETURN_IF_ERROR(replay.add_new_writer_entry(entry));

@@ -1,8 +1,10 @@
 #include "ledger/absence_check.hpp"
 
 #include "core/async.hpp"
+#include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/node_scan.hpp"
 #include "ledger/accounting/payments.hpp"
+#include "ledger/copy_counter.hpp"
 #include "rpc/possession.hpp"
 
 namespace larkspur::ledger {
@@ -47,6 +49,28 @@ Result<std::optional<std::set<NodeId>>> list_possible_holders(sql::Connection& c
 }
 
 }  // namespace
+
+Task<Result<>> confirm_team_chunks(const Context& context, SnapshotPtr snapshot, AccountId team,
+                                   std::vector<ChunkAddress> addresses) {
+  CO_ASSIGN_OR_RETURN(const auto payments,
+                      co_await context.read_database(accounting::find_payments, addresses));
+  addresses.clear();
+  for (const auto& [address, payment] : payments) {
+    if (payment.payer == team && payment.unconfirmed_journal_id != 0) addresses.push_back(address);
+  }
+  if (!snapshot || addresses.empty()) co_return {};
+  const std::vector<size_t> counts = co_await count_copies(context, snapshot, addresses, {});
+  std::vector<accounting::UnconfirmedPayment> stored;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (counts[index] == 0) continue;
+    // A member's report may move the row meanwhile.
+    for (const int64_t journal_id :
+         std::set{payments.at(addresses[index]).unconfirmed_journal_id, accounting::kReportedJournalId})
+      stored.push_back({journal_id, addresses[index]});
+  }
+  if (stored.empty()) co_return {};
+  co_return co_await context.write_expiring(accounting::confirm_payments, std::move(stored));
+}
 
 Task<bool> is_chunk_absent(const Context& context, SnapshotPtr snapshot, RequiredChunk chunk) {
   const NetworkParameters& parameters = context.get_parameters();

@@ -12,6 +12,10 @@ struct RequiredChunk {
   int64_t record_unix_time_s = 0;
 };
 
+// Does at once for the payments of `team` for `addresses` what the next census would do.
+Task<Result<>> confirm_team_chunks(const Context& context, SnapshotPtr snapshot, AccountId team,
+                                   std::vector<ChunkAddress> addresses);
+
 // Returns whether `chunk` was not saved at the time of its record: the team has not paid for it, or
 // the ledger has never seen a copy, and fewer than a majority of a group can have one unnoticed. A
 // saved chunk has the receipts of a majority, so an outage of its holders gives false. So does a

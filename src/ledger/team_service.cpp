@@ -56,8 +56,19 @@ Task<Result<wire::AttestAbsenceResponse>> TeamService::attest_absence(
     co_return make_error(ErrorCode::kInvalidArgument, "the request has {} addresses, more than {}",
                          claim.addresses_size(), kMaxAbsentChunkCount);
   }
-  CO_RETURN_IF_ERROR(absence_checks_.admit_request(incoming.peer_endpoint.address));
+  std::vector<ChunkAddress> addresses;
+  for (const std::string& bytes : claim.addresses()) {
+    CO_ASSIGN_OR_RETURN(addresses.emplace_back(), parse_id<ChunkAddress>(bytes, "addresses"));
+  }
   const auto credential = accounting::Credential::from_request(incoming.peer_key, request);
+  if (claim.sequence() == 0 && !credential.team.empty()) {
+    CO_ASSIGN_OR_RETURN(const accounting::Actor actor,
+                        co_await context_.read_database(accounting::resolve_actor, credential));
+    CO_RETURN_IF_ERROR(co_await confirm_team_chunks(context_, census_.get_snapshot(), actor.account,
+                                                    std::move(addresses)));
+    co_return wire::AttestAbsenceResponse();
+  }
+  CO_RETURN_IF_ERROR(absence_checks_.admit_request(incoming.peer_endpoint.address));
   const int64_t unix_time_s = context_.get_unix_seconds();
   CO_ASSIGN_OR_RETURN(const std::chrono::seconds age,
                       co_await context_.read_database(accounting::get_record_age, credential,
@@ -66,8 +77,8 @@ Task<Result<wire::AttestAbsenceResponse>> TeamService::attest_absence(
   if (age < 0s) co_return wire::AttestAbsenceResponse();
   std::vector<Task<bool>> checks;
   CO_ASSIGN_OR_RETURN(const auto team_key, parse_id<PublicKey>(request.team(), "team"));
-  for (const std::string& bytes : claim.addresses()) {
-    CO_ASSIGN_OR_RETURN(const auto address, parse_id<ChunkAddress>(bytes, "addresses"));
+  checks.reserve(addresses.size());
+  for (const ChunkAddress& address : addresses) {
     checks.push_back(is_chunk_absent(context_, census_.get_snapshot(),
                                      {{team_key}, address, unix_time_s - age.count()}));
   }

@@ -312,6 +312,20 @@ TEST_F(TeamForgeryTest, VersionThatLedgerHasSeenIsNotDetached) {
             "unavailable");
 }
 
+TEST_F(TeamForgeryTest, LedgerSeesManifestBeforeItsRecord) {
+  // The census is idle.
+  world.run_for(5min);
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const wire::CatalogEntry entry = fetch_entry(colleague.get_team());
+  const ChunkAddress address = Link::from_text(entry.link()).value().record.chunk.address;
+  const auto check_payment = [&](sql::Connection& connection) -> Result<> {
+    ASSIGN_OR_RETURN(const auto payments, accounting::find_payments(connection, {&address, 1}));
+    EXPECT_EQ(payments.at(address).unconfirmed_journal_id, 0);
+    return {};
+  };
+  cluster.get_database().run_transaction(sql::Access::kRead, check_payment).value();
+}
+
 TEST_F(TeamForgeryTest, ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline) {
   cluster.add_nodes(8);
   world.run_for(20min);

@@ -16,7 +16,10 @@ append: a writer would pose as a client of 0.4.0.
 **Cost:** The census asks the nodes once about each chunk of a team. A manifest that was saved and then lost needs an owner's `repair --all --accept-lost-records`. So does a withheld one while three nodes
 of its section have been offline since within 10 minutes of its record.
 
-**Remains:** Five of seven holders that were online only between two censuses are unknown to the ledger.
+**Second fix:** An independent tester (a model) made all copies unreadable before the next census. The nodes unlisted and then denied them (`test_unreadable_segments_detach_no_version`). A writer now has the ledger
+look for the chunks that its own comparison has read before it appends the record, which costs a request and a logged write (`LedgerSeesManifestBeforeItsRecord`).
+
+**Remains:** That gap before the next census stays for a writer of 0.4.0, and if that request fails.
 
 **Tests:** `TeamForgeryTest.VersionThatLedgerHasSeenIsNotDetached`, `ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline`, `WithheldManifestIsDecidedAfterRestartOfLedger`,
 `ManifestThatIsPaidAndReportedButWithheldIsDecidedAfterRestart`.
