@@ -1,5 +1,6 @@
 #include "archive/tree_update.hpp"
 
+#include "archive/parity_audit.hpp"
 #include "archive/same_content.hpp"
 #include "core/async.hpp"
 #include "core/hash.hpp"
@@ -12,14 +13,22 @@ constexpr size_t kConcurrentReadCount = 4;
 // Each holds a chunk in memory for a few round trips.
 constexpr size_t kConcurrentConfirmationCount = 64;
 
-// Covers all that determines the bytes of `file`.
-uint64_t compute_audit_id(const CipherKey& audit_key, const Entry& file) {
+std::string describe_slice(const Slice& slice) {
+  return fmt::format(" {} {} {} {} {} ({})", slice.chunk.address.to_hex(), slice.chunk.variant,
+                     slice.offset, slice.length, slice.key.to_hex(),
+                     slice.stripe ? describe_slice(*slice.stripe) : "");
+}
+
+// Covers all that determines the bytes and the parity of `file`.
+Digest compute_storage_digest(const Entry& file) {
   std::string text = std::to_string(file.height);
-  for (const auto& [slice, totals, first_name] : file.spans) {
-    text += fmt::format(" {} {} {} {} {} {}", slice.chunk.address.to_hex(), slice.chunk.variant,
-                        slice.offset, slice.length, slice.key.to_hex(), totals.size);
-  }
-  return compute_hmac(audit_key.get_view(), text).get_prefix();
+  for (const Span& span : file.spans)
+    text += describe_slice(span.slice) + std::to_string(span.totals.size);
+  return compute_sha256({"with parity ", text});
+}
+
+uint64_t compute_audit_id(const CipherKey& audit_key, const Entry& file) {
+  return compute_hmac(audit_key.get_view(), compute_storage_digest(file).get_view()).get_prefix();
 }
 
 // Collects the receipts of chunks that local files reproduce. It sends only one that is paid but
@@ -70,8 +79,27 @@ class AbsenceSearch {
         on_progress_(std::move(on_progress)),
         known_(known) {}
 
+  // The verdict of a stripe follows those of its files, so a failure repeats the search.
   Task<Result<PathSelection>> list_absent_paths(Entry root, const SourceSnapshot& source,
                                                 StoredNames& names) {
+    for (const size_t id_count = known_.new_ids.size();; on_progress_ = [](uint64_t /*size*/) {}) {
+      StoredNames found_names = names;
+      Result<PathSelection> absent = co_await search_tree(root, source, found_names);
+      Result<bool> is_valid = false;
+      if (absent) is_valid = co_await parity_.finish_stripes();
+      if (is_valid.value_or(false)) {
+        names = std::move(found_names);
+        co_return absent;
+      }
+      if (known_.audit_key) known_.new_ids.resize(id_count);
+      CO_RETURN_IF_ERROR(absent);
+      CO_RETURN_IF_ERROR(is_valid);
+    }
+  }
+
+ private:
+  Task<Result<PathSelection>> search_tree(Entry root, const SourceSnapshot& source,
+                                          StoredNames& names) {
     PathSelection absent;
     // The stored counterparts of the current entry and of the directories above it.
     std::vector<std::optional<Entry>> counterparts{std::move(root)};
@@ -98,7 +126,6 @@ class AbsenceSearch {
     }
   }
 
- private:
   // A file counts once, also if it is compared with several.
   void report_progress(uint64_t size) {
     size = std::min(size, unreported_size_);
@@ -147,9 +174,9 @@ class AbsenceSearch {
   }
 
   // The key of a piece is a keyed hash of its content. With `confirmations`, the piece's chunk must
-  // also have that content.
+  // also have that content, and `stored_chunk` gets it if the piece is all of it.
   Task<Result<bool>> compare_piece(const SourceEntry& local, Leaf piece,
-                                   ChunkConfirmations* confirmations) {
+                                   ChunkConfirmations* confirmations, Payload& stored_chunk) {
     auto read_if_equal = [local, piece, key = piece_key_]() -> Result<std::optional<Payload>> {
       PayloadBuffer buffer(piece.span.slice.length);
       RETURN_IF_ERROR(read_source_range(local, piece.offset, buffer.get_span()));
@@ -161,26 +188,47 @@ class AbsenceSearch {
                         co_await run_offloaded(reader_.get_loop(), WorkKind::kBlockingIo,
                                                std::move(read_if_equal)));
     if (!bytes || confirmations == nullptr) co_return bytes.has_value();
-    co_return co_await reader_.compare_piece(
-        piece.span.slice, *std::move(bytes),
-        std::bind_front(&ChunkConfirmations::start_confirmation, confirmations));
+    const auto confirm_chunk = [&](ChunkAddress address, Payload chunk) {
+      stored_chunk = chunk;
+      return confirmations->start_confirmation(address, std::move(chunk));
+    };
+    co_return co_await reader_.compare_piece(piece.span.slice, *std::move(bytes), confirm_chunk);
+  }
+
+  Task<Result<bool>> audit_parity(const Entry& stored,
+                                  std::deque<std::pair<Slice, Payload>> chunks) {
+    for (const auto& [piece, chunk] : chunks) {
+      const Result<bool> result = co_await parity_.add_piece(piece, chunk);
+      if (result.value_or(false)) continue;
+      known_.rejected_files.insert(compute_storage_digest(stored));
+      co_return result;
+    }
+    co_return true;
   }
 
   Task<Result<bool>> compare_file(const SourceEntry& local, const Entry& stored, bool needs_audit) {
     ChunkConfirmations confirmations(reader_);
     for (LeafCursor pieces(reader_, stored); !confirmations.has_failed();) {
       std::vector<Task<Result<bool>>> comparisons;
+      std::deque<std::pair<Slice, Payload>> chunks;
       uint64_t size = 0;
       while (comparisons.size() < kConcurrentReadCount) {
         CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
         if (!piece) break;
         size += piece->span.slice.length;
-        comparisons.push_back(compare_piece(local, *piece, needs_audit ? &confirmations : nullptr));
+        comparisons.push_back(
+            compare_piece(local, *piece, needs_audit ? &confirmations : nullptr,
+                          chunks.emplace_back(piece->span.slice, Payload()).second));
       }
       if (comparisons.empty()) break;
       for (const Result<bool>& is_equal :
            co_await gather(reader_.get_loop(), std::move(comparisons))) {
         if (!is_equal || !*is_equal) co_return is_equal;
+      }
+      if (needs_audit && known_.audit_key) {
+        CO_ASSIGN_OR_RETURN(const bool has_parity,
+                            co_await audit_parity(stored, std::move(chunks)));
+        if (!has_parity) co_return false;
       }
       report_progress(size);
     }
@@ -193,6 +241,7 @@ class AbsenceSearch {
   CipherKey piece_key_;
   ProgressCallback on_progress_;
   KnownComparisons& known_;
+  ParityAudit parity_{reader_};
   // Nodes that cannot confirm a chunk do not show that the stored file is unreadable.
   bool has_failed_audit_ = false;
   uint64_t unreported_size_ = 0;  // Of the current file.
@@ -213,6 +262,11 @@ Task<Result<bool>> merge_entry(ArchiveReader& reader, ChangedEntry& directory, c
       directory.added_size += entry.get_totals().size;
       co_return true;
     }
+  }
+  if (child.entry.metadata.type == EntryType::kFile &&
+      context.rejected_files.contains(compute_storage_digest(child.entry))) {
+    if (is_new) directory.children.erase(position);
+    co_return false;
   }
   bool is_merged = may_be_equal(child.entry, entry.metadata, entry.get_totals().size);
   if (is_merged && entry.metadata.type == EntryType::kDirectory) {

@@ -5,6 +5,7 @@
 #include "archive/manifest_writer.hpp"
 #include "archive/reader.hpp"
 #include "archive/source.hpp"
+#include "core/hash.hpp"
 
 // Adding to a stored directory those entries of a source that it lacks. No content is lost: an
 // entry whose name has other content becomes "NAME (2)", and is found there again.
@@ -23,17 +24,22 @@ Task<Result<std::optional<Entry>>> find_exact_child(ArchiveReader& reader, const
 using StoredNames = std::map<std::string, std::string>;
 std::string get_stored_path(const StoredNames& names, std::string_view source_path);
 
+// Identifies the stored files that have a source's bytes, but no valid parity.
+using RejectedFiles = std::set<Digest>;
+
 // Each id stands for a version of a local file, and a stored file that was found to equal it.
 struct KnownComparisons {
   std::unordered_set<uint64_t> ids;
   std::vector<uint64_t> new_ids{};
   // Present if others can write the directory, whose manifest then proves nothing. A stored file
-  // counts only after an audit, which shows that its chunks are saved and have the local bytes.
-  // `ids` then also has those of the audited files, under this key, which the others lack.
+  // counts only after an audit, which shows that its chunks are saved and have the local bytes and
+  // valid parity. `ids` then also has those of the audited files, under this key, which the others
+  // lack.
   std::optional<CipherKey> audit_key{};
   bool is_damage_suspected = false;  // Each stored file gets an audit, whatever `ids` has.
   // Gets the data chunks of the files that have counted as saved without an audit.
   std::set<ChunkAddress> unaudited_addresses{};
+  RejectedFiles rejected_files{};  // Gets those that an audit has found.
 };
 
 // Compares the content of `source` with that of `directory`, and returns the entries that it lacks.
@@ -58,6 +64,7 @@ struct MergeContext {
   StoredNames& names;  // Gets those of the added entries.
   // Returns whether the file `added` at `path` has all that `stored` has, and so replaces it.
   std::function<Task<Result<bool>>(std::string path, Entry stored, Entry added)> is_extension;
+  RejectedFiles rejected_files{};  // An equal addition gets a number beside one of them.
 };
 
 // Adds to `directory` those entries below the stored directory `additions` that it lacks.

@@ -104,7 +104,8 @@ Task<Result<>> confirm_manifest(Job& job, std::set<ChunkAddress> addresses) {
   while (!addresses.empty()) {
     wire::AttestAbsenceRequest request;
     while (!addresses.empty() && request.absence().addresses_size() < kMaxAbsentChunkCount)
-      request.mutable_absence()->add_addresses(addresses.extract(addresses.begin()).value().to_bytes());
+      request.mutable_absence()->add_addresses(
+          addresses.extract(addresses.begin()).value().to_bytes());
     CO_RETURN_IF_ERROR(co_await job.get_session().get_ledger().call(request, kConfirmationTimeout));
   }
   co_return {};

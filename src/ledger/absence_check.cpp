@@ -64,8 +64,8 @@ Task<Result<>> confirm_team_chunks(const Context& context, SnapshotPtr snapshot,
   for (size_t index = 0; index < addresses.size(); ++index) {
     if (counts[index] == 0) continue;
     // A member's report may move the row meanwhile.
-    for (const int64_t journal_id :
-         std::set{payments.at(addresses[index]).unconfirmed_journal_id, accounting::kReportedJournalId})
+    for (const int64_t journal_id : std::set{payments.at(addresses[index]).unconfirmed_journal_id,
+                                             accounting::kReportedJournalId})
       stored.push_back({journal_id, addresses[index]});
   }
   if (stored.empty()) co_return {};

@@ -352,7 +352,46 @@ TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasOmitted) {
   publish_file("B001", file);
   const uint64_t added_count = update_card(write_card("B001", 2, kMiB));
   ASSERT_TRUE(read_file("Film/B001/CLIPS/clip.mov") == content);
-  EXPECT_KNOWN_BUG(added_count == 1);
+  EXPECT_EQ(added_count, 1);
+  EXPECT_TRUE(read_file("Film/B001/CLIPS/clip (2).mov") == content);
+  EXPECT_EQ(update_card(drive.get_path() / "B001"), 0);
+}
+
+TEST_F(TeamForgeryTest, PlainPutAddsParityThatWriterHasOmitted) {
+  const std::string card = write_card("B001", 2, kMiB);
+  ASSERT_TRUE(is_success(put_card(writer, card, "Trailer")));
+  const auto job = writer.get_team().create_job();
+  Entry file =
+      world.run_task(writer.get_team().open_location(*job, "Trailer/B001/CLIPS/clip.mov")).value();
+  file.spans[0].slice.stripe = nullptr;
+  publish_file("B001", file);
+  // The directories get the mode of those that write_version makes.
+  for (const std::string& path : {card, card + "/CLIPS"})
+    std::filesystem::permissions(path, std::filesystem::perms{0755});
+  ASSERT_TRUE(is_success(put_card(colleague, card)));
+  EXPECT_KNOWN_BUG(list_cards(reader).contains("Film/B001 (2)"));
+}
+
+TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasForged) {
+  const std::string card = write_card("B001", 2, 2 * kMiB + 1000);
+  ASSERT_TRUE(is_success(put_card(writer, card, "Trailer")));
+  const auto job = writer.get_team().create_job();
+  const Entry honest_file =
+      world.run_task(writer.get_team().open_location(*job, "Trailer/B001/CLIPS/clip.mov")).value();
+  const Slice block = *honest_file.spans[0].slice.stripe;
+  Stripe stripe = world.run_task(job->get_reader().get_chunk_loader().read_stripe(block)).value();
+  stripe.members.back().chunk = save_chunk(Payload::copy_from(std::string(kMiB, 'x')));
+  const EncryptedBlock encrypted = encrypt_stripe_block(get_archive_key(), stripe);
+  const Slice forged_block{.chunk = save_chunk(Payload::copy_from(encrypted.bytes)),
+                           .length = static_cast<uint32_t>(encrypted.bytes.size()),
+                           .key = encrypted.key};
+  Entry file = honest_file;
+  for (Span& span : file.spans) span.slice.stripe = std::make_shared<Slice>(forged_block);
+  publish_file("B001", file);
+  publish_file("C001", honest_file);
+  EXPECT_EQ(update_card(card), 1);
+  EXPECT_EQ(update_card(card), 0);
+  EXPECT_EQ(update_card(write_card("C001", 2, 2 * kMiB + 1000)), 0);
 }
 
 TEST_F(TeamForgeryTest, VersionThatOwnerDetachesInOutageStaysListed) {

@@ -270,7 +270,8 @@ Task<Result<LinkPath>> UploadDestination::write_addition(const GraftPoint& point
       const auto merge,
       co_await point.merge_entries(
           source.context, root,
-          {*stored_names_, std::bind_front(is_longer_chain, std::ref(job_.get_reader()))}));
+          {*stored_names_, std::bind_front(is_longer_chain, std::ref(job_.get_reader())),
+           rejected_files_}));
   added_size = merge.added_size;
   co_return merge.location;
 }

@@ -37,6 +37,7 @@ class UploadDestination {
   bool is_update() const { return stored_names_.has_value(); }
   // Requires is_update. add_source adds the names of its additions.
   StoredNames& get_stored_names() { return *stored_names_; }
+  void set_rejected_files(RejectedFiles files) { rejected_files_ = std::move(files); }
   // Returns nullopt without a project.
   Task<Result<std::optional<GraftPoint>>> open_directory();
 
@@ -78,6 +79,7 @@ class UploadDestination {
   std::string directory_path_;
   bool renames_upload_;
   std::optional<StoredNames> stored_names_;
+  RejectedFiles rejected_files_;
   std::optional<Entry> compared_directory_;  // What open_directory has first found for an update.
 };
 

@@ -68,6 +68,7 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
         job.get_reader(), directory, *source.additions, job.get_secret().derive_archive_key(),
         job.get_progress().get_callback(), known, names);
     record_comparisons(job.get_state(), source_id, std::exchange(known.new_ids, {}));
+    destination.set_rejected_files(known.rejected_files);
     if (!additions || known.is_damage_suspected) co_return additions;
     if (co_await are_chunks_claimed(job, known.unaudited_addresses)) co_return additions;
   }
