@@ -79,3 +79,15 @@ All 10,000 seeds ran at `055090bb`. Five failed, and each replays. Only the firs
 | 2390, 8511 | `random-parameters`, `restarted-relays` | An upload sends a copy to a node that is neither member nor standby |
 | 8894 | `random-parameters` | An undialable, nearly full node with 15 active positions is not in its expected state |
 | 9106 | `tiny-network` | A dialable node with 16 active positions is not in its expected state |
+
+## The failed checks of P1 and P4, traced
+
+`distant-signer` in its old form, which kills three of five log replicas, ran again at `ebe9fd10` on busy cores, and failed the same seven checks. None is a wrong answer:
+
+| Check | Why it fails |
+|---|---|
+| `P1.catalog`, `P4.debits` | `ls` and `wallet balance` end with `ledger_unavailable` and status 75, so nothing can be compared |
+| `P1.verified_holders`, `P4.reported_amounts` | They are required, and have no case without a finished `verify` or a balance |
+| `P5.endings`, `P5.success`, `lookups.exact` | Uploads end with status 75 and are repeated, and `verify` waits for the ledger, until the run ends |
+
+`absent-holders --set seed=2` passed every check at that commit, at a load average of 30 to 60. Its earlier failure was not reproduced.

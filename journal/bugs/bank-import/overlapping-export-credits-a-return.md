@@ -14,6 +14,10 @@ Rejected: storing all debits, which for 30,000 payouts a month repeats the journ
 
 **Cost:** The ledger's format 6. An import refuses a running ledger of an earlier release. More rows that name an account instead of its payment code need a decision.
 
+**A second tester (a model) broke it in four ways.** A restore lost the payout, and `reconcile` dated it after its bounce. Another doubtful row released the held one. A repeated refund passed for the return of the first bounce, so its own bounce was credited.
+The ledger now compares both ways in time, holds such rows during a restore, matches hashes first, and stores which kind of doubt a row had. It also reads the form of the account itself, so that 0.4.0's program is covered.
+Tests: `test_repeated_import_credits_no_bounced_payout`, `test_return_of_equal_deposit_releases_no_held_row`.
+
 **Still undetected:** the unmarked bounce of a refund, if no imported file lists both.
 
 **Tests:** `test_overlapping_export_credits_no_bounce`, `test_credited_row_is_not_named_for_manual_entry`, `test_bounce_in_next_export_is_not_credited`,

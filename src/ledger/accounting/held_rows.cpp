@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/row_matching.hpp"
+#include "protocol/payment_code.hpp"
 
 namespace larkspur::accounting {
 namespace {
@@ -14,18 +16,20 @@ constexpr int64_t kMaxAmountFactor = 2;
 
 struct HeldRow {
   std::string row_hash;
-  wire::RowOrigin origin;
+  bool returns_debit = false;
+  wire::RowOrigin origin{};
+  bool covers_all_rows = false;  // Of the file that is being imported.
 };
 
-Result<std::vector<HeldRow>> list_held_rows(Connection& connection,
-                                            const wire::DepositRequest& row) {
+Result<std::vector<HeldRow>> list_held_rows(Connection& connection, const std::string& account,
+                                            int64_t amount) {
   ASSIGN_OR_RETURN(const auto found,
-                   connection.query_rows(
-                       "SELECT row_hash, origin FROM held_rows WHERE account = $1 AND amount = $2",
-                       {row.account(), row.amount()}));
+                   connection.query_rows("SELECT row_hash, origin, returns_debit FROM held_rows "
+                                         "WHERE account = $1 AND amount = $2",
+                                         {account, amount}));
   std::vector<HeldRow> held_rows;
   for (const sql::Row& columns : found) {
-    HeldRow& held = held_rows.emplace_back(columns[0].get_text());
+    HeldRow& held = held_rows.emplace_back(columns[0].get_text(), columns[2].get_integer() != 0);
     const auto bytes = decode_hex(columns[1].get_text());
     if (!bytes || !held.origin.ParseFromString(*bytes))
       return make_error(ErrorCode::kCorruptData, "held row {} is damaged", held.row_hash);
@@ -42,48 +46,76 @@ bool may_be_same_transfer(const wire::DepositRequest& row, const HeldRow& held) 
   return !has_other_id && may_have_same_date(origin, {.reference = "", .origins = {held.origin}});
 }
 
-// Returns the reference of a payout that `row` may return.
-Result<std::optional<std::string>> find_recent_payout(Connection& connection,
-                                                      const wire::DepositRequest& row) {
+// Returns why `row`, which has no payment code, may return a payout, or an empty string.
+Result<std::string> assess_payouts(Connection& connection, const std::string& account,
+                                   const wire::DepositRequest& row) {
   constexpr std::string_view kQuery = R"(
     SELECT payouts.reference, amount, unix_time_s FROM payouts CROSS JOIN journal
     WHERE kind = 'payout' AND journal.reference = payouts.reference AND debit_account = $1)";
-  ASSIGN_OR_RETURN(const auto payouts, connection.query_rows(kQuery, {row.account()}));
+  ASSIGN_OR_RETURN(const auto payouts, connection.query_rows(kQuery, {account}));
   for (const sql::Row& payout : payouts) {
     const int64_t amount = payout[1].get_integer();
-    const auto is_recent = [payout_day = payout[2].get_integer() / (24h / 1s)](int64_t day) {
-      // The bank's time zone can differ by a day.
-      return day >= payout_day - 1 && day <= payout_day + kMaxPayoutAgeDays;
+    // A payout that a restore has lost has the time of its reconciliation, after its return.
+    const auto is_near = [payout_day = payout[2].get_integer() / (24h / 1s)](int64_t day) {
+      return std::abs(day - payout_day) <= kMaxPayoutAgeDays;
     };
     if (amount / kMaxAmountFactor <= row.amount() && row.amount() / kMaxAmountFactor <= amount &&
-        (row.unix_days().empty() || std::ranges::any_of(row.unix_days(), is_recent)))
-      return payout[0].get_text();
+        (row.unix_days().empty() || std::ranges::any_of(row.unix_days(), is_near)))
+      return fmt::format("it may return payout '{}'", payout[0].get_text());
   }
-  return std::nullopt;
+  ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
+  if (state == RestoreState::kNone) return "";
+  ASSIGN_OR_RETURN(
+      const auto node,
+      connection.find_row("SELECT 1 FROM nodes WHERE payout_account = $1 LIMIT 1", {account}));
+  return node ? "it may return a payout that the restore has lost" : "";
+}
+
+// Returns those of `held_rows` that no row with a `return_reason` accounts for.
+std::vector<HeldRow> find_unlisted_rows(std::vector<HeldRow> held_rows,
+                                        std::span<const wire::DepositRequest> rows) {
+  for (const wire::DepositRequest& row : rows) {
+    if (row.return_reason().empty()) continue;
+    auto held = std::ranges::find(held_rows, row.alternative_reference(), &HeldRow::row_hash);
+    if (held == held_rows.end()) {
+      held = std::ranges::find_if(held_rows, [&](const HeldRow& other) {
+        return may_be_same_transfer(row, other) &&
+               std::ranges::count(rows, other.row_hash,
+                                  &wire::DepositRequest::alternative_reference) == 0;
+      });
+    }
+    if (held == held_rows.end()) continue;
+    // The file has taken a repeated refund for the return of the first one's bounce.
+    if (held->returns_debit && !row.returns_debit()) {
+      held->covers_all_rows = true;
+    } else {
+      held_rows.erase(held);
+    }
+  }
+  return held_rows;
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> assess_returns(Connection& connection,
+Result<std::vector<std::string>> assess_returns(Connection& connection, const std::string& account,
                                                 std::span<const wire::DepositRequest> rows) {
-  ASSIGN_OR_RETURN(std::vector<HeldRow> unlisted_rows, list_held_rows(connection, rows.front()));
-  for (const wire::DepositRequest& row : rows) {
-    if (row.return_reason().empty()) continue;
-    std::erase_if(unlisted_rows, std::bind_front(may_be_same_transfer, std::cref(row)));
-    RETURN_IF_ERROR(
-        connection.execute("INSERT INTO held_rows VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING",
-                           {row.account(), row.amount(), row.alternative_reference(),
-                            encode_hex(make_row_origin(row).SerializeAsString())}));
-  }
+  ASSIGN_OR_RETURN(auto held_rows, list_held_rows(connection, account, rows.front().amount()));
+  const std::vector<HeldRow> unlisted_rows = find_unlisted_rows(std::move(held_rows), rows);
   std::vector<std::string> reasons;
   for (const wire::DepositRequest& row : rows) {
     std::string& reason = reasons.emplace_back(row.return_reason());
-    if (!reason.empty()) continue;
-    if (std::ranges::any_of(unlisted_rows, std::bind_front(may_be_same_transfer, std::cref(row)))) {
+    const auto covers_row = [&](const HeldRow& held) {
+      return held.covers_all_rows || may_be_same_transfer(row, held);
+    };
+    if (!reason.empty()) {
+      RETURN_IF_ERROR(connection.execute(
+          "INSERT INTO held_rows VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+          {account, row.amount(), row.alternative_reference(),
+           encode_hex(make_row_origin(row).SerializeAsString()), row.returns_debit()}));
+    } else if (std::ranges::any_of(unlisted_rows, covers_row)) {
       reason = "another file has shown that it may be taken back, or return an outgoing transfer";
-    } else if (row.has_no_payment_code()) {
-      ASSIGN_OR_RETURN(const auto payout, find_recent_payout(connection, row));
-      if (payout) reason = fmt::format("it may return payout '{}'", *payout);
+    } else if (!has_payment_code_prefix(row.account())) {
+      ASSIGN_OR_RETURN(reason, assess_payouts(connection, account, row));
     }
   }
   return reasons;

@@ -8,8 +8,9 @@
 namespace larkspur::accounting {
 
 // Stores those of `rows` that have a `return_reason`. Returns for each row why it may be returned
-// or a return, or an empty string. The rows are from one file, with one account and amount.
-Result<std::vector<std::string>> assess_returns(Connection& connection,
+// or a return, or an empty string. The rows are from one file, with one amount, and
+// name `account` as the file does.
+Result<std::vector<std::string>> assess_returns(Connection& connection, const std::string& account,
                                                 std::span<const wire::DepositRequest> rows);
 
 }  // namespace larkspur::accounting

@@ -180,16 +180,17 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
       ASSIGN_OR_RETURN(outcome, convert_refusal(std::unexpected(account.error())));
     } else {
       Group& group = groups[{*account, {row.amount()}}];
-      group.rows.emplace_back(row).set_account(*account);
+      group.rows.push_back(row);
       group.outcomes.push_back(&outcome);
     }
   }
-  for (const auto& [key, group] : groups) {
+  for (auto& [key, group] : groups) {
+    ASSIGN_OR_RETURN(const auto return_reasons, assess_returns(connection, key.first, group.rows));
+    for (wire::DepositRequest& row : group.rows) row.set_account(key.first);
     ASSIGN_OR_RETURN(auto transfers,
                      list_known_transfers(connection, key.first, key.second, group.rows));
     const std::vector<RowMatch> matches =
         match_rows(group.rows, transfers, unix_time_s / (24h / 1s));
-    ASSIGN_OR_RETURN(const auto return_reasons, assess_returns(connection, group.rows));
     for (size_t index = 0; index < matches.size(); ++index) {
       ASSIGN_OR_RETURN(*group.outcomes[index],
                        convert_refusal(apply_match_unless_returned(

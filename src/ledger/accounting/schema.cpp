@@ -454,6 +454,7 @@ constexpr std::array kVersion6Tables = {
       amount BIGINT NOT NULL,
       row_hash TEXT NOT NULL,
       origin TEXT NOT NULL,
+      returns_debit BIGINT NOT NULL,
       PRIMARY KEY (account, amount, row_hash))"},
 };
 

@@ -112,7 +112,7 @@ Result<wire::DepositRequest> make_deposit(const Entry& entry, size_t copy_index,
   }
   deposit.set_alternative_reference("row:" + row_hash);
   deposit.set_return_reason(entry.return_reason);
-  deposit.set_has_no_payment_code(!has_payment_code(entry.accounts));
+  deposit.set_returns_debit(entry.returns_debit);
   deposit.set_may_repeat_reference(entry.may_repeat_id);
   deposit.set_may_change_reference(entry.may_change_id);
   deposit.set_source(compute_sha256({entry.source}).get_prefix());

@@ -30,8 +30,10 @@ struct Entry {
   std::vector<Decimal> other_amounts{};
   bool has_unknown_amount = false;  // Only the sign of `amount` is right.
   std::string end_to_end_id{};
-  std::string defect{};         // Why it must not be credited, or empty.
-  std::string return_reason{};  // As in wire::DepositRequest.
+  std::string defect{};  // Why it must not be credited, or empty.
+  // Both are as in wire::DepositRequest.
+  std::string return_reason{};
+  bool returns_debit = false;
 
   std::string source{};   // The format and bank account, within which ids are comparable.
   std::string content{};  // Equal in each export that lists this transfer unchanged.

@@ -114,6 +114,7 @@ class ReturnMatcher {
       ++credit_counts_[credit.amount];
       return;
     }
+    credit.returns_debit = true;
     credit.return_reason =
         fmt::format("it may return the outgoing transfer in row {}", debits[0]->number);
   }
