@@ -47,12 +47,13 @@ DamagedPaths read_damaged_paths(const CatalogIndex& index, const wire::Verdict& 
   return paths;
 }
 
-wire::Verdict make_damaged_verdict(const std::string& link, DamagedPaths paths) {
+wire::Verdict make_damaged_verdict(const std::string& link, const std::string& verified_path,
+                                   DamagedPaths paths) {
   wire::Verdict verdict;
   verdict.set_result("damaged");
   verdict.set_link(link);
   for (;; paths = shorten_paths(paths)) {
-    verdict.set_path(std::accumulate(paths.begin(), paths.end(), *paths.begin(), find_common_path));
+    verdict.set_path(std::accumulate(paths.begin(), paths.end(), verified_path, find_common_path));
     verdict.mutable_damaged_paths()->Assign(paths.begin(), paths.end());
     if (verdict.ByteSizeLong() <= kMaxVerdictSize || paths.rbegin()->empty()) return verdict;
   }

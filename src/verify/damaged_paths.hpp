@@ -20,6 +20,7 @@ DamagedPaths read_damaged_paths(const CatalogIndex& index, const wire::Verdict& 
 
 // Returns the verdict for at least one path of the present `link`. It names directories instead of
 // their files as far as the size of a catalog record requires.
-wire::Verdict make_damaged_verdict(const std::string& link, DamagedPaths paths);
+wire::Verdict make_damaged_verdict(const std::string& link, const std::string& verified_path,
+                                   DamagedPaths paths);
 
 }  // namespace larkspur

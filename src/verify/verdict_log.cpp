@@ -35,7 +35,8 @@ std::optional<wire::Verdict> merge_finding(const CatalogIndex& index, const std:
   DamagedPaths paths = read_damaged_paths(index, previous);
   for (const std::string& path : damaged_paths)
     paths.insert(follow_moves(index, {location.link, location.path + "/" + path}));
-  if (!damaged_paths.empty()) return make_damaged_verdict(link, std::move(paths));
+  if (!damaged_paths.empty())
+    return make_damaged_verdict(link, follow_moves(index, location), std::move(paths));
   if (paths.empty()) {
     if (!is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous) ||
         (verdict.result() == "safe_to_erase" && previous.result() == "not_safe_to_erase")) {
@@ -49,7 +50,7 @@ std::optional<wire::Verdict> merge_finding(const CatalogIndex& index, const std:
   if (is_sampled || verdict.result() == "not_safe_to_erase" ||
       std::erase_if(paths, is_covered) == 0)
     return std::nullopt;
-  return paths.empty() ? verdict : make_damaged_verdict(link, std::move(paths));
+  return paths.empty() ? verdict : make_damaged_verdict(link, previous.path(), std::move(paths));
 }
 
 // Also true if the path now leads to another copy of a card, or to none.
