@@ -32,7 +32,7 @@ bool is_stored_metadata(const TreeEntry& stored) {
 }
 
 // Returns whether the entry at `path` is one of `paths`, or below one.
-bool is_covered(const std::set<std::string_view>& paths, std::string_view path) {
+bool is_covered(const std::set<std::string, std::less<>>& paths, std::string_view path) {
   const size_t separator_index = path.rfind('/');
   return paths.contains(path) ||
          (separator_index != path.npos && is_covered(paths, path.substr(0, separator_index)));
@@ -107,7 +107,7 @@ class LayoutMatcher {
 
   // It may describe what the user has since removed from the source, as a thumbnail does.
   void drop_deleted_metadata() {
-    std::set<std::string_view> present_paths;
+    std::set<std::string, std::less<>> present_paths;
     for (const Omission& item : source_.get_findings().system_metadata)
       present_paths.insert(item.path);
     for (const std::string& path : metadata_paths_) {

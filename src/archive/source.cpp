@@ -90,8 +90,10 @@ Task<Result<SourceSnapshot>> SourceSnapshot::scan_tree(
   snapshot.resolved_root_ = walker.traversal_->get_resolved_root();
   const auto findings = std::make_shared<SourceFindings>(walker.traversal_->take_findings());
   snapshot.findings_ = findings;
-  for (Omission& omission : findings->omissions) {
-    if (omits_home && omission.path == home_path) omission.reason = OmissionReason::kHome;
+  if (!omits_home) co_return snapshot;
+  for (Omission omission : std::exchange(findings->omissions, {})) {
+    if (omission.path == home_path) omission.reason = OmissionReason::kHome;
+    findings->omissions.push_back(omission);
   }
   co_return snapshot;
 }

@@ -56,7 +56,7 @@ class SourceSnapshot {
   uint64_t get_anchor_count() const { return anchor_count_; }
   const SourceFindings& get_findings() const { return *findings_; }
   std::shared_ptr<const SourceFindings> share_findings() const { return findings_; }
-  const std::vector<Omission>& get_omissions() const { return findings_->omissions; }
+  const OmissionList& get_omissions() const { return findings_->omissions; }
 
   // Returns kSourceChanged unless `entry` equals the one at `index` of the scan.
   Result<> check_entry(size_t index, const SourceEntry& entry) const;

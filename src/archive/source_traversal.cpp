@@ -358,12 +358,12 @@ bool SourceTraversal::is_external_link(const SourceEntry& link) const {
 
 void SourceTraversal::add_omission(const SourceEntry& entry, OmissionReason reason) {
   if (mode_ != WalkMode::kInspect) return;
-  std::vector<Omission>& omissions =
-      reason == OmissionReason::kSystemMetadata ? findings_.system_metadata : findings_.omissions;
-  omissions.push_back({entry.relative_path, reason, entry.metadata.link_target});
+  Omission omission{entry.relative_path, reason, entry.metadata.link_target};
   count_files(entry.path,
               reason == OmissionReason::kExternalLink ? FollowLink::kYes : FollowLink::kNo,
-              omissions.back(), omitted_entry_count_);
+              omission, omitted_entry_count_);
+  (reason == OmissionReason::kSystemMetadata ? findings_.system_metadata : findings_.omissions)
+      .push_back(omission);
 }
 
 }  // namespace larkspur

@@ -31,9 +31,9 @@ enum class MetadataPolicy { kOmit, kKeep };
 // What WalkMode::kInspect finds besides the entries. Paths are relative to the root.
 struct SourceFindings {
   // An omitted directory stands for all of its entries.
-  std::vector<Omission> omissions;
+  OmissionList omissions;
   // The omissions with the reason kSystemMetadata, which are not among `omissions`.
-  std::vector<Omission> system_metadata;
+  OmissionList system_metadata;
   std::vector<std::string> empty_directories;  // The shallowest first.
   std::vector<std::string> dangling_links;
   // The full path of a file whose reads come through a cache that cannot be bypassed.

@@ -16,7 +16,7 @@ bool has_same_omissions(const QueuedJob& record, const SourceSnapshot& source) {
   record_omissions(present, source.get_omissions());
   return present.skipped_count() == record.skipped_count() &&
          (record.omissions().empty() ||
-          std::ranges::equal(present.omissions(), record.omissions()));
+          std::ranges::is_permutation(present.omissions(), record.omissions()));
 }
 
 }  // namespace

@@ -48,13 +48,12 @@ std::vector<std::string> list_warnings(const QueuedJob& job) {
   return warnings;
 }
 
-void record_omissions(QueuedJob& job, std::vector<Omission> omissions) {
+void record_omissions(QueuedJob& job, const OmissionList& omissions) {
   constexpr size_t kMaxDescribedCount = 10;
   job.set_skipped_count(omissions.size());
-  std::ranges::sort(omissions, std::greater(), &Omission::size);
-  omissions.resize(std::min(omissions.size(), kMaxDescribedCount));
   job.clear_omissions();
-  for (const Omission& omission : omissions) job.add_omissions(describe_omission(omission));
+  for (const Omission& omission : omissions.select_largest(kMaxDescribedCount))
+    job.add_omissions(describe_omission(omission));
 }
 
 Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) {

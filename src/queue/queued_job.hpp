@@ -31,7 +31,7 @@ inline bool is_source_safe_to_erase(const QueuedJob& job) {
 }
 // Returns the warnings of its last run, and those that limit its verdict.
 std::vector<std::string> list_warnings(const QueuedJob& job);
-void record_omissions(QueuedJob& job, std::vector<Omission> omissions);
+void record_omissions(QueuedJob& job, const OmissionList& omissions);
 std::string_view get_state_name(QueuedJob::State state);
 
 // Fails, and changes nothing, if `command` does not apply to the job's state. It is idempotent.

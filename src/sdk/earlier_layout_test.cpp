@@ -101,6 +101,18 @@ TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryPaysOnlyForItsChange) {
   EXPECT_EQ(save_source({.paths = {card}, .name = "Interview"}).upload->paid_chunk_count, 4);
 }
 
+TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize) {
+  save_with_metadata();
+  const fs::path shelf = drive.get_path() / "shelf";
+  fs::rename(card, shelf);
+  for (int number = 0; number < 5; ++number) {
+    write_clip(card / "other.mov", 60 + number, 3'080'000);
+    save_with_metadata();
+  }
+  write_clip(shelf / "CLIPS/9.ari", 9, 50'000);
+  EXPECT_EQ(save_source({.paths = {shelf}}).upload->paid_chunk_count, 4);
+}
+
 TEST_F(EarlierLayoutTest, ChangedFilePaysOnlyForItsChange) {
   add_frames();
   save_with_metadata();

@@ -6,11 +6,10 @@
 
 **Cause:** The search for the earlier layout required the name or the size.
 
-**Fix:** The unused ones of its four candidates are the trees of earlier releases that are nearest in size. Their content decides.
+**Fix:** Every tree of an earlier release is a candidate, the nearest in size first. Their content decides.
 
-**Cost:** Up to four more manifest chunks for a source with system metadata, in an account with such trees.
+**Failed attempt:** Four candidates among 512 directories missed the card as soon as four others were nearer in size, as the full cards of one camera are.
 
-**Considered:** A tree beyond those four, or beyond 512 directories, is still missed: finding it needs every manifest of the
-account.
+**Cost:** For a new source with system metadata, one small download for each upload, card and project directory that a release up to 0.3.0 has saved, 32 at a time.
 
-**Tests:** `EarlierLayoutTest.RenamedAndGrownDirectoryPaysOnlyForItsChange`.
+**Tests:** `EarlierLayoutTest.RenamedAndGrownDirectoryPaysOnlyForItsChange`, `RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize`.

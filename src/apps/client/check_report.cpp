@@ -47,24 +47,23 @@ void report_source(Report& report, const SourceSnapshot& source, CommandOutput& 
   const std::shared_ptr<const SourceFindings> shared_findings = source.share_findings();
   const SourceFindings& findings = *shared_findings;
   // The text has room for the largest omissions only.
-  std::vector<const Omission*> omissions;
-  omissions.reserve(findings.omissions.size() + findings.system_metadata.size());
-  for (const Omission& omission : findings.omissions) omissions.push_back(&omission);
-  std::ranges::sort(omissions, [](const Omission* left, const Omission* right) {
-    return std::tie(right->size, left->path) < std::tie(left->size, right->path);
-  });
-  for (const Omission* omission : omissions | std::views::take(kMaxDescribedOmissionCount))
-    output.text += "Skipped: " + escape_text(describe_omission(*omission)) + "\n";
+  const OmissionList& omissions = findings.omissions;
+  for (const Omission& omission : omissions.select_largest(kMaxDescribedOmissionCount))
+    output.text += "Skipped: " + escape_text(describe_omission(omission)) + "\n";
   if (omissions.size() > kMaxDescribedOmissionCount) {
     output.text += fmt::format("Skipped: {} more, which --json lists\n",
                                omissions.size() - kMaxDescribedOmissionCount);
   }
-  for (const Omission& omission : findings.system_metadata) omissions.push_back(&omission);
-  const size_t skipped_count = omissions.size();
-  output.json["skipped"] = report.defer_list(
-      skipped_count, [shared_findings, omissions = std::move(omissions)](size_t index) {
-        return format_omission(*omissions[index]);
-      });
+  output.json["skipped"] =
+      report.defer_list(omissions.size() + findings.system_metadata.size(),
+                        [shared_findings, position = omissions.begin()](size_t index) mutable {
+                          if (index == 0) position = shared_findings->omissions.begin();
+                          if (index == shared_findings->omissions.size())
+                            position = shared_findings->system_metadata.begin();
+                          Json item = format_omission(*position);
+                          ++position;
+                          return item;
+                        });
   if (!findings.system_metadata.empty()) {
     output.text += fmt::format("Skipped: {} with metadata of an operating system, such as '{}'\n",
                                format_count(findings.system_metadata.size(), "path"),

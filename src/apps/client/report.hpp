@@ -31,6 +31,7 @@ class Report {
 
   // Returns a placeholder for a list of `count` values, which may be any member of get_output.
   // finish prints the values one by one.
+  // Each use of the result calls `get_value` for the indexes from 0 in turn.
   Json defer_list(size_t count, std::function<Json(size_t index)> get_value);
 
   // Prints the rest, and returns the exit status.

@@ -30,8 +30,13 @@ def pause_between_payments(network, process, home):
         return len(database.execute(query).fetchall()) == network.count_payments()
 
 
-@pytest.mark.parametrize("variable", ["PREVIOUS_BIN", "RELEASE_0_3_BIN"])
-def test_frames_with_system_metadata_are_paid_once(stack, directory, variable):
+@pytest.mark.parametrize(
+    ("variable", "is_killed_between_payments"),
+    [("PREVIOUS_BIN", True), ("PREVIOUS_BIN", False), ("RELEASE_0_3_BIN", False)],
+)
+def test_frames_with_system_metadata_are_paid_once(
+    stack, directory, variable, is_killed_between_payments
+):
     network = start_network(stack, directory, 5, **EARLIER_RANKING)
     observer = network.create_client("observer", BALANCE)
     client = Client(directory / "home")
@@ -44,10 +49,13 @@ def test_frames_with_system_metadata_are_paid_once(stack, directory, variable):
     cost = observer.run_command("put", card, "--dry-run")["estimated_amount"]
     with subprocess.Popen([*command, "put", card, "--bwlimit", "1M"]) as process:
         wait_until(lambda: BALANCE - observer.get_balance() > cost / 2, 60, "half is paid")
-        if variable == "PREVIOUS_BIN":
+        if is_killed_between_payments:
             wait_until(lambda: pause_between_payments(network, process, client.home), 60, "a pause")
         process.kill()
     result = client.run_command("put", card, "--verify")
     (entry,) = client.run_command("ls")["entries"]
     assert result["safe_to_erase"]
-    assert BALANCE - observer.get_balance() == entry["cost"] < cost * 1.25
+    debit = BALANCE - observer.get_balance()
+    assert debit < cost * 1.25
+    if is_killed_between_payments or variable != "PREVIOUS_BIN":
+        assert entry["cost"] == debit

@@ -27,7 +27,6 @@ def measure_put(client, card):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_skipped_entry_takes_32_bytes(stack, directory):
     client = start_devnet(stack, directory).client
     drive = mount_tmpfs(directory / "drive", "nr_inodes=1m")
