@@ -269,6 +269,21 @@ Task<Result<>> EraseVerdict::check_listed() {
   co_return co_await check_still_listed(job_.get_reader(), catalog_.get_index(), location_);
 }
 
+// A record whose loss was accepted may return and remove the card, unless an entry is later. The
+// record of the verdict does not suffice, because it is optional.
+Task<Result<>> EraseVerdict::supersede_lost_records() {
+  if (!catalog_.has_unknown_entries() || !catalog_.check_current()) co_return {};
+  Result<> result = co_await catalog_.modify_upload(job_, location_.link.to_text(),
+                                                    [](wire::CatalogEntry&) { return Result<>(); });
+  if (!result) {
+    result.error().message.insert(
+        0,
+        "a lost catalog record may return and remove the card, unless a writer or owner verifies "
+        "it: ");
+  }
+  co_return result;
+}
+
 Task<CheckOutcome> EraseVerdict::check_present_state() {
   CO_RETURN_IF_ERROR(co_await check_listed());
   co_return co_await options_.check_original();
@@ -294,6 +309,7 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
     if (!content.has_passed()) co_return content;
   }
   CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
+  CO_RETURN_IF_ERROR(co_await supersede_lost_records());
   co_return co_await check_present_state();
 }
 

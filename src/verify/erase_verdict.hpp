@@ -86,6 +86,7 @@ class EraseVerdict {
   Task<Result<>> reread_source();
   void record_read(UnixTime start_unix_time);
   Task<Result<>> check_listed();
+  Task<Result<>> supersede_lost_records();
   Task<CheckOutcome> check_present_state();
   Task<> publish_verdict(bool is_safe);
   Task<CheckOutcome> run_checks(EraseEvidence& evidence);
