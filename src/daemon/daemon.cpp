@@ -12,6 +12,24 @@ namespace {
 constexpr Duration kLockTimeout = 1s;
 constexpr Duration kOpenRetryDelay = 500ms;
 
+constexpr Duration kMaxThreadWait = 2s;
+constexpr size_t kThreadIncrement = 16;
+// The scan and the audit of each watch, and the reads of the stalled jobs.
+constexpr size_t kMaxAddedThreadCount = 2 * QueueStore::kMaxWatchCount + 100;
+
+// A call on a share whose server is gone keeps its thread, which the queue and the pages then lack.
+Task<> replace_blocked_threads(AsioLoop& loop) {
+  for (size_t added_count = 0; added_count < kMaxAddedThreadCount;) {
+    co_await sleep_for(loop, kMaxThreadWait / 2);
+    if (co_await run_with_timeout(
+            loop, kMaxThreadWait,
+            run_offloaded(loop, WorkKind::kBlockingIo, [] { return Result<>(); })))
+      continue;
+    loop.add_threads(WorkKind::kBlockingIo, kThreadIncrement);
+    added_count += kThreadIncrement;
+  }
+}
+
 Task<> wait_for_signal(AsioLoop& loop, bool& has_signal) {
   co_await loop.wait_for_stop_signal();
   has_signal = true;
@@ -56,6 +74,7 @@ Task<Result<>> run_daemon(AsioLoop& loop, Home home, SocketOptions sockets, Daem
 
   TaskScope tasks(loop);
   tasks.spawn(server->run_accept_loop());
+  tasks.spawn(replace_blocked_threads(loop));
   tasks.spawn(run_completion_hook(loop, *store, options.completion_command));
   const auto should_stop = [&] { return has_signal || is_absent(DaemonAddress::get_path(home)); };
   while (!should_stop()) {

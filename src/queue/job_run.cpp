@@ -103,9 +103,9 @@ const QueuedJob& JobRun::update_record() {
   if (stage_ == Stage::kEnded) return record_;
   record_.set_paid_amount((earlier_paid_amount_ + job_->get_budget()->paid_amount).value);
   const ProgressSnapshot snapshot = sample_progress();
-  if (outage_) {
+  if (const auto& reason = is_stalled() ? drive_monitor_.get_stall_reason() : outage_) {
     record_.set_state(QueuedJob::WAITING);
-    *record_.mutable_error() = encode_error(*outage_);
+    *record_.mutable_error() = encode_error(*reason);
     return record_;
   }
   // A job keeps waiting while it only finds out whether the cause persists.
@@ -159,6 +159,9 @@ Task<Result<Amount>> JobRun::read_charge() {
 
 Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(account_);
+  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(drive_monitor_.wait_for_drives()));
+  TaskScope monitor(job_->get_loop());
+  monitor.spawn(drive_monitor_.run_checks([this] { return stage_ == Stage::kReady; }));
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.apply_limit(*job_, record_)));
   CO_ASSIGN_OR_RETURN(earlier_paid_amount_, co_await read_charge());
   PutOptions options = decode_put_options(record_.options());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "queue/drive_monitor.hpp"
 #include "queue/job_funds.hpp"
 #include "queue/watch_upload.hpp"
 #include "sdk/account.hpp"
@@ -31,6 +32,8 @@ class JobRun {
   JobRun(const Context& context, QueuedJob record, JobFunds& funds);
 
   Stage get_stage() const { return stage_; }
+  // Returns whether it waits in its stage for a drive that does not answer.
+  bool is_stalled() const { return drive_monitor_.get_stall_reason().has_value(); }
   const QueuedJob& get_record() const { return record_; }
   void grant_turn();
   // Ends the run within seconds, with the state QUEUED unless it has saved the source.
@@ -76,6 +79,7 @@ class JobRun {
   bool is_device_absent_ = false;
   Result<Account*> account_ = context_.account.open_team(record_.options().team());
   std::unique_ptr<Job> job_ = account_.value_or(&context_.account)->create_job(make_job_options());
+  DriveMonitor drive_monitor_{*job_, record_};
   Progress sent_progress_{job_->get_loop()};
   uint64_t sent_size_ = context_.account.get_sent_bytes();  // At the last sample.
   Condition turn_granted_{job_->get_loop()};

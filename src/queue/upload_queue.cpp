@@ -16,6 +16,8 @@ constexpr const char* kRequestCount = "request_count";
 constexpr const char* kAcknowledgedCount = "acknowledged_count";
 constexpr size_t kMaxCopyingCount = 2;
 constexpr size_t kMaxFinishingCount = 4;
+// Each keeps some threads blocked.
+constexpr size_t kMaxStalledCount = 12;
 
 // Covers what a repeated `queue add` changes.
 std::string serialize_settings(const QueuedJob& job) {
@@ -147,8 +149,17 @@ void UploadQueue::finish_run(int64_t id) {
   if (is_stopping_) request_step();
 }
 
+Stage UploadQueue::get_blocking_stage(const JobRun& run) const {
+  const auto is_stalled = [](const auto& item) { return item.second.is_stalled(); };
+  return run.is_stalled() &&
+                 std::cmp_less_equal(std::ranges::count_if(runs_, is_stalled), kMaxStalledCount)
+             ? Stage::kEnded
+             : run.get_stage();
+}
+
 size_t UploadQueue::count_runs(Stage stage) const {
-  return std::ranges::count(runs_, stage, [](const auto& item) { return item.second.get_stage(); });
+  return std::ranges::count(runs_, stage,
+                            [this](const auto& item) { return get_blocking_stage(item.second); });
 }
 
 // Two copies on one drive would halve each other's rate, and could both fill it.
@@ -157,7 +168,7 @@ bool UploadQueue::can_copy(const QueuedJob& job) const {
          std::ranges::none_of(
              runs_,
              [&](const auto& item) {
-               return item.second.get_stage() == Stage::kCopying &&
+               return get_blocking_stage(item.second) == Stage::kCopying &&
                       shares_copy_drive(item.second.get_record(), job);
              });
 }
@@ -183,7 +194,7 @@ void UploadQueue::schedule_runs() {
       has_next_job |= is_outage(decode_error(job.error()).code);
       continue;
     }
-    const Stage stage = item->second.get_stage();
+    const Stage stage = get_blocking_stage(item->second);
     if (!has_next_job && stage == Stage::kReady && count_runs(Stage::kSending) == 0 &&
         count_runs(Stage::kFinishing) < kMaxFinishingCount) {
       item->second.grant_turn();

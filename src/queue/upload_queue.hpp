@@ -40,6 +40,8 @@ class UploadQueue {
   bool can_copy(const QueuedJob& job) const;
   void start_run_if_due(const QueuedJob& job);
   void schedule_runs();
+  // Returns kEnded for a stalled run, which holds up no other.
+  JobRun::Stage get_blocking_stage(const JobRun& run) const;
   size_t count_runs(JobRun::Stage stage) const;
   void request_step();
 

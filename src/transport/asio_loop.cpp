@@ -43,7 +43,9 @@ struct OffloadedWork {
 // Creates its own threads, because the constructor of asio::thread_pool deadlocks if it cannot
 // create all of them.
 struct WorkerPool {
-  explicit WorkerPool(size_t thread_count) {
+  explicit WorkerPool(size_t thread_count) { add_threads(thread_count); }
+
+  void add_threads(size_t thread_count) {
     std::generate_n(std::back_inserter(threads), thread_count, [this] {
       return std::jthread([this](const std::stop_token& stop_token) {
         const std::stop_callback stop_queue(stop_token, [this] { queue.stop(); });
@@ -82,8 +84,8 @@ struct AsioLoop::State {
     return kind == WorkKind::kHostLookup ? kHostLookupThreadCount : 1;
   }
 
-  asio::thread_pool& get_pool(WorkKind kind) {
-    return pools.try_emplace(kind, get_thread_count(kind)).first->second.queue;
+  WorkerPool& get_pool(WorkKind kind) {
+    return pools.try_emplace(kind, get_thread_count(kind)).first->second;
   }
 
   AsioLoopOptions options;
@@ -123,12 +125,16 @@ void AsioLoop::cancel_timer(TimerId id) {
 }
 
 void AsioLoop::offload_work(WorkKind kind, Callback work, Callback completion) {
-  asio::post(state_->get_pool(kind),
+  asio::post(state_->get_pool(kind).queue,
              [&context = state_->context,
               offloaded = OffloadedWork{std::move(work), std::move(completion)}]() mutable {
                offloaded.work();
                asio::post(context, std::move(offloaded));
              });
+}
+
+void AsioLoop::add_threads(WorkKind kind, size_t count) {
+  state_->get_pool(kind).add_threads(count);
 }
 
 void AsioLoop::post(Callback callback) { asio::post(state_->context, std::move(callback)); }

@@ -34,6 +34,9 @@ class AsioLoop final : public EventLoop {
   void cancel_timer(TimerId id) override;
   void offload_work(WorkKind kind, Callback work, Callback completion) override;
 
+  // Enlarges the pool of `kind` for good, to replace threads that are blocked.
+  void add_threads(WorkKind kind, size_t count);
+
   // Runs the loop until `task` is done, and returns its result. It may be called repeatedly.
   template <typename T>
   T run_task(Task<T> task) {

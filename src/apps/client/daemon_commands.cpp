@@ -10,7 +10,7 @@ namespace {
 
 using user_daemon::DaemonOptions;
 
-// Several jobs, and watches of shares that hang, use these threads at once.
+// Several jobs and watches use these threads at once.
 constexpr size_t kBlockingIoThreadCount = 24;
 
 Result<std::string> parse_timetable(std::string_view text) {

@@ -1,0 +1,16 @@
+# A share that hung stopped all jobs, and the pages
+
+**Found by:** a lead of an independent tester (a model), review.
+
+**Symptom:** With 24 watches of a share whose server was gone, no job ran and the pages did not answer. One job of such a share held up all later ones, and named no cause.
+
+**Cause:** Each blocked call kept one of 24 threads. A job kept its position in the order while it scanned or read.
+
+**Fix:** The daemon adds threads while a trivial call waits for over 2 s. A run asks each of its drives at its start, and whenever it makes no progress. After 15 s without an answer it shows as waiting,
+and up to 12 such runs hold up no other.
+
+**Considered:** A fixed pool of that size would give each thread a heap of its own in every daemon. Ending the run would block another thread at each retry.
+
+**Open:** A running job examines a few paths on the daemon's main thread. If a share starts to hang just before one of those, the daemon stops until it answers.
+
+**Tests:** `test_hung_share_stalls_no_other_job.py`.
