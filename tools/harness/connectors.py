@@ -67,7 +67,7 @@ def start_gateway(
     stack: ExitStack, client: Client, log_path: Path, retry_duration: str = "5s", *options: str
 ) -> str:
     """Returns the address of a gateway that serves the names of the client's home."""
-    options += ("--local-names", "--listen", "127.0.0.1:0", "--retry-for", retry_duration)
+    options += ("--listen", "127.0.0.1:0", "--retry-for", retry_duration)
     stack.enter_context(run_server(client.build_command("gateway", *options), log_path))
     addresses = wait_until(lambda: re.findall("http://([^/]+)/", log_path.read_text()), 30, "start")
     return str(addresses[0])

@@ -12,6 +12,9 @@
 
 **Tests:** `test_gateway_reveals_no_link_and_shares_no_name_by_default`.
 
-**Second fix:** A tunnel's user who sends the gateway's own port, as after `ssh -R 8080:localhost:8080`, is the same to it as a local player. So the default is now to serve no names, as on macOS and
-Windows, and `--local-names` gives the earlier behavior. That breaks saved addresses until the option is passed; the refusal names it. A secret in each address would have broken them for good.
-The test is `tests/faults/connectors/test_tunnel_gets_no_names.py`.
+**Remains:** A tunnel's user who sends the gateway's own port, or none, is the same to it as a local player. Only a secret in each address
+would tell them apart, and that would end the documented addresses by name.
+The expected failure is `tests/faults/connectors/test_tunnel_gets_no_names.py`.
+
+**Undone attempt:** For half an hour, the gateway served names only with a new option. That passed the test, but broke the documented default, editors' saved addresses and the tests of stored data of 0.4.0,
+and whoever passed the option had the same hole.

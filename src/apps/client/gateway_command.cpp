@@ -11,18 +11,11 @@
 namespace larkspur::client_app {
 namespace {
 
-// The user of a tunnel that the gateway's owner runs looks like a local player.
-Result<> check_name_access(const GatewayOptions& options, const http::Request& request) {
-  if (options.serves_names) return {};
-  RETURN_IF_ERROR(gateway::check_own_request(request));
-  if (options.serves_local_names) return {};
-  return make_error(ErrorCode::kPermissionDenied, "names need `larkspur gateway --local-names`");
-}
-
-Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, const GatewayOptions& options,
+Task<Result<LinkPath>> resolve_path(cache::Workspace& workspace, bool allows_anyone,
                                     const http::Request& request, std::string text) {
   if (!workspace.is_name(text)) co_return LinkPath::from_text(text);
-  if (const Result<> access = check_name_access(options, request); !access) {
+  if (const Result<> access = allows_anyone ? Result<>() : gateway::check_own_request(request);
+      !access) {
     co_return resembles_link(text) ? LinkPath::from_text(text) : std::unexpected(access.error());
   }
   co_return co_await workspace.resolve_text(std::move(text));
@@ -40,14 +33,10 @@ Access choose_gateway_access(const AccountOptions& account, const GatewayOptions
 Task<Result<>> run_gateway(GatewayOptions options, CommandContext& context,
                            cache::Workspace& workspace) {
   context.progress.stop();
-  if (options.serves_local_names && !context.job.get_session().has_secret()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "--local-names needs a home with an account and a loopback address, and "
-                         "excludes --allow-host, --network and --no-names");
-  }
   gateway::RequestHandler::NameResolver resolve_name;
   if (context.job.get_session().has_secret())
-    resolve_name = std::bind_front(resolve_path, std::ref(workspace), std::cref(options));
+    resolve_name =
+        std::bind_front(resolve_path, std::ref(workspace), options.serves_names.has_value());
   gateway::RequestHandler handler(workspace.get_reader(), parse_untrimmed_link, resolve_name);
   CO_ASSIGN_OR_RETURN(const auto server,
                       http::Server::create(context.loop, handler,
@@ -56,9 +45,7 @@ Task<Result<>> run_gateway(GatewayOptions options, CommandContext& context,
                                             .allowed_hosts_setting = "--allow-host"}));
   const std::string url = fmt::format("http://{}/", server->get_endpoint().to_text());
   context.report.get_output().json = {{"url", url}};
-  spdlog::info(
-      "serving {}LINK[/PATH]{}", url,
-      options.serves_names.value_or(options.serves_local_names) ? " and /NAME[/PATH]" : "");
+  spdlog::info("serving {}LINK[/PATH]{}", url, resolve_name ? " and /NAME[/PATH]" : "");
   TaskScope monitor(context.job.get_loop());
   monitor.spawn(log_delay_causes(context.transports, context.job));
   co_await server->run_accept_loop();

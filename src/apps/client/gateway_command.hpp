@@ -12,7 +12,6 @@ struct GatewayOptions {
   HostPort listen_address{"127.0.0.1", 8080};
   std::vector<std::string> allowed_hosts;
   std::optional<bool> serves_names;
-  bool serves_local_names = false;
 };
 
 // A name is no secret, so by default only a gateway for this computer opens the account.

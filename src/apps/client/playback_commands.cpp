@@ -115,10 +115,8 @@ void add_gateway_command(CommandBuilder& builder, const std::shared_ptr<Argument
       ->type_name("NAME");
   gateway.add_flag_function(
       "--names,!--no-names", [&options](int64_t count) { options.serves_names = count > 0; },
-      "Serve all uploads of this account by name, to whoever can connect");
-  gateway.add_flag("--local-names", options.serves_local_names,
-                   "The same for the programs of this user, which include any tunnel that they run "
-                   "(Linux only)");
+      "Serve all uploads of this account by name, to whoever can connect (default: "
+      "only on a loopback address, without --allow-host and --network)");
   add_cache_options(gateway, arguments->cache);
   builder.add_transfer_options(gateway);
   gateway.get_option("--retry-for")

@@ -1,18 +1,20 @@
-"""By default, the user of a tunnel that the gateway's owner runs cannot read by name."""
+"""Without --names, the user of a tunnel that the gateway's owner runs cannot read by name."""
 
-from harness.connectors import send_request
+import pytest
+
+from harness.connectors import send_request, start_gateway
 from harness.fault_network import start_network
 from harness.fault_test import assert_no_bug, require_condition
 from harness.footage import write_random_file
-from harness.gateway import serve_link
 from harness.ledger_proxy import LedgerProxy
 from harness.network import choose_loopback_addresses
 
 
+@pytest.mark.known_bug
 def test_tunnel_gets_no_names(stack, directory):
     client = start_network(stack, directory, 5).create_client("client", 10**9)
     client.run_command("put", write_random_file(directory / "clip.mov"), "--into", "Harbour")
-    address = stack.enter_context(serve_link(client, directory, "Harbour")).address
+    address = start_gateway(stack, client, directory / "gateway.log")
     host, port = address.split(":")
     tunnel_host = choose_loopback_addresses(1)[0]
     LedgerProxy((tunnel_host, int(port)), (host, int(port)))
