@@ -90,6 +90,21 @@ TEST_F(ChunkLoaderTest, ChunksThatReturnDuringTheRebuildAreUsed) {
   EXPECT_EQ(read_after_loss(piece), "ok");
 }
 
+TEST_F(ChunkLoaderTest, ALateChunkDoesNotFailTheSharedRebuildOfALostOne) {
+  const Slice late_piece = save_damaged_file(2);
+  LeafCursor leaves(reader, open_entry(write_source(source).value(), "clip").value(), kMiB);
+  const Slice lost_piece = loop.run_task(leaves.read_next()).value()->span.slice;
+  for (const auto& [address, chunk] : lost_chunks) network.chunks.erase(address);
+  TaskScope reads(loop);
+  reads.spawn(forward_result(reader.read_piece(late_piece), SharedResult<Payload>(loop)));
+  loop.run_for(1s);
+  Timer arrival(loop);
+  arrival.schedule(10s,
+                   [&] { network.chunks.insert(*lost_chunks.find(late_piece.chunk.address)); });
+  EXPECT_EQ(read_after_loss(lost_piece), "ok");
+  EXPECT_LT(elapsed_time, 15s);
+}
+
 TEST_F(ChunkLoaderTest, APieceQueueRanksFetchesByTheirPosition) {
   const Slice piece = save_damaged_file(1);
   ArchiveReader direct_reader(loop, network);

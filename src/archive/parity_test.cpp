@@ -104,6 +104,17 @@ TEST_F(ParityTest, ARepeatedChunkIsOneErasure) {
   EXPECT_TRUE(has_content(link, "clip", clip));
 }
 
+// One in 256 keys gives such a chunk and its parity the same byte.
+TEST_F(ParityTest, AChunkOfOneByteDiffersFromItsParity) {
+  create_file("note", 1);
+  for (int key_count = 0; key_count < 1000; ++key_count) {
+    secret_key = random.generate_id<CipherKey>();
+    const Stripe stripe = read_stripe(write_source(source).value(), "note");
+    ASSERT_EQ(stripe.members.size(), 2);
+    ASSERT_NE(stripe.members[0].chunk.address, stripe.members[1].chunk.address);
+  }
+}
+
 TEST_F(ParityTest, RebuildsChunksThatHaveVariants) {
   create_file("clip", 2 * kMiB + 1);
   // The manifest's addresses depend on this time.

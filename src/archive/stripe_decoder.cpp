@@ -91,7 +91,10 @@ class StripeDecoder {
 
   Task<Result<>> fetch_member(size_t index) {
     const ChunkAddress address = stripe_->members[index].chunk.address;
-    if (address == missing_) co_return count_missing_chunk(index);
+    if (address == missing_) {
+      missing_index_ = index;
+      co_return count_missing_chunk(index);
+    }
     fetch_ranks_.emplace(index, source_.add_fetch_rank(address, fetch_ranks_.size()));
     const Result<Payload> stored = co_await source_.fetch_redundant_chunk(
         address, [this, index] { record_overdue_chunk(index); });
@@ -110,7 +113,19 @@ class StripeDecoder {
   void record_overdue_chunk(size_t index) {
     remove_fetch_rank(index);
     overdue_indexes_.insert(index);
-    if (overdue_indexes_.size() + stripe_->data_count > stripe_->members.size()) slot_ = {};
+    if (overdue_indexes_.size() + stripe_->data_count <= stripe_->members.size()) return;
+    slot_ = {};
+    if (missing_index_) workers_.spawn(fetch_late_chunk(*std::exchange(missing_index_, {})));
+  }
+
+  // The chunk for which the decoding began may only be late, and other readers share the result.
+  Task<> fetch_late_chunk(size_t index) {
+    const Result<Payload> stored = co_await source_.fetch_redundant_chunk(missing_, [] {});
+    if (!stored) co_return;
+    --missing_count_;
+    late_chunks_[missing_] = *stored;
+    if (const Result<> added = co_await add_member(index, *stored); !added)
+      result_.set_result(std::unexpected(added.error()));
   }
 
   Result<> count_missing_chunk(size_t index) {
@@ -135,7 +150,10 @@ class StripeDecoder {
     const auto compute = [stripe = stripe_, received = received_] {
       return compute_other_chunks(*stripe, *received);
     };
-    result_.set_result(co_await run_offloaded(loop_, WorkKind::kCompute, compute));
+    CO_ASSIGN_OR_RETURN(DecodedChunks chunks,
+                        co_await run_offloaded(loop_, WorkKind::kCompute, compute));
+    chunks.merge(late_chunks_);
+    result_.set_result(std::move(chunks));
     co_return {};
   }
 
@@ -143,6 +161,8 @@ class StripeDecoder {
   ChunkSource& source_;
   std::shared_ptr<const Stripe> stripe_;
   ChunkAddress missing_;
+  std::optional<size_t> missing_index_;  // Until that chunk is fetched after all.
+  DecodedChunks late_chunks_;
   Semaphore::Permit slot_;
   std::set<size_t> overdue_indexes_;
   std::map<size_t, FetchRank> fetch_ranks_;  // By index, of the fetches that are not overdue.

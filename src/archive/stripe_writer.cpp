@@ -10,6 +10,22 @@ namespace {
 // Bounds the chunks that stay in memory behind one whose read is slow.
 constexpr size_t kMaxUnencodedChunkCount = 128;
 constexpr size_t kEncodingBatchSize = 20;
+// A longer parity chunk does not equal another chunk by chance.
+constexpr size_t kMaxCollidingSize = 8;
+constexpr int kMaxKeyCount = 16;
+
+// Returns whether a parity chunk would have the address of another member, and be lost with it.
+bool has_collision(const CipherKey& key, const ParityAccumulator& parity, size_t row_count,
+                   std::vector<ChunkAddress> addresses) {
+  for (size_t row = 0; row < row_count && parity.get_parity(row).size() <= kMaxCollidingSize;
+       ++row) {
+    const ChunkAddress address =
+        compute_chunk_address(apply_parity_key(key, row, parity.get_parity(row)).get_bytes());
+    if (std::ranges::count(addresses, address) > 0) return true;
+    addresses.push_back(address);
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -64,7 +80,13 @@ Task<Result<>> StripeWriter::write_parity() {
   const auto stripe = std::make_shared<WrittenStripe>();
   stripe->data = std::move(ended.data);
   stripe->key = derive_content_key(stripe_key_, addresses);
-  for (size_t row = 0; row * kStripeDataCount < stripe->data.size() * kStripeParityCount; ++row) {
+  const size_t row_count =
+      (stripe->data.size() * kStripeParityCount + kStripeDataCount - 1) / kStripeDataCount;
+  for (int key_count = 1; key_count < kMaxKeyCount &&
+                          has_collision(stripe->key, *ended.parity, row_count, ended.addresses);
+       ++key_count)
+    stripe->key = derive_key(stripe->key, "collision");
+  for (size_t row = 0; row < row_count; ++row) {
     co_await chunks_.start_manifest_chunk(
         apply_parity_key(stripe->key, row, ended.parity->get_parity(row)),
         stripe->parity.emplace_back(loop_));

@@ -23,6 +23,7 @@ void prepare_process() {
       open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
   }
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = std::max(limit.rlim_cur, std::min(limit.rlim_max, kMaxDescriptorLimit));
@@ -78,10 +79,11 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
                     (session == Session::kNew ? POSIX_SPAWN_SETSID : 0);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  // A child would inherit that prepare_process ignores SIGPIPE.
+  // A child would inherit that prepare_process ignores these.
   sigset_t default_signals;
   sigemptyset(&default_signals);
   sigaddset(&default_signals, SIGPIPE);
+  sigaddset(&default_signals, SIGXFSZ);
   posix_spawnattr_setsigdefault(&attributes, &default_signals);
   posix_spawnattr_setflags(&attributes, static_cast<short>(flags));
   pid_t id = 0;
