@@ -6,6 +6,7 @@
 #include "rpc/forwarding_transport.hpp"
 #include "rpc/ledger_client.hpp"
 #include "rpc/ledger_command.hpp"
+#include "rpc/team_rpc.hpp"
 #include "rpc/wallet_rpc.hpp"
 
 namespace larkspur::ledger {
@@ -178,6 +179,76 @@ TEST_P(LostAnswerTest, AccountsAndKeysChangeOnce) {
   *rotation.mutable_acceptance() = codec.sign(key, acceptance);
   rotation.set_catalog_value("rotation");
   expect_one_effect(payer, rotation);
+}
+
+TEST_P(LostAnswerTest, TeamsAndEntriesChangeOnce) {
+  const KeyPair team_key = world.generate_key_pair();
+  wire::KeyAcceptance acceptance;
+  acceptance.set_account(payer.to_bytes());
+  wire::UpdateTeamRequest creation;
+  *creation.mutable_acceptance() = codec.sign(team_key, acceptance);
+  creation.mutable_roster()->set_team(team_key.public_key.to_bytes());
+  wire::TeamMember& owner = *creation.mutable_roster()->add_members();
+  owner.set_account(payer.to_bytes());
+  owner.set_role(wire::TEAM_ROLE_OWNER);
+  std::ignore = run_command(payer, creation, INT_MAX);
+  const auto first = parse_message<wire::UpdateTeamResponse>(first_response.value()).value();
+  expect_one_effect(payer, creation);
+  EXPECT_EQ(call(payer, creation).value().state().roster().body(), first.state().roster().body());
+
+  wire::PutEntryRequest entry;
+  entry.set_collection(wire::COLLECTION_VARIANTS);
+  entry.set_key(std::string(32, 'k'));
+  entry.set_value("value");
+  expect_one_effect(payer, entry);
+  EXPECT_EQ(query_integer("SELECT COUNT(*) FROM account_entries"), 1);
+}
+
+TEST_P(LostAnswerTest, PaymentIsChargedOnce) {
+  const wire::PayRequest batch = make_batch(2);
+  EXPECT_EQ(run_command(payer, batch, GetParam() ? INT_MAX : 1).has_value(), !GetParam());
+  const std::string expected_response = first_response.value();
+  EXPECT_EQ(run_command(payer, batch).value().SerializeAsString(), expected_response);
+  EXPECT_EQ(get_balance(payer), kBalance - 600);
+}
+
+TEST_P(LostAnswerTest, ReplicaSetChangesOnce) {
+  replicas.emplace_back(world);
+  wire::ChangeReplicasRequest addition;
+  addition.set_added_address(replicas.get_addresses().back().to_text());
+  wire::ChangeReplicasRequest removal;
+  removal.set_removed_replica(addition.added_address());
+  for (const auto& [request, expected_count] : {std::pair(addition, 4), std::pair(removal, 3)}) {
+    const auto response = run_command(administrator, request, GetParam() ? INT_MAX : 1);
+    ASSERT_EQ(response.has_value(), !GetParam());
+    if (!response) EXPECT_THAT(response.error().message, HasSubstr("the outcome is unknown"));
+    EXPECT_EQ(run_command(administrator, request).value().log().replicas_size(), expected_count);
+  }
+}
+
+TEST_P(LostAnswerTest, ReconciliationRecordsPayoutOnce) {
+  const auto january = prepare_payout("january");
+  const auto backup = copy_database(*database);
+  wire::ImportPayoutRequest import;
+  *import.mutable_payout() = call(administrator, january).value().payout();
+  wire::ListPayoutItemsRequest listing;
+  listing.set_reference("january");
+  *import.mutable_items() = call(administrator, listing).value().items();
+  serve_without_nodes(backup);
+  const auto expect_unknown_outcome = [&](const auto& request) {
+    const auto response = run_command(administrator, request, GetParam() ? INT_MAX : 1);
+    ASSERT_EQ(response.has_value(), !GetParam());
+    if (response) EXPECT_EQ(response->SerializeAsString(), first_response);
+    if (!response) EXPECT_THAT(response.error().message, HasSubstr("the outcome is unknown"));
+  };
+  expect_unknown_outcome(import);
+  EXPECT_EQ(run_command(administrator, import).value().imported_amount(), 0);
+  wire::FinishRestoreRequest finish;
+  finish.set_last_payout_reference("january");
+  expect_unknown_outcome(finish);
+  EXPECT_FALSE(run_command(administrator, finish).value().has_finished());
+  EXPECT_EQ(get_totals().payouts(), import.payout().total_amount());
+  EXPECT_EQ(query_integer("SELECT COUNT(*) FROM books WHERE restore_state = 'none'"), 1);
 }
 
 TEST_P(LostAnswerTest, PayoutWithoutExportBlocksTheNextOne) {

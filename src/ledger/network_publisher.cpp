@@ -62,6 +62,7 @@ Result<NetworkConfig> apply_request(const NetworkConfig& current,
 // For a file that the process has from its directory or a node.
 Result<> store_adopted_file(sql::Connection& connection, const NetworkConfig& network) {
   ASSIGN_OR_RETURN(const auto stored, accounting::find_network_file(connection, network.sequence));
+  if (!stored && network.sequence == 0) return {};
   RETURN_IF_ERROR(
       accounting::store_network_file(connection, network.sequence, network.signed_json));
   if (stored) return {};
@@ -72,7 +73,7 @@ Result<> store_own_file(sql::Connection& connection, const NetworkConfig& predec
                         uint64_t sequence, const std::string& file,
                         const std::optional<accounting::Command>& command) {
   // The process may just have adopted it, and the successor would hide its payout.
-  if (predecessor.sequence > 0) RETURN_IF_ERROR(store_adopted_file(connection, predecessor));
+  RETURN_IF_ERROR(store_adopted_file(connection, predecessor));
   RETURN_IF_ERROR(accounting::store_network_file(connection, sequence, file));
   if (!command) return {};
   wire::PublishNetworkResponse response;

@@ -55,6 +55,16 @@ TEST_F(SharedEntryTest, EntryEndsWithItsPeriodOrAnEntryOfAnotherKind) {
   EXPECT_EQ(get_balance(payer), kBalance + 1000 - 21 * 300);
 }
 
+TEST_F(SharedEntryTest, EntryEndsAtMidnightOfEveryTimeZone) {
+  // Midnight at UTC+5:45 is in the middle of a period.
+  world.run_for(30min - to_unix_seconds(ledger_host.loop.get_unix_time()) * 1s % 30min + 15min -
+                30s);
+  pay_with_shared_prefix(1);
+  world.run_for(1min);
+  pay_with_shared_prefix(2);
+  EXPECT_THAT(list_chunk_counts(), testing::ElementsAre(0, 1, 2));
+}
+
 TEST_F(SharedEntryTest, ProofKeepsItsOwnTimeThroughRestore) {
   pay_with_shared_prefix(1);
   const auto backup = copy_database(*database);

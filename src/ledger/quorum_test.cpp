@@ -208,7 +208,11 @@ TEST_F(QuorumTest, DoubtfulElectionSuspendsInvitationsUntilReconciliation) {
   recovery.set_ignores_absent_nodes(true);
   ASSERT_THAT(call(administrator, recovery, kLongCall), succeeds());
   EXPECT_THAT(register_node(world.generate_key_pair(), tokens[0]),
-              fails_with(ErrorCode::kInvalidInvitation));
+              fails_with(ErrorCode::kUnavailable));
+  EXPECT_EQ(
+      std::ranges::count_if(call(administrator, wire::ListInvitationsRequest()).value().items(),
+                            &wire::InvitationSummary::is_suspended),
+      2);
   wire::RevokeInvitationRequest revocation;
   revocation.set_id(accounting::compute_invitation_id(tokens[1]));
   ASSERT_THAT(call(administrator, revocation), succeeds());

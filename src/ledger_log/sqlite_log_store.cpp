@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/async.hpp"
 #include "core/file.hpp"
+#include "ledger_log/log_rpc.hpp"
 #include "storage/sqlite/database.hpp"
 
 namespace larkspur::ledger_log {
@@ -27,6 +29,9 @@ constexpr const char* kIncompleteSchema =
     "CREATE TABLE IF NOT EXISTS incomplete (is_incomplete INTEGER PRIMARY KEY)";
 
 constexpr size_t kMaxReadCount = 2048;
+// A member's log is used every second, so a wrong clock alone removes nothing.
+constexpr Duration kMinIdleDuration = 24h;
+constexpr size_t kExpiryBatchSize = 256;
 
 class SqliteLogTable final : public LogTable {
  public:
@@ -147,6 +152,24 @@ class SqliteLogStore::LogFile {
     return result;
   }
 
+  // Removes some payments once the last entry has expired too. Returns whether any may remain.
+  Result<bool> expire_batch(int64_t unix_time_s) {
+    if (is_absent(path_)) return false;
+    std::optional<size_t> removed_count;
+    RETURN_IF_ERROR(run_transaction([&](LogTable& table) -> Result<> {
+      ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
+      if (last.unix_time_s + kRetentionPeriod.count() >= unix_time_s) return {};
+      ASSIGN_OR_RETURN(removed_count, table.remove_expired(last.unix_time_s, kExpiryBatchSize));
+      return {};
+    }));
+    if (removed_count != 0U) return removed_count.has_value();
+    ASSIGN_OR_RETURN(const auto free_page_count, database_->query_integer("PRAGMA freelist_count"));
+    if (free_page_count > 0) RETURN_IF_ERROR(database_->execute_script("VACUUM"));
+    // Closing it truncates the file.
+    database_.reset();
+    return false;
+  }
+
  private:
   Result<> open_and_run(const Body& body) {
     RETURN_IF_ERROR(directory_.check_attached());
@@ -166,9 +189,29 @@ class SqliteLogStore::LogFile {
 };
 
 SqliteLogStore::SqliteLogStore(EventLoop& loop, storage::PinnedDirectory directory)
-    : file_(std::make_shared<LogFile>(std::move(directory))), offloader_(loop, 1) {}
+    : loop_(loop),
+      file_(std::make_shared<LogFile>(std::move(directory))),
+      offloader_(loop, 1),
+      scope_(loop) {
+  scope_.spawn(expire_unused_log());
+}
+
+Task<> SqliteLogStore::expire_unused_log() {
+  while (true) {
+    is_used_ = false;
+    co_await sleep_for(loop_, kMinIdleDuration);
+    const int64_t unix_time_s = to_unix_seconds(loop_.get_unix_time());
+    Result<bool> has_more = true;
+    while (!is_used_ && has_more == true)
+      has_more = co_await offloader_.run(
+          [file = file_, unix_time_s] { return file->expire_batch(unix_time_s); });
+    if (!has_more)
+      spdlog::warn("cannot shrink the ledger's unused log: {}", has_more.error().message);
+  }
+}
 
 Task<Result<>> SqliteLogStore::run_transaction(LogAccess /*access*/, Body body) {
+  is_used_ = true;
   return offloader_.run(
       [file = file_, body = std::move(body)] { return file->run_transaction(body); });
 }

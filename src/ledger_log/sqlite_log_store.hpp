@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/task_scope.hpp"
 #include "ledger_log/log_store.hpp"
 #include "storage/bounded_offloader.hpp"
 #include "storage/pinned_directory.hpp"
@@ -13,6 +14,8 @@ uint64_t get_log_file_size(const std::filesystem::path& directory);
 
 // A replica's log, in one SQLite file of `directory`, which the first transaction creates. A
 // damaged file is renamed and replaced with an empty one, since the other replicas have the log.
+// The file of a removed replica shrinks to its permanent entries, which lead older backups to the
+// new set.
 class SqliteLogStore final : public LogStore {
  public:
   SqliteLogStore(EventLoop& loop, storage::PinnedDirectory directory);
@@ -21,8 +24,15 @@ class SqliteLogStore final : public LogStore {
 
  private:
   class LogFile;
+
+  // Runs forever.
+  Task<> expire_unused_log();
+
+  EventLoop& loop_;
+  bool is_used_ = false;  // Since the last check.
   std::shared_ptr<LogFile> file_;
   storage::BoundedOffloader offloader_;
+  TaskScope scope_;
 };
 
 }  // namespace larkspur::ledger_log

@@ -4,6 +4,7 @@
 
 #include "core/file.hpp"
 #include "core/random.hpp"
+#include "ledger_log/log_rpc.hpp"
 #include "testing/support/temporary_directory.hpp"
 #include "testing/support/virtual_loop.hpp"
 #include "testing/world/memory_log.hpp"
@@ -100,6 +101,34 @@ TEST_F(SqliteLogStoreTest, ReplacesDamagedFileWithEmptyLog) {
   ASSERT_TRUE(write_file(path, bytes, Overwrite::kYes));
   EXPECT_EQ(find_last_entry().error().code, ErrorCode::kCorruptData);
   EXPECT_EQ(find_last_entry(), LogEntry());
+}
+
+TEST_F(SqliteLogStoreTest, UnusedLogFreesItsPaymentsOnceAllHaveExpired) {
+  LogEntry last = first_entry;
+  const int64_t unix_time_s = to_unix_seconds(loop.get_unix_time());
+  ASSERT_TRUE(run_transaction([&](LogTable& table) -> Result<> {
+    RETURN_IF_ERROR(table.append_entry(last));
+    for (int index = 0; index < 600; ++index) {
+      last = codec.seal_entry(last, EntryKind::kExpiring, unix_time_s + index,
+                              std::string(4 * kKiB, 'x'));
+      RETURN_IF_ERROR(table.append_entry(last));
+    }
+    return {};
+  }));
+  reopen_store();
+  const uint64_t full_size = get_log_file_size(directory.get_path());
+  loop.run_for(kRetentionPeriod - 1h);
+  EXPECT_EQ(get_log_file_size(directory.get_path()), full_size);
+  for (int index = 0; index < 6; ++index) {
+    ASSERT_EQ(find_last_entry(), last);
+    loop.run_for(12h);
+  }
+  EXPECT_EQ(get_log_file_size(directory.get_path()), full_size) << "the ledger has used it";
+  loop.run_for(48h);
+  EXPECT_LT(get_log_file_size(directory.get_path()), full_size / 10);
+  const auto read = [](LogTable& table) { return table.read_entries(0, kMiB); };
+  EXPECT_EQ(loop.run_task(query_store(*store, LogAccess::kRead, read)).value().entries,
+            (std::vector{first_entry, last}));
 }
 
 }  // namespace

@@ -10,3 +10,6 @@ before which the administrator repeats any revocation. After a force, two histor
 **Cost.** One field in the control entry. Tokens that have expired this way stay so.
 
 **Tests.** `test_invitation_survives_replica_disk_loss`, `QuorumTest.DoubtfulElectionSuspendsInvitationsUntilReconciliation`.
+
+A second tester noted that `invitations` hid the suspension, and that a node took it for permanent. It is now listed, and the refusal is `unavailable`.
+If such an election has really lost a registration, and that node is absent during `reconcile`, its token can be used once more.

@@ -69,6 +69,7 @@ Result<CommandOutput> run_invitations(const AdminOptions& admin, const NoOptions
                     {"remaining_use_count", item.remaining_use_count()},
                     {"expiry", format_unix_time(item.expiry_unix_time_s())},
                     {"is_revoked", item.is_revoked()},
+                    {"is_suspended", item.is_suspended()},
                     {"position_limit", item.position_limit()},
                     {"note", item.note()}});
   }

@@ -19,6 +19,13 @@ struct NodesOptions {
   bool prints_csv = false;
 };
 
+// A census that reaches no node records no failure, so that the ledger's own outage alerts nobody.
+bool is_unreached_since(wire::NodeSummary node, int64_t unix_time_s) {
+  if (node.state() == "offline" && node.failure_unix_time_s() == 0)
+    node.set_failure_unix_time_s(node.last_seen_unix_time_s());
+  return ledger::is_absent_since(node, unix_time_s);
+}
+
 bool passes_filters(const wire::NodeSummary& node, const NodesOptions& options,
                     int64_t unix_time_s) {
   return (options.states.empty() || std::ranges::count(options.states, node.state()) > 0) &&
@@ -26,7 +33,7 @@ bool passes_filters(const wire::NodeSummary& node, const NodesOptions& options,
          (!options.is_outdated || ledger::is_older_than(node, ledger::get_own_release_number())) &&
          (!options.is_failing_audits || ledger::is_failing_audits(node)) &&
          (!options.min_absence ||
-          ledger::is_absent_since(node, unix_time_s - *options.min_absence / 1s)) &&
+          is_unreached_since(node, unix_time_s - *options.min_absence / 1s)) &&
          (!options.payout_account || options.payout_account->to_text() == node.payout_account()) &&
          fold_case(node.contact()).contains(fold_case(options.contact));
 }

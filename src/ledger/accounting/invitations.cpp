@@ -89,6 +89,7 @@ Result<wire::ListInvitationsResponse> list_invitations(
     item.set_remaining_use_count(row[1].get_integer());
     item.set_expiry_unix_time_s(row[2].get_integer());
     item.set_is_revoked(row[3].get_integer() == 1);
+    item.set_is_suspended(row[3].get_integer() == kSuspended);
     item.set_note(row[4].get_text());
     item.set_position_limit(row[5].get_integer());
   }
@@ -109,7 +110,7 @@ Result<> redeem_invitation(Connection& connection, std::string_view id, int64_t 
   if ((*row)[1].get_integer() <= unix_time_s) return refuse("has expired");
   if ((*row)[2].get_integer() == 0) return refuse("has no uses left");
   if ((*row)[0].get_integer() == kSuspended) {
-    return make_error(ErrorCode::kInvalidInvitation,
+    return make_error(ErrorCode::kUnavailable,
                       "the invitation token is suspended until the administrator has run "
                       "`larkspur-ledger reconcile`; repeat the command then");
   }

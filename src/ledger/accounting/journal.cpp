@@ -73,7 +73,10 @@ Result<PostedEntry> post_payment(Connection& connection, const Transfer& payment
         AND NOT EXISTS (SELECT 1 FROM journal WHERE id > recent.id AND kind <> 'payment'
           AND credit_account = $1))
     RETURNING id, unix_time_s)";
-  const int64_t period_start = payment.unix_time_s / kPaymentPeriodS * kPaymentPeriodS;
+  // Each time zone's day starts on a quarter of an hour, and an entry must not span two days.
+  constexpr int64_t kQuarterHourS = 900;
+  const int64_t period_start = payment.unix_time_s - std::min(payment.unix_time_s % kPaymentPeriodS,
+                                                              payment.unix_time_s % kQuarterHourS);
   ASSIGN_OR_RETURN(const auto row,
                    connection.find_row(
                        kStatement, {payment.debit_account, payment.reference, payment.amount.value,
