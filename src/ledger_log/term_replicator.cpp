@@ -281,15 +281,29 @@ Task<Result<wire::LogPrefix>> TermReplicator::find_common_prefix(Replica replica
         index, co_await find_common_index(context_.make_outbox_prefix_reader(),
                                           context_.client.make_prefix_reader(replica), index));
     if (!control_.is_forced && has_replica(control_.replicas, replica.key))
-      CO_RETURN_IF_ERROR(co_await detect_undone_restore(index, state.last_term()));
+      CO_RETURN_IF_ERROR(co_await detect_undone_restore(replica, state, index));
   }
   co_return co_await query_outbox(LogAccess::kRead,
                                   [index](LogTable& table) { return read_prefix(table, index); });
 }
 
-Task<Result<>> TermReplicator::detect_undone_restore(Index common_index, Term last_term) {
-  if (last_term < kForcedTermStep || context_.undone_terms.contains(last_term)) co_return {};
+Task<Result<>> TermReplicator::detect_undone_restore(Replica replica, wire::LogReplicaState state,
+                                                     Index common_index) {
+  const Term last_term = state.last_term();
+  if (common_index == state.last_index() || last_term < kForcedTermStep ||
+      context_.undone_terms.contains(last_term))
+    co_return {};
+  // The search took several reads, between which either log may have been replaced.
+  const PrefixReader read_replica_prefix = context_.client.make_prefix_reader(replica);
+  CO_ASSIGN_OR_RETURN(const wire::LogPrefix branch, co_await read_replica_prefix(common_index + 1));
+  CO_ASSIGN_OR_RETURN(const auto current,
+                      co_await context_.client.call(replica, wire::PromiseLogTermRequest()));
+  if (current.state().incarnation() != state.incarnation() ||
+      current.state().last_hash() != state.last_hash())
+    co_return make_busy_error("the replica's log has changed during its comparison");
   const auto mark_incomplete = [=](LogTable& table) -> Result<bool> {
+    ASSIGN_OR_RETURN(const bool has_branch, has_prefix(table, branch));
+    if (has_branch) return make_busy_error("the outbox has changed during its comparison");
     ASSIGN_OR_RETURN(const LogEntry common, table.find_last_entry(common_index));
     if (last_term < common.term + kForcedTermStep) return false;
     RETURN_IF_ERROR(table.set_incomplete(true));

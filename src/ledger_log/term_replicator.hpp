@@ -61,7 +61,8 @@ class TermReplicator {
   Task<Result<wire::LogPrefix>> find_common_prefix(Replica replica);
   // Ends the term if a member's log has a restore after `common_index`. That history may be
   // committed although its term is lower, since its replicas had forgotten this one's.
-  Task<Result<>> detect_undone_restore(Index common_index, Term last_term);
+  Task<Result<>> detect_undone_restore(Replica replica, wire::LogReplicaState state,
+                                       Index common_index);
   bool should_send(const Pipeline& pipeline) const;
   uint64_t get_admitted_incarnation(const Pipeline& pipeline) const;
   Task<> run_request(Pipeline& pipeline, Task<Result<>> request, size_t size);

@@ -60,7 +60,8 @@ def test_archived_network_opens_whole(network, client, expected, tmp_path):
     # A node that has lost its index reads the segments alone.
     (network.get_data_directory(0) / "chunks/index.sqlite").unlink()
     network.start_processes()
-    invitations = [{"position_limit": 64} | row for row in expected["invitations"]["invitations"]]
+    defaults = {"position_limit": 64, "is_suspended": False}
+    invitations = [defaults | row for row in expected["invitations"]["invitations"]]
     assert network.run_command("invitations")["invitations"] == invitations
     check_nodes(network, expected)
     check_accounts(network, expected)
