@@ -93,20 +93,19 @@ Task<Result<ChunkReference>> SavingSink::save_chunk(ChunkAddress address, Payloa
   std::optional<ChunkReference> published;
   const size_t size = chunk.get_size();
   ChunkVariant current{std::move(chunk)};
-  SaveOptions options{
-      .variants = variants_,
-      .budget = job_.get_budget(),
-      .payment_label = get_log().get_payment_label(),
-      .on_paid = std::bind_front(&Records::record_payment, records_),
-      .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &get_log()),
-      .on_final_address =
-          [&](const ChunkReference& reference, Amount price) {
-            // SaveOptions::on_paid has not seen a proof that came from the nodes.
-            if (!records_->prepaid_chunks.contains(reference.address))
-              records_->record_payment(reference.address, price, false);
-            if (!published) on_paid(published.emplace(reference));
-          },
-      .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
+  SaveOptions options{.variants = variants_,
+                      .budget = job_.get_budget(),
+                      .payment_label = get_log().get_payment_label(),
+                      .on_paid = std::bind_front(&Records::record_payment, records_),
+                      .find_saved_chunk = std::bind_front(&UploadLog::find_saved_chunk, &get_log()),
+                      .on_final_address =
+                          [&](const ChunkReference& reference, Amount price) {
+                            // SaveOptions::on_paid has not seen a proof that came from the nodes.
+                            if (!records_->prepaid_chunks.contains(reference.address))
+                              records_->record_payment(reference.address, price, false);
+                            if (!published) on_paid(published.emplace(reference));
+                          },
+                      .prepare_transfer = std::bind_front(&SavingSink::settle_charge, this)};
   options.variants.on_selected = [&](const Payload& payload, uint8_t variant) {
     current = {payload, variant};
   };
@@ -144,7 +143,8 @@ Task<Result<SavedChunk>> SavingSink::try_save(ChunkAddress address, ChunkVariant
     const TimePoint start_time = job_.get_loop().get_time();
     const uint64_t sent_bytes = job_.get_session().get_sent_bytes();
     chunk = {apply_variant(chunk.payload, chunk.variant)};
-    Result<SavedChunk> saved = co_await job_.get_client().save_chunk(address, chunk.payload, options);
+    Result<SavedChunk> saved =
+        co_await job_.get_client().save_chunk(address, chunk.payload, options);
     // Without a slow transfer, the client gives up after the timeout.
     if (saved || saved.error().code != ErrorCode::kUnavailable ||
         attempt_count == kMaxSlowAttemptCount ||

@@ -4,7 +4,6 @@ The job's exclusion matched nothing when the card was saved, and matches the lat
 control, the later clip has another extension.
 """
 
-
 from harness.cards import start_devnet, write_camera_card
 from harness.fault_test import IS_CONTROL, assert_no_bug
 from harness.upload_queue import DaemonApi, add_job, run_client_daemon, wait_for_state

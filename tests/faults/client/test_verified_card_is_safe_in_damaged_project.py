@@ -3,7 +3,6 @@
 Only an earlier card has lost chunks. In the control, `verify` names that card, not the project.
 """
 
-
 from harness.cards import describe_job, fetch_contents, write_camera_card
 from harness.fault_network import BALANCE, start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
