@@ -227,6 +227,18 @@ TEST_F(DamageReportTest, CountsALoggedLossAfterTheDirectoryIsReplaced) {
   EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
 }
 
+TEST_F(DamageReportTest, CountsALoggedLossAfterTheLogIsLost) {
+  options.list_copy_directory = directory.get_path();
+  reopen_store();
+  store.reset();
+  fs::remove(segment_path);
+  reopen_store();
+  store.reset();
+  fs::remove(options.directory / "damaged-records");
+  reopen_store();
+  EXPECT_EQ(store->get_usage().orphaned_segment_count, 1);
+}
+
 TEST_F(DamageReportTest, CountsNoOrphanAfterRemovalsOrTheLossOfTheList) {
   options.list_copy_directory = directory.get_path();
   reopen_store();

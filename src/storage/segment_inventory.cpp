@@ -76,8 +76,11 @@ void SegmentInventory::update_lists(StoreParts store) {
     }
     for (const auto& [id, extent] : orphans_) extents.erase(id);
   }
-  if (write_lists(std::move(extents)) && copy_ && copy_->get_extents() == list_.get_extents())
-    std::ignore = store.index.save_list_checksum(copy_->compute_checksum());
+  const Result<> written = write_lists(std::move(extents));
+  if (!copy_) return;
+  // A logged loss changes the index, but not the copy.
+  const bool is_copy_indexed = written && copy_->get_extents() == list_.get_extents();
+  std::ignore = store.index.save_list_checksum(is_copy_indexed ? copy_->compute_checksum() : 0);
 }
 
 Result<> SegmentInventory::remove_segment(SegmentId id) {

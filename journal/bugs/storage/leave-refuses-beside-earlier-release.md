@@ -11,6 +11,8 @@
 
 **Both first fixes were wrong.** That of the replica only asked for 2 minutes of uptime, and so released one whose port was closed (`test_leave_keeps_unreachable_replica_under_release_0_4.py`). The other kept a third list in `chunks/`, which 0.4.0 leaves alone, and took a segment that only this list had for removed. An independent tester (a model) copied a backup of 0.4.0 over `chunks/`:
 the third list stayed, and `leave` approved lost last copies. The evidence must be in the file that a backup overwrites.
+The next tester found that the checksum outlived a logged loss, which then passed as a removal once `damaged-records` was lost too. It is now cleared while the two lists differ
+(`DamageReportTest.CountsALoggedLossAfterTheLogIsLost`, `test_leave_counts_lost_segment_without_damage_log.py`).
 
 **Cost.** One row is written with each change of the list. A node that had lost a segment before a rollback, or loses its index during it, takes the removed segments for missing. Under a ledger of 0.4.0, a former replica can leave only once it has been reachable for 2 minutes. One that only the ledger cannot reach still passes as removed.
 
