@@ -68,6 +68,12 @@ bool has_all_earlier_generations(const RecoveryKit& secrets) {
 
 }  // namespace
 
+int64_t get_revision_unix_time(const Session& session, uint64_t revision) {
+  return static_cast<int64_t>(revision / (session.get_team() != nullptr
+                                              ? uint64_t{kSequencesPerSecond}
+                                              : kRevisionsPerSecond));
+}
+
 Catalog::Catalog(EventLoop& loop, const RecoveryKit& secrets)
     : mutex_(loop, 1),
       index_secret_(secrets.secret),

@@ -14,6 +14,9 @@ struct CatalogStatus {
   Result<> completeness;  // Fails if the listing may lack an upload.
 };
 
+// Returns the ledger's time at an entry with `revision`, or an earlier one for a client of 0.3.0.
+int64_t get_revision_unix_time(const Session& session, uint64_t revision);
+
 // The list of an account's finished uploads, which all its jobs share. The calls that return a Task
 // take turns, so a callback of one must not make another.
 class Catalog {

@@ -227,6 +227,7 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
   if (entry.revision() < first_entry.revision()) first_entry = entry;
   Item& item = items_[entry.link()];
+  item.names[entry.revision()] = entry.is_forgotten() ? "" : entry.name();
   if (entry.amendment_revision() != entry.revision() || !entry.replaced_link().empty())
     item.listing_revision = std::max(item.listing_revision, entry.revision());
   entry.clear_amendment_revision();
@@ -262,6 +263,24 @@ const wire::CatalogEntry* CatalogIndex::find_replacement(const std::string& link
   const auto next = replacements_.lower_bound({link, revision});
   if (next == replacements_.begin() || std::prev(next)->first.first != link) return nullptr;
   return &std::prev(next)->second;
+}
+
+uint64_t CatalogIndex::find_naming_revision(const std::string& link) const {
+  const std::string& name = items_.at(link).entry.name();
+  // The revisions must fall, so that no set of records makes a cycle.
+  uint64_t revision = std::numeric_limits<uint64_t>::max();
+  for (auto item = items_.find(link); item != items_.end();) {
+    const wire::CatalogEntry* const replacement = find_replacement(item->first, revision);
+    for (const auto& [earlier_revision, earlier_name] : item->second.names | std::views::reverse) {
+      if (earlier_revision >= revision) continue;
+      if (earlier_name != name) return revision;
+      revision = earlier_revision;
+      if (replacement != nullptr && replacement->revision() == revision) break;
+    }
+    if (replacement == nullptr) break;
+    item = items_.find(replacement->replaced_link());
+  }
+  return 0;
 }
 
 std::string CatalogIndex::find_charged_link(int64_t token) const {

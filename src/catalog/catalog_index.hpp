@@ -94,6 +94,9 @@ class CatalogIndex {
   }
   // Returns the latest entry before `revision` in which `link` has replaced another link, or null.
   const wire::CatalogEntry* find_replacement(const std::string& link, uint64_t revision) const;
+  // Returns the revision since which the listed upload with `link` has had its present name, or 0
+  // if it has had no other.
+  uint64_t find_naming_revision(const std::string& link) const;
   // Returns the link of the first entry whose cost includes the charge with `token`, or "".
   std::string find_charged_link(int64_t token) const;
   // Returns whether a replacement of `link` or of its successors before `revision` is a removal.
@@ -118,7 +121,8 @@ class CatalogIndex {
   struct Item {
     ChunkAddress address;
     wire::CatalogEntry entry;
-    uint64_t listing_revision = 0;  // The highest among the entries that are no amendments.
+    uint64_t listing_revision = 0;          // The highest among the entries that are no amendments.
+    std::map<uint64_t, std::string> names;  // By revision. A forgotten upload has none.
   };
 
   void add_entry(const ChunkAddress& address, wire::CatalogEntry entry);

@@ -5,6 +5,8 @@
 
 namespace larkspur {
 
+// The sequence of a record follows the ledger's clock at this rate.
+inline constexpr int64_t kSequencesPerSecond = 1 << 16;
 inline constexpr int kMaxAbsentChunkCount = 16;
 inline constexpr uint32_t kRosterCopyVariantCount = 8;
 

@@ -15,7 +15,11 @@ constexpr size_t kPrefixSize = sizeof(uint64_t);
 constexpr uint64_t kMaxHeaderSize = 4 * kMiB;
 // Up to this, the manifest of a replay costs as much as the replay saves.
 constexpr uint64_t kMinPackedSize = 3 * kMaxChunkSize;
+// The last pack, two parity chunks, and a manifest with its mirror.
+constexpr uint64_t kMaxUnpaidCount = 5;
 constexpr size_t kMaxBatchCount = 2;
+constexpr Duration kBatchLifetime = 24h;
+constexpr Duration kExpiryInterval = 1h;
 constexpr size_t kWriteSize = 4 * kMiB;
 
 Result<wire::SpooledBatch> read_header(const std::filesystem::path& path) {
@@ -32,6 +36,11 @@ Result<wire::SpooledBatch> read_header(const std::filesystem::path& path) {
   for (const wire::SpooledBatch::Object& object : header.objects()) size += object.size();
   if (header.format_version() != kFormatVersion || size != status.size) return failure;
   return header;
+}
+
+// The names sort by time.
+std::string format_file_name(UnixTime time) {
+  return fmt::format("{:020}{}", time.time_since_epoch() / 1us, kExtension);
 }
 
 void remove_file(const std::filesystem::path& path) {
@@ -53,13 +62,25 @@ void BatchSpool::open_directory(std::filesystem::path directory) {
       remove_file(directory_ / name);
     }
   }
+  tasks_.spawn(expire_batches());
+}
+
+Task<> BatchSpool::expire_batches() {
+  while (true) {
+    const std::string oldest_name =
+        format_file_name(job_.get_loop().get_unix_time() - kBatchLifetime);
+    while (!batches_.empty() && batches_.front()->path.filename().string() < oldest_name)
+      remove_batch(std::shared_ptr(batches_.front()));
+    co_await sleep_for(job_.get_loop(), kExpiryInterval);
+  }
 }
 
 void BatchSpool::add_batch(std::filesystem::path path, wire::SpooledBatch header) {
   const auto batch = std::make_shared<Batch>(std::move(path), std::move(header));
   uint64_t offset = kPrefixSize + batch->header.ByteSizeLong();
   for (const wire::SpooledBatch::Object& object : batch->header.objects()) {
-    batch->ranges[object.key()] = {offset, object.size()};
+    if (!split_path(object.key()).empty())
+      batch->ranges[split_path(object.key())] = {offset, object.size()};
     offset += object.size();
   }
   batches_.push_back(batch);
@@ -84,9 +105,7 @@ Task<> BatchSpool::begin_batch(std::string bucket, Objects objects) {
     packed_size += content.get_size() % kPieceSize;
   }
   if (packed_size <= kMinPackedSize) co_return;
-  const auto time = std::chrono::duration_cast<std::chrono::microseconds>(
-      job_.get_loop().get_unix_time().time_since_epoch());
-  running_batch_ = {directory_ / fmt::format("{:020}{}", time.count(), kExtension),
+  running_batch_ = {directory_ / format_file_name(job_.get_loop().get_unix_time()),
                     std::move(header)};
   if (!co_await write_batch(std::move(objects))) end_batch(false);
 }
@@ -131,46 +150,77 @@ Task<Result<Payload>> BatchSpool::read_range(std::filesystem::path path, uint64_
                        });
 }
 
-Task<Result<Link>> BatchSpool::replay_batch(std::shared_ptr<Batch> batch) {
-  TreeEditor editor(reader_, EditedEntry::make_directory(batch->header.bucket()));
-  uint64_t offset = kPrefixSize + batch->header.ByteSizeLong();
-  for (const wire::SpooledBatch::Object& object : batch->header.objects()) {
+Task<Result<Link>> BatchSpool::write_objects(const Batch& batch, WriteContext context) {
+  TreeEditor editor(reader_, EditedEntry::make_directory(batch.header.bucket()));
+  for (const auto& [names, range] : batch.ranges) {
     EditedEntry file{{.metadata = {.mode = 0644}}};
-    CO_ASSIGN_OR_RETURN(file.content, co_await read_range(batch->path, offset, object.size()));
-    const std::vector<std::string> names = split_path(object.key());
-    if (names.empty()) co_return make_error(ErrorCode::kCorruptData, "a spooled key is empty");
+    CO_ASSIGN_OR_RETURN(file.content, co_await read_range(batch.path, range.first, range.second));
     CO_RETURN_IF_ERROR(co_await editor.set_entry(names, std::move(file)));
-    offset += object.size();
   }
-  CO_ASSIGN_OR_RETURN(
-      const auto upload,
-      co_await StreamSink::open(job_, batch->header.bucket(), batch->header.bucket(), on_saved_));
-  CO_ASSIGN_OR_RETURN(const Link link, co_await editor.write_tree(upload->make_write_context()));
+  co_return co_await editor.write_tree(std::move(context));
+}
+
+// A commit pays in the order of its packs, and the first objects alone give the same first packs.
+Task<Result<>> BatchSpool::select_paid_objects(std::shared_ptr<Batch> batch) {
+  CO_ASSIGN_OR_RETURN(const VariantPolicy variants, co_await load_variant_policy(job_));
+  auto& ranges = batch->ranges;
+  while (true) {
+    CountingSink sink(job_, variants, std::numeric_limits<uint64_t>::max());
+    CO_RETURN_IF_ERROR(co_await write_objects(
+        *batch, {job_.get_loop(), sink, job_.get_secret().derive_archive_key()}));
+    if (sink.get_chunk_count() - sink.get_unpaid_count() <= kMinPackedSize / kMaxChunkSize) break;
+    if (sink.get_unpaid_count() <= kMaxUnpaidCount) co_return {};
+    const uint64_t unpaid_size = (sink.get_unpaid_count() - kMaxUnpaidCount) * kMaxChunkSize;
+    for (uint64_t dropped_size = 0; dropped_size < unpaid_size && !ranges.empty();)
+      dropped_size += ranges.extract(std::prev(ranges.end())).mapped().second;
+  }
+  ranges.clear();
+  remove_batch(batch);
+  co_return {};
+}
+
+Task<Result<Link>> BatchSpool::replay_batch(std::shared_ptr<Batch> batch) {
+  const std::string& bucket = batch->header.bucket();
+  CO_ASSIGN_OR_RETURN(const auto upload,
+                      co_await StreamSink::open(job_, bucket, bucket, on_saved_));
+  CO_ASSIGN_OR_RETURN(const Link link,
+                      co_await write_objects(*batch, upload->make_write_context()));
   batch->upload = upload;
   co_return link;
 }
 
+template <typename T>
+Task<Result<T>> BatchSpool::run_shared(std::optional<SharedResult<T>>& result,
+                                       std::function<Task<Result<T>>()> start_task) {
+  if (!result) tasks_.spawn(forward_result(start_task(), result.emplace(job_.get_loop())));
+  const SharedResult<T> awaited = *result;
+  Result<T> outcome = co_await awaited.wait_for_result();
+  if (!outcome && result == awaited) result.reset();
+  co_return outcome;
+}
+
 Task<Result<std::optional<BatchSpool::SavedObject>>> BatchSpool::save_interrupted_object(
     std::string bucket, std::string key, Payload content) {
+  const std::vector<std::string> names = split_path(key);
   for (const std::shared_ptr<Batch>& batch : std::list(batches_)) {
-    const auto range = batch->ranges.find(key);
+    const auto range = batch->ranges.find(names);
     if (batch->header.bucket() != bucket || range == batch->ranges.end() ||
         range->second.second != content.get_size())
       continue;
     const auto spooled = co_await read_range(batch->path, range->second.first, content.get_size());
     if (!spooled || spooled->get_bytes() != content.get_bytes()) continue;
-    if (!batch->replay)
-      tasks_.spawn(forward_result(replay_batch(batch), batch->replay.emplace(job_.get_loop())));
-    const SharedResult<Link> replay = *batch->replay;
-    const Result<Link> link = co_await replay.wait_for_result();
-    if (!link) {
-      if (batch->replay == replay) batch->replay.reset();
-      if (is_temporary(link.error().code)) co_return std::unexpected(link.error());
-      // The balance may still cover this object.
-      continue;
-    }
+    const Result<> selection =
+        co_await run_shared<void>(batch->selection, [&] { return select_paid_objects(batch); });
+    if (!selection && is_temporary(selection.error().code))
+      co_return std::unexpected(selection.error());
+    if (!selection || !batch->ranges.contains(names)) continue;
+    const Result<Link> link =
+        co_await run_shared<Link>(batch->replay, [&] { return replay_batch(batch); });
+    if (!link && is_temporary(link.error().code)) co_return std::unexpected(link.error());
+    // After a refusal, the balance may still cover this object alone.
+    if (!link) continue;
     CO_ASSIGN_OR_RETURN(Entry file, co_await reader_.open_entry({*link, key}));
-    batch->ranges.erase(key);
+    batch->ranges.erase(names);
     if (batch->ranges.empty()) remove_batch(batch);
     co_return SavedObject{std::move(file), std::exchange(batch->upload, nullptr)};
   }

@@ -30,8 +30,8 @@ class BatchSpool {
   Task<> begin_batch(std::string bucket, Objects objects);
   void end_batch(bool is_interrupted);
 
-  // If an interrupted commit had `content` at `key`, saves all objects of that commit and returns
-  // this one. The caller must check its bytes, since the spool is not durable.
+  // If an interrupted commit had `content` at `key`, and has paid for it, saves all its paid
+  // objects and returns this one. The caller must check its bytes, since the spool is not durable.
   Task<Result<std::optional<SavedObject>>> save_interrupted_object(std::string bucket,
                                                                    std::string key,
                                                                    Payload content);
@@ -40,7 +40,9 @@ class BatchSpool {
   struct Batch {
     std::filesystem::path path;
     wire::SpooledBatch header;
-    std::map<std::string, std::pair<uint64_t, uint64_t>> ranges{};  // Of the unclaimed objects.
+    // The offsets and sizes of the unclaimed objects, in the order of their packs.
+    std::map<std::vector<std::string>, std::pair<uint64_t, uint64_t>> ranges{};
+    std::optional<SharedResult<void>> selection{};
     std::optional<SharedResult<Link>> replay{};
     std::shared_ptr<StreamSink> upload{};
   };
@@ -49,6 +51,14 @@ class BatchSpool {
   void remove_batch(const std::shared_ptr<Batch>& batch);
   Task<Result<Payload>> read_range(std::filesystem::path path, uint64_t offset, uint64_t size);
   Task<Result<>> write_batch(Objects objects);
+  Task<Result<Link>> write_objects(const Batch& batch, WriteContext context);
+  // Drops the last objects until the others need only a few unpaid chunks.
+  Task<Result<>> select_paid_objects(std::shared_ptr<Batch> batch);
+  // Runs `start_task` once for all callers, and again after a failure.
+  template <typename T>
+  Task<Result<T>> run_shared(std::optional<SharedResult<T>>& result,
+                             std::function<Task<Result<T>>()> start_task);
+  Task<> expire_batches();
   Task<Result<Link>> replay_batch(std::shared_ptr<Batch> batch);
 
   Job& job_;

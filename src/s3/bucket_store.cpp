@@ -141,14 +141,18 @@ Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::str
   std::vector<std::string> links;
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry bucket,
                       co_await find_bucket(std::move(bucket_name), Freshness::kRecent));
+  // Until then, the name may have been that of another project.
+  const uint64_t naming_revision = get_index().find_naming_revision(bucket.link());
+  const bool is_name_younger =
+      naming_revision != 0 &&
+      get_revision_unix_time(job_.get_session(), naming_revision) >= unix_time_s;
   const auto& entries = get_index().get_first_entries();
   // A chain of links can have a cycle.
   auto entry = entries.find(bucket.link());
   for (size_t count = 0; entry != entries.end() && count < entries.size(); ++count) {
-    // The catalog has no time of a `rename`, before which the name was that of another project.
-    if (entry->second.name() != bucket.name()) break;
     if (entry->second.unix_time_s() <= unix_time_s) {
       links.push_back(entry->first);
+      if (is_name_younger) break;
       co_return links;
     }
     if (entry->second.has_edit()) links.push_back(entry->second.replaced_link());

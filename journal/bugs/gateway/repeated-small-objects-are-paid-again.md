@@ -19,6 +19,9 @@ of them is sent again, `BatchSpool` writes the same set as a tree of its own, an
 
 **Rejected:** A chunk of its own for each tail, which up to doubles the price. Completing the commit after a restart, which could overwrite a later confirmed write.
 
-**Cost:** One more write of each batch to disk, without a sync. The replay pays for a manifest, and for those of the batch's objects that are never sent again.
+**Cost:** One more write of each batch to disk, without a sync. The replay pays for up to five chunks.
+
+**Regression, found by a tester (a model):** The replay paid for all unpaid objects of a commit that `--max-total` had refused, and could use up the next run's limit. Dry runs now cut the batch to its paid
+part, and a batch expires after a day (`test_repeated_object_pays_for_no_refused_commit.py`).
 
 **Remains:** A batch with at most 3 MiB in packs is not kept, since its replay would cost as much.

@@ -21,5 +21,6 @@ another object of the key has had too. Its `If-Unmodified-Since` still passes th
 **Found in the first fix, by another tester (a model):** A key that had returned to its earlier object passed. S3 now also compares the version
 before each later edit, and counts the key as modified after 256 edits (`test_rolled_back_object_fails_date_conditions.py`).
 
-**Found by a third tester (a model), clients:** After two `rename`s had exchanged a bucket for an older project, S3 compared with that project's past. A version from under another name now counts as modified
-(`test_renamed_bucket_fails_date_conditions.py`).
+**Found by a third tester (a model), clients:** After two `rename`s had exchanged a bucket for an older project, S3 compared with that project's past. A date from before the bucket got its name now counts as modified
+(`test_renamed_bucket_fails_date_conditions.py`). The first attempt compared only the name of a link's first entry. A fourth tester (a model) found that it refused every later date, and missed a name that had
+returned; the revision of the renaming entry has the time (`test_renamed_bucket_passes_later_dates.py`).
