@@ -67,7 +67,7 @@ Task<Result<int64_t>> CatalogService::find_incomplete_recovery() {
   if (now >= cache_expiry_time_) {
     CO_ASSIGN_OR_RETURN(incomplete_recovery_unix_time_s_,
                         co_await context_.read_database(accounting::find_incomplete_recovery,
-                                                        context_.get_parameters().group_size));
+                                                        context_.get_parameters().get_majority()));
     cache_expiry_time_ = now + kRecoveryCacheDuration;
   }
   co_return incomplete_recovery_unix_time_s_;

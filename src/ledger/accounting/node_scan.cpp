@@ -90,7 +90,7 @@ Result<> waive_unscanned_nodes(Connection& connection, const std::set<NodeId>& l
   return {};
 }
 
-Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t group_size) {
+Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t receipt_count) {
   ASSIGN_OR_RETURN(const ScanState state, get_scan_state(connection));
   if (state.recovery_unix_time_s == 0) return 0;
   constexpr std::string_view kQuery = R"(
@@ -99,7 +99,7 @@ Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t group_s
       SELECT 1 FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0))";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {NodeScanState::kWaived}));
   const int64_t waived_count = rows.at(0)[0].get_integer();
-  return waived_count >= group_size && 10 * waived_count > rows.at(0)[1].get_integer()
+  return waived_count >= receipt_count && 10 * waived_count > rows.at(0)[1].get_integer()
              ? state.recovery_unix_time_s
              : 0;
 }

@@ -5,11 +5,11 @@
 #include "core/keystream.hpp"
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/catalog.hpp"
+#include "rpc/team_rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {
 
-constexpr int64_t kSequencesPerSecond = 1 << 16;
 constexpr size_t kMaxEncryptedFieldSize = 128;
 constexpr size_t kMaxRosterSize = 128 * kKiB;
 constexpr int64_t kMaxJoinedTeamCount = 1000;
