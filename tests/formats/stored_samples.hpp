@@ -21,6 +21,8 @@ inline placement::SlotSnapshot make_slot_sample(placement::ViewPtr view) {
 }
 
 inline SourceRecord make_source_sample() {
+  OmissionList omissions;
+  omissions.push_back({.path = "proxy"});
   return {.root = "/media/A001",
           .identity = {"volume", "0123"},
           .read_unix_time_s = 1'799'000'000,
@@ -33,7 +35,7 @@ inline SourceRecord make_source_sample() {
           .checksums = {{}, {1, 2}, {3}},
           .chain_files = {{2, "chain"}},
           .excluded = {"*.tmp"},
-          .findings = {.omissions = {{.path = "proxy"}}},
+          .findings = {.omissions = omissions},
           .mhl_result = make_error(ErrorCode::kNotChecked, "no hash"),
           .copy_paths = {"/media/SSD/A001"}};
 }
