@@ -248,6 +248,7 @@ Task<Result<>> CatalogLog::replicate_backlog(Job& job, std::set<ChunkAddress> ad
   std::erase_if(addresses, [&](const ChunkAddress& address) {
     return replicated_addresses_.contains(address);
   });
+  if (addresses.empty()) co_return {};
   EventLoop& loop = job.get_loop();
   // A record's proof tells a restored ledger of the roster, so the roster is stored first.
   CO_RETURN_IF_ERROR(co_await run_with_timeout(loop, kBacklogStoreTimeout, replicate_roster(job)));

@@ -168,6 +168,23 @@ TEST_F(TeamForgeryTest, WithheldManifestStopsNeitherReadersNorWriters) {
   }
 }
 
+TEST_F(TeamForgeryTest, SuccessorOfAttestedVersionKeepsProject) {
+  wire::CatalogEntry entry = fetch_entry(owner.get_team());
+  const Link withheld_link = write_version("B001", {});
+  sink.chunks.clear();
+  const Link link = write_version("C001", {});
+  release_chunks();
+  for (const Link& version : {withheld_link, link}) {
+    entry.set_replaced_link(entry.link());
+    entry.set_link(version.to_text());
+    ASSERT_TRUE(is_success(append_entry(writer, entry)));
+  }
+  for (Member* member : {&colleague, &owner}) {
+    EXPECT_EQ(fetch_entry(member->get_team()).link(), link.to_text());
+    EXPECT_EQ(fetch_entry(member->get_team(), "Film (detached)").link(), withheld_link.to_text());
+  }
+}
+
 TEST_F(TeamForgeryTest, ForgedMirrorOfWithheldManifestMakesNoFork) {
   Link link = write_version("B001", {});
   link.record.mirror = save_chunk(Payload::copy_from("no mirror"));
@@ -235,7 +252,7 @@ TEST_F(TeamForgeryTest, LedgerWithoutPeerCacheDetachesNoVersionInOutage) {
   EXPECT_EQ(fetch_entry(reader.get_team()).link(), expected.link());
 }
 
-TEST_F(TeamForgeryTest, NodesThatJoinAfterRecordAttestNothingAboutIt) {
+TEST_F(TeamForgeryTest, NodesThatJoinAfterRecordReplaceNoSilentNode) {
   const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
   for (sim::NodeHost& node : cluster.nodes | std::views::drop(5)) node.kill_node();
   for (int count = 0; count < 32; ++count) cluster.register_node().start_node();

@@ -225,6 +225,23 @@ TEST_F(TeamRecoveryTest, KitFindsTeamThatBackupAndAllHomesLack) {
   EXPECT_THAT(list_cards(founder), ElementsAre("Film/B001"));
 }
 
+TEST_F(TeamRecoveryTest, HomeWithoutRosterCopyListsAtOnceDuringOutage) {
+  list_files(owner);
+  // As in a home of release 0.4.0.
+  const auto remove_roster_ids = [](sqlite::Database& database) {
+    return database.execute(
+        "DELETE FROM replicated_records WHERE address NOT IN (SELECT address FROM catalog_records)");
+  };
+  StateDatabase& state = owner.get_team().create_job()->get_state();
+  world.run_task(state.submit_mutation(remove_roster_ids).wait_for_result()).value();
+  owner.computer->open_account();
+  owner.get_faults().is_cut_from_nodes = true;
+  const TimePoint start_time = laptop.host.loop.get_time();
+  ASSERT_TRUE(is_success(run_as(owner.get_team(), &Account::list_uploads, UploadState::kListed)));
+  EXPECT_LT(laptop.host.loop.get_time() - start_time, 3s);
+  EXPECT_TRUE(is_success(owner.get_team().get_catalog().check_complete()));
+}
+
 TEST_F(TeamRecoveryTest, LedgerRecoversRosterThatNoHomeReturns) {
   create_backup();
   ASSERT_EQ(run_as(owner.get_team(), remove_member, reader.get_id()), true);

@@ -12,6 +12,9 @@
 
 **Cost:** One free chunk for each change of a roster, and one request and one save in each home that sees the change. `GetTeam` and the sealed owner of a proof have new fields, which 0.4.0 ignores.
 
-**Remains:** A change by a client of 0.4.0 has no copy until a later client uses the team. `unfreeze` is still the last resort then.
+**Regression, found by a tester (a model):** During an outage, each command in an upgraded home waited 15 s for the copy. It is now stored only before a record
+(`HomeWithoutRosterCopyListsAtOnceDuringOutage`).
+
+**Remains:** A change by a client of 0.4.0 has no copy until a later client stores a record, or runs `repair --all`. `unfreeze` is still the last resort then.
 
 **Tests:** `TeamRecoveryTest.KitFindsTeamThatBackupAndAllHomesLack`, `UnfreezeAdmitsNoRemovedOwner`, `LedgerRecoversRosterThatNoHomeReturns`.
