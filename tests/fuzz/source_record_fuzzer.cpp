@@ -6,13 +6,15 @@
 namespace larkspur::fuzz {
 
 std::vector<std::string> generate_seeds() {
+  OmissionList omissions;
+  omissions.push_back({.path = "proxy"});
   const SourceRecord record{
       .root = "/media/A001",
       .entries = {{.metadata = {.name = "A001", .type = EntryType::kDirectory}},
                   {.depth = 1, .metadata = {.name = "clip.mov"}, .size = 5}},
       .checksums = {{}, {1}},
       .chain_files = {{1, "chain"}},
-      .findings = {.omissions = {{.path = "proxy"}}},
+      .findings = {.omissions = omissions},
       .copy_paths = {"/media/SSD/A001"}};
   return {encode_source_record(record)};
 }
