@@ -8,3 +8,6 @@
 `backup` also verifies the keys that it has written.
 
 **Tests.** `test_update_keeps_intact_admin_key`, `test_restore_replaces_damaged_admin_key`.
+
+That fix had a regression, which another tester found: without `admin.key`, a backup's damaged `admin.pub` passed as verified and replaced the intact one. Only a matching pair now decides.
+Without one, both commands fail and name the two files. Test: `test_restore_keeps_intact_admin_key`.

@@ -215,12 +215,29 @@ Result<> verify_written_backup(const LedgerDirectory& backup) {
   return result;
 }
 
+bool has_matching_keys(const LedgerDirectory& directory) {
+  const auto key_pair = directory.read_admin_key();
+  return key_pair && directory.read_admin_public_key() == key_pair->public_key;
+}
+
+// Returns the names of the keys in `directory` that are damaged copies of those in `backup`. Only a
+// matching pair shows which of two similar keys is the original.
+Result<std::vector<std::string>> find_damaged_keys(const LedgerDirectory& directory,
+                                                   const LedgerDirectory& backup) {
+  std::vector<std::string> names = directory.list_decayed_keys(backup);
+  if (has_matching_keys(directory)) names.clear();
+  if (names.empty() || has_matching_keys(backup)) return names;
+  return make_error(
+      ErrorCode::kCorruptData,
+      "'{}' and '{}' differ slightly, so one is damaged; replace it with an intact copy",
+      (directory.get_path() / names.front()).string(),
+      (backup.get_path() / names.front()).string());
+}
+
 // An update must not replace an intact key with a damaged one.
 Result<> require_intact_keys(const LedgerDirectory& directory, const LedgerDirectory& backup) {
-  const std::vector<std::string> names = directory.list_decayed_keys(backup);
+  ASSIGN_OR_RETURN(const auto names, find_damaged_keys(directory, backup));
   if (names.empty()) return {};
-  ASSIGN_OR_RETURN(const auto database, open_existing_database(backup, ""));
-  if (!verify_admin_keys(backup, *database)) return {};
   return make_error(ErrorCode::kCorruptData,
                     "{} in '{}' is damaged; copy it from '{}', whose database is now up to date",
                     names.front(), directory.get_path().string(), backup.get_path().string());
@@ -347,8 +364,8 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   RETURN_IF_ERROR(Database::from_url(url));
   RETURN_IF_ERROR(verify_source(backup, *source, skips_check));
   if (!skips_check) {
-    for (const std::string& name : directory.list_decayed_keys(backup))
-      RETURN_IF_ERROR(directory.set_aside_file(name));
+    ASSIGN_OR_RETURN(const auto names, find_damaged_keys(directory, backup));
+    for (const std::string& name : names) RETURN_IF_ERROR(directory.set_aside_file(name));
   }
   RETURN_IF_ERROR(backup.copy_network(directory));
   // Without a record, serving after an interrupted restore would create empty ledger tables.

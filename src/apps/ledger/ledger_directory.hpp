@@ -40,7 +40,7 @@ class LedgerDirectory {
   const std::filesystem::path& get_path() const { return path_; }
   // Fails if one of the keys or the bank profiles exists and cannot be used.
   Result<> verify_files(const NetworkConfig& network) const;
-  // Returns the names of the administrator's keys that are damaged copies of those in `original`.
+  // Returns the names of the administrator's keys that differ slightly from those in `original`.
   std::vector<std::string> list_decayed_keys(const LedgerDirectory& original) const;
   // Renames the file to NAME.damaged.
   Result<> set_aside_file(const std::string& name) const;
