@@ -1,5 +1,5 @@
 # The ledger; see docs/design/payments.md and docs/guide/ledger-replication.md.
-.PHONY: ledger-cluster bench-ledger accounts-campaign suspension-campaign team-campaign test-ledger-failover
+.PHONY: ledger-cluster bench-ledger accounts-campaign suspension-campaign team-campaign card-campaign test-ledger-failover
 
 ledger-cluster: release packages-test
 	$(PYTHON) tools/ledger_cluster.py
@@ -20,6 +20,10 @@ suspension-campaign: release
 # A team's week under 100 seeds.
 team-campaign: release
 	build/release/test/sdk_campaign --gtest_filter='*TeamWeek*' --gtest_brief=1
+
+# An ejection, exchange, refill or remount at each step of `put`, with kills and outages.
+card-campaign: release
+	build/release/test/sdk_campaign --gtest_filter='*CardExchange*' --gtest_brief=1
 
 # The model of the accounts under 10,000 seeded sequences of faults. It takes about two CPU hours.
 ACCOUNTS_JOBS ?= $(shell nproc)

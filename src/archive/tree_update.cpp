@@ -70,6 +70,10 @@ bool may_be_equal(const Entry& stored, const Metadata& metadata, uint64_t size) 
          (metadata.type != EntryType::kFile || stored.get_totals().size == size);
 }
 
+uint64_t compute_unreadable_id(const Entry& file) {
+  return compute_storage_digest(file).get_prefix();
+}
+
 class AbsenceSearch {
  public:
   AbsenceSearch(ArchiveReader& reader, const CipherKey& secret_key, ProgressCallback on_progress,
@@ -136,18 +140,36 @@ class AbsenceSearch {
   Task<Result<std::optional<Entry>>> find_counterpart(const Entry& directory,
                                                       const SourceEntry& local,
                                                       const SourceFindings& findings) {
+    // The audit of a file that was unreadable waits for its chunks again, so it comes last.
+    std::vector<Entry> deferred;
     for (int number = 1;; ++number) {
       CO_ASSIGN_OR_RETURN(auto stored,
                           co_await find_exact_child(reader_, directory,
                                                     format_numbered_name(local.metadata, number)));
-      if (!stored) co_return std::nullopt;
+      if (!stored) break;
       if (!may_be_equal(*stored, local.metadata, local.size)) continue;
       if (local.metadata.type != EntryType::kFile) co_return stored;
-      const Result<bool> is_equal = co_await is_saved_copy(local, *stored, findings);
-      if (!is_equal && (has_failed_audit_ || !is_unreadable_entry(is_equal.error().code)))
-        co_return std::unexpected(is_equal.error());
-      if (is_equal.value_or(false)) co_return stored;
+      if (known_.ids.contains(compute_unreadable_id(*stored))) {
+        deferred.push_back(*std::move(stored));
+        continue;
+      }
+      CO_ASSIGN_OR_RETURN(const bool is_equal, co_await is_readable_copy(local, *stored, findings));
+      if (is_equal) co_return stored;
     }
+    for (const Entry& stored : deferred) {
+      CO_ASSIGN_OR_RETURN(const bool is_equal, co_await is_readable_copy(local, stored, findings));
+      if (is_equal) co_return stored;
+    }
+    co_return std::nullopt;
+  }
+
+  Task<Result<bool>> is_readable_copy(const SourceEntry& local, const Entry& stored,
+                                      const SourceFindings& findings) {
+    const Result<bool> is_equal = co_await is_saved_copy(local, stored, findings);
+    if (is_equal || has_failed_audit_ || !is_unreadable_entry(is_equal.error().code))
+      co_return is_equal;
+    known_.new_ids.push_back(compute_unreadable_id(stored));
+    co_return false;
   }
 
   Task<Result<bool>> is_saved_copy(const SourceEntry& local, const Entry& stored,

@@ -27,7 +27,8 @@ std::string get_stored_path(const StoredNames& names, std::string_view source_pa
 // Identifies the stored files that have a source's bytes, but no valid parity.
 using RejectedFiles = std::set<Digest>;
 
-// Each id stands for a version of a local file, and a stored file that was found to equal it.
+// Each id stands for a version of a local file, and a stored file that was found to equal it, or
+// for a stored file that was unreadable.
 struct KnownComparisons {
   std::unordered_set<uint64_t> ids;
   std::vector<uint64_t> new_ids{};

@@ -48,7 +48,8 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location) {
+Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
+                                      bool ignores_removals) {
   const std::string link = location.link.to_text();
   const auto project = index.find_link(link);
   if (!project) return location.path;
@@ -62,6 +63,7 @@ Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath&
     if (edit.kind() == wire::CatalogEdit::KIND_RESTORATION || !have_overlap(path, edit.path()))
       continue;
     if (edit.kind() != wire::CatalogEdit::KIND_MOVE) {
+      if (ignores_removals) continue;
       return make_error(ErrorCode::kNotFound,
                         "files in '{}/{}' have been removed since this link; `larkspur undo` or "
                         "`larkspur put` of the source lists them again",

@@ -13,38 +13,61 @@ namespace {
 
 namespace fs = std::filesystem;
 
-using ListedFiles = std::vector<ListedFile>;
-
-Result<ListedFiles> read_history_files(const fs::path& root) {
+Result<HashList> read_history_content(const fs::path& root) {
   ASSIGN_OR_RETURN(History history, read_history(root));
-  ListedFiles files;
+  HashList list{.references = std::move(history.references)};
   for (auto& [path, record] : history.files)
-    files.push_back({.path = path, .record = std::move(record)});
-  return files;
+    list.files.push_back({.path = path, .record = std::move(record)});
+  return list;
 }
 
-// A malformed list is an error only if its text contains `root_name`, or is not in an 8-bit
-// encoding. Otherwise it would deny the verdict of each directory beside it.
-Result<ListedFiles> read_list_files(const fs::path& path, const std::string& root_name) {
+Result<HashList> read_list_content(const fs::path& path) {
   ASSIGN_OR_RETURN(const std::string text, read_document(path));
-  Result<HashList> list = parse_hash_list(path, text);
-  if (list) return std::move(list->files);
-  if (text.contains(root_name) || text.contains('\0')) return std::unexpected(list.error());
-  return {};
+  return parse_hash_list(path, text);
 }
 
-// Removes `prefix_names` from each path, and omits the files whose paths do not start with them.
-ListedFiles select_inner_files(ListedFiles files, const std::vector<std::string>& prefix_names) {
-  ListedFiles selected;
-  for (ListedFile& file : files) {
-    std::vector<std::string> names = split_path(normalize_listed_path(file.path));
+// Returns false only if the list, or each file of the history, is readable 8-bit text that lacks
+// `name`.
+bool may_contain_name(const fs::path& path, const std::string& name) {
+  if (path.filename() != kHistoryDirectoryName) {
+    const Result<std::string> text = read_document(path);
+    return !text || text->contains(name) || text->contains('\0');
+  }
+  std::error_code error;
+  for (fs::directory_iterator item(path, error); !error && item != end(item);
+       item.increment(error)) {
+    if (has_list_name(item->path().filename().string()) && may_contain_name(item->path(), name))
+      return true;
+  }
+  return static_cast<bool>(error);
+}
+
+// Removes `prefix_names` from each path, and omits the items whose paths do not start with them.
+template <typename Item>
+void keep_inner_items(std::vector<Item>& items, const std::vector<std::string>& prefix_names) {
+  for (Item& item : std::exchange(items, {})) {
+    std::vector<std::string> names = split_path(normalize_listed_path(item.path));
     const auto [prefix_rest, rest] =
         std::ranges::mismatch(prefix_names, names, {}, fold_case, fold_case);
     if (prefix_rest != prefix_names.end()) continue;
     names.erase(names.begin(), rest);
-    selected.emplace_back(std::move(file)).path = join_path(names);
+    items.emplace_back(std::move(item)).path = join_path(names);
   }
-  return selected;
+}
+
+// Returns nullopt for a list that does not concern the tree at `prefix_names` below its directory.
+// A malformed one would otherwise deny the verdict of each directory beside it.
+std::optional<Result<HashList>> read_inner_content(const fs::path& path,
+                                                   const std::vector<std::string>& prefix_names) {
+  Result<HashList> list = path.filename() == kHistoryDirectoryName
+                              ? read_history_content(path.parent_path())
+                              : read_list_content(path);
+  if (!list)
+    return may_contain_name(path, prefix_names.back()) ? std::optional(list) : std::nullopt;
+  keep_inner_items(list->files, prefix_names);
+  keep_inner_items(list->references, prefix_names);
+  if (list->files.empty() && list->references.empty()) return std::nullopt;
+  return list;
 }
 
 bool is_list(const fs::path& path, const PathPatterns& excluded) {
@@ -80,11 +103,8 @@ std::vector<OuterList> read_outer_lists(const fs::path& resolved_root,
     path = path.parent_path();
     for (const std::string& name : list_sorted_names(path)) {
       if (!is_list(path / name, excluded)) continue;
-      Result<ListedFiles> files = name == kHistoryDirectoryName
-                                      ? read_history_files(path)
-                                      : read_list_files(path / name, prefix_names.back());
-      if (files) files = select_inner_files(*std::move(files), prefix_names);
-      if (!files || !files->empty()) lists.push_back({parent_prefix + name, std::move(files)});
+      if (auto content = read_inner_content(path / name, prefix_names))
+        lists.push_back({parent_prefix + name, *std::move(content)});
     }
   }
   return lists;

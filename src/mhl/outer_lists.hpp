@@ -8,8 +8,8 @@ namespace larkspur::mhl {
 // A list or a history in a directory above a tree.
 struct OuterList {
   std::string path;  // Relative to the root of the tree, such as "../offload.mhl".
-  // Only the files of the tree, with paths relative to its root.
-  Result<std::vector<ListedFile>> files;
+  // Only the files and nested histories of the tree, with paths relative to its root.
+  Result<HashList> content;
 };
 
 // Returns the lists above `resolved_root` that name a file of that tree, or may do so and cannot be

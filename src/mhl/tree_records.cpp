@@ -113,7 +113,7 @@ Task<Result<TreeRecords>> TreeRecords::read_tree(EventLoop& loop, const SourceSn
       records.add_history(*index, get_directory_prefix(directory.relative_path),
                           std::move(history));
     }
-    records.add_references(*index);
+    records.add_references(*index, outer_lists);
     for (const SourceEntry& file : listing.lists) {
       Result<HashList> list = read_hash_list(file.path);
       if (is_in_trash(file)) {
@@ -141,14 +141,14 @@ void TreeRecords::add_history(const FileIndex& index, const std::string& prefix,
 
 // The files of a card are listed only in its own history, which vanishes with the card. A
 // generation is sought by its C4 id, because the card's directory may have been renamed.
-void TreeRecords::add_references(const FileIndex& index) {
+void TreeRecords::add_references(const FileIndex& index, std::span<const OuterList> outer_lists) {
   std::set<std::string> known_ids;
   for (const auto& [prefix, history] : histories_) {
     for (const Generation& generation : history.generations) known_ids.insert(generation.c4);
   }
   lists_.push_back({"an ASC MHL history", true});
-  for (const auto& [prefix, history] : histories_) {
-    for (const auto& [path, record] : history.references) {
+  const auto add_all = [&](const std::string& prefix, std::span<const ListReference> references) {
+    for (const auto& [path, record] : references) {
       const auto id = record.hashes.find(HashFormat::kC4);
       if (id == record.hashes.end()) {
         add_record(index, prefix, path, record);
@@ -156,6 +156,10 @@ void TreeRecords::add_references(const FileIndex& index) {
         absent_files_.push_back({prefix + path, lists_.size() - 1});
       }
     }
+  };
+  for (const auto& [prefix, history] : histories_) add_all(prefix, history.references);
+  for (const OuterList& list : outer_lists) {
+    if (list.content) add_all("", list.content->references);
   }
 }
 
@@ -189,12 +193,13 @@ void TreeRecords::add_deleted_list(const FileIndex& index, const std::string& li
 }
 
 void TreeRecords::add_outer_list(const FileIndex& index, OuterList list) {
-  if (!list.files) {
-    unusable_lists_.emplace(list.path, "cannot be used: " + list.files.error().message);
+  if (!list.content) {
+    unusable_lists_.emplace(list.path, "cannot be used: " + list.content.error().message);
     return;
   }
   lists_.push_back({fmt::format("the MHL list '{}'", list.path)});
-  for (ListedFile& file : *list.files) add_record(index, "", file.path, std::move(file.record));
+  for (ListedFile& file : list.content->files)
+    add_record(index, "", file.path, std::move(file.record));
 }
 
 void TreeRecords::add_mapped_files(const FileIndex& index, const std::string& list_path,

@@ -73,7 +73,7 @@ class TreeRecords {
   };
 
   void add_history(const FileIndex& index, const std::string& prefix, History history);
-  void add_references(const FileIndex& index);
+  void add_references(const FileIndex& index, std::span<const OuterList> outer_lists);
   void add_list(const FileIndex& index, const std::string& list_path, HashList list);
   void add_deleted_list(const FileIndex& index, const std::string& list_path, HashList list);
   void add_outer_list(const FileIndex& index, OuterList list);

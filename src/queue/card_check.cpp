@@ -44,11 +44,11 @@ Task<Result<bool>> is_same_card(Job& job, QueuedJob record) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
   CO_ASSIGN_OR_RETURN(Entry root, co_await job.get_reader().open_entry({link, record.path()}));
   const StoredNames names;
-  CO_ASSIGN_OR_RETURN(
-      const FailureList differences,
-      co_await compare_tree(
-          job.get_reader(), std::move(root), source, [](uint64_t) {}, ignore_chunk, {}, &names));
-  co_return differences.count == 0;
+  const Result<FailureList> differences = co_await compare_tree(
+      job.get_reader(), std::move(root), source, [](uint64_t) {}, ignore_chunk, {}, &names);
+  if (!differences && differences.error().code != ErrorCode::kSourceChanged)
+    co_return std::unexpected(differences.error());
+  co_return differences && differences->count == 0;
 }
 
 }  // namespace larkspur

@@ -3,6 +3,7 @@
 #include "archive/writer.hpp"
 #include "queue/copy_drives.hpp"
 #include "queue/source_samples.hpp"
+#include "queue/verdict_review.hpp"
 #include "upload/job_charges.hpp"
 #include "upload/source_identity.hpp"
 
@@ -25,6 +26,26 @@ bool has_verified_copy(const QueuedJob& job) {
 
 bool is_lack_of_funds(const PutOutcome& outcome) {
   return !outcome.result && outcome.result.error().code == ErrorCode::kInsufficientFunds;
+}
+
+// Returns what the user can do about the cause of a wait, unless its message says so already.
+std::string_view find_remedy(const Error& error, bool is_device_absent) {
+  using enum ErrorCode;
+  if (error.code == kInsufficientFunds || error.message.contains("add the card again")) return "";
+  if (is_device_absent) return "Connect the card or drive; the job then continues by itself";
+  if (error.code == kDiskFull) return "Free space on that drive; the job then continues by itself";
+  if (is_outage(error.code)) {
+    return "Check this computer's connection, or ask your collective; the job continues by itself "
+           "once the network answers";
+  }
+  return "The job tries again by itself; if the cause stays, ask your collective, or cancel the "
+         "job";
+}
+
+wire::StoredError describe_wait(Error error, bool is_device_absent) {
+  if (const std::string_view remedy = find_remedy(error, is_device_absent); !remedy.empty())
+    error.message += fmt::format(". {}", remedy);
+  return encode_error(error);
 }
 
 bool is_probing(const ProgressSnapshot& snapshot) {
@@ -105,7 +126,7 @@ const QueuedJob& JobRun::update_record() {
   const ProgressSnapshot snapshot = sample_progress();
   if (const auto& reason = is_stalled() ? drive_monitor_.get_stall_reason() : outage_) {
     record_.set_state(QueuedJob::WAITING);
-    *record_.mutable_error() = encode_error(*reason);
+    *record_.mutable_error() = is_stalled() ? encode_error(*reason) : describe_wait(*reason, false);
     return record_;
   }
   // A job keeps waiting while it only finds out whether the cause persists.
@@ -126,12 +147,16 @@ Task<> JobRun::run_attempt() {
         co_await run_with_timeout(job_->get_loop(), kSettlementTimeout, settle_own_payments(*job_));
   if (const auto charge = co_await read_charge()) record_.set_paid_amount(charge->value);
   record_.set_state(result ? QueuedJob::SAVED : classify_failure(result.error().code));
-  if (result || record_.error().message() != result.error().message) {
+  if (result || !record_.error().message().starts_with(result.error().message)) {
     spdlog::info("job {} is {}{}", record_.id(), get_state_name(record_.state()),
                  result ? "" : ": " + escape_text(result.error().message));
   }
   record_.clear_error();
-  if (!result && !job_->is_cancelled()) *record_.mutable_error() = encode_error(result.error());
+  if (!result && !job_->is_cancelled()) {
+    *record_.mutable_error() = record_.state() == QueuedJob::WAITING
+                                   ? describe_wait(result.error(), is_device_absent_)
+                                   : encode_error(result.error());
+  }
   if (has_ended(record_.state()))
     record_.set_end_unix_time_s(to_unix_seconds(job_->get_loop().get_unix_time()));
   set_stage(Stage::kEnded);
@@ -192,6 +217,11 @@ Task<Result<>> JobRun::save_card(PutOptions options) {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.check_balance(*job_, record_, 0)));
   const PutOutcome outcome = co_await put_source(std::move(options));
   if (!job_->is_cancelled()) co_await examine_copies();
+  if (record_.is_safe_to_erase()) {
+    const auto time_s =
+        co_await find_latest_damage_time(*job_, (*account_)->get_catalog().get_index());
+    record_.mutable_review()->set_superseded_unix_time_s(time_s.value_or(0));
+  }
   co_return co_await explain_outcome(outcome);
 }
 
@@ -289,8 +319,7 @@ Task<> JobRun::monitor_network() {
       outage_.reset();
       step_time = loop.get_time();
     } else {
-      outage_ = {ErrorCode::kNetworkUnreachable,
-                 "no node answers; the upload continues once they do"};
+      outage_ = {ErrorCode::kNetworkUnreachable, "no node answers"};
     }
   }
 }

@@ -20,7 +20,6 @@ std::string serialize_request(const QueuedJob& job) {
   request.set_volume_id(job.volume_id());
   request.set_watch_id(job.watch_id());
   if (!job.options().is_update()) request.set_fingerprint(job.fingerprint());
-  request.set_sample_digest(job.sample_digest());
   *request.mutable_samples() = job.samples();
   wire::UploadOptions& options = *request.mutable_options() = job.options();
   options.clear_max_price();
@@ -48,6 +47,11 @@ std::vector<std::string> list_warnings(const QueuedJob& job) {
   return warnings;
 }
 
+bool has_same_samples(const QueuedJob& left, const QueuedJob& right) {
+  return left.sample_digest().starts_with(right.sample_digest()) ||
+         right.sample_digest().starts_with(left.sample_digest());
+}
+
 void record_omissions(QueuedJob& job, const OmissionList& omissions) {
   constexpr size_t kMaxDescribedCount = 10;
   job.set_skipped_count(omissions.size());
@@ -73,7 +77,8 @@ Result<> apply_command(QueuedJob& job, JobCommand command, int64_t unix_time_s) 
 }
 
 bool apply_repeated_request(QueuedJob& job, const QueuedJob& request) {
-  if (serialize_request(job) != serialize_request(request)) return false;
+  if (serialize_request(job) != serialize_request(request) || !has_same_samples(job, request))
+    return false;
   *job.mutable_options() = request.options();
   for (int index = 0; index < std::min(job.copy_drives_size(), request.copy_drives_size());
        ++index) {

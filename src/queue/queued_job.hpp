@@ -31,6 +31,8 @@ inline bool is_source_safe_to_erase(const QueuedJob& job) {
 }
 // Returns the warnings of its last run, and those that limit its verdict.
 std::vector<std::string> list_warnings(const QueuedJob& job);
+// The samples of an earlier program's job are absent, or a prefix of the present ones.
+bool has_same_samples(const QueuedJob& left, const QueuedJob& right);
 void record_omissions(QueuedJob& job, const OmissionList& omissions);
 std::string_view get_state_name(QueuedJob::State state);
 

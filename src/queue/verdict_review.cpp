@@ -13,36 +13,62 @@ constexpr Duration kRetryDuration = 5s;
 // The uploads of one card in one account share their chunks.
 bool has_same_card(const QueuedJob& left, const QueuedJob& right) {
   return !left.fingerprint().empty() && left.fingerprint() == right.fingerprint() &&
-         left.sample_digest() == right.sample_digest() &&
-         left.options().team() == right.options().team();
+         has_same_samples(left, right) && left.options().team() == right.options().team();
 }
 
-// Returns the error that withdraws a verdict if the files of `record` have been found damaged.
-Task<Result<std::optional<Error>>> find_damage(Job& job, const CatalogIndex& index,
-                                               const QueuedJob& record) {
-  const auto project = index.find_link(record.link());
-  if (!project) co_return std::nullopt;
+// Returns the verdict of the project of `record` if it concerns the job's files: damage in any of
+// them, or a good result for all.
+Task<Result<wire::Verdict>> find_job_verdict(Job& job, const CatalogIndex& index,
+                                             const QueuedJob& record) {
+  auto project = index.find_link(record.link());
+  if (!project) project = index.find_entry(record.link());
+  if (!project) co_return {};
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
   CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *project));
-  const DamagedPaths damaged_paths = read_damaged_paths(index, verdict);
-  if (damaged_paths.empty()) co_return std::nullopt;
+  if (verdict.result().empty()) co_return {};
   const std::string path = follow_moves(index, {link, record.path()});
-  if (std::ranges::none_of(damaged_paths, [&](const std::string& damaged_path) {
-        return is_within_path(path, damaged_path) || is_within_path(damaged_path, path);
-      })) {
-    co_return std::nullopt;
+  const auto has_overlap = [&](const std::string& damaged_path) {
+    return is_within_path(path, damaged_path) || is_within_path(damaged_path, path);
+  };
+  const bool is_relevant =
+      verdict.result() == "safe_to_erase"
+          ? is_within_path(path, verdict.path())
+          : std::ranges::any_of(read_damaged_paths(index, verdict), has_overlap);
+  co_return is_relevant ? verdict : wire::Verdict();
+}
+
+// Damage in another upload of the card stays in `review`, since that upload may be forgotten.
+Task<Result<bool>> review_damage(Job& job, const CatalogIndex& index, const QueuedJob& record,
+                                 std::span<const QueuedJob> listed_records,
+                                 QueuedJob::Review& review) {
+  int64_t damage_time_s = record.review().damage_unix_time_s();
+  int64_t superseded_time_s = record.review().superseded_unix_time_s();
+  const auto get_project_link = [&](const QueuedJob& item) {
+    return index.find_link(item.link()).value_or(wire::CatalogEntry()).link();
+  };
+  for (const QueuedJob& other : listed_records) {
+    if (other.id() == record.id() || !has_same_card(record, other)) continue;
+    superseded_time_s = std::max(superseded_time_s, other.review().superseded_unix_time_s());
+    if (other.path() == record.path() && get_project_link(other) == get_project_link(record))
+      continue;
+    CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_job_verdict(job, index, other));
+    if (verdict.result() == "damaged")
+      damage_time_s = std::max(damage_time_s, verdict.unix_time_s());
   }
-  co_return Error{
-      ErrorCode::kUnavailable,
-      fmt::format(
-          "a verification has found '{}' damaged; save the card again, and verify that upload",
-          project->name())};
+  CO_ASSIGN_OR_RETURN(const wire::Verdict own, co_await find_job_verdict(job, index, record));
+  if (own.result() == "safe_to_erase" && own.unix_time_s() > damage_time_s)
+    superseded_time_s = std::max(superseded_time_s, damage_time_s);
+  review.set_damage_unix_time_s(damage_time_s);
+  review.set_superseded_unix_time_s(superseded_time_s);
+  co_return own.result() == "damaged" || damage_time_s > superseded_time_s;
 }
 
 Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& index,
                                                const QueuedJob& record,
                                                std::span<const QueuedJob> listed_records) {
   QueuedJob::Review review;
+  review.set_damage_unix_time_s(record.review().damage_unix_time_s());
+  review.set_superseded_unix_time_s(record.review().superseded_unix_time_s());
   const auto project = index.find_link(record.link());
   if (!project) {
     *review.mutable_withdrawal() =
@@ -63,14 +89,14 @@ Task<Result<QueuedJob::Review>> compute_review(Job& job, const CatalogIndex& ind
     review.set_path(find_present_path(index, location).value_or(record.path()));
   }
   review.set_project_name(project->name());
-  std::vector<const QueuedJob*> card_records{&record};
-  for (const QueuedJob& other : listed_records) {
-    if (other.id() != record.id() && has_same_card(record, other)) card_records.push_back(&other);
-  }
-  for (const QueuedJob* card_record : card_records) {
-    if (review.has_withdrawal()) break;
-    CO_ASSIGN_OR_RETURN(const auto damage, co_await find_damage(job, index, *card_record));
-    if (damage) *review.mutable_withdrawal() = encode_error(*damage);
+  CO_ASSIGN_OR_RETURN(const bool has_damage,
+                      co_await review_damage(job, index, record, listed_records, review));
+  if (has_damage && !review.has_withdrawal()) {
+    *review.mutable_withdrawal() = encode_error(
+        {ErrorCode::kUnavailable,
+         fmt::format(
+             "a verification has found '{}' damaged; save the card again, and verify that upload",
+             project->name())});
   }
   co_return review;
 }
@@ -112,6 +138,19 @@ Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<Qu
     if (result) result = reviewed;
   }
   co_return result;
+}
+
+Task<Result<int64_t>> find_latest_damage_time(Job& job, const CatalogIndex& index) {
+  CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_local_verdicts(job, index));
+  int64_t unix_time_s = 0;
+  for (const UploadState state : {UploadState::kListed, UploadState::kForgotten}) {
+    for (wire::CatalogEntry& upload : index.list_uploads(state)) {
+      apply_local_verdict(verdicts, upload);
+      if (upload.verdict().result() == "damaged")
+        unix_time_s = std::max(unix_time_s, upload.verdict().unix_time_s());
+    }
+  }
+  co_return unix_time_s;
 }
 
 Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store) {

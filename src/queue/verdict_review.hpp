@@ -14,4 +14,8 @@ Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<Qu
 // Reviews the jobs that `queue list` shows, until it is cancelled.
 Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store);
 
+// Returns the time of the account's latest verdict "damaged", or 0. A job that has just been
+// verified supersedes those, which needs no comparison of two computers' clocks.
+Task<Result<int64_t>> find_latest_damage_time(Job& job, const CatalogIndex& index);
+
 }  // namespace larkspur

@@ -131,13 +131,29 @@ class PutRun {
     // A cancellation also ends their probes.
     const ScopeExit release_verdicts([&] { verdicts_.clear(); });
     CO_RETURN_IF_ERROR(co_await run_step("verifying", &PutRun::verify_source, destination));
-    if (sources_.size() > 1) co_await confirm_contents();
     co_return co_await confirm_verdicts();
+  }
+
+  Task<Result<>> confirm_uploads() {
+    for (const bool is_holder_round : {true, false}) {
+      for (auto& [item, verdict] : verdicts_) {
+        if (item->has_failed() || (is_holder_round && item == verdicts_.rbegin()->first) ||
+            verdicts_.size() == 1) {
+          continue;
+        }
+        Task<CheckOutcome> check =
+            is_holder_round ? verdict.confirm_holders(item->evidence) : verdict.confirm_catalog();
+        const Result<> result = record_check(*item, co_await std::move(check));
+        record_failure(*item, result);
+        if (!result && is_outage(result.error().code)) co_return result;
+      }
+    }
+    co_return {};
   }
 
   Task<> confirm_contents() {
     for (auto& [item, verdict] : verdicts_) {
-      if (!item->has_failed())
+      if (sources_.size() > 1 && !item->has_failed())
         record_failure(*item, record_check(*item, co_await verdict.confirm_content()));
     }
   }
@@ -156,19 +172,13 @@ class PutRun {
 
   // All verdicts are printed at the end, which may be hours after the first was reached.
   Task<Result<>> confirm_verdicts() {
-    for (const bool is_holder_round : {true, false}) {
-      for (auto& [item, verdict] : verdicts_) {
-        if (item->has_failed() || (is_holder_round && item == verdicts_.rbegin()->first) ||
-            verdicts_.size() == 1) {
-          continue;
-        }
-        Task<CheckOutcome> check =
-            is_holder_round ? verdict.confirm_holders(item->evidence) : verdict.confirm_catalog();
-        const Result<> result = record_check(*item, co_await std::move(check));
-        record_failure(*item, result);
-        if (!result && is_outage(result.error().code)) co_return result;
-      }
-    }
+    const UnixTime start_unix_time = job_.get_loop().get_unix_time();
+    co_await confirm_contents();
+    const UnixTime read_unix_time = job_.get_loop().get_unix_time();
+    CO_RETURN_IF_ERROR(co_await confirm_uploads());
+    // After an outage, another read makes the verdicts more recent.
+    if (job_.get_loop().get_unix_time() - read_unix_time > read_unix_time - start_unix_time)
+      co_await confirm_contents();
     for (auto& [item, verdict] : verdicts_) {
       if (item->has_failed()) continue;
       if (sources_.size() > 1)

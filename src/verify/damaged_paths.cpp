@@ -27,13 +27,8 @@ DamagedPaths shorten_paths(const DamagedPaths& paths) {
 }  // namespace
 
 std::string follow_moves(const CatalogIndex& index, const LinkPath& location) {
-  if (const Result<std::string> path = find_present_path(index, location)) return *path;
-  // A removal has taken a part of it, and any move may have taken the rest.
-  const std::string link = location.link.to_text();
-  const bool has_move = std::ranges::any_of(
-      list_edits(index, index.find_link(link).value().link(), link),
-      [](const auto& entry) { return entry.edit().kind() == wire::CatalogEdit::KIND_MOVE; });
-  return has_move ? "" : normalize_unicode(join_path(split_path(location.path)));
+  const Result<std::string> path = find_present_path(index, location, /*ignores_removals=*/true);
+  return normalize_unicode(join_path(split_path(path.value_or(""))));
 }
 
 DamagedPaths read_damaged_paths(const CatalogIndex& index, const wire::Verdict& verdict) {
@@ -57,6 +52,15 @@ wire::Verdict make_damaged_verdict(const std::string& link, const std::string& v
     verdict.mutable_damaged_paths()->Assign(paths.begin(), paths.end());
     if (verdict.ByteSizeLong() <= kMaxVerdictSize || paths.rbegin()->empty()) return verdict;
   }
+}
+
+wire::Verdict merge_damage(const CatalogIndex& index, const std::string& link,
+                           const wire::Verdict& verdict, const wire::Verdict& damage) {
+  DamagedPaths paths = read_damaged_paths(index, damage);
+  paths.merge(read_damaged_paths(index, verdict));
+  wire::Verdict merged = make_damaged_verdict(link, damage.path(), std::move(paths));
+  merged.set_unix_time_s(std::max(verdict.unix_time_s(), damage.unix_time_s()) + 1);
+  return merged;
 }
 
 }  // namespace larkspur

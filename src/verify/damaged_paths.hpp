@@ -23,4 +23,9 @@ DamagedPaths read_damaged_paths(const CatalogIndex& index, const wire::Verdict& 
 wire::Verdict make_damaged_verdict(const std::string& link, const std::string& verified_path,
                                    DamagedPaths paths);
 
+// Returns a verdict for the present `link` that is later than both, and has the paths of both.
+// The result of `damage` must be "damaged".
+wire::Verdict merge_damage(const CatalogIndex& index, const std::string& link,
+                           const wire::Verdict& verdict, const wire::Verdict& damage);
+
 }  // namespace larkspur

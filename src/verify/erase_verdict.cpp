@@ -180,12 +180,15 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
                            .max_file_count = kMaxKeptFileCount};
   PathSelection selection;
   if (options_.stored_names) {
+    updated_files_.clear();
     SourceWalker walker(job_.get_loop(), source_);
     for (size_t index = 0;; ++index) {
       CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
       if (!entry) break;
       CO_RETURN_IF_ERROR(source_.check_entry(index, *entry));
-      selection.add_path(get_stored_path(*options_.stored_names, entry->relative_path));
+      const std::string path = get_stored_path(*options_.stored_names, entry->relative_path);
+      selection.add_path(path);
+      if (entry->metadata.type == EntryType::kFile) updated_files_.push_back(path);
     }
     options.selection = &selection;
   }
@@ -207,7 +210,7 @@ Task<CheckOutcome> EraseVerdict::check_upload(EraseEvidence& evidence) {
   const UnixTime start_unix_time = job_.get_loop().get_unix_time();
   const Result<CheckFindings> findings = co_await compare_source(
       job_, prober_, hasher, location_, source_, evidence, options_.stored_names);
-  if (!source_.is_recorded()) record_read(start_unix_time);
+  if (!source_.is_recorded() && !options_.is_reported_later) record_read(start_unix_time);
   const CheckOutcome comparison = summarize_comparison(findings, source_);
   if (options_.on_compared && findings)
     location_ = co_await options_.on_compared(comparison.get_result());
@@ -254,8 +257,7 @@ Task<Result<>> EraseVerdict::reread_source() {
 // it ends, so it replaces only an earlier one that has aged by more.
 Task<CheckOutcome> EraseVerdict::check_content() {
   const UnixTime start_unix_time = job_.get_loop().get_unix_time();
-  if (!options_.is_reported_later && start_unix_time < reread_unix_time_)
-    co_return CheckOutcome::make_passed();
+  if (start_unix_time < reread_unix_time_) co_return CheckOutcome::make_passed();
   const Result<> result = co_await reread_source();
   record_read(start_unix_time);
   co_return classify_source_error(result);
@@ -293,7 +295,7 @@ Task<> EraseVerdict::publish_verdict(bool is_safe) {
   if (!is_safe && !damaged_paths_.empty())
     return record_damage(job_, catalog_, location_, damaged_paths_);
   return record_verdict(job_, catalog_, location_, is_safe ? "safe_to_erase" : "not_safe_to_erase",
-                        is_safe ? source_.get_omissions().size() : 0, is_partial_);
+                        is_safe ? source_.get_omissions().size() : 0, is_partial_, updated_files_);
 }
 
 Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
@@ -304,12 +306,16 @@ Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
     CO_ASSIGN_OR_RETURN(const Entry root, co_await job_.get_reader().open_entry(location_));
     is_partial_ = root.get_totals().size != source_.get_size();
   }
-  if (!options_.is_reported_later) {
-    const CheckOutcome content = co_await check_content();
-    if (!content.has_passed()) co_return content;
+  // The card ages while the catalog is confirmed, and the catalog while the card is read.
+  for (const bool is_catalog_confirmed : {false, true}) {
+    if (!options_.is_reported_later) {
+      const CheckOutcome content = co_await check_content();
+      if (!content.has_passed()) co_return content;
+    }
+    if (is_catalog_confirmed) break;
+    CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
+    CO_RETURN_IF_ERROR(co_await supersede_lost_records());
   }
-  CO_RETURN_IF_ERROR(co_await catalog_.confirm_link(job_, location_.link));
-  CO_RETURN_IF_ERROR(co_await supersede_lost_records());
   co_return co_await check_present_state();
 }
 

@@ -101,6 +101,7 @@ class EraseVerdict {
   ChunkProber prober_;
   bool is_partial_ = false;  // The location has further files, which are not checked.
   std::vector<std::string> damaged_paths_;  // See TreeProbe::list_damaged_paths.
+  std::vector<std::string> updated_files_;  // The stored paths of an update's source files.
   uint64_t content_hash_ = 0;               // The sum of hash_file over the compared files.
   // From then on, the last read of the whole card is older than its own duration.
   UnixTime reread_unix_time_;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/same_content.hpp"
+#include "catalog/edit_history.hpp"
 #include "core/async.hpp"
 #include "core/unicode.hpp"
 #include "protocol/signing.hpp"
@@ -25,13 +26,15 @@ struct Finding {
   LinkPath location;
   wire::Verdict verdict;
   bool is_sampled = false;
-  std::vector<std::string> damaged_paths{};  // Below `location`.
+  // Both are below `location`. The second are covered although the result is sampled.
+  std::vector<std::string> damaged_paths{};
+  std::vector<std::string> verified_files{};
 };
 
 // Returns the verdict for the present `link`, or nullopt if `previous` stays.
 std::optional<wire::Verdict> merge_finding(const CatalogIndex& index, const std::string& link,
                                            const wire::Verdict& previous, const Finding& finding) {
-  const auto& [location, verdict, is_sampled, damaged_paths] = finding;
+  const auto& [location, verdict, is_sampled, damaged_paths, verified_files] = finding;
   DamagedPaths paths = read_damaged_paths(index, previous);
   for (const std::string& path : damaged_paths)
     paths.insert(follow_moves(index, {location.link, location.path + "/" + path}));
@@ -47,9 +50,11 @@ std::optional<wire::Verdict> merge_finding(const CatalogIndex& index, const std:
   const auto is_covered = [directory = normalize_unicode(location.path)](const std::string& path) {
     return is_within_path(path, directory);
   };
-  if (is_sampled || verdict.result() == "not_safe_to_erase" ||
-      std::erase_if(paths, is_covered) == 0)
-    return std::nullopt;
+  const size_t earlier_count = paths.size();
+  if (!is_sampled) std::erase_if(paths, is_covered);
+  for (const std::string& file : verified_files)
+    paths.erase(normalize_unicode(join_path(split_path(location.path + "/" + file))));
+  if (verdict.result() == "not_safe_to_erase" || paths.size() == earlier_count) return std::nullopt;
   return paths.empty() ? verdict : make_damaged_verdict(link, previous.path(), std::move(paths));
 }
 
@@ -79,8 +84,8 @@ Task<Result<LocalVerdicts>> read_verdicts(StateDatabase& state) {
   });
 }
 
-void store_verdict(Job& job, const std::string& link, const wire::Verdict& verdict) {
-  job.get_state().submit_mutation(
+SharedResult<void> store_verdict(Job& job, const std::string& link, const wire::Verdict& verdict) {
+  return job.get_state().submit_mutation(
       [link, bytes = verdict.SerializeAsString()](sqlite::Database& database) {
         return database.execute("INSERT OR REPLACE INTO verdicts VALUES (?, ?)",
                                 {link, sqlite::Blob{bytes}});
@@ -106,14 +111,20 @@ Task<Result<>> apply_finding(Job& job, Catalog& catalog, const Finding& finding)
                        std::ranges::equal(verdict.damaged_paths(), previous.damaged_paths());
   verdict.set_unix_time_s(std::max(to_unix_seconds(job.get_loop().get_unix_time()),
                                    previous.unix_time_s() + (is_same ? 0 : 1)));
-  store_verdict(job, upload->link(), verdict);
+  std::ignore = store_verdict(job, upload->link(), verdict);
   const bool concerns_damage =
       verdict.result() == "damaged" || upload->verdict().result() == "damaged";
   if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
   // A new entry would undo a `rename` or `forget` in an unreadable record.
   CO_RETURN_IF_ERROR(catalog.check_current());
   bool has_new_link = false;
+  std::optional<wire::CatalogEntry> damaged_entry;
   const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
+    if (entry.verdict().result() == "damaged" &&
+        entry.verdict().SerializeAsString() != upload->verdict().SerializeAsString()) {
+      damaged_entry = entry;
+      return make_error(ErrorCode::kBusy, "another verification has just found damage");
+    }
     has_new_link = entry.link() != upload->link() && is_good(verdict);
     if (has_new_link) {
       return make_error(ErrorCode::kBusy, "another upload has just added to '{}'", entry.name());
@@ -122,6 +133,12 @@ Task<Result<>> apply_finding(Job& job, Catalog& catalog, const Finding& finding)
     return {};
   };
   const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
+  if (damaged_entry) {
+    const std::string& link = damaged_entry->link();
+    const wire::Verdict damage = merge_damage(index, link, verdict, damaged_entry->verdict());
+    CO_RETURN_IF_ERROR(co_await store_verdict(job, link, damage).wait_for_result());
+    co_return co_await apply_finding(job, catalog, finding);
+  }
   // The addition is usually another card, which leaves the verified part as it was.
   if (result || !has_new_link) co_return result;
   co_return co_await apply_finding(job, catalog, finding);
@@ -181,12 +198,15 @@ Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
 }
 
 Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
-                      uint64_t skipped_count, bool is_sampled) {
+                      uint64_t skipped_count, bool is_sampled,
+                      std::vector<std::string> verified_files) {
   wire::Verdict verdict;
   verdict.set_result(result);
   verdict.set_skipped_count(skipped_count);
   verdict.set_path(location.path.substr(0, kMaxPathSize));
-  return record_finding(job, catalog, {std::move(location), std::move(verdict), is_sampled});
+  return record_finding(
+      job, catalog,
+      {std::move(location), std::move(verdict), is_sampled, {}, std::move(verified_files)});
 }
 
 Task<> record_damage(Job& job, Catalog& catalog, LinkPath location,
@@ -208,6 +228,22 @@ Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location,
   const Result<CatalogStatus> status = co_await catalog->synchronize_for_listing(job);
   if (status) co_return co_await record_probe_verdict(job, *catalog, std::move(location), probe);
   job.log_warning("`ls` will not show this verdict: {}", status.error().message);
+}
+
+Task<Result<>> restore_damage(Job& job, const CatalogIndex& index, std::string present_link,
+                              wire::CatalogEntry& undo_entry) {
+  const std::vector<wire::CatalogEntry> edits = list_edits(index, present_link, "");
+  const auto restored = edits.empty() ? std::nullopt : index.find_entry(edits[0].replaced_link());
+  const auto present = index.find_entry(present_link);
+  if (!restored || !present) co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::Verdict damage, co_await find_verdict(job, index, *restored));
+  if (damage.result() != "damaged") co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::Verdict latest, co_await find_verdict(job, index, *present));
+  // The readers of either verdict follow the undo from its own link.
+  wire::Verdict& verdict = *undo_entry.mutable_verdict() =
+      latest.result() == "damaged" ? merge_damage(index, present_link, latest, damage) : damage;
+  verdict.set_unix_time_s(std::max(latest.unix_time_s(), damage.unix_time_s()) + 1);
+  co_return {};
 }
 
 Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::string link) {

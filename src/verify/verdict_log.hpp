@@ -12,9 +12,11 @@
 namespace larkspur {
 
 // Sets the verdict that `ls` shows for the upload of `location`, if it is listed. A good `result`
-// counts only if that part has not grown since its link.
+// counts only if that part has not grown since its link. A sampled one covers only
+// `verified_files`, which are below `location`.
 Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
-                      uint64_t skipped_count = 0, bool is_sampled = false);
+                      uint64_t skipped_count = 0, bool is_sampled = false,
+                      std::vector<std::string> verified_files = {});
 // Sets the verdict "damaged" for `paths` below `location`. Each stays so until a result that is not
 // sampled covers it. Like a verdict on a source, it is also recorded in the catalog.
 Task<> record_damage(Job& job, Catalog& catalog, LinkPath location, std::vector<std::string> paths);
@@ -25,6 +27,10 @@ Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location,
 // Returns the latest verdict of the catalog or of this home that applies to `upload`.
 Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
                                          wire::CatalogEntry upload);
+// Gives the entry that undoes the last edit of `present_link` the damage that was known before that
+// edit. A verification since cannot have covered the files that it has removed.
+Task<Result<>> restore_damage(Job& job, const CatalogIndex& index, std::string present_link,
+                              wire::CatalogEntry& undo_entry);
 // Returns whether the latest verification of the upload of `link` has failed.
 Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::string link);
 

@@ -1,6 +1,9 @@
 """The pages say why something stands still or is refused, and what the user can do."""
 
+import os
+import re
 import signal
+import subprocess
 from contextlib import ExitStack
 
 import pytest
@@ -38,6 +41,39 @@ def test_changed_card_and_cancelled_job_say_what_to_do(client, open_pages, tmp_p
     pages.press_button("Cancel")
     pages.accept_alert()
     pages.wait_for_text("no upload follows until you add the card again")
+
+
+def test_job_without_its_card_says_what_to_do(client, open_pages, tmp_path):
+    card = write_clips(tmp_path / "A001", "a.mov")
+    add_job(client, card, "--verify")
+    card.rename(tmp_path / "shelf")
+    pages = open_pages(client.home)
+    pages.wait_for_text("Connect the card or drive")
+    assert b"Connect the card" in subprocess.check_output(client.build_command("queue", "list"))
+    (tmp_path / "shelf").rename(card)
+    pages.wait_for_text("SAFE TO ERASE")
+
+
+def test_kit_in_the_home_is_refused_without_an_option(client, open_pages):
+    pages = open_pages(client.home)
+    pages.press_button("Account")
+    pages.press_button("Save another copy")
+    pages.type_text("path", f"{client.home}{Keys.ENTER}", "dialog")
+    pages.accept_alert()
+    pages.wait_for_text("is not a file outside the home")
+    assert "--kit-copy" not in pages.read_text()
+
+
+def test_resumed_upload_shows_the_rate_of_its_link(client, open_pages, tmp_path):
+    clip = write_random_file(tmp_path / "clip.mov", 20 * MIB)
+    client.run_command("put", clip)
+    with clip.open("ab") as file:
+        file.write(os.urandom(20 * MIB))
+    pages = open_pages(client.home)
+    pages.api.call_method("set-bwlimit", bwlimit="1M")
+    add_job(client, clip)
+    rate = pages.wait_until(lambda _: re.search(r"([\d.]+) (Mi|Gi|Ki|)B/s", pages.read_text()))
+    assert rate[2] in ("", "Ki") or (rate[2] == "Mi" and float(rate[1]) < 3)
 
 
 def test_failed_job_stays_on_the_page(client, open_pages, tmp_path):
@@ -112,6 +148,7 @@ def test_outage_of_all_nodes_is_named(network, open_pages, tmp_path):
     wait_until(lambda: list_jobs(client)[job_id]["paid_amount"] > 0, 60, "a payment", 0.1)
     network.stop_nodes()
     pages.wait_for_text("WAITING")
+    pages.wait_for_text("ask your collective")
     pages.press_button("Projects")
     pages.press_button("Film", "Film")
     pages.wait_for_text("Loading")

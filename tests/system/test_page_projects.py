@@ -78,6 +78,20 @@ def test_search_takes_brackets_as_text(client, pages, tmp_path):
     assert "Interview f.mov" not in pages.read_text()
 
 
+def test_search_takes_a_backslash_as_text(client, pages, tmp_path):
+    client.run_command("put", write_clips(tmp_path / "B001", "a\\b.mov", "ab.mov"))
+    pages.type_text("text", f"a\\b.mov{Keys.ENTER}")
+    pages.wait_for_text("B001/a")
+    assert "a\\b.mov" in pages.read_text()
+    assert "ab.mov" not in pages.read_text()
+
+
+def test_statement_tells_an_edit_from_a_card(client, pages):
+    client.run_command("rm", "Film/Day01/A001")
+    pages.press_button("Statement")
+    pages.wait_for_text("(edit) Day01/A001")
+
+
 def test_fetch_into_an_existing_folder_names_no_option(pages, tmp_path):
     write_clips(tmp_path / "output/Day02", "other.mov")
     pages.choose_path("Fetch", tmp_path / "output", "Day02")

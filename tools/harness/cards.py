@@ -1,5 +1,6 @@
 """Exchangeable cards and drives, and the jobs that save them."""
 
+import os
 import signal
 import subprocess
 import time
@@ -9,13 +10,22 @@ from pathlib import Path
 from harness.devnet import Client, Devnet, run_devnet
 from harness.fault_test import require_condition
 from harness.footage import MIB, write_random_file
+from harness.formats import list_full_chunks
 from harness.programs import Json, wait_until
-from harness.upload_queue import add_job, list_jobs
+from harness.upload_queue import add_job, list_jobs, wait_for_state
 
 CLIP_SIZE = 4 * MIB
 ENDED_STATES = ("saved", "failed", "cancelled")
 # With this limit, the job of add_slow_job sends for several minutes.
 BANDWIDTH_LIMIT = "1M"
+
+
+class EarlierClient(Client):
+    """Runs the program of release 0.4.0."""
+
+    def build_command(self, *arguments: object) -> list[str]:
+        program = Path(os.environ["RELEASE_0_4_BIN"], "larkspur")
+        return [str(program), *super().build_command(*arguments)[1:]]
 
 
 def start_devnet(stack: ExitStack, directory: Path) -> Devnet:
@@ -37,6 +47,14 @@ def unmount_volume(mount_point: Path) -> None:
 def add_slow_job(client: Client, directory: Path) -> str:
     """Adds a job that keeps the upload turn under BANDWIDTH_LIMIT, until it is cancelled."""
     return add_job(client, write_random_file(directory / "LONG/long.mov", 400 * MIB).parent)
+
+
+def save_card(client: Client, card: Path, project: str) -> tuple[str, list[bytes]]:
+    """Returns the id of its verified job, and the chunks that it has added."""
+    earlier_chunks = set(list_full_chunks(client.home))
+    job_id = add_job(client, card, "--into", project, "--verify")
+    wait_for_state(client, job_id, "saved")
+    return job_id, list(set(list_full_chunks(client.home)) - earlier_chunks)
 
 
 def wait_for_job(client: Client, job_id: str, states: tuple[str, ...], timeout_s: float) -> Json:

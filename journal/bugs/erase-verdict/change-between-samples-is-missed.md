@@ -20,3 +20,6 @@ page would start for the minutes or hours of that read, so it was not done. The 
 
 **Tests:** `test_verdict_covers_change_outside_samples.py`, `test_checks_cover_each_byte_of_a_card.py`, `test_cards_that_differ_outside_samples_get_two_jobs.py`, whose case `inner_bytes` is expected to fail,
 `test_jobs_tell_cards_apart_on_drive_with_change_times.py`, `test_report_lists_each_card_of_equal_listing.py`.
+
+**Follow-up, from an independent tester (a model):** The reread preceded a wait for the ledger, so its age is now tested after that too. A job of 0.4.0 has no samples, so adding its card again made a second job;
+absent samples now match. `test_verdict_rereads_card_after_ledger_outage.py`, `test_repeated_add_updates_job_of_release_0_4.py`.

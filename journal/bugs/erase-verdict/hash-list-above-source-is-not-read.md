@@ -13,3 +13,6 @@
 **Cost:** Each verdict lists the source's parents, and parses their lists.
 
 **Tests:** `test_hash_list_outside_scan_denies_verdict.py`; `TreeRecordsTest.*AboveTheTree*`, `DeletedListCoversTheFilesBesideIt`.
+
+**Follow-up, from an independent tester (a model):** The histories that an outer one refers to were not required, and a broken outer history denied every directory below it. Both now follow the rules above:
+`test_history_above_source_requires_nested_history.py`, `test_broken_history_above_spares_unlisted_card.py`.

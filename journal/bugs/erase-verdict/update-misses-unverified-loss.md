@@ -14,3 +14,6 @@ That answer is no proof, so the verdict still challenges five holders.
 **Failed attempt:** Listing the chunks by the source's paths also visited a forged file of the same name, and failed the update.
 
 **Tests:** `test_update_stores_chunks_lost_without_verification.py`.
+
+**Follow-up, from an independent tester (a model):** A lost pack cannot be stored again from one file, so the update saves a numbered copy, and each later one waited for that pack again. The home now remembers
+such a file, and compares it last: `test_update_after_lost_pack_ends_in_time.py`.

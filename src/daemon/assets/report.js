@@ -19,9 +19,9 @@ function createRow(job) {
     createTextCell(badge, explanation, ...job.omissions, ...[job.error?.message, ...job.warnings].map(formatMessage)));
 }
 
-// A card that was added several times counts once, with its best job and the cost of all. Damage outranks a verdict.
+// A card that was added several times counts once, with its best job and the cost of all.
 function mergeRepeatedCards(jobs) {
-  const getRank = (job) => 4 * job.is_damaged + 2 * job.has_verdict + (job.state === "saved");
+  const getRank = (job) => 2 * job.has_verdict + (job.state === "saved");
   const cards = new Map();
   for (const job of jobs) {
     const key = job.card_id ?? job.job_id;

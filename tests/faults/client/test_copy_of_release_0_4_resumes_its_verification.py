@@ -4,24 +4,22 @@ It was interrupted after its upload, during its verification, and the client is 
 In the control, the present release has started it too.
 """
 
-import os
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
 
-from harness.cards import mount_volume, start_devnet, unmount_volume, write_camera_card
+from harness.cards import (
+    EarlierClient,
+    mount_volume,
+    start_devnet,
+    unmount_volume,
+    write_camera_card,
+)
 from harness.devnet import Client
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.footage import MIB
 from harness.programs import wait_until
-
-
-class EarlierClient(Client):
-    def build_command(self, *arguments):
-        program = Path(os.environ["RELEASE_0_4_BIN"], "larkspur")
-        return [str(program), *super().build_command(*arguments)[1:]]
 
 
 @pytest.mark.slow

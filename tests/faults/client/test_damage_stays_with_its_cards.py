@@ -1,9 +1,9 @@
 """Only the jobs of the damaged cards of a project lose their verdicts, until those are intact."""
 
-from harness.cards import start_devnet, write_camera_card
+from harness.cards import save_card, start_devnet, write_camera_card
 from harness.footage import MIB
-from harness.formats import corrupt_all_copies, list_full_chunks
-from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+from harness.formats import corrupt_all_copies
+from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 def test_damage_stays_with_its_cards(stack, directory):
@@ -11,12 +11,7 @@ def test_damage_stays_with_its_cards(stack, directory):
     cards = [write_camera_card(directory / name, "a.mov", 3 * MIB) for name in "ABC"]
     stack.enter_context(run_client_daemon(client))
     api = DaemonApi(client.run_command("ui", "--no-browser")["url"])
-    chunks = []
-    for card in cards:
-        earlier_chunks = set(list_full_chunks(client.home))
-        job_id = add_job(client, card, "--into", "Film/Day01", "--verify")
-        wait_for_state(client, job_id, "saved")
-        chunks.append(list(set(list_full_chunks(client.home)) - earlier_chunks))
+    chunks = [save_card(client, card, "Film/Day01")[1] for card in cards]
 
     def list_verdicts():
         assert api.call_method("review-jobs")[0] == 200

@@ -173,11 +173,15 @@ def test_watch(stack, directory):
     client.run_command("watch", "add", reader.path, "--into", "Film", "--settle", "1s")
     daemon = stack.enter_context(run_client_daemon(client, *BANDWIDTH_LIMIT))
     # After eight jobs, a watch delays small ones by minutes.
-    for event in ("eject", "exchange", "refill"):
+    for event in EVENTS:
+        if event in ("exchange", "remount"):
+            reader.network.stop_nodes()
         time.sleep(reader.random.uniform(1, 2 * MAX_DELAY_S))
         daemon.send_signal(signal.SIGSTOP)
         reader.apply_event(event)
         daemon.send_signal(signal.SIGCONT)
+        if event in ("exchange", "remount"):
+            reader.network.start_nodes()
         if reader.random.random() < 0.5:
             daemon.kill()
             daemon.start()

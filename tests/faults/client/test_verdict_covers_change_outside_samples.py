@@ -1,4 +1,4 @@
-"""`put A B --verify` gives A no SAFE TO ERASE if the start of a take is rewritten meanwhile.
+"""`put A B --verify` gives A no SAFE TO ERASE if a part of a take is rewritten meanwhile.
 
 A is on exFAT, and the take keeps its size and time. In the control, the rewritten range includes
 the middle of the take, which the verdict samples.
@@ -39,7 +39,8 @@ def test_verdict_covers_change_outside_samples(stack, directory):
     process.send_signal(signal.SIGSTOP)
     require_condition(process.poll() is None, "put is still running")
     with takes[1].open("r+b") as file:
-        file.write(os.urandom(TAKE_SIZE if IS_CONTROL else TAKE_SIZE // 3))
+        file.seek(TAKE_SIZE // 2 if IS_CONTROL else TAKE_SIZE // 5)
+        file.write(os.urandom(100))
     os.utime(takes[1], RECORDER_TIME)
     card.remount()
     process.send_signal(signal.SIGCONT)
