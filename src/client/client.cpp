@@ -26,6 +26,7 @@ struct Client::Components {
                 delays,
                 statistics} {
     peer_transport.list_known_records = [this] { return finder.sample_cached(); };
+    peer_transport.is_revoked = std::bind_front(&GroupFinder::is_revoked_key, &finder);
   }
 
   ClientOptions options;

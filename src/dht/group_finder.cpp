@@ -216,6 +216,10 @@ bool GroupFinder::may_attest(const NodeId& id) const {
          !sanctions.is_suspended(id, state_->context.get_parameters().section_depth);
 }
 
+bool GroupFinder::is_revoked_key(const PublicKey& key) const {
+  return state_->revocations.get_sanctions().is_revoked_key(key);
+}
+
 std::string GroupFinder::export_cache() const { return state_->cache.export_cache(); }
 
 Result<> GroupFinder::import_cache(std::string_view exported) {

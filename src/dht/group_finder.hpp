@@ -76,6 +76,7 @@ class GroupFinder {
   Task<Result<std::vector<RecordPtr>>> find_omitted_nodes(LedgerClient& ledger, Position target);
   // Returns false for a node that is revoked or suspended.
   bool may_attest(const NodeId& id) const;
+  bool is_revoked_key(const PublicKey& key) const;
 
   std::string export_cache() const;
   // Adds the records of an earlier export_cache. Fails with kCorruptData or kUnsupportedVersion,

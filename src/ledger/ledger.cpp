@@ -122,6 +122,10 @@ struct Ledger::Components final : RequestHandler {
         background(network.loop) {
     transport.list_known_records = [this] { return finder.sample_cached(); };
     background_transport.list_known_records = transport.list_known_records;
+    transport.is_revoked = [this](const PublicKey& key) {
+      return registry.get_sanctions().is_revoked_key(key);
+    };
+    background_transport.is_revoked = transport.is_revoked;
     if (!options.peer_cache.empty() && !finder.import_cache(options.peer_cache)) {
       spdlog::warn("ignoring the peer cache, which is damaged or has a newer format");
     }

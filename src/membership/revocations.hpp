@@ -21,8 +21,10 @@ class Revocations {
   void observe_count(const RecordPtr& peer, uint64_t revocation_count);
   // A revoked peer can withdraw before this node learns of its revocation.
   void record_withdrawal(RecordPtr peer);
-  // Returns whether `key` is that of a revoked former peer. A revocation names only a node id.
-  bool is_revoked_key(const PublicKey& key) const { return revoked_keys_.contains(key); }
+  // A revocation that release 0.4.0 has signed names no key, so it counts only for a former peer.
+  bool is_revoked_key(const PublicKey& key) const {
+    return revoked_keys_.contains(key) || view_.revocations.get_sanctions().is_revoked_key(key);
+  }
 
  private:
   Task<Result<wire::ListRevocationsResponse>> list_revocations(

@@ -8,7 +8,10 @@ bool SanctionList::apply(const wire::Revocation& entry) {
   const auto id = NodeId::from_bytes(entry.node_id());
   if (!id || entry.sequence() != sequence_ + 1) return false;
   ++sequence_;
-  if (entry.kind() == wire::SANCTION_KIND_REVOKED) revoked_ids_.insert(*id);
+  if (entry.kind() == wire::SANCTION_KIND_REVOKED) {
+    revoked_ids_.insert(*id);
+    if (const auto key = PublicKey::from_bytes(entry.public_key())) revoked_keys_.insert(*key);
+  }
   if (is_revoked(*id) || entry.kind() == wire::SANCTION_KIND_REINSTATED) {
     open_suspensions_.erase(*id);
   } else if (entry.kind() == wire::SANCTION_KIND_SUSPENDED) {

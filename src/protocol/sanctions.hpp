@@ -23,6 +23,8 @@ class SanctionList {
   uint64_t get_sequence() const { return sequence_; }
 
   bool is_revoked(const NodeId& id) const { return revoked_ids_.contains(id); }
+  // An entry that release 0.4.0 has signed names no key.
+  bool is_revoked_key(const PublicKey& key) const { return revoked_keys_.contains(key); }
   // Whether the ledger has suspended the node, also beyond the limit of its section.
   bool has_open_suspension(const NodeId& id) const { return open_suspensions_.contains(id); }
   // Whether the node has lost its rank: its suspension is among the get_suspension_limit()
@@ -33,6 +35,7 @@ class SanctionList {
  private:
   uint64_t sequence_ = 0;
   std::set<NodeId> revoked_ids_;
+  std::set<PublicKey> revoked_keys_;
   std::map<NodeId, uint64_t> open_suspensions_;  // The values are sequence numbers.
 };
 

@@ -69,17 +69,19 @@ Result<> recover_sanctions(Connection& connection, std::span<const wire::Revocat
 
 Result<std::vector<wire::Revocation>> list_sanctions(Connection& connection,
                                                      uint64_t after_sequence) {
-  ASSIGN_OR_RETURN(
-      const auto rows,
-      connection.query_rows(
-          "SELECT sequence, node_id, kind FROM sanctions WHERE sequence > $1 ORDER BY sequence",
-          {after_sequence}));
+  ASSIGN_OR_RETURN(const auto rows,
+                   connection.query_rows("SELECT sequence, node_id, kind, public_key FROM "
+                                         "sanctions LEFT JOIN nodes USING (node_id) "
+                                         "WHERE sequence > $1 ORDER BY sequence",
+                                         {after_sequence}));
   std::vector<wire::Revocation> entries;
   for (const sql::Row& row : rows) {
     wire::Revocation& entry = entries.emplace_back();
     entry.set_sequence(row[0].get_integer());
     entry.set_node_id(row[1].get_bytes());
     entry.set_kind(static_cast<wire::SanctionKind>(row[2].get_integer()));
+    if (entry.kind() == wire::SANCTION_KIND_REVOKED && row[3].find_id<PublicKey>())
+      entry.set_public_key(row[3].get_bytes());
   }
   return entries;
 }
