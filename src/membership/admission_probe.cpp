@@ -1,5 +1,7 @@
 #include "membership/admission_probe.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "core/async.hpp"
 
 namespace larkspur::membership {
@@ -86,17 +88,25 @@ Task<std::optional<std::vector<RecordPtr>>> AdmissionProbe::probe_siblings() {
     }
     co_await gather(view_.context.loop, std::move(pings));
   }
-  std::erase_if(sample, [&](const RecordPtr& sibling) { return !answers_.at(sibling->id); });
+  const size_t undecided_count =
+      std::erase_if(sample, [&](const RecordPtr& sibling) { return !answers_.at(sibling->id); });
   const size_t result_count = sample.size();
   std::erase_if(sample, [&](const RecordPtr& sibling) { return answers_.at(sibling->id) == true; });
   answers_.clear();
+  spdlog::debug("admission probe: {} of {} siblings cannot dial this node", sample.size(),
+                result_count);
   if (result_count < 2) co_return std::nullopt;
   // Once rejected, the node needs a clearer result, so that sampling noise does not toggle it.
   const size_t limit =
       is_rejected() ? 2
                     : std::max(std::min(kMinRejectionCount, result_count), (result_count + 2) / 3);
-  if (sample.size() < limit) sample.clear();
-  co_return sample;
+  if (sample.size() >= limit) co_return sample;
+  // A sibling that cannot dial this node is often still trying, so those without a result are no
+  // random part of the sample.
+  if (undecided_count > 0 && !view_.health.is_near_overload() &&
+      3 * (sample.size() + undecided_count) >= result_count + undecided_count)
+    co_return std::nullopt;
+  co_return std::vector<RecordPtr>();
 }
 
 Task<Result<>> AdmissionProbe::ping_sibling(RecordPtr sibling, Duration delay,

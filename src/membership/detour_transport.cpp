@@ -23,7 +23,8 @@ Task<Result<CallResult>> DetourTransport::call(Destination destination, MethodId
     entry = detours_.end();
   }
   if (entry == detours_.end() || !destination.may_dial || !is_deliverable(method) ||
-      (!is_probe && (options.use_fresh_connection || is_connected(entry->first)))) {
+      (!is_probe && (options.use_fresh_connection || is_connected(entry->first) ||
+                     entry->second.relays.empty()))) {
     return ForwardingTransport::call(std::move(destination), method, std::move(request), options);
   }
   destination.record = entry->second.target;
@@ -34,7 +35,9 @@ Task<Result<CallResult>> DetourTransport::call(Destination destination, MethodId
 
 void DetourTransport::permit_detour(const RecordPtr& candidate) {
   if (candidate->is_relayed() || !view_.table.is_sibling(*candidate) ||
-      view_.health.is_overloaded() || !view_.undialable_peers.has_lasting_failure(*candidate)) {
+      view_.health.is_overloaded() || has_detour(candidate->key) ||
+      (!view_.find_peer(candidate->id) &&
+       !view_.undialable_peers.has_lasting_failure(*candidate))) {
     return;
   }
   std::erase_if(detours_, [&](const auto& entry) {

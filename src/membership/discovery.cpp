@@ -286,7 +286,11 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
     if (is_overloaded && !member->has_active_positions() &&
         view_.context.random.generate_fraction() >= kJoinerCheckFraction)
       return true;
-    return !listing->range.contains(id_prefix) || view_.was_admitted_recently(id_prefix) ||
+    // A joiner's dials take a moment, but an active peer's monitors may have restarted without it.
+    const bool may_be_joining =
+        view_.was_admitted_recently(id_prefix) &&
+        (key_offset == 0 || !member->is_relayed() || !member->has_active_positions());
+    return !listing->range.contains(id_prefix) || may_be_joining ||
            checked_omissions_.contains(id_prefix + key_offset) ||
            std::ranges::binary_search(listing->records, member->id, {}, &NodeRecord::id);
   });

@@ -75,6 +75,10 @@ void FailureDetector::cancel_routine_check() {
   if (std::holds_alternative<Idle>(state_)) probe_time_ = TimePoint::max();
 }
 
+void FailureDetector::end_backoff(TimePoint time) {
+  if (is_checking() && !has_pending_probe()) probe_time_ = std::min(probe_time_, time);
+}
+
 Probe FailureDetector::start_probe(const Evidence& evidence) {
   ProbeKind kind = ProbeKind::kRepeated;
   if (!is_checking()) {
@@ -156,6 +160,12 @@ bool FailureDetector::discard_probe(Check& check, const Probe& probe, ProbeOutco
 Duration FailureDetector::get_check_duration(TimePoint now) const {
   if (const auto* checking = std::get_if<Checking>(&state_)) return now - checking->start_time;
   return is_suspect() ? now - std::get<Suspect>(state_).start_time : Duration();
+}
+
+bool FailureDetector::was_refused() const {
+  const Check* check = std::get_if<Checking>(&state_);
+  if (check == nullptr) check = std::get_if<Suspect>(&state_);
+  return check != nullptr && check->last_failure == kRefused;
 }
 
 bool FailureDetector::is_disposable(TimePoint now) const {

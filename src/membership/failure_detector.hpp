@@ -57,6 +57,8 @@ class FailureDetector {
   // The same for a check that an unverified report asks for, at a limited rate.
   void request_check(TimePoint time);
   void cancel_routine_check();
+  // Brings the next probe of a running check forward to `time`, unless one is pending.
+  void end_backoff(TimePoint time);
 
   Probe start_probe(const Evidence& evidence);
   // Requires one call for each started probe. After kKeep no check is scheduled.
@@ -69,6 +71,8 @@ class FailureDetector {
   bool is_suspect() const { return std::holds_alternative<Suspect>(state_); }
   // Returns zero unless a check is running.
   Duration get_check_duration(TimePoint now) const;
+  // Returns whether the last probe of the running check was refused.
+  bool was_refused() const;
   TimePoint get_message_time() const { return message_time_; }
   bool has_pending_probe() const { return pending_count_ > 0; }
   // Returns whether a new detector would behave alike, apart from its latency estimate.

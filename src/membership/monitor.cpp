@@ -83,6 +83,9 @@ void Monitor::handle_report(uint64_t id_prefix) {
     raise_suspicion(id_prefix, awaits_relays ? kProbeHedgeDelay
                                              : draw_delay(view_.context.random, 2 * kRedialDelay));
   }
+  // The probes may have backed off while this node's own dials all failed, as in a mass failure.
+  if (gossip_.is_confirmed(id_prefix) && classify_load(*peer) != Load::kSaturated)
+    detectors_.at(id_prefix).end_backoff(view_.get_time());
 }
 
 void Monitor::handle_admission(const RecordPtr& peer) {
@@ -247,6 +250,7 @@ TimePoint Monitor::start_due_probes() {
 
 // A relayed node has no port that could close, and tests its relays itself, so one ring dials it.
 PingOptions Monitor::choose_ping_options(const NodeRecord& record, bool is_routine) const {
+  is_routine &= !has_detour(record);
   const size_t ring_index = find_ring_index(record.id.get_prefix());
   if (ring_index == subjects_.size()) {
     return {.use_fresh_connection =
@@ -265,6 +269,7 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   PingOptions options = choose_ping_options(*record, is_routine);
   options.timeout = probe.timeout;
   if (options.use_fresh_connection) use_open_connection(record, probe);
+  if (needs_indirect_probe(*record, probe)) on_undialable_peer(record);
   const Result<> result = co_await pinger_.ping_node(target, options);
   // A dropped dial counts only if another node was heard meanwhile, which takes its whole timeout.
   if (!result && is_unroutable_error(result.error()))
@@ -307,6 +312,20 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
   }
   if (action == Action::kEvict)
     view_.evict_peer(record, get_eviction_reason(outcome), result.error().message);
+}
+
+bool Monitor::needs_indirect_probe(const NodeRecord& record,
+                                   const FailureDetector::Probe& probe) const {
+  if (probe.kind != ProbeKind::kRepeated || probe.start.load != Load::kNormal ||
+      probe.start.reports == Reports::kConfirmed)
+    return false;
+  const uint64_t id_prefix = record.id.get_prefix();
+  const FailureDetector& detector = detectors_.at(id_prefix);
+  const TimePoint start_time = view_.get_time() - detector.get_check_duration(view_.get_time());
+  // The monitors find a dead node without any detour, and a killed one has no open connection.
+  if (!is_subject(id_prefix)) return probe_count_ <= kMaxProbeCountForHedges;
+  return detector.get_message_time() >= start_time ||
+         (detector.was_refused() && view_.context.transport.is_connected(record.key));
 }
 
 ProbeOutcome Monitor::classify_probe(const NodeRecord& record, const Result<>& result) const {
@@ -379,7 +398,7 @@ Task<> Monitor::ping_open_connection(RecordPtr record, bool requests_probe) {
 void Monitor::schedule_next_check(const NodeRecord& record, FailureDetector& detector,
                                   TimePoint last_time) {
   const uint64_t id_prefix = record.id.get_prefix();
-  if (view_.table.is_sibling(record) && !is_subject(id_prefix)) return;
+  if (view_.table.is_sibling(record) && !is_subject(id_prefix) && !has_detour(record)) return;
   Duration interval = is_subject(id_prefix) ? kProbeInterval : kKeepAliveInterval;
   // In a mass failure gossip misses some nodes, which then depend on the digests in these probes.
   const size_t eviction_count =

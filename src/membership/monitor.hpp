@@ -18,6 +18,8 @@ class Monitor {
 
   // Is called when a subject has become a suspect, or has left the table.
   std::function<void()> on_lost_subject;
+  // Is called before a probe of a peer that perhaps only this node cannot dial.
+  std::function<void(const RecordPtr&)> on_undialable_peer;
   // Returns a peer's record with a route that this node has yet to dial, or null.
   std::function<RecordPtr(uint64_t id_prefix)> find_new_route;
 
@@ -42,6 +44,8 @@ class Monitor {
   TimePoint start_due_probes();
   PingOptions choose_ping_options(const NodeRecord& record, bool is_routine) const;
   Task<> run_probe(RecordPtr record, FailureDetector::Probe probe);
+  // Returns whether other siblings should dial the peer, before this node reports or evicts it.
+  bool needs_indirect_probe(const NodeRecord& record, const FailureDetector::Probe& probe) const;
   ProbeOutcome classify_probe(const NodeRecord& record, const Result<>& result) const;
   void use_open_connection(const RecordPtr& record, const FailureDetector::Probe& probe);
   void record_probe_duration(const NodeRecord& record, const PingOptions& options,
@@ -61,6 +65,10 @@ class Monitor {
   // Returns whether this node is a monitor or a relay of the peer, and so keeps a connection to it.
   bool is_observer_of(const NodeRecord& peer) const;
   bool is_suspect(uint64_t id_prefix) const;
+  // Only a direct dial that succeeds ends a detour, so such a peer is dialled routinely.
+  bool has_detour(const NodeRecord& peer) const {
+    return !peer.is_relayed() && pinger_.has_detour(peer.key);
+  }
   // Returns the ring on which the peer is the subject, or the number of subjects.
   size_t find_ring_index(uint64_t id_prefix) const {
     return std::ranges::find(subjects_, id_prefix) - subjects_.begin();

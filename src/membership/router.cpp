@@ -227,6 +227,7 @@ void Router::Components::connect_mutual_admission() {
   };
   admission.on_undialable_candidate =
       std::bind_front(&DetourTransport::permit_detour, &detour_transport);
+  monitor.on_undialable_peer = admission.on_undialable_candidate;
   admission.on_failed_dial_backs = std::bind_front(&PeerTransport::waive_dial_back, &transport);
   admission.prepare_dial = std::bind_front(&SelfCheck::use_newcomer_as_witness, &self_check);
   self_check.on_partial_pass = [this] { admission_probe.suggest_probe(); };
@@ -251,9 +252,9 @@ void Router::Components::connect_mutual_admission() {
 
 void Router::Components::update_outbound_state() {
   const UndialablePeers& peers = view.undialable_peers;
-  const bool is_blocked =
-      peers.is_outbound_blocked(true) ||
-      (!view.get_own_record()->endpoint.address.is_v4() && peers.is_outbound_blocked(false));
+  const bool is_blocked = peers.is_outbound_blocked(true, view.is_outbound_blocked) ||
+                          (!view.get_own_record()->endpoint.address.is_v4() &&
+                           peers.is_outbound_blocked(false, view.is_outbound_blocked));
   if (std::exchange(view.is_outbound_blocked, is_blocked) == is_blocked) return;
   if (is_blocked) spdlog::warn("this node cannot dial most nodes that call it");
   discovery.invalidate_view();

@@ -87,7 +87,7 @@ std::vector<RecordPtr> UndialablePeers::list_live_peers() const {
   return records;
 }
 
-bool UndialablePeers::is_outbound_blocked(bool is_v4) const {
+bool UndialablePeers::is_outbound_blocked(bool is_v4, bool was_blocked) const {
   if (entries_.empty()) return false;
   const auto is_in_family = [&](const RecordPtr& record) {
     return !record->is_relayed() && needs_v4(*record) == is_v4;
@@ -99,11 +99,10 @@ bool UndialablePeers::is_outbound_blocked(bool is_v4) const {
   for (const Entry& entry : std::views::values(entries_)) {
     // By then a node whose own port has closed has withdrawn, or its self-check is stale.
     const TimePoint min_time = entry.first_message_time + kMaxFailureDetectionTime;
-    if (entry.message_time < min_time || entry.failure_time < min_time ||
-        entry.has_stale_self_check.value_or(dialable_count > 0) || !is_in_family(entry.record) ||
-        !is_live(entry)) {
+    const bool may_be_at_fault = entry.message_time < min_time || entry.failure_time < min_time ||
+                                 entry.has_stale_self_check.value_or(dialable_count > 0);
+    if ((may_be_at_fault && !was_blocked) || !is_in_family(entry.record) || !is_live(entry))
       continue;
-    }
     ++live_count;
     has_bootstrap_node |= entry.is_bootstrap;
   }

@@ -29,8 +29,9 @@ class UndialablePeers {
   bool has_lasting_failure(const NodeRecord& record) const;
   // Returns the members that have kept sending messages since their dials began to fail.
   std::vector<RecordPtr> list_live_peers() const;
-  // Returns whether these outnumber the table's dialable peers, within one address family.
-  bool is_outbound_blocked(bool is_v4) const;
+  // Returns whether these outnumber the table's dialable peers, within one address family. With
+  // `was_blocked`, each live one counts, so that only successful dials end the verdict.
+  bool is_outbound_blocked(bool is_v4, bool was_blocked) const;
 
  private:
   struct Entry {

@@ -1,6 +1,7 @@
 // Firewalls that drop only some of a node's new connections.
+#include <ranges>
+
 #include "rpc/relay_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -116,8 +117,28 @@ TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialLeavesNoTable) {
   filter_dials(member, kNodeCount - 3, false);
   for (const Member& sibling : network.members)
     sibling.get_router().report_failure(member.identity.id);
-  EXPECT_KNOWN_BUG(
-      !world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 5min, 1s));
+  EXPECT_FALSE(
+      world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 5min, 1s));
+}
+
+TEST_P(OneWayTest, SiblingsWithoutAnOpenConnectionTakeADetourUntilTheirDialsSucceed) {
+  const Member& member = network.members.back();
+  world.run_for(5min);
+  filter_dials(member, kNodeCount - 3, false);
+  for (const Member& sibling : network.members)
+    sibling.get_router().report_failure(member.identity.id);
+  EXPECT_FALSE(
+      world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 5min, 1s));
+  world.get_network().set_dial_filter({});
+  world.run_for(2min);
+  for (const Member& sibling : network.members | std::views::take(kNodeCount - 1)) {
+    wire::PingRequest ping;
+    ping.set_sender_record(member.get_router().get_own_record()->encoded);
+    const auto reply =
+        world.run_task(call_rpc(member.get_router().get_context().transport,
+                                get_destination(*sibling.get_router().get_own_record()), ping));
+    EXPECT_TRUE(reply.value().body.is_sender_admitted());
+  }
 }
 
 TEST_P(OneWayTest, DetourCarriesCallsButKeepsNoClosedPortInATable) {

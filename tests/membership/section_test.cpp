@@ -1,4 +1,5 @@
 #include "dht/peer_table.hpp"
+#include "rpc/relay_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -93,6 +94,12 @@ TEST_F(SectionTest, NodeThatAloneHasWidenedItsTableNarrowsItAgain) {
   world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& target) {
     return &source == &member.host && &target == &hidden.host;
   });
+  // Otherwise a detour would keep it in the table.
+  hidden.running->interceptor = [](const IncomingRequest& request) {
+    return request.method == Rpc<wire::DeliverRequest>::kMethod
+               ? std::optional(answer_with(make_error(ErrorCode::kUnavailable, "no detour")))
+               : std::nullopt;
+  };
   member.get_router().report_failure(hidden.identity.id);
   ASSERT_TRUE(world.run_until([&] { return !has_depth(1); }, 2min));
   world.get_network().set_dial_filter({});

@@ -1,4 +1,4 @@
-"""The simulated membership tests that pass on their own seed, and fail on some others.
+"""The simulated membership tests that have failed on seeds other than their own.
 
 Each runs on other seeds until one fails, because every change of the trace moves the failures.
 """
@@ -11,27 +11,33 @@ import pytest
 from harness.fault_test import assert_no_bug
 from harness.programs import PROGRAM_DIRECTORY
 
-pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
+pytestmark = pytest.mark.slow
 
 TEST_PROGRAM = PROGRAM_DIRECTORY.parent / "test/membership_sim_test"
 SEED_OFFSETS = range(100, 20_100, 100)
-TEST_FILTERS = [
-    "LateAnswerTest.StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeOut",
-    "LateAnswerTest.StarvationOfThreePeersDelaysNoEvictionOfOthers",
-    "BusyNodeTest.NodesOnCongestedLinksEvictNoHealthyPeer",
+FIXED_FILTERS = [
     "RelayedNodeTest.DeadNodeIsEvictedWhileItsRelaysRestart",
-    "PartitionTest.AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing",
     "*/KeptConnectionTest.NewStatefulNatIsNoticedWithinAMinute/*",
-    "*/SubnetWitnessTest.DirectNodeDetectsNatAfterItHasContactedAllExternalNodes/*",
     "*/OneWayTest.OutboundFiltersOfFewSiblingsMakeNoMemberRelayed/*",
     "*/OneWayTest.MemberThatCannotDialKnowsItUntilItCan/*",
     "*/OneWayTest.MemberThatOnlyHalfOfItsSiblingsCanDialBecomesRelayed/*",
-    "*/InitialNodeTest.NodesThatStartTogetherAreExactWithinSeconds/*",
+    "*/MassFailureTest.SeventyPercentOfTheNodesAreOutWithinOneMinute/*",
+]
+KNOWN_BUG_FILTERS = [
     "FailureReportTest.KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsRelays",
+    "PartitionTest.AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing",
+    "LateAnswerTest.StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeOut",
+    "LateAnswerTest.StarvationOfThreePeersDelaysNoEvictionOfOthers",
+    "BusyNodeTest.NodesOnCongestedLinksEvictNoHealthyPeer",
+    "*/SubnetWitnessTest.DirectNodeDetectsNatAfterItHasContactedAllExternalNodes/*",
+    "*/InitialNodeTest.NodesThatStartTogetherAreExactWithinSeconds/*",
 ]
 
 
-@pytest.mark.parametrize("test_filter", TEST_FILTERS)
+@pytest.mark.parametrize(
+    "test_filter",
+    FIXED_FILTERS + [pytest.param(name, marks=pytest.mark.known_bug) for name in KNOWN_BUG_FILTERS],
+)
 def test_membership_holds_on_other_seeds(test_filter: str) -> None:
     for offset in SEED_OFFSETS:
         process = subprocess.run(

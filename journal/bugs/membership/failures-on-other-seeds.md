@@ -59,3 +59,31 @@ These still fail, and `test_membership_holds_on_other_seeds` searches their seed
 
 `NewStatefulNatIsNoticed*` is in that search too, for the fix that was undone.
 In `larkspur-sim run random-parameters --seed 1598`, one of 21 first nodes passes behind a stateful NAT, having been the witness of nearly all others. That is the [limit for a network's first nodes](../../../docs/design/reachability.md#limits).
+
+## After the bug round
+
+A model traced these on the offsets 100 to 4,000. `test_membership_holds_on_other_seeds` requires the fixed ones to pass on 200 offsets.
+
+| Test | Failed before | Cause | Fix |
+|---|---|---|---|
+| `MemberThatOnlyHalf*` | 4 of 160 | The admission probe left out the siblings without a result, which were those that were still dialling: "0 of 6 cannot dial". The next probe came 3 minutes later. The guess about detours was wrong | A probe that those could tip is repeated |
+| `MemberThatCannotDialKnows*` | 4 of 160 | The verdict needed all its evidence at every moment, and so ended while no dial worked | Once blocked, the node counts every live caller that it cannot dial |
+| `DeadNodeIsEvictedWhileItsRelaysRestart` | 2 of 200 | As above | Without overload, the omission of an active relayed peer is checked at once |
+| `SeventyPercentOfTheNodes*` | 1 of 120 | A node all of whose dials failed took itself for the cause, and backed off for 20 s. The confirmation did not end that | It does |
+| `NewStatefulNatIsNoticed*`, `OutboundFiltersOfFewSiblings*` | see above | see above | [Failed dials count](unproven-node-keeps-its-nat-open.md), and [a filter is no NAT](filter-is-taken-for-nat.md) |
+
+These still fail:
+
+| Test | Offsets that fail | Cause |
+|---|---|---|
+| `*WhileDialsOfLivePeersTimeOut`, `StarvationOfThreePeers*` | 1 in 8; 1 in 40 | The grace period of saturation, as above. The second is not traced |
+| `NodesOnCongestedLinks*` | 1 in 20 | Two congested nodes report a healthy relayed peer, and a third one's own probe times out too, before the peer's dispute reaches it |
+| `DirectNodeDetectsNatAfter*` | 1 in 24 | The node has contacted every witness as the NAT appears. No dial fails before its timeout of 2 minutes, which is the test's whole limit. It withdraws seconds later |
+| `NodesThatStartTogetherAreExact*` | 1 in 10 | As above |
+| `AllNodesKeepTheirRanks*` | 1 in 67 | Many nodes lack much of the other side 30 s after the healing. Not traced |
+| `KilledRelayedNodeIsEvicted*` | 1 in 40 | Up to 110 requests reach the relays, and the eviction is in time. Not dialling a record that its relays have reported made no clear difference, and was undone |
+
+**Failed attempt**, for the congested links: an overloaded node none of whose dials succeeds waits despite a confirmation. It removed no false eviction, and stopped nodes then stayed for over a minute on half of the seeds of `LateAnswerTest`.
+
+**Cores that are overloaded several times over** evicted live nodes 6 to 249 times in 8 seeds. Most of those came either within 90 s of the load's onset, or after over 3 minutes of it. Those are the two bounds
+within which a stopped node must leave, so a longer wait trades this bug for `*WhileAllNodesAreStarved`.
