@@ -173,7 +173,9 @@ void Admission::record_failed_admission(const NodeRecord& record) {
 }
 
 void Admission::record_dial(const NodeRecord& record, Duration duration, const Result<>& result) {
-  if (!result && !indicates_congestion(result.error(), duration)) return;
+  // A detour first awaits the timeout of the direct dial, which is no sign of load.
+  if (result ? pinger_.has_detour(record.key) : !indicates_congestion(result.error(), duration))
+    return;
   // A first dial is compared with this node's shortest, but a relay adds two paths.
   const bool suspects_overload = view_.suspects_overload(record.id.get_prefix());
   if (!record.is_relayed()) {

@@ -10,6 +10,7 @@ namespace {
 
 // One dishonest sibling must not keep a closed port in the table.
 constexpr size_t kConfirmerCount = 2;
+constexpr size_t kMaxRelayAttemptCount = 3 * kConfirmerCount;
 
 }  // namespace
 
@@ -35,7 +36,7 @@ Task<Result<CallResult>> DetourTransport::call(Destination destination, MethodId
 
 void DetourTransport::permit_detour(const RecordPtr& candidate) {
   if (candidate->is_relayed() || !view_.table.is_sibling(*candidate) ||
-      view_.health.is_overloaded() || has_detour(candidate->key) ||
+      view_.health.is_overloaded() || view_.is_outbound_blocked || has_detour(candidate->key) ||
       (!view_.find_peer(candidate->id) &&
        !view_.undialable_peers.has_lasting_failure(*candidate))) {
     return;
@@ -44,8 +45,7 @@ void DetourTransport::permit_detour(const RecordPtr& candidate) {
     const NodeRecord& target = *entry.second.target;
     return !view_.find_peer(target.id) && !view_.undialable_peers.has_lasting_failure(target);
   });
-  if (3 * (detours_.size() + 1) <= view_.table.get_siblings().size())
-    detours_[candidate->key] = {candidate};
+  detours_[candidate->key] = {candidate};
 }
 
 // A failure has the error of the direct dial, which is what the failure detector judges.
@@ -59,8 +59,9 @@ Task<Result<CallResult>> DetourTransport::probe_target(RelayedCall call) {
     std::vector<RecordPtr> confirmers;
     std::vector<Task<Result<CallResult>>> attempts;
     for (RecordPtr& relay : view_.table.get_index().sample_dialable(
-             view_.context.random, 3 * kConfirmerCount, view_.table.get_sibling_range())) {
-      if (!detours_.contains(relay->key))
+             view_.context.random, kMaxRelayAttemptCount + detours_.size(),
+             view_.table.get_sibling_range())) {
+      if (!detours_.contains(relay->key) && attempts.size() < kMaxRelayAttemptCount)
         attempts.push_back(probe_through_relay(std::move(relay), call, confirmers));
     }
     if (attempts.size() >= kConfirmerCount) {

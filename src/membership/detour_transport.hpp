@@ -20,8 +20,8 @@ class DetourTransport final : public ForwardingTransport {
   Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
                                 CallOptions options) override;
 
-  // Lets the probes of a node take a detour, if under a third of the siblings have one. Unless it
-  // is a peer, its dials must have failed for longer than a dead node is listed.
+  // Lets the probes of a node take a detour, unless this one has found that it cannot dial most. If
+  // it is no peer, its dials must have failed for longer than a dead node is listed.
   void permit_detour(const RecordPtr& candidate);
   bool has_detour(const PublicKey& key) const {
     const auto entry = detours_.find(key);

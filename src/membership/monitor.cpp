@@ -376,6 +376,8 @@ void Monitor::use_open_connection(const RecordPtr& record, const FailureDetector
 
 void Monitor::record_probe_duration(const NodeRecord& record, const PingOptions& options,
                                     Duration duration) {
+  // A detour first awaits the timeout of the direct dial, which is no sign of load.
+  if (pinger_.has_detour(record.key)) return;
   // One stopped relay suffices to stall the probe of a relayed peer, and an early message can be
   // the last one of a peer that has stopped.
   const TimePoint message_time = detectors_.at(record.id.get_prefix()).get_message_time();

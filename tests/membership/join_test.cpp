@@ -273,6 +273,8 @@ TEST_F(JoinTest, SlowSelfCheckCausesNoFurtherListing) {
 TEST_F(JoinTest, TimersOfNodesThatStartTogetherDoNotFireTogether) {
   constexpr int kSecondCount = 600;
   constexpr int kByteWindowSeconds = 10;
+  // Release 0.3.0 had this test's limit at 204,000 bytes, three times its mean.
+  constexpr uint64_t kMaxBytesPerSecond = 150'000;
   // Of 60 independent timers, at most this many more fire in one second by chance.
   constexpr uint64_t kChanceCount = 10;
   start_network(60);
@@ -298,7 +300,9 @@ TEST_F(JoinTest, TimersOfNodesThatStartTogetherDoNotFireTogether) {
   for (; second < kSecondCount; ++second) {
     const uint64_t old_byte_count = count_sent_bytes();
     world.run_for(1s);
-    byte_counts.at(second / kByteWindowSeconds) += count_sent_bytes() - old_byte_count;
+    const uint64_t byte_count = count_sent_bytes() - old_byte_count;
+    EXPECT_LT(byte_count, kMaxBytesPerSecond) << second;
+    byte_counts.at(second / kByteWindowSeconds) += byte_count;
   }
   const auto multiply_mean = [](const auto& counts, uint64_t factor) {
     return factor * std::reduce(counts.begin(), counts.end()) / counts.size();

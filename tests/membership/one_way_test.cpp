@@ -88,6 +88,18 @@ TEST_P(OneWayTest, MemberThatCannotDialKnowsItUntilItCan) {
   }
 }
 
+TEST_P(OneWayTest, MemberThatCanDialOnlySomeSiblingsHasThemAllOrIsInactive) {
+  const Member& member = network.members.back();
+  for (const size_t permitted_count : {9, 7, 5, 3}) {
+    filter_dials(member, permitted_count, true);
+    for (const RecordPtr& peer : member.get_router().list_peers())
+      member.get_router().report_failure(peer->id);
+    world.run_for(6min);
+    EXPECT_TRUE(!is_admitted(member) || member.get_router().list_peers().size() == kNodeCount - 1)
+        << permitted_count;
+  }
+}
+
 TEST_P(OneWayTest, UndialablePeersOfAnOldReleaseDoNotImplyAnOutboundBlock) {
   const Member& member = network.members.back();
   member.running->interceptor = [](IncomingRequest& request) {
