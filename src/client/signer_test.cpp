@@ -172,6 +172,15 @@ TEST_F(SignerTest, StoppedSiblingsDelayAnActivationOnlyUntilTheirEviction) {
   cluster.nodes[7].host.loop.set_paused(false);
 }
 
+TEST_F(SignerTest, SiblingThatStoppedBeforeAJoinDelaysItByUnderOneMinute) {
+  cluster.add_nodes(15);
+  cluster.nodes[7].host.loop.set_paused(true);
+  NodeHost& joiner = cluster.register_node();
+  joiner.start_node();
+  EXPECT_TRUE(world.run_until([&] { return joiner.is_active(); }, 1min, 1s));
+  cluster.nodes[7].host.loop.set_paused(false);
+}
+
 TEST_F(SignerTest, OnePeerThatReplaysRecordsOfStoppedNodesStallsNoUpload) {
   cluster.add_nodes(30);
   wire::GossipRequest replay;

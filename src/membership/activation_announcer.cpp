@@ -66,13 +66,22 @@ std::vector<RecordPtr> ActivationAnnouncer::list_receivers() const {
 }
 
 Task<> ActivationAnnouncer::request_acknowledgement(RecordPtr sibling) {
-  for (int attempt = 0;; ++attempt) {
+  // A process that pauses for this long lists its section again before it signs, and without
+  // overload gossip reaches a running one. Only a late sibling needs more time.
+  const TimePoint deadline = view_.get_time() + kEvictionDelay;
+  const auto may_be_overloaded = [&] {
+    return view_.health.is_overload_corroborated() ||
+           view_.overloaded_peers.contains(sibling->id.get_prefix());
+  };
+  for (int attempt = 0; view_.get_time() < deadline || may_be_overloaded(); ++attempt) {
     // Only a dial tells a host that is gone from a busy one. Under overload each second one does.
     const bool is_near_overload = view_.health.is_near_overload();
-    const PingOptions options{
-        .use_fresh_connection = is_near_overload ? attempt % 2 == 1 : attempt > 0,
-        .timeout =
-            attempt > 0 || is_near_overload ? kProbeTimeout : view_.health.get_hedge_delay()};
+    PingOptions options{.use_fresh_connection = is_near_overload ? attempt % 2 == 1 : attempt > 0,
+                        .timeout = attempt > 0 || is_near_overload
+                                       ? kProbeTimeout
+                                       : view_.health.get_hedge_delay()};
+    if (!may_be_overloaded())
+      options.timeout = std::min(options.timeout, deadline - view_.get_time());
     const Result<> result = co_await pinger_.ping_node(sibling, options);
     if (result) co_return view_.report_sibling(sibling);
     if (attempt > 0 && !view_.may_be_late(result.error())) co_return;

@@ -21,7 +21,8 @@ class ActivationAnnouncer {
   Task<Result<>> collect_acknowledgements();
   // Returns the siblings that may sign now or soon: those of the table, and those that it awaits.
   std::vector<RecordPtr> list_receivers() const;
-  // Returns once the sibling has answered, cannot be dialled, or is no longer a receiver.
+  // Returns once the sibling has answered, cannot be dialled, or is no longer a receiver. Without
+  // overload it waits for at most kEvictionDelay.
   Task<> request_acknowledgement(RecordPtr sibling);
   // Returns the records that two siblings have and this node lacks.
   Task<std::vector<RecordPtr>> find_concurrent_joiners();

@@ -10,7 +10,7 @@
 
 **Rejected.** Publishing first, and signing only after the acknowledgements: lookups would list the joiner while the old nodes still signed. A flag in the signed record: each activation would cost every sibling a second verification.
 
-**Cost.** One ping to each sibling and two listings for each batch of bands. An activation takes a few round trips longer, up to a minute if a sibling has just stopped, and up to 3 under overload.
+**Cost.** One ping to each sibling and two listings for each batch of bands. An activation takes a few round trips longer, up to 30 s if a sibling has just stopped, and up to 3 under overload.
 Meanwhile the displaced member refuses and the joiner does not sign yet, so an address with three such joiners cannot be saved. The new fields of `NodeCondition` and `ListSectionRequest` are ignored by 0.4.0.
 
 **Not fixed.** The test bed's checker counts a node as a member 120 s after its start, so a [late join](../../measurements/wrong-signers.md) still fails `P1.group`.
