@@ -244,8 +244,9 @@ Task<RoundResult> SelfCheck::run_check() {
 
 Task<bool> SelfCheck::is_filtered_after_contact(std::vector<RecordPtr> servers,
                                                 std::vector<RecordPtr> witnesses) {
-  // A second round has no quorum with one witness.
-  if (witnesses.size() < 2) co_return false;
+  if (witnesses.empty()) co_return false;
+  // One failed dial can be a lost packet.
+  if (witnesses.size() == 1) witnesses.resize(2, RecordPtr(witnesses.front()));
   witnesses.resize(std::min(witnesses.size(), kFailureQuorum));
   // The first packet opens the NAT, so no answer is needed.
   wire::ListContactsRequest request;

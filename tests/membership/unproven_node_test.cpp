@@ -92,5 +92,19 @@ TEST_F(UnprovenNodeTest, JoinerDoesNotTakeAFilterOfMostNodesForAStatefulNat) {
   EXPECT_TRUE(world.run_until([&] { return !is_relayed(member); }, 2min, 1s));
 }
 
+TEST_F(UnprovenNodeTest, JoinerDoesNotTakeOneFilteredWitnessForAStatefulNat) {
+  start_network(7);
+  for (int index = 0; index < 12; ++index) {
+    Member& member = network.start_new_member();
+    world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& target) {
+      return &target == &member.host && &source == &network.members[6].host;
+    });
+    world.run_for(40s);
+    world.get_network().set_dial_filter({});
+    ASSERT_TRUE(world.run_until([&] { return !is_relayed(member); }, 2min, 1s)) << index;
+    member.running.reset();
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::membership_sim

@@ -13,9 +13,14 @@
 
 **Failed attempt.** Using a newcomer as the witness of a relayed node. The newcomer asks for a dial-back first, which opens the NAT.
 
+**A second tester** (a model) found that the new test was skipped if only one witness had failed. That witness now dials twice.
+
 **Cost.** Up to three calls and one round more before a NAT verdict.
 
 **Still open.** A true verdict outlasts the opening of the port where every node is contacted within 10 minutes: `UnprovenNodeTest.PortThatIsOpened*`. The node works through its relays.
 A fix needs two members that send each other no packet for 10 minutes, and so a relayed path for all their calls.
 
-**Tests.** `test_node_goes_direct_after_false_nat_verdict.py`, `UnprovenNodeTest.JoinerDoesNotTakeAFilter*`, `DialabilityTest.FirewallThatOpensAfter*`.
+A filter that ends between the second round and the new test also still gives the verdict: `test_filter_leaves_no_nat_verdict[short_filter]`. A fix was not tried.
+Passes of witnesses that have just started would have to outweigh the drops, and those are also what an inherited NAT mapping shows.
+
+**Tests.** `test_filter_leaves_no_nat_verdict[one_witness]`, `test_node_goes_direct_after_false_nat_verdict.py`, `UnprovenNodeTest.JoinerDoesNotTakeAFilter*`, `DialabilityTest.FirewallThatOpensAfter*`.
