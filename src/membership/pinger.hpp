@@ -34,7 +34,7 @@ class Pinger {
   // Is called with the depth of a subject's sibling list, or the own depth if that is greater.
   std::function<void(int)> on_subject_depth = [](int) {};
   // Returns whether only other siblings can dial the peer with this key.
-  std::function<bool(const PublicKey&)> has_detour;
+  std::function<bool(const PublicKey&)> has_detour = [](const PublicKey&) { return false; };
   // Must succeed before a relayed node is admitted.
   std::function<Task<Result<>>(RecordPtr)> verify_subnet;
 
