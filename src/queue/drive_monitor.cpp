@@ -17,8 +17,8 @@ DriveMonitor::DriveMonitor(Job& job, const QueuedJob& record) : job_(job), paths
   std::ranges::copy(record.options().copy_directories(), std::back_inserter(paths_));
 }
 
-Task<Result<>> DriveMonitor::wait_for_drives() {
-  for (const std::string& path : paths_) {
+Task<Result<>> DriveMonitor::wait_for_drives(bool includes_source) {
+  for (const std::string& path : std::span(paths_).subspan(includes_source ? 0 : 1)) {
     const ScopeExit clear_reason([this] { stall_reason_.reset(); });
     Timer timer(job_.get_loop());
     timer.schedule(kMaxAnswerDelay, [&] {

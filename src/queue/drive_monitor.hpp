@@ -12,7 +12,7 @@ class DriveMonitor {
   DriveMonitor(Job& job, const QueuedJob& record);
 
   // Returns once each drive has answered.
-  Task<Result<>> wait_for_drives();
+  Task<Result<>> wait_for_drives(bool includes_source = true);
   // Repeats that while the job makes no progress, unless `is_idle`. Runs until it is cancelled.
   Task<> run_checks(std::function<bool()> is_idle);
   // Is set while one of those calls is overdue.
@@ -20,7 +20,7 @@ class DriveMonitor {
 
  private:
   Job& job_;
-  std::vector<std::string> paths_;
+  std::vector<std::string> paths_;  // The source is first.
   std::optional<Error> stall_reason_;
 };
 

@@ -184,7 +184,8 @@ Task<Result<Amount>> JobRun::read_charge() {
 
 Task<Result<>> JobRun::save_source() {
   CO_RETURN_IF_ERROR(account_);
-  CO_RETURN_IF_ERROR(co_await job_->run_cancellable(drive_monitor_.wait_for_drives()));
+  CO_RETURN_IF_ERROR(
+      co_await job_->run_cancellable(drive_monitor_.wait_for_drives(!has_verified_copy(record_))));
   TaskScope monitor(job_->get_loop());
   monitor.spawn(drive_monitor_.run_checks([this] { return stage_ == Stage::kReady; }));
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.apply_limit(*job_, record_)));

@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "archive/same_content.hpp"
-#include "core/async.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -11,8 +9,9 @@ namespace {
 
 // Small enough that a tree with one more clip is not taken for one with system metadata.
 constexpr uint64_t kMaxMetadataSizeChange = 64 * kKiB;
-// Each costs the download of a manifest chunk. The trees of earlier releases do not count.
+// Each costs the download of a manifest chunk.
 constexpr size_t kMaxCandidateCount = 4;
+constexpr size_t kMaxSearchedDirectoryCount = 512;
 constexpr size_t kConcurrentListingCount = 32;
 
 uint64_t sum_metadata_sizes(const SourceSnapshot& source) {
@@ -67,9 +66,7 @@ std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, cons
   std::ranges::sort(candidates, {}, [&](const Candidate& candidate) {
     return std::pair(is_unrelated(candidate), get_distance(candidate));
   });
-  const auto further = candidates | std::views::drop(kMaxCandidateCount);
-  candidates.erase(std::ranges::remove(further, false, &Candidate::is_legacy).begin(),
-                   candidates.end());
+  candidates.resize(std::min(candidates.size(), kMaxCandidateCount));
   return candidates;
 }
 
@@ -92,7 +89,7 @@ Task<std::vector<Entry>> list_subdirectories(ArchiveReader& reader, Link link) {
   const Result<Entry> directory = co_await reader.open_entry({link, ""});
   if (!directory || directory->metadata.type != EntryType::kDirectory) co_return entries;
   DirectoryCursor cursor(reader, *directory);
-  while (true) {
+  for (size_t index = 0; index < kMaxSearchedDirectoryCount; ++index) {
     const auto entry = (co_await cursor.read_next()).value_or(std::nullopt);
     if (!entry) break;
     if (entry->metadata.type == EntryType::kDirectory) entries.push_back(*entry);
@@ -103,7 +100,7 @@ Task<std::vector<Entry>> list_subdirectories(ArchiveReader& reader, Link link) {
 // Searches breadth-first below `links`. The directories that `--into` has created have no time.
 Task<> add_project_cards(ArchiveReader& reader, std::vector<Link> links,
                          std::vector<Candidate>& candidates) {
-  for (size_t index = 0; index < links.size();) {
+  for (size_t index = 0; index < std::min(links.size(), kMaxSearchedDirectoryCount);) {
     std::vector<Task<std::vector<Entry>>> listings;
     for (; index < links.size() && listings.size() < kConcurrentListingCount; ++index)
       listings.push_back(list_subdirectories(reader, links[index]));
@@ -123,14 +120,20 @@ Task<std::vector<Candidate>> list_legacy_trees(Job& job, const CatalogIndex& ind
                                                const Source& source) {
   std::vector<Candidate> candidates;
   std::vector<Link> projects;
+  std::multimap<uint64_t, Link> others;  // By the difference of their sizes from the source's.
   for (const auto& [text, upload] : list_legacy_uploads(index)) {
     const auto link = Link::from_text(text);
     if (!link) continue;
     candidates.push_back({upload.name(), upload.size(), *link, true});
-    // The entry of a project with one card looks like that of any upload.
-    if (upload.replaced_link().empty() || upload.size() >= source.get_size() / 2)
+    if (upload.replaced_link().empty()) {
+      others.emplace(compute_distance(upload.size(), source.get_size()), *link);
+    } else if (upload.size() >= source.get_size() / 2) {
       projects.push_back(*link);
+    }
   }
+  // The entry of a project with one card looks like that of any upload.
+  for (const auto& [distance, link] : others | std::views::take(kMaxCandidateCount))
+    projects.push_back(link);
   co_await add_project_cards(job.get_reader(), std::move(projects), candidates);
   co_return candidates;
 }
@@ -139,23 +142,6 @@ Task<Result<std::optional<EarlierLayout>>> match_link(ArchiveReader& reader, Lin
                                                       const SourceSnapshot& source) {
   CO_ASSIGN_OR_RETURN(Entry root, co_await reader.open_entry({link, ""}));
   co_return co_await match_layout(reader, std::move(root), source);
-}
-
-// The likeliest candidates come first, so the batches start small.
-Task<Result<std::optional<EarlierLayout>>> match_candidates(ArchiveReader& reader,
-                                                            std::vector<Candidate> candidates,
-                                                            const SourceSnapshot& source) {
-  for (size_t index = 0; index < candidates.size();) {
-    const size_t batch_size = index < kMaxCandidateCount ? 1 : kConcurrentListingCount;
-    std::vector<Task<Result<std::optional<EarlierLayout>>>> matches;
-    for (; index < candidates.size() && matches.size() < batch_size; ++index)
-      matches.push_back(match_link(reader, candidates[index].link, source));
-    for (auto& layout : co_await gather(reader.get_loop(), std::move(matches))) {
-      if (layout ? layout->has_value() : !is_unreadable_entry(layout.error().code))
-        co_return std::move(layout);
-    }
-  }
-  co_return std::nullopt;
 }
 
 }  // namespace
@@ -183,8 +169,11 @@ Task<Result<std::optional<EarlierLayout>>> find_earlier_layout(Job& job, const S
         candidates.push_back({upload.name(), upload.size(), *link});
     }
   }
-  co_return co_await match_candidates(
-      job.get_reader(), select_candidates(std::move(candidates), source), *source.snapshot);
+  for (const Candidate& candidate : select_candidates(std::move(candidates), source)) {
+    auto layout = co_await match_link(job.get_reader(), candidate.link, *source.snapshot);
+    if (layout ? layout->has_value() : !is_missing_chunk(layout.error().code)) co_return layout;
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace larkspur

@@ -6,10 +6,14 @@
 
 **Cause:** The search for the earlier layout required the name or the size.
 
-**Fix:** Every tree of an earlier release is a candidate, the nearest in size first. Their content decides.
+**Fix:** The unused ones of its four candidates are the trees of earlier releases that are nearest in size. Their content decides.
 
-**Failed attempt:** Four candidates among 512 directories missed the card as soon as four others were nearer in size, as the full cards of one camera are.
+**Cost:** Up to four more manifest chunks for a source with system metadata, in an account with such trees.
 
-**Cost:** For a new source with system metadata, one small download for each upload, card and project directory that a release up to 0.3.0 has saved, 32 at a time.
+**Considered:** A tree beyond those four, or beyond 512 directories, is still missed: finding it needs every manifest of the
+account.
 
-**Tests:** `EarlierLayoutTest.RenamedAndGrownDirectoryPaysOnlyForItsChange`, `RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize`.
+**Failed attempt:** Examining every tree of the earlier releases found the card. An independent tester (a model) then showed that each new card with metadata took 25 s longer beside one old upload of 3,000
+directories, and 89 s longer beside a lost one. That is worse than paying once for some packs, so it was undone.
+
+**Tests:** `EarlierLayoutTest.RenamedAndGrownDirectoryPaysOnlyForItsChange`; `RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize`, which is expected to fail; `test_earlier_uploads_delay_no_new_card.py`.

@@ -13,4 +13,6 @@ and up to 12 such runs hold up no other.
 
 **Open:** A running job examines a few paths on the daemon's main thread. If a share starts to hang just before one of those, the daemon stops until it answers.
 
-**Tests:** `test_hung_share_stalls_no_other_job.py`.
+**Regression:** An independent tester (a model) found that a copied job then waited for its hung source, which it does not need. Its start no longer asks that drive.
+
+**Tests:** `test_hung_share_stalls_no_other_job.py`, `test_copied_job_needs_no_hung_source.py`.
