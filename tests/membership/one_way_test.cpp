@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "rpc/relay_rpc.hpp"
+#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -131,6 +132,15 @@ TEST_P(OneWayTest, MemberThatFewSiblingsCannotDialLeavesNoTable) {
     sibling.get_router().report_failure(member.identity.id);
   EXPECT_FALSE(
       world.run_until([&] { return network.count_holders(member) != kNodeCount - 1; }, 5min, 1s));
+}
+
+TEST_P(OneWayTest, JoinerThatFewSiblingsCannotDialIsInAllTablesWithinOneMinute) {
+  const Member& joiner = network.start_new_member();
+  filter_dials(joiner, kNodeCount - 3, false);
+  const auto is_in_all_tables = [&] { return network.count_holders(joiner) == kNodeCount; };
+  const bool is_prompt = world.run_until(is_in_all_tables, 1min, 1s);
+  ASSERT_TRUE(world.run_until(is_in_all_tables, 10min, 1s));
+  EXPECT_KNOWN_BUG(is_prompt);
 }
 
 TEST_P(OneWayTest, SiblingsWithoutAnOpenConnectionTakeADetourUntilTheirDialsSucceed) {
