@@ -1,6 +1,7 @@
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/ledger_fixture.hpp"
+#include "protocol/payment_code.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -392,7 +393,8 @@ TEST_F(PayoutTest, RowThatReplacesManualDepositKeepsEarningsPayable) {
     const int64_t earnings = get_balance(get_account(0));
     wire::ImportDepositsRequest request;
     wire::DepositRequest& row = *request.add_deposits();
-    row.set_account(AccountId{get_account(0)}.to_text());
+    // Without its payment code, the row could return a payout and would be held back.
+    row.set_account(format_payment_code(AccountId{get_account(0)}));
     row.set_amount(5000);
     row.set_reference("bank " + name);
     row.set_alternative_reference("row:" + name);
