@@ -1,5 +1,7 @@
 #include "catalog/team_replay.hpp"
 
+#include <ranges>
+
 #include "archive/link.hpp"
 
 namespace larkspur {
@@ -76,6 +78,7 @@ TeamReplay::TeamReplay(const Secret& secret, const TeamEntries& entries,
     : index(secret), results_(results) {
   collect_objections(entries);
   collect_returns(entries);
+  collect_continued_versions(entries);
   for (const auto& [key, item] : entries) {
     const int64_t sequence = key.first;
     for (const ChunkAddress& address : item.addresses) index.add_address(address);
@@ -108,7 +111,7 @@ void TeamReplay::add_owner_entry(const ChunkAddress& address, wire::CatalogEntry
   const std::optional<wire::CatalogEntry> base = find_base(entry);
   const bool is_listing = !entry.is_forgotten() && !entry.link().empty();
   if (const auto sequence = find_accepted_loss(entry);
-      sequence && base && base->link() != entry.link())
+      sequence && base && base->link() != entry.link() && !is_continued(entry))
     return detach_version(address, std::move(entry), *sequence, true);
   if (is_listing && has_lost_name(entry)) {
     if (!base) return add_upload(address, std::move(entry));
@@ -182,6 +185,30 @@ void TeamReplay::collect_returns(const TeamEntries& entries) {
   }
 }
 
+// Only a successor from before the acceptance counts, since a later one may continue the version
+// as the detached upload.
+void TeamReplay::collect_continued_versions(const TeamEntries& entries) {
+  if (objections_.empty()) return;
+  // By link: the first later record that was not lost and descends from it.
+  std::map<std::string, int64_t> descendant_sequences;
+  std::set<std::string> replaced_links;  // Directly, by such a record.
+  for (const auto& [key, item] : entries | std::views::reverse) {
+    if (!item.entry || item.entry->replaced_link().empty()) continue;
+    const wire::CatalogEntry& entry = *item.entry;
+    if (!was_lost(entry)) {
+      descendant_sequences[entry.replaced_link()] = key.first;
+      replaced_links.insert(entry.replaced_link());
+      continue;
+    }
+    const auto descendant = descendant_sequences.find(entry.link());
+    if (descendant == descendant_sequences.end() || replaced_links.contains(entry.replaced_link()))
+      continue;
+    descendant_sequences[entry.replaced_link()] = descendant->second;
+    if (descendant->second < find_accepted_loss(entry).value_or(0))
+      continued_sequences_.insert(key.first);
+  }
+}
+
 std::optional<int64_t> TeamReplay::find_late_return(const wire::CatalogEntry& entry) const {
   return find_rival_return(replacement_sequences_, entry.replaced_link(),
                            static_cast<int64_t>(entry.revision()));
@@ -236,7 +263,7 @@ std::optional<bool> TeamReplay::evaluate_replacement(const ChunkAddress& address
   const auto sequence = static_cast<int64_t>(entry.revision());
   Replacement replacement{entry.replaced_link(), entry.link()};
   if (const auto objection = objections_.find(sequence); objection != objections_.end()) {
-    if (objection->second.is_discarded) return false;
+    if (objection->second.is_discarded && !is_continued(entry)) return false;
     replacement.absent_addresses = objection->second.absent_addresses;
   }
   const auto result = results_.find(replacement);

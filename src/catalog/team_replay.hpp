@@ -91,6 +91,12 @@ class TeamReplay {
 
   void collect_objections(const TeamEntries& entries);
   void collect_returns(const TeamEntries& entries);
+  void collect_continued_versions(const TeamEntries& entries);
+  // Returns whether the loss of the version `entry` was accepted, but a record that was not lost
+  // builds on it and none on its base.
+  bool is_continued(const wire::CatalogEntry& entry) const {
+    return continued_sequences_.contains(static_cast<int64_t>(entry.revision()));
+  }
   // Returns the sequence at which the version `entry` has returned after a restore, if another
   // version has replaced its base meanwhile.
   std::optional<int64_t> find_late_return(const wire::CatalogEntry& entry) const;
@@ -144,6 +150,7 @@ class TeamReplay {
   // The uploads that only lost records list. The first other record of one has listed it in their
   // absence, and so gives it its name.
   std::set<std::string> provisional_links_;
+  std::set<int64_t> continued_sequences_;
   std::set<ChunkAddress> detached_addresses_;
   std::map<int64_t, int64_t> return_sequences_;  // By the sequence of the returned record.
   SequenceSets replacement_sequences_;           // By replaced link.

@@ -19,8 +19,9 @@ class TeamRecoveryTest : public ChangedClientTest {
 
   // After `change`, only the home of `author` has its record. With `is_loss_accepted`, the ledger
   // has its address, and `colleague` accepts its loss.
-  void hide_record(Member& author, const std::function<void()>& change,
-                   bool is_loss_accepted = false) {
+  void hide_record(
+      Member& author, const std::function<void()>& change, bool is_loss_accepted = false,
+      const std::function<void()>& later_change = [] {}) {
     const auto list_addresses = [&] {
       return author.get_team().get_catalog().get_index().get_decrypted_addresses();
     };
@@ -28,12 +29,14 @@ class TeamRecoveryTest : public ChangedClientTest {
     const std::set<ChunkAddress> known_addresses = list_addresses();
     create_backup();
     change();
+    const std::set<ChunkAddress> addresses = list_addresses();
+    later_change();
     world.run_for(1min);
     if (is_loss_accepted) {
       restore_ledger(*backup, true);
       world.run_for(1min);
     }
-    for (const ChunkAddress& address : list_addresses()) {
+    for (const ChunkAddress& address : addresses) {
       if (known_addresses.contains(address)) continue;
       for (sim::NodeHost& node : cluster.nodes) node.get_replicas().erase(address);
     }
@@ -193,6 +196,17 @@ TEST_P(ReturnedNameTest, UploadThatIsSavedAgainKeepsNameWhenItsSuccessorReturns)
   EXPECT_THAT(list_cards_after_return("Movie"), testing::Contains("Movie/B001"));
 }
 
+TEST_P(ReturnedNameTest, ReturnedMiddleVersionsKeepProjectWhole) {
+  const auto put_middle_cards = [&] {
+    for (const std::string& card : {lost_card, later_card}) put_card(author, card).value();
+  };
+  hide_record(author, put_middle_cards, std::get<1>(GetParam()),
+              [&] { put_card(reader, write_card("D001", 4)).value(); });
+  EXPECT_THAT(list_cards_after_return("Film"),
+              ElementsAre("Film/A001", "Film/B001", "Film/C001", "Film/D001"));
+  EXPECT_THAT(list_cards(colleague), testing::SizeIs(4));
+}
+
 TEST_P(ReturnedNameTest, ReturnedRenameTakesNoLaterName) {
   hide_record(
       owner, [&] { run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie").value(); },
@@ -230,7 +244,8 @@ TEST_F(TeamRecoveryTest, HomeWithoutRosterCopyListsAtOnceDuringOutage) {
   // As in a home of release 0.4.0.
   const auto remove_roster_ids = [](sqlite::Database& database) {
     return database.execute(
-        "DELETE FROM replicated_records WHERE address NOT IN (SELECT address FROM catalog_records)");
+        "DELETE FROM replicated_records WHERE address NOT IN (SELECT address FROM "
+        "catalog_records)");
   };
   StateDatabase& state = owner.get_team().create_job()->get_state();
   world.run_task(state.submit_mutation(remove_roster_ids).wait_for_result()).value();

@@ -13,4 +13,7 @@ ignored if its loss was accepted or its name was used meanwhile.
 
 **Cost:** A writer can name such an upload once.
 
+**Regression, found by another tester (a model):** An owner's middle version was then detached although a surviving one built on it, so the name kept an older project. A writer's always had been.
+Such a version now counts again unless its base was continued in its absence (`test_returned_middle_version_keeps_project_whole`).
+
 **Tests:** `ReturnedNameTest.*`, `tests/faults/client/test_returned_first_record_keeps_later_names.py`. `TeamModelTest` now also erases the records from the nodes before a restore.
