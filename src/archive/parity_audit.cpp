@@ -30,6 +30,8 @@ bool has_full_redundancy(const Stripe& stripe) {
 Task<Result<bool>> ParityAudit::add_piece(Slice piece, Payload stored_chunk) {
   if (!piece.stripe) co_return false;
   const StripeId id = get_stripe_id(*piece.stripe);
+  if (incomplete_ids_.contains(id))
+    co_return make_error(ErrorCode::kUnavailable, "no node supplies a chunk of the file's stripe");
   const auto verdict = verdicts_.find(id);
   if (verdict != verdicts_.end() && !verdict->second) co_return false;
   if (!open_stripes_.contains(id)) {
@@ -60,9 +62,9 @@ Task<bool> ParityAudit::add_chunk(OpenStripe& open, size_t index, Payload chunk)
   co_return co_await run_offloaded(reader_.get_loop(), WorkKind::kCompute, accumulate);
 }
 
-Task<Result<bool>> ParityAudit::check_stripe(OpenStripe& open) {
+// Returns false if one of them is unreadable, or has another size than the stripe declares.
+Task<Result<bool>> ParityAudit::fetch_other_chunks(OpenStripe& open) {
   const Stripe& stripe = open.stripe;
-  if (!has_full_redundancy(stripe)) co_return false;
   const auto block = std::make_shared<const Slice>(open.block);
   while (open.added_indexes.size() < stripe.data_count) {
     std::vector<size_t> indexes;
@@ -77,11 +79,21 @@ Task<Result<bool>> ParityAudit::check_stripe(OpenStripe& open) {
     }
     const auto chunks = co_await gather(reader_.get_loop(), std::move(fetches));
     for (size_t rank = 0; rank < chunks.size(); ++rank) {
+      if (!chunks[rank] && is_missing_chunk(chunks[rank].error().code))
+        incomplete_ids_.insert(get_stripe_id(open.block));
       if (!chunks[rank] && is_unreadable_entry(chunks[rank].error().code)) co_return false;
       CO_ASSIGN_OR_RETURN(const Payload chunk, chunks[rank]);
       if (!co_await add_chunk(open, indexes[rank], chunk)) co_return false;
     }
   }
+  co_return true;
+}
+
+Task<Result<bool>> ParityAudit::check_stripe(OpenStripe& open) {
+  const Stripe& stripe = open.stripe;
+  if (!has_full_redundancy(stripe)) co_return false;
+  CO_ASSIGN_OR_RETURN(const bool is_complete, co_await fetch_other_chunks(open));
+  if (!is_complete) co_return false;
   for (size_t row = 0; stripe.data_count + row < stripe.members.size(); ++row) {
     const ChunkReference& reference = stripe.members[stripe.data_count + row].chunk;
     const Payload chunk = apply_variant(

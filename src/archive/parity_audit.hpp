@@ -15,7 +15,7 @@ class ParityAudit {
   explicit ParityAudit(ArchiveReader& reader) : reader_(reader) {}
 
   // Returns false if `piece` is in no stripe, or in one that has failed. `stored_chunk` has the
-  // bytes of its chunk, or is empty.
+  // bytes of its chunk, or is empty. Fails with kUnavailable if that stripe has lacked a chunk.
   Task<Result<bool>> add_piece(Slice piece, Payload stored_chunk);
   // Checks the remaining stripes. Returns false if one for which add_piece has returned true since
   // the previous call has failed.
@@ -35,6 +35,7 @@ class ParityAudit {
     return {block.chunk, block.offset, block.length, block.key};
   }
   Task<bool> add_chunk(OpenStripe& open, size_t index, Payload chunk);
+  Task<Result<bool>> fetch_other_chunks(OpenStripe& open);
   Task<Result<bool>> check_stripe(OpenStripe& open);
   Task<Result<>> finish_stripe(StripeId id);
 
@@ -42,6 +43,7 @@ class ParityAudit {
   std::map<StripeId, OpenStripe> open_stripes_;
   std::list<StripeId> accumulating_ids_;  // Of those that have a chunk, oldest first.
   std::map<StripeId, bool> verdicts_;
+  std::set<StripeId> incomplete_ids_;
   bool has_new_failure_ = false;
 };
 

@@ -222,7 +222,9 @@ class AbsenceSearch {
     for (const auto& [piece, chunk] : chunks) {
       const Result<bool> result = co_await parity_.add_piece(piece, chunk);
       if (result.value_or(false)) continue;
-      known_.rejected_files.insert(compute_storage_digest(stored));
+      // The upload may restore a lost chunk, and must then add no second file.
+      if (result || !is_missing_chunk(result.error().code))
+        known_.rejected_files.insert(compute_storage_digest(stored));
       co_return result;
     }
     co_return true;

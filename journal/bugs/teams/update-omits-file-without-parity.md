@@ -10,6 +10,9 @@
 
 **Cost:** The first update in each home downloads the packs twice, and the other chunks of a stripe that the source has only in part. After a failure it reads the source twice.
 
-**Remains:** A plain `put --into` of the same card compares only the bytes (`PlainPutAddsParityThatWriterHasOmitted`, expected to fail). Requiring equal stripes there would list an honest card twice if it was first saved in parts.
+**Regression, found by a tester (a model):** An honest stripe with a lost chunk counted as forged, so the update that restored it listed each clip twice. Its files are now sent again, and merge with the stored ones
+(`test_update_of_damaged_team_card_adds_no_duplicates`).
+
+**Remains:** A stripe that names a chunk which was never saved looks the same, and so stays; that has no test. A plain `put --into` of the same card compares only the bytes (`PlainPutAddsParityThatWriterHasOmitted`, expected to fail). Requiring equal stripes there would list an honest card twice if it was first saved in parts.
 
 **Tests:** `TeamForgeryTest.UpdateAddsParityThatWriterHasOmitted`, `UpdateAddsParityThatWriterHasForged`.
