@@ -1,7 +1,7 @@
 """`put --update` restores the lost chunks of a team's card without duplicating its files.
 
-The card has four clips of whole chunks, and three sound files in the same stripe. All chunks of data
-and parity are lost. In the control, nothing is lost.
+The card has four clips of whole chunks, and three sound files in the same stripe. All chunks of
+data and parity are lost. In the control, nothing is lost.
 """
 
 import pytest
