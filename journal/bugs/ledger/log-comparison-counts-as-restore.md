@@ -10,3 +10,5 @@ and the replica seemed to have the history of another one.
 **Fix.** Before that counts, the replica must be unchanged, and the outbox must lack the next entry in the same transaction. Otherwise the comparison starts again.
 
 **Test.** `NeedlessRestore/ModelTest.*`.
+
+**Open.** The campaign after this fix had one failure in 8,789 seeds, after the first 5,725 had passed. Its log was deleted before it was read, so it may be another needless restore, or worse.
