@@ -63,7 +63,8 @@ def test_revocation_of_one_holder_gives_no_older_project(stack, directory):
     restore_in_place(network, backup)
     network.run_command("reconcile", "--no-payouts", "--ignore-absent-nodes")
     if not IS_CONTROL:
-        network.run_command("revoke-node", network.node_ids[holders[0]])
+        # It may also have a chunk whose other holders are off, which needs --force.
+        network.run_command("revoke-node", network.node_ids[holders[0]], "--force")
     time.sleep(2)
 
     outcome = editor.try_command("ls")
