@@ -56,8 +56,6 @@ Task<Result<bool>> review_damage(Job& job, const CatalogIndex& index, const Queu
       damage_time_s = std::max(damage_time_s, verdict.unix_time_s());
   }
   CO_ASSIGN_OR_RETURN(const wire::Verdict own, co_await find_job_verdict(job, index, record));
-  if (own.result() == "safe_to_erase" && own.unix_time_s() > damage_time_s)
-    superseded_time_s = std::max(superseded_time_s, damage_time_s);
   review.set_damage_unix_time_s(damage_time_s);
   review.set_superseded_unix_time_s(superseded_time_s);
   co_return own.result() == "damaged" || damage_time_s > superseded_time_s;

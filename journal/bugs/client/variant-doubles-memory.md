@@ -8,3 +8,4 @@ Both copies counted as one. In churn, chunks also avoid failing groups, so this 
 **Fix:** The sink keeps only the current variant, and converts it back for a retry. Rejected: charging the second copy, since the chunks that are already admitted can all move at once.
 
 **Tests:** `ChunkMemoryTest.OtherVariantReplacesTheFirst`, and the scenario.
+Afterwards it passed every check, with 437 MiB.

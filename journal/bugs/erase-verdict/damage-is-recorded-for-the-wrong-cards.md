@@ -14,3 +14,8 @@ A good verdict on any earlier link ends the inheritance, in one function for `ls
 
 **Tests:** `test_verified_card_is_safe_in_damaged_project.py`, `test_damage_stays_with_its_cards.py`, `test_job_verdict_follows_damage_under_other_path.py`,
 `test_job_verdict_follows_damage_found_in_other_project.py`, `test_repaired_project_stays_undamaged.py`.
+
+**A further tester (a model) found seven more cases.** In one, the verified update of another card with the same name made a DAMAGED job safe again, because an update's verdict names the whole directory.
+Now only a verified job of that card supersedes damage in another of its uploads. The cost: a later `verify --source` alone does not. Test: `test_update_of_other_card_keeps_shared_damage`.
+
+The other six are open, and in the README's known issues. Three rounds of fixes have each left cases, since damage is recorded by project and path, which edits change. Untried: record the damaged chunks' addresses, and derive each job's state from its own chunks.
