@@ -29,7 +29,7 @@ IDLE_GAUGES = {
 
 def measure_nodes(run: Run) -> Json:
     nodes = [node for node in run.truth.nodes.values() if node.is_honest]
-    durations_s = [_measure_start_s(run, node) for node in nodes]
+    durations_s = [measure_start_s(run, node) for node in nodes]
     return {
         "final_state_s": compute_percentiles(filter(math.isfinite, durations_s)),
         "no_final_state_count": durations_s.count(math.inf),
@@ -40,7 +40,7 @@ def measure_nodes(run: Run) -> Json:
     }
 
 
-def _measure_start_s(run: Run, node: Node) -> float:
+def measure_start_s(run: Run, node: Node) -> float:
     """Returns the time to the first sample with all positions active, or with `unreachable`."""
     is_reachable = node.conditions.values[0].is_reachable
     key = "position_count" if is_reachable else "state"
@@ -126,7 +126,7 @@ def _measure_relayed_nodes(run: Run, nodes: list[Node]) -> Json:
     return {
         "relayed_s": compute_percentiles(detections_s),
         "active_s": compute_percentiles(
-            filter(math.isfinite, (_measure_start_s(run, node) for node in relayed))
+            filter(math.isfinite, (measure_start_s(run, node) for node in relayed))
         ),
         "stored_bytes_ratio": _compare_means(
             relayed, dialable, lambda node: _sum_maximums(run, [node], "stored_bytes")
