@@ -351,6 +351,32 @@ TEST_F(LogWriterTest, UndecidableHistoriesCountAsForced) {
   expect_equal_logs();
 }
 
+TEST_F(FiveReplicasTest, RefilledReplicasOutvoteNoConfirmedHistory) {
+  commit_entry();
+  world.run_for(1s);
+  sim::MemoryLog second_history = get_outbox(host);
+  replicas[2].kill_replica();
+  const LogPosition committed = commit_entry();
+  world.run_for(1s);
+  first = nullptr;
+  // The database has gone back, and has sent two other entries to two erased replicas.
+  const EntryCodec codec(world.get_ledger_key_pair().seed);
+  for (int index = 0; index < 2; ++index) {
+    const LogEntry last = second_history.find_last_entry(kMaxIndex).value();
+    ASSERT_TRUE(second_history.append_entry(
+        codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "unconfirmed")));
+  }
+  get_outbox(host) = second_history;
+  ASSERT_TRUE(second_history.set_incomplete(true));
+  for (const size_t index : {1, 4}) restart_with_log(index, second_history);
+  replicas[2].start_replica();
+  first = start_writer(host);
+  ASSERT_TRUE(commit_entry(*first));
+  EXPECT_TRUE(has_forced_entry());
+  EXPECT_EQ(has_position(get_outbox(host), committed), true);
+  expect_equal_logs();
+}
+
 TEST_F(LogWriterTest, InterruptedUndoForForcedSetCountsAsForced) {
   commit_entry();
   get_outbox(other_host) = get_outbox(host);

@@ -33,9 +33,24 @@ Task<Result<std::string>> find_branch(WriterContext& context, const LogCopy& cop
   co_return prefix.SerializeAsString();
 }
 
-// Returns the number of members with a possibly committed entry that `copy` lacks.
-Task<Result<size_t>> count_objections(WriterContext& context, const LogCopy& copy,
-                                      const std::vector<Vote>& votes) {
+// Counts the members with a possibly committed entry that a copy lacks, strongest evidence first. A
+// member that awaits its admission may have got the entry since its start, without helping to
+// commit it. One that started empty certainly has.
+struct Objections {
+  size_t retained_count = 0;  // Those that did not start empty.
+  size_t admitted_count = 0;
+  size_t total_count = 0;
+
+  void add_member(const wire::LogReplicaState& state) {
+    if (state.is_admitted() || !state.has_started_empty()) ++retained_count;
+    if (state.is_admitted()) ++admitted_count;
+    ++total_count;
+  }
+  auto operator<=>(const Objections&) const = default;
+};
+
+Task<Result<Objections>> count_objections(WriterContext& context, const LogCopy& copy,
+                                          const std::vector<Vote>& votes) {
   const ReplicaSet& members = copy.log.control.replicas;
   std::vector<std::pair<const Vote*, std::string>> branches;
   for (const Vote& vote : votes) {
@@ -43,7 +58,7 @@ Task<Result<size_t>> count_objections(WriterContext& context, const LogCopy& cop
     CO_ASSIGN_OR_RETURN(std::string branch, co_await find_branch(context, copy, vote));
     branches.emplace_back(&vote, std::move(branch));
   }
-  size_t objection_count = 0;
+  Objections objections;
   for (const auto& [holder, branch] : branches) {
     if (branch.empty()) continue;
     record_coverage<"ledger_log.two_histories_in_one_term">();
@@ -51,9 +66,9 @@ Task<Result<size_t>> count_objections(WriterContext& context, const LogCopy& cop
     for (const auto& [vote, other_branch] : branches) {
       if (other_branch != branch) others.add_member(vote->state);
     }
-    if (!others.excludes_commit()) ++objection_count;
+    if (!others.excludes_commit()) objections.add_member(holder->state);
   }
-  co_return objection_count;
+  co_return objections;
 }
 
 // Returns entry `index` of `source` from another replica that has the same history.
@@ -205,12 +220,13 @@ std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogS
 Task<Result<ChosenCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
                                      const std::vector<Vote>& votes) {
   ChosenCopy best;
-  size_t min_objection_count = SIZE_MAX;
+  Objections min_objections{.retained_count = SIZE_MAX};
   for (const LogCopy& copy : list_newest_copies(context, outbox, votes)) {
-    CO_ASSIGN_OR_RETURN(const size_t count, co_await count_objections(context, copy, votes));
-    if (count < min_objection_count) best = {copy, count == 0};
-    if (count == 0) break;
-    min_objection_count = std::min(min_objection_count, count);
+    CO_ASSIGN_OR_RETURN(const Objections objections,
+                        co_await count_objections(context, copy, votes));
+    if (objections.total_count == 0) co_return ChosenCopy{copy};
+    if (objections < min_objections) best = {copy, false};
+    min_objections = std::min(min_objections, objections);
   }
   co_return best;
 }

@@ -35,7 +35,7 @@ struct ChosenCopy {
 
 // Returns the first of those copies that lacks no possibly committed entry. That is the longest one
 // unless a database has gone back in time and written a second history in one term. If there is
-// none, it returns the one with which the most votes agree.
+// none, it returns the one with which the most replicas that have kept their disks agree.
 Task<Result<ChosenCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
                                      const std::vector<Vote>& votes);
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness.fault_test import assert_no_bug
-from harness.programs import PROGRAM_DIRECTORY, build_command, run_json_command
+from harness.programs import build_command, run_json_command
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
@@ -53,12 +53,3 @@ def test_simulation_has_no_violation(name):
     suffix = KNOWN_VIOLATIONS[name]
     assert [violation for violation in violations if not violation.endswith(suffix)] == []
     assert_no_bug(violations, f"violations: {violations}")
-
-
-def test_deposit_survives_empty_and_old_replica():
-    program = PROGRAM_DIRECTORY.parent / "test/ledger_campaign"
-    command = [program, "--gtest_filter=ModelTest.*/8053"]
-    process = subprocess.run(command, capture_output=True, text=True)
-    assert "[ RUN      ]" in process.stdout
-    assert process.returncode == 0 or "state->balance()" in process.stdout, process.stdout
-    assert_no_bug(process.returncode != 0, process.stdout)

@@ -11,7 +11,4 @@ and the replica seemed to have the history of another one.
 
 **Test.** `NeedlessRestore/ModelTest.*`.
 
-**Open.** The campaign after this fix had one failure in 8,789 seeds, after the first 5,725 had passed. Its log was deleted before it was read, so it may be another needless restore, or worse.
-
-A second run found it: seed 8053, with five replicas. A deposit is confirmed. Then one replica loses its disk, another returns with an old one, and the database goes back in time.
-The next term counts as a restore, as it must, but lacks the deposit. Not yet known: whether a third replica still had it, so that waiting for all five would have kept it. Test: `test_deposit_survives_empty_and_old_replica`, an expected failure.
+**A later failure.** The campaign after this fix had one failure in 8,789 seeds. Its log was deleted before it was read. A second run found it: [seed 8053](refilled-replicas-outvote-confirmed-history.md).
