@@ -399,6 +399,8 @@ Result<> BlockingStore::remove_record(const RecordLocation& location) {
     remove_segment_if_empty(location.segment_id);
     RETURN_IF_ERROR(index_->remove_hidden_records());
   }
+  // After a crash, only the lists would tell the hole from a loss.
+  if (index_->is_in_memory()) inventory_.update_lists(get_parts());
   RETURN_IF_ERROR(collect_garbage());
   return update_capacity();
 }

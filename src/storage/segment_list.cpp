@@ -37,6 +37,17 @@ std::optional<SegmentExtents> decode_list(std::string_view bytes, uint16_t versi
   return extents;
 }
 
+// Needs no free block. The checksum shows a torn write.
+Result<> overwrite_in_place(const PinnedDirectory& directory, std::string_view bytes) {
+  ASSIGN_OR_RETURN(const File file, directory.open_file(kFileName, FileAccess::kUpdate));
+  ASSIGN_OR_RETURN(const auto status, file.get_status());
+  if (bytes.size() > status.size)
+    return make_error(ErrorCode::kDiskFull, "the disk has no space for '{}'", kFileName);
+  RETURN_IF_ERROR(file.write_at(0, bytes));
+  RETURN_IF_ERROR(file.set_size(bytes.size()));
+  return file.sync();
+}
+
 }  // namespace
 
 SegmentList::SegmentList(PinnedDirectory directory) : directory_(std::move(directory)) {
@@ -60,7 +71,12 @@ Result<> SegmentList::set_extents(SegmentExtents extents) {
   const std::filesystem::path path = directory_.get_path() / kFileName;
   if (extents == extents_ && (extents.empty() || !is_absent(path))) return {};
   RETURN_IF_ERROR(directory_.check_attached());
-  RETURN_IF_ERROR(write_file(path, encode_list(extents, kFormatVersion), Overwrite::kYes));
+  const std::string bytes = encode_list(extents, kFormatVersion);
+  Result<> written = write_file(path, bytes, Overwrite::kYes);
+  // An outdated list would take the copies that were deleted for space for lost.
+  if (!written && written.error().code == ErrorCode::kDiskFull)
+    written = overwrite_in_place(directory_, bytes);
+  RETURN_IF_ERROR(written);
   extents_ = std::move(extents);
   return {};
 }
