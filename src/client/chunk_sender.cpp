@@ -169,10 +169,16 @@ bool ChunkSender::has_urgent_tail() const {
          std::max<size_t>(window_.count_chunks(tail_duration), window_.has_steady_rate() ? 2 : 40);
 }
 
+uint64_t ChunkSender::compute_surplus_limit() const {
+  return offered_bytes_ / 4 + 4 * kMaxChunkSize;
+}
+
 bool ChunkSender::has_copy_budget() const {
   return context_.transport.get_statistics().sent_payload_bytes <
-         offered_bytes_ + offered_bytes_ / 4 + 4 * kMaxChunkSize;
+         offered_bytes_ + compute_surplus_limit();
 }
+
+bool ChunkSender::has_hedge_budget() const { return hedged_bytes_ < compute_surplus_limit(); }
 
 bool ChunkSender::try_admit_transfer(const Job& job) {
   const bool has_failed = job.is_view_stale && job.retry.get_retry_count() > 0;

@@ -94,8 +94,13 @@ class ChunkSender {
   bool can_blocks_help() const;
   // Returns how long the link needs for all bytes that it has yet to take.
   Duration estimate_drain_duration() const;
-  // Returns whether hedges have added less than a quarter to the bytes sent.
+  // A quarter of the chunks' bytes, which further routes may add.
+  uint64_t compute_surplus_limit() const;
+  // Returns whether the bytes sent are within that limit.
   bool has_copy_budget() const;
+  // Returns whether a transfer that has begun may get a further coordinator, flow or duplicate.
+  // The bytes sent lag behind the transfers, so a second coordinator counts in full at its start.
+  bool has_hedge_budget() const;
   // A circuit breaker: while no chunk gets saved, it admits only an occasional transfer of a chunk
   // whose group has failed, or beyond that budget.
   bool try_admit_transfer(const Job& job);
@@ -111,6 +116,7 @@ class ChunkSender {
   RttEstimator forward_durations_{3s};
   double busy_share_ = 0;          // Of the recent offers to coordinators.
   uint64_t offered_bytes_ = 0;     // One payload for each chunk.
+  uint64_t hedged_bytes_ = 0;      // See has_hedge_budget.
   TimePoint handover_time_;        // When a coordinator last took a chunk.
   TimePoint trial_time_;           // When the circuit breaker admits the next transfer.
   TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.

@@ -94,6 +94,7 @@ class ChunkSender::Delivery {
         .now = loop_.get_time(),
         .has_spare_capacity = sender_.has_urgent_tail() && window_.has_spare_capacity(),
         .is_small = chunk_.get_size() <= kMaxSmallChunkSize,
+        .may_hedge = !has_begun_transfer() || sender_.has_hedge_budget(),
         .transfer_timeout = std::max(4 * transfer_duration, kMinHedgeDelay)};
     conditions.path_rtt = window_.estimate_path_rtt();
     if (is_transfer_stalled()) conditions.transfer_timeout = 0s;
@@ -111,6 +112,9 @@ class ChunkSender::Delivery {
                   block_timeout});
     return conditions;
   }
+
+  // A node that has not admitted its offer has got no payload. A relay hides the admission.
+  bool has_begun_transfer() const { return progress_.is_admitted() || !progress_.has_count(); }
 
   bool is_transfer_stalled() const {
     if (!progress_.has_count() || schedule_.is_handed_over) return false;
@@ -293,6 +297,11 @@ class ChunkSender::Delivery {
       job_.queue_entry.leave_queue();
       schedule_.is_waiting = false;
       if (!lease) co_return {};
+      // Other hedges may have spent the budget during the wait. A trial has its own interval.
+      if (is_hedge && needs_slot && has_begun_transfer()) {
+        if (!sender_.has_hedge_budget()) co_return {};
+        sender_.hedged_bytes_ += chunk_.get_size();
+      }
       const TimePoint start_time = loop_.get_time();
       const Result<> result = co_await use_coordinator(lease, is_hedge, queue_time);
       const bool is_busy =
@@ -362,10 +371,15 @@ class ChunkSender::Delivery {
         if (!is_urgent) remaining_duration += sender_.forward_durations_.get_smoothed_rtt();
         const Duration deadline =
             std::max(sender_.estimate_drain_duration() * 6 / 5, kMinCatchUpDuration);
-        return remaining_duration > deadline ? window_.try_acquire_catch_up_flow() : nullptr;
+        return remaining_duration > deadline && sender_.has_hedge_budget()
+                   ? window_.try_acquire_catch_up_flow()
+                   : nullptr;
       };
     }
-    options.may_duplicate = [this] { return window_.has_spare_capacity(); };
+    options.may_duplicate = [this] {
+      return window_.has_spare_capacity() && sender_.has_hedge_budget();
+    };
+    options.on_repeated_block = [this](size_t size) { sender_.hedged_bytes_ += size; };
     options.is_one_flow_enough = [this] {
       return window_.estimate_link_duration() >= kOneFlowDuration;
     };

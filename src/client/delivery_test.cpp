@@ -195,6 +195,48 @@ TEST_F(DeliveryTest, ATransferWhoseBlocksArriveIsNotStalled) {
   EXPECT_LT(process->context.transport.get_statistics().sent_payload_bytes, 9 * kMiB);
 }
 
+// Each admitted transfer pauses in mid-payload, as during the retransmission timeouts of a link
+// that has too many flows.
+class StallingTransport final : public ForwardingTransport {
+ public:
+  explicit StallingTransport(NetworkContext context)
+      : ForwardingTransport(context.transport), loop_(context.loop) {}
+
+  Task<Result<CallResult>> call(Destination destination, MethodId method, Message request,
+                                CallOptions options) override {
+    if (const size_t size = request.payload.get_size(); size > 0) {
+      sent_bytes_ += size;
+      if (request.progress_count) ++*request.progress_count;
+      co_await sleep_for(loop_, 15s);
+    }
+    co_return co_await ForwardingTransport::call(destination, method, std::move(request), options);
+  }
+
+  TransportStatistics get_statistics() const override {
+    TransportStatistics statistics = ForwardingTransport::get_statistics();
+    statistics.sent_payload_bytes = sent_bytes_;
+    return statistics;
+  }
+
+ private:
+  EventLoop& loop_;
+  uint64_t sent_bytes_ = 0;
+};
+
+TEST_F(DeliveryTest, StallsOfAllTransfersDoNotMultiplyTheSentBytes) {
+  cluster.add_nodes(30);
+  user.host.link = {20ms, 0, 2.5e6, 2.5e6};
+  const StallingTransport* transport = nullptr;
+  const auto process =
+      cluster.start_client(user, {}, [&](NetworkContext context, const NodeIdentity&) {
+        auto wrapper = std::make_unique<StallingTransport>(context);
+        transport = wrapper.get();
+        return wrapper;
+      });
+  upload(*process, {"file", 64});
+  EXPECT_LE(transport->get_statistics().sent_payload_bytes / kMaxChunkSize, 64 * 3 / 2);
+}
+
 TEST_F(DeliveryTest, AfterAFailedDeliveryChunksAvoidGroupsWithSilentMembers) {
   cluster.add_nodes(30);
   user.host.link = {5ms, 0, 8 * kMiB, 8 * kMiB, CongestionControl::kBbr};

@@ -18,6 +18,7 @@ struct RouteSchedule {
     TimePoint now;
     bool has_spare_capacity = false;  // The upload is ending, and the client's link has room.
     bool is_small = false;            // A copy costs less than the round trips of a forward.
+    bool may_hedge = true;            // A late transfer may get a further coordinator.
     size_t missing_receipt_count = 0;
     size_t unused_member_count = 0;  // The members without a receipt and without a route.
     Duration transfer_timeout{};     // After this long without progress, a transfer is late.
@@ -42,7 +43,8 @@ struct RouteSchedule {
       return Step::kSendCopy;
     }
     const bool is_late = !is_handed_over && elapsed >= conditions.transfer_timeout;
-    return is_late && !is_waiting && started_coordinator_count < kMaxCoordinatorCount
+    return is_late && conditions.may_hedge && !is_waiting &&
+                   started_coordinator_count < kMaxCoordinatorCount
                ? Step::kStartCoordinator
                : Step::kWait;
   }

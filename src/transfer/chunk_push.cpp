@@ -1,6 +1,7 @@
 #include "transfer/chunk_push.hpp"
 
 #include <numeric>
+#include <set>
 
 #include "core/coverage_probe.hpp"
 #include "transfer/range_transfer.hpp"
@@ -115,7 +116,10 @@ class Push {
           wire::StoreChunkRequest request = options_.request;
           request.set_chunk_size(static_cast<uint32_t>(chunk_.get_size()));
           request.set_offset(static_cast<uint32_t>(index * kBlockSize));
-          return send_request(*flow, std::move(request), chunk_.get_block(index));
+          Payload block = chunk_.get_block(index);
+          if (!sent_blocks_.insert(index).second && options_.on_repeated_block)
+            options_.on_repeated_block(block.get_size());
+          return send_request(*flow, std::move(request), std::move(block));
         });
   }
 
@@ -146,6 +150,7 @@ class Push {
   PartialChunk& chunk_;
   PushOptions options_;
   size_t started_flow_count_ = 0;
+  std::set<size_t> sent_blocks_;
   std::optional<wire::StoreChunkResponse> response_;
 };
 

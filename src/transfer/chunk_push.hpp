@@ -28,6 +28,8 @@ struct PushOptions {
   std::function<bool()> is_paced{};
   // Optional. Returns whether the link has room to send an overdue block twice.
   std::function<bool()> may_duplicate{};
+  // Optional. Gets the size of each block that is sent again.
+  std::function<void(size_t)> on_repeated_block{};
   // Optional. Is called when a range has arrived.
   std::function<void()> on_progress{};
   // Optional. See Message::progress_count.
