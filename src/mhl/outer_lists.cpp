@@ -1,6 +1,7 @@
 #include "mhl/outer_lists.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "archive/link.hpp"
 #include "core/file.hpp"
@@ -13,8 +14,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<HashList> read_history_content(const fs::path& root) {
+// `known_ids` has the C4 ids of the generations below `root`, and gets those of its own. The result
+// omits the references to them.
+Result<HashList> read_history_content(const fs::path& root, std::set<std::string>& known_ids) {
   ASSIGN_OR_RETURN(History history, read_history(root));
+  for (const Generation& generation : history.generations) known_ids.insert(generation.c4);
+  std::erase_if(history.references, [&](const ListReference& reference) {
+    const auto id = reference.record.hashes.find(HashFormat::kC4);
+    return id != reference.record.hashes.end() && known_ids.contains(id->second);
+  });
   HashList list{.references = std::move(history.references)};
   for (auto& [path, record] : history.files)
     list.files.push_back({.path = path, .record = std::move(record)});
@@ -55,15 +63,34 @@ void keep_inner_items(std::vector<Item>& items, const std::vector<std::string>& 
   }
 }
 
+// Returns whether `reference` has the C4 id of a history of a directory above `prefix_names`.
+bool is_enclosing_history(const ListReference& reference,
+                          const std::vector<std::string>& prefix_names) {
+  const std::vector<std::string> names = split_path(normalize_listed_path(reference.path));
+  // The last two are kHistoryDirectoryName and the generation.
+  if (names.size() < 3 || names.size() - 2 >= prefix_names.size()) return false;
+  return reference.record.hashes.contains(HashFormat::kC4) &&
+         std::ranges::equal(std::span(names).first(names.size() - 2),
+                            std::span(prefix_names).first(names.size() - 2), {}, fold_case,
+                            fold_case);
+}
+
 // Returns nullopt for a list that does not concern the tree at `prefix_names` below its directory.
 // A malformed one would otherwise deny the verdict of each directory beside it.
 std::optional<Result<HashList>> read_inner_content(const fs::path& path,
-                                                   const std::vector<std::string>& prefix_names) {
-  Result<HashList> list = path.filename() == kHistoryDirectoryName
-                              ? read_history_content(path.parent_path())
-                              : read_list_content(path);
+                                                   const std::vector<std::string>& prefix_names,
+                                                   std::set<std::string>& known_ids) {
+  const bool is_history = path.filename() == kHistoryDirectoryName;
+  Result<HashList> list =
+      is_history ? read_history_content(path.parent_path(), known_ids) : read_list_content(path);
   if (!list)
     return may_contain_name(path, prefix_names.back()) ? std::optional(list) : std::nullopt;
+  for (const ListReference& reference : list->references) {
+    if (is_history && is_enclosing_history(reference, prefix_names)) {
+      return make_document_error(
+          path, fmt::format("names '{}', which is absent or was changed", reference.path));
+    }
+  }
   keep_inner_items(list->files, prefix_names);
   keep_inner_items(list->references, prefix_names);
   if (list->files.empty() && list->references.empty()) return std::nullopt;
@@ -96,6 +123,7 @@ std::vector<OuterList> read_outer_lists(const fs::path& resolved_root,
   std::vector<OuterList> lists;
   std::vector<std::string> prefix_names;
   std::string parent_prefix;
+  std::set<std::string> known_ids;
   for (fs::path path = resolved_root;
        path.has_relative_path() && std::ranges::count(mount_points, path) == 0;) {
     prefix_names.insert(prefix_names.begin(), path.filename().string());
@@ -103,7 +131,7 @@ std::vector<OuterList> read_outer_lists(const fs::path& resolved_root,
     path = path.parent_path();
     for (const std::string& name : list_sorted_names(path)) {
       if (!is_list(path / name, excluded)) continue;
-      if (auto content = read_inner_content(path / name, prefix_names))
+      if (auto content = read_inner_content(path / name, prefix_names, known_ids))
         lists.push_back({parent_prefix + name, *std::move(content)});
     }
   }

@@ -229,6 +229,31 @@ TEST_F(TreeRecordsTest, HistoryAboveTheTreeCoversItsFile) {
   EXPECT_EQ(check_tree({"ascmhl"}), kPassed);
 }
 
+TEST_F(TreeRecordsTest, HistoryAboveTheTreeRequiresTheHistoryBetweenThem) {
+  add_generation(kMd5);
+  write_text("a.mov", "abc");
+  const std::string day = fmt::format(
+      "<hashlist version='2.0'><references><hashlistreference><path>A001/ascmhl/0001.mhl</path>"
+      "<c4>{}</c4></hashlistreference></references></hashlist>",
+      compute_hash(HashFormat::kC4, read_file(root / "ascmhl/0001.mhl", kMiB).value()));
+  write_text("../ascmhl/0001.mhl", day);
+  write_text("../ascmhl/ascmhl_chain.xml",
+             fmt::format("<ascmhldirectory><hashlist><path>0001.mhl</path><c4>{}</c4></hashlist>"
+                         "</ascmhldirectory>",
+                         compute_hash(HashFormat::kC4, day)));
+  write_text("../B001/a.mov", "abc");
+  const fs::path card = root;
+  const auto check_path = [&](const fs::path& path) {
+    root = path;
+    return check_tree();
+  };
+  EXPECT_EQ(check_path(card / "a.mov"), kPassed);
+  fs::remove_all(card / "ascmhl");
+  EXPECT_EQ(check_path(card / "a.mov"), kNotChecked);
+  EXPECT_EQ(check_tree({"ascmhl"}), kPassed);
+  EXPECT_EQ(check_path(card.parent_path() / "B001/a.mov"), kPassed);
+}
+
 TEST_F(TreeRecordsTest, MalformedListAboveTheTreeCountsIfItNamesTheTree) {
   write_text("a.mov", "abc");
   write_text("../day.mhl", "<hashlist><hash><file>B001/a");
