@@ -239,7 +239,8 @@ bool CopiedSource::has_renamed_clip() const {
 }
 
 // A recorder without a clock gives a new take the status of the one that it replaces.
-Task<bool> CopiedSource::has_same_content(EventLoop& loop, Progress* progress) {
+Task<Result<bool>> CopiedSource::has_same_content(EventLoop& loop, Progress* progress) {
+  Result<bool> is_same = true;
   for (size_t index = 0; index < record_.entries.size(); ++index) {
     const uint64_t middle_index = record_.entries[index].size / kPieceSize / 2;
     for (size_t piece_index = 0; piece_index < record_.checksums[index].size(); ++piece_index) {
@@ -248,11 +249,17 @@ Task<bool> CopiedSource::has_same_content(EventLoop& loop, Progress* progress) {
           co_await run_offloaded(loop, WorkKind::kBlockingIo,
                                  std::bind_front(&CopiedSource::read_piece, shared_from_this(),
                                                  record_.root, index, piece_index));
-      if (!piece) co_return false;
+      if (!piece && piece.error().code != ErrorCode::kIoError) co_return false;
+      if (!piece) {
+        is_same = make_error(ErrorCode::kSourceUnreadable,
+                             "{}; reconnect or remove that card, and repeat the command",
+                             piece.error().message);
+        break;
+      }
       if (progress != nullptr) progress->add_completed(piece->get_size());
     }
   }
-  co_return true;
+  co_return is_same;
 }
 
 Task<Result<>> CopiedSource::reread_card(Job& job) {
@@ -276,9 +283,10 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home, Progre
   bool is_unchanged = present && present->get_entry_count() == record_.entries.size();
   for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
     is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
+  Result<bool> is_same = is_unchanged;
   if (is_unchanged && !present->get_findings().has_change_times) {
     if (progress != nullptr) progress->start_phase("rereading", present->get_size());
-    is_unchanged = co_await has_same_content(loop, progress);
+    is_same = co_await has_same_content(loop, progress);
   }
   if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
     co_return present ? present->has_user_data()
@@ -287,7 +295,8 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home, Progre
   if (!was_present)
     co_return make_error(ErrorCode::kBusy, "'{}' was mounted during its check",
                          record_.root.string());
-  if (is_unchanged) co_return false;
+  CO_RETURN_IF_ERROR(is_same);
+  if (*is_same) co_return false;
   auto mark = [self = shared_from_this()] { return self->store_.mark_changed(self->record_); };
   CO_RETURN_IF_ERROR(co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(mark)));
   co_return false;
@@ -308,9 +317,12 @@ Task<Result<>> examine_copied_cards(EventLoop& loop, Home home, fs::path root) {
       co_await run_offloaded(loop, WorkKind::kBlockingIo,
                              std::bind_front(&SourceRecordStore::list_all_unfinished_records,
                                              SourceRecordStore(home, root)));
-  for (SourceRecord& record : records)
-    CO_RETURN_IF_ERROR(
-        co_await std::make_shared<CopiedSource>(std::move(record), home)->examine_card(loop, home));
+  for (SourceRecord& record : records) {
+    const Result<bool> result =
+        co_await std::make_shared<CopiedSource>(std::move(record), home)->examine_card(loop, home);
+    // The caller may not need the unreadable file.
+    if (!result && result.error().code != ErrorCode::kSourceUnreadable) CO_RETURN_IF_ERROR(result);
+  }
   co_return {};
 }
 

@@ -45,7 +45,8 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   Task<Result<>> reread_copy(Job& job, std::filesystem::path root, bool trusts_cache);
   bool is_card_present() const;
   bool has_renamed_clip() const;
-  Task<bool> has_same_content(EventLoop& loop, Progress* progress);
+  // Returns kSourceUnreadable if a read has failed, and no other has found a difference.
+  Task<Result<bool>> has_same_content(EventLoop& loop, Progress* progress);
 
   const SourceRecord record_;
   const SourceRecordStore store_;

@@ -3,6 +3,7 @@
 It stores its files in a backing directory and appends each sync and rename to `EVENTS_NAME` there.
 While `FAILURE_NAME` exists there, it loses every write and reports that when the file is closed.
 While `SHARE_NAME` exists there, it refuses permission bits as an SMB share does.
+While `BAD_SECTOR_NAME` exists there, a read of the byte at the offset in that file fails.
 """
 
 import errno
@@ -23,6 +24,7 @@ FILES_NAME = "files"
 EVENTS_NAME = "events"
 FAILURE_NAME = "failure"
 SHARE_NAME = "share"
+BAD_SECTOR_NAME = "bad_sector"
 STAT_FIELDS = ("st_mode", "st_nlink", "st_size", "st_uid", "st_gid")
 
 
@@ -86,6 +88,9 @@ class DriveOperations(Operations):  # type: ignore[misc]
         return os.open(self.resolve_path(path), os.O_RDWR | os.O_CREAT, mode)
 
     def read(self, path: str, size: int, offset: int, handle: int) -> bytes:
+        fault = self.directory / BAD_SECTOR_NAME
+        if fault.exists() and offset <= int(fault.read_text()) < offset + size:
+            raise FuseOSError(errno.EIO)
         return os.pread(handle, size, offset)
 
     def write(self, path: str, data: bytes, offset: int, handle: int) -> int:
@@ -129,6 +134,12 @@ class Drive:
 
     def refuse_permissions(self) -> None:
         (self.backing_directory / SHARE_NAME).touch()
+
+    @contextmanager
+    def fail_reads(self, offset: int) -> Iterator[None]:
+        (self.backing_directory / BAD_SECTOR_NAME).write_text(str(offset))
+        yield
+        (self.backing_directory / BAD_SECTOR_NAME).unlink()
 
     @contextmanager
     def fail_writes(self) -> Iterator[None]:
