@@ -70,4 +70,4 @@ the metadata that the card still has, because a thumbnail may show what the user
 | Ask the ledger whether the first pack with metadata is paid | `.DS_Store` is in that pack, and changes |
 | **Search only the states of projects that 0.3.0 wrote** | Chosen. An entry of this release has `marked_revision`, so a new account reads nothing |
 
-The search descends only into the directories that `--into` made, which have no time, and lists at most 512. A card that was both renamed and changed is sought among the four trees that are nearest to its size.
+The search descends only into the directories that `--into` made, which have no time, and lists at most 512. A card that was both renamed and changed is sought among the four trees that are nearest to its size, and then [by eight of its files](../bugs/client/renamed-and-changed-card-pays-again.md).

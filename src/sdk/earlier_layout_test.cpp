@@ -1,6 +1,5 @@
 #include "catalog/catalog_log.hpp"
 #include "sdk/offload_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -33,6 +32,24 @@ class EarlierLayoutTest : public OffloadTest {
     }
   }
 
+  // Saves the card and five uploads that are nearer to its later size, and then the grown card
+  // under another name.
+  uint64_t count_paid_chunks_among_others(const std::optional<std::string>& project_path) {
+    // The clips precede their upload on the simulated clock too.
+    for (const fs::path& path : fs::directory_iterator(card / "CLIPS"))
+      fs::last_write_time(
+          path, std::chrono::file_clock::from_sys(std::chrono::sys_seconds(1'700'000'000s)));
+    save_with_metadata(project_path);
+    const fs::path shelf = drive.get_path() / "shelf";
+    fs::rename(card, shelf);
+    for (int number = 0; number < 5; ++number) {
+      write_clip(card / "other.mov", 60 + number, 3'080'000);
+      save_with_metadata();
+    }
+    write_clip(shelf / "CLIPS/9.ari", 9, 50'000);
+    return save_source({.paths = {shelf}}).upload->paid_chunk_count;
+  }
+
   LinkPath write_legacy_upload(const std::optional<std::string>& project_path) {
     const auto job = laptop.account->create_job();
     Catalog& catalog = laptop.account->get_catalog();
@@ -48,10 +65,15 @@ class EarlierLayoutTest : public OffloadTest {
     // The link's first entry then lacks the mark of the present release.
     wire::CatalogEntry entry = catalog.get_index().get_first_entries().at(location.link.to_text());
     entry.set_revision(entry.revision() - 1);
+    append_entry(entry);
+    return location;
+  }
+
+  void append_entry(const wire::CatalogEntry& entry) {
+    const auto job = laptop.account->create_job();
     CatalogLog log = world.run_task(CatalogLog::load(*job)).value();
     const CipherKey key = job->get_secret().derive_catalog_key();
     world.run_task(log.append_record(*job, encrypt_catalog_entry(key, entry))).value();
-    return location;
   }
 };
 
@@ -103,16 +125,26 @@ TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryPaysOnlyForItsChange) {
 }
 
 TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize) {
-  save_with_metadata();
-  const fs::path shelf = drive.get_path() / "shelf";
-  fs::rename(card, shelf);
-  for (int number = 0; number < 5; ++number) {
-    write_clip(card / "other.mov", 60 + number, 3'080'000);
-    save_with_metadata();
+  EXPECT_EQ(count_paid_chunks_among_others({}), 4);
+}
+
+TEST_F(EarlierLayoutTest, RenamedAndGrownCardOfAProjectIsFoundAmongManyOfItsSize) {
+  EXPECT_EQ(count_paid_chunks_among_others("Film/Day01"), 4);
+}
+
+TEST_F(EarlierLayoutTest, CandidateWithAnInvalidManifestFailsNoUpload) {
+  std::vector<Link> links(2, save_with_metadata().link);
+  --links[0].record.length;
+  links[1].record.key = {};  // Its version is then unknown.
+  wire::CatalogEntry entry = list_uploads(laptop).uploads.at(0);
+  entry.set_name("Other");
+  for (const Link& link : links) {
+    entry.set_link(link.to_text());
+    append_entry(entry);
   }
-  write_clip(shelf / "CLIPS/9.ari", 9, 50'000);
-  const uint64_t paid_count = save_source({.paths = {shelf}}).upload->paid_chunk_count;
-  EXPECT_KNOWN_BUG(paid_count == 4);
+  laptop.open_account();
+  fs::rename(card / "CLIPS", card / "OTHER");
+  EXPECT_TRUE(is_success(put_sources(laptop, {.paths = {card}}).result));
 }
 
 TEST_F(EarlierLayoutTest, ChangedFilePaysOnlyForItsChange) {

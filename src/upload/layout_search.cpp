@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "archive/same_content.hpp"
+#include "core/async.hpp"
 #include "core/unicode.hpp"
 
 namespace larkspur {
@@ -13,6 +15,11 @@ constexpr uint64_t kMaxMetadataSizeChange = 64 * kKiB;
 constexpr size_t kMaxCandidateCount = 4;
 constexpr size_t kMaxSearchedDirectoryCount = 512;
 constexpr size_t kConcurrentListingCount = 32;
+constexpr uint64_t kSampleCount = 8;
+// FAT has local times, which a computer may take for those of another zone.
+constexpr Duration kMaxTimeZoneError = 26h;
+// A SampleSearch ends if none of its lookups has ended for this long, as with a lost manifest.
+constexpr Duration kSampleSearchIdleTimeout = 5s;
 
 uint64_t sum_metadata_sizes(const SourceSnapshot& source) {
   uint64_t size = 0;
@@ -89,7 +96,9 @@ Task<std::vector<Entry>> list_subdirectories(ArchiveReader& reader, Link link) {
   const Result<Entry> directory = co_await reader.open_entry({link, ""});
   if (!directory || directory->metadata.type != EntryType::kDirectory) co_return entries;
   DirectoryCursor cursor(reader, *directory);
-  for (size_t index = 0; index < kMaxSearchedDirectoryCount; ++index) {
+  // One without a time has only cards, and no frames.
+  const bool is_limited = directory->metadata.modification_time.has_value();
+  for (size_t index = 0; !is_limited || index < kMaxSearchedDirectoryCount; ++index) {
     const auto entry = (co_await cursor.read_next()).value_or(std::nullopt);
     if (!entry) break;
     if (entry->metadata.type == EntryType::kDirectory) entries.push_back(*entry);
@@ -138,10 +147,124 @@ Task<std::vector<Candidate>> list_legacy_trees(Job& job, const CatalogIndex& ind
   co_return candidates;
 }
 
+// Returns up to kSampleCount files, evenly spaced in walk order.
+Task<Result<std::vector<SourceEntry>>> list_sample_files(EventLoop& loop,
+                                                         const SourceSnapshot& source) {
+  const uint64_t interval = source.get_file_count() / kSampleCount + 1;
+  std::vector<SourceEntry> samples;
+  SourceWalker walker(loop, source);
+  for (uint64_t file_index = 0;;) {
+    CO_ASSIGN_OR_RETURN(auto entry, co_await walker.read_next());
+    if (!entry) co_return samples;
+    if (entry->metadata.type == EntryType::kFile && file_index++ % interval == 0)
+      samples.push_back(*std::move(entry));
+  }
+}
+
+// Finds the trees that have a file with the path, size and time of a sample. It reads only the
+// manifest blocks on those paths.
+class SampleSearch {
+ public:
+  SampleSearch(Job& job, std::vector<SourceEntry> samples, uint64_t min_size)
+      : reader_(job.get_loop(), job),
+        samples_(std::move(samples)),
+        min_size_(min_size),
+        slots_(job.get_loop(), kConcurrentListingCount),
+        lookup_ended_(job.get_loop()),
+        lookups_(job.get_loop()) {}
+
+  // With `has_cards`, also searches its subdirectories.
+  void add_tree(const Link& link, uint64_t size, bool has_cards) {
+    if (size < min_size_) return;
+    ++pending_count_;
+    lookups_.spawn(search_tree(link, has_cards));
+  }
+
+  // Those with the most samples are first, because a camera writes some equal files to each card.
+  Task<std::vector<Link>> wait_for_matches() {
+    while (pending_count_ > 0) {
+      if (!co_await lookup_ended_.wait_for(kSampleSearchIdleTimeout)) break;
+    }
+    std::vector<Link> links;
+    for (const auto& [match_count, link] : matches_ | std::views::take(kMaxCandidateCount))
+      links.push_back(link);
+    co_return links;
+  }
+
+ private:
+  Task<> search_tree(Link link, bool has_cards) {
+    const Semaphore::Permit slot = co_await slots_.acquire();
+    size_t match_count = 0;
+    for (const SourceEntry& sample : samples_) {
+      const Result<Entry> stored = co_await reader_.open_entry({link, sample.relative_path});
+      if (!stored && stored.error().code != ErrorCode::kNotFound) {
+        has_cards = false;
+        break;
+      }
+      if (stored && stored->get_totals().size == sample.size &&
+          stored->metadata.modification_time == sample.metadata.modification_time) {
+        ++match_count;
+      }
+    }
+    if (match_count > 0) matches_.emplace(match_count, link);
+    if (has_cards) {
+      for (const Entry& entry : co_await list_subdirectories(reader_, link))
+        add_tree({entry.record}, entry.get_totals().size, !entry.metadata.modification_time);
+    }
+    --pending_count_;
+    lookup_ended_.notify_all();
+  }
+
+  ArchiveReader reader_;  // The job's would continue the fetches of abandoned lookups.
+  std::vector<SourceEntry> samples_;
+  uint64_t min_size_;
+  Semaphore slots_;
+  Condition lookup_ended_;
+  size_t pending_count_ = 0;
+  std::multimap<size_t, Link, std::greater<>> matches_;
+  TaskScope lookups_;
+};
+
+// Finds trees of any name and size. An upload that is older than all samples has none of them, so a
+// new card costs no fetch.
+Task<Result<std::vector<Link>>> find_sampled_trees(Job& job, const CatalogIndex& index,
+                                                   const SourceSnapshot& source) {
+  const auto uploads = list_legacy_uploads(index);
+  if (uploads.empty()) co_return std::vector<Link>();
+  CO_ASSIGN_OR_RETURN(auto samples, co_await list_sample_files(job.get_loop(), source));
+  int64_t min_unix_time_s = INT64_MAX;
+  for (const SourceEntry& sample : samples) {
+    min_unix_time_s =
+        std::min(min_unix_time_s, sample.metadata.modification_time.value_or(FileTime()).seconds);
+  }
+  SampleSearch search(job, std::move(samples), source.get_size() / (2 * kSampleCount));
+  for (const auto& [text, upload] : uploads) {
+    const auto link = Link::from_text(text);
+    if (link && upload.unix_time_s() + kMaxTimeZoneError / 1s >= min_unix_time_s)
+      search.add_tree(*link, upload.size(), true);
+  }
+  co_return co_await search.wait_for_matches();
+}
+
 Task<Result<std::optional<EarlierLayout>>> match_link(ArchiveReader& reader, Link link,
                                                       const SourceSnapshot& source) {
   CO_ASSIGN_OR_RETURN(Entry root, co_await reader.open_entry({link, ""}));
   co_return co_await match_layout(reader, std::move(root), source);
+}
+
+// An unreadable tree must not keep the source from being saved.
+Task<Result<std::optional<EarlierLayout>>> match_links(ArchiveReader& reader,
+                                                       std::vector<Link> links,
+                                                       const SourceSnapshot& source) {
+  for (const Link& link : links) {
+    auto layout = co_await match_link(reader, link, source);
+    if (layout ? layout->has_value()
+               : !is_unreadable_entry(layout.error().code) &&
+                     layout.error().code != ErrorCode::kUnsupportedVersion) {
+      co_return layout;
+    }
+  }
+  co_return std::nullopt;
 }
 
 }  // namespace
@@ -169,11 +292,17 @@ Task<Result<std::optional<EarlierLayout>>> find_earlier_layout(Job& job, const S
         candidates.push_back({upload.name(), upload.size(), *link});
     }
   }
-  for (const Candidate& candidate : select_candidates(std::move(candidates), source)) {
-    auto layout = co_await match_link(job.get_reader(), candidate.link, *source.snapshot);
-    if (layout ? layout->has_value() : !is_missing_chunk(layout.error().code)) co_return layout;
-  }
-  co_return std::nullopt;
+  std::vector<Link> links;
+  std::ranges::transform(select_candidates(std::move(candidates), source),
+                         std::back_inserter(links), &Candidate::link);
+  CO_ASSIGN_OR_RETURN(auto layout, co_await match_links(job.get_reader(), links, *source.snapshot));
+  if (layout || sum_metadata_sizes(*source.snapshot) == 0) co_return layout;
+  CO_ASSIGN_OR_RETURN(
+      std::vector<Link> sampled_links,
+      co_await find_sampled_trees(job, destination.get_catalog().get_index(), *source.snapshot));
+  std::erase_if(sampled_links,
+                [&](const Link& link) { return std::ranges::count(links, link) > 0; });
+  co_return co_await match_links(job.get_reader(), std::move(sampled_links), *source.snapshot);
 }
 
 }  // namespace larkspur

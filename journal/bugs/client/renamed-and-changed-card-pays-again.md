@@ -10,10 +10,12 @@
 
 **Cost:** Up to four more manifest chunks for a source with system metadata, in an account with such trees.
 
-**Considered:** A tree beyond those four, or beyond 512 directories, is still missed: finding it needs every manifest of the
-account.
-
 **Failed attempt:** Examining every tree of the earlier releases found the card. An independent tester (a model) then showed that each new card with metadata took 25 s longer beside one old upload of 3,000
 directories, and 89 s longer beside a lost one. That is worse than paying once for some packs, so it was undone.
 
-**Tests:** `EarlierLayoutTest.RenamedAndGrownDirectoryPaysOnlyForItsChange`; `RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize`, which is expected to fail; `test_earlier_uploads_delay_no_new_card.py`.
+**Second fix:** If those four fail, eight files of the source are looked up by path, size and time in every tree of the earlier releases that is not older than they are. A new card therefore fetches nothing.
+The lookups run concurrently, and end once none has finished for 5 s, which is all that a lost manifest costs. A card whose times have all changed too is still found only by its size, since nothing cheaper than its content identifies it.
+
+**Also:** Undoing the failed attempt had made a candidate with an invalid manifest fail an unrelated `put` again, as an independent tester (a model) saw by reading. So did one of an unknown version.
+
+**Tests:** `EarlierLayoutTest.RenamedAndGrown*` and `CandidateWithAnInvalidManifestFailsNoUpload`; `test_earlier_uploads_delay_no_new_card.py`.
