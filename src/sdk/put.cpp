@@ -113,6 +113,7 @@ class PutRun {
       sources_.back().source.on_input_ended = [this] { upload_turn_.reset(); };
     }
     job_.enable_offline_wait();
+    job_.set_restore_mode(RestoreMode::kRetry);
     auto connection = connect_to_nodes();
     connection.start();
     job_.get_progress().start_phase("connecting");
@@ -124,6 +125,7 @@ class PutRun {
       CO_RETURN_IF_ERROR(job_.get_session().check_role(wire::TEAM_ROLE_WRITER, "an upload"));
     UploadDestination destination(job_, catalog_, options_.project_path, !options_.name.empty());
     CO_RETURN_IF_ERROR(co_await check_project(destination));
+    if (options_.is_dry_run) job_.set_restore_mode(RestoreMode::kCheckPayment);
     // All sources are saved before any is verified, so that a wait for copies delays no upload.
     CO_RETURN_IF_ERROR(co_await run_step("reading", &PutRun::save_source, destination));
     upload_turn_.reset();

@@ -197,6 +197,23 @@ TEST_P(UpdateTest, InterruptedUpdateResumesAfterFurtherGrowth) {
   EXPECT_EQ(fetch_tree(upload), read_tree(card));
 }
 
+TEST_P(UpdateTest, AuditWaitsThroughAnOutageOfTheNodes) {
+  options.should_verify = false;
+  save_source(options);
+  const auto job = laptop.account->create_job({.retry_duration = 1h});
+  std::optional<PutOutcome> outcome;
+  Condition ended(job->get_loop());
+  auto task = store_result(laptop.account->put_sources(*job, options), outcome, ended);
+  task.start();
+  ASSERT_TRUE(world.run_until([&] { return job->sample_progress().phase == "probing"; }, 1min));
+  for (sim::NodeHost& node : cluster.nodes) node.kill_node();
+  world.run_for(10min);
+  for (sim::NodeHost& node : cluster.nodes) node.start_node();
+  ASSERT_TRUE(world.run_until([&] { return outcome.has_value(); }, 10min));
+  ASSERT_TRUE(is_success(outcome->result));
+  EXPECT_EQ(outcome->sources[0].upload->paid_chunk_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(, UpdateTest, testing::Bool());
 
 }  // namespace

@@ -109,7 +109,20 @@ Task<Result<Payload>> Job::fetch_redundant_chunk(ChunkAddress address,
 }
 
 Task<Result<>> Job::restore_chunk(ChunkAddress address, Payload chunk) {
-  CO_RETURN_IF_ERROR(co_await get_client().save_paid_chunk(address, std::move(chunk)));
+  if (restore_mode_ == RestoreMode::kCheckPayment) {
+    CO_ASSIGN_OR_RETURN(const PaymentStatus status, co_await retry_policy_.run_with_retries([&] {
+      return get_client().find_payment(address, chunk, {});
+    }));
+    if (status.is_paid) co_return {};
+    co_return make_error(ErrorCode::kNotFound, "chunk {} has no payment", address.to_hex());
+  }
+  const auto save_chunk = [&] { return get_client().save_paid_chunk(address, chunk); };
+  Task<Result<SavedChunk>> save =
+      restore_mode_ == RestoreMode::kRetry
+          ? retry_policy_.run_with_retries(retry_policy_.get_scope(RetryPolicy::Operation::kSave),
+                                           save_chunk)
+          : save_chunk();
+  CO_RETURN_IF_ERROR(co_await save);
   co_return {};
 }
 

@@ -27,6 +27,13 @@ struct JobOptions {
       [](spdlog::level::level_enum level, const std::string& text) { spdlog::log(level, text); };
 };
 
+// What Job::restore_chunk does.
+enum class RestoreMode {
+  kSingleAttempt,
+  kRetry,         // As for any chunk of an upload.
+  kCheckPayment,  // It sends nothing, and succeeds if the chunk is paid.
+};
+
 // Returns how long one attempt, which by default takes `duration`, may take.
 Duration limit_attempt_duration(Duration duration, std::optional<Duration> retry_duration);
 
@@ -79,6 +86,8 @@ class Job final : public ChunkSource {
   Task<Result<>> run_cancellable(Task<Result<>> task);
   // See RetryPolicy::enable_offline_wait.
   void enable_offline_wait();
+  void set_restore_mode(RestoreMode mode) { restore_mode_ = mode; }
+  RestoreMode get_restore_mode() const { return restore_mode_; }
   // Counts an answer to a call that did not go through call_ledger.
   void record_ledger_answer() {
     has_ledger_answered_ = true;
@@ -138,6 +147,7 @@ class Job final : public ChunkSource {
   TimePoint start_time_;
   std::shared_ptr<Budget> budget_;
   bool has_ledger_answered_ = false;
+  RestoreMode restore_mode_ = RestoreMode::kSingleAttempt;
   uint64_t finished_work_count_ = 0;  // Of the session, at the previous sample_progress.
   std::optional<Error> cancellation_reason_;
   size_t cancellable_count_ = 0;

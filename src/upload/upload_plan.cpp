@@ -67,6 +67,9 @@ Task<Result<SourceSnapshot>> select_additions(Job& job, const Source& source,
     auto additions = co_await select_absent_entries(
         job.get_reader(), directory, *source.additions, job.get_secret().derive_archive_key(),
         job.get_progress().get_callback(), known, names);
+    // Such an audit does not show that the nodes have the chunks.
+    if (known.audit_key && job.get_restore_mode() == RestoreMode::kCheckPayment)
+      known.new_ids.clear();
     record_comparisons(job.get_state(), source_id, std::exchange(known.new_ids, {}));
     destination.set_rejected_files(known.rejected_files);
     if (!additions || known.is_damage_suspected) co_return additions;
