@@ -332,7 +332,8 @@ Task<Result<Payload>> ChunkReader::fetch_chunk(ChunkAddress address, RetryFilter
       fetch_time_ = context_.loop.get_time();
       co_return payload;
     }
-    const Error error = to_client_error(payload.error());
+    Error error = to_client_error(payload.error());
+    error.is_answer = payload.error().is_answer;
     if (error.code == ErrorCode::kNetworkUnreachable) {
       outage_ = error;
       outage_time_ = context_.loop.get_time();

@@ -134,8 +134,9 @@ Task<ChunkChallenge> Client::prepare_challenge(Payload payload) {
 }
 
 Task<Result<ChunkProbe>> Client::probe_chunk(ChunkAddress address,
-                                             std::optional<ChunkChallenge> challenge) {
-  return components_->prober.probe_chunk(address, challenge);
+                                             std::optional<ChunkChallenge> challenge,
+                                             RetryFilter may_retry) {
+  return components_->prober.probe_chunk(address, challenge, std::move(may_retry));
 }
 
 Task<bool> Client::is_chunk_claimed(ChunkAddress address) {

@@ -73,6 +73,9 @@ class Client {
   //
   // Transfers of one rank start in call order as the link allows, so a caller keeps calls for
   // get_read_ahead_bytes() pending.
+  //
+  // An error for `may_retry` has Error::is_answer if all nodes have answered that they lack the
+  // chunk.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address, RetryFilter may_retry = {});
   // Transfers with a lower rank start first. A chunk has the lowest of its ranks, or 0 without any.
   // The caller may change the rank through the result, which removes it when destroyed and must
@@ -85,9 +88,10 @@ class Client {
   // Challenges the group and its standbys. Without `challenge` it fetches the chunk to check their
   // answers. A result has no holders only if every member and standby has answered; if one could
   // not be asked, that is kUnavailable or kOverloaded. Thousands of concurrent probes share their
-  // calls.
+  // calls. `may_retry` applies to the fetch.
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address,
-                                       std::optional<ChunkChallenge> challenge = {});
+                                       std::optional<ChunkChallenge> challenge = {},
+                                       RetryFilter may_retry = {});
   // Returns whether a member or standby says that its copy has the hash `address`. That is no
   // proof, but needs no bytes of the chunk, and only one node reads it. Any error gives false.
   Task<bool> is_chunk_claimed(ChunkAddress address);

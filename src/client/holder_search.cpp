@@ -1,6 +1,7 @@
 #include "client/holder_search.hpp"
 
 #include "core/coverage_probe.hpp"
+#include "rpc/error_class.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -114,6 +115,9 @@ Error HolderSearch::describe_failure() const {
   Error failure{count_busy_members() > 0 ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
                 fmt::format("none of the {} nearest nodes supplied chunk {}", errors_.size(),
                             address_.to_hex())};
+  failure.is_answer = !errors_.empty() && std::ranges::all_of(errors_, [](const auto& entry) {
+    return entry.second && classify_error(*entry.second) == ErrorClass::kRejected;
+  });
   for (const RecordPtr& member : members_) {
     // After forget_requests, a member that has left its section is not asked again.
     const auto entry = errors_.find(member->id);

@@ -63,20 +63,22 @@ Task<ChunkChallenge> Prober::prepare_challenge(Payload payload) {
       });
 }
 
-Task<Result<std::optional<ChunkChallenge>>> Prober::fetch_challenge(ChunkAddress address) {
+Task<Result<std::optional<ChunkChallenge>>> Prober::fetch_challenge(ChunkAddress address,
+                                                                    RetryFilter may_retry) {
   fetch_slots_.set_capacity(reader_.get_read_ahead_bytes() / kMaxChunkSize);
   const Semaphore::Permit slot = co_await fetch_slots_.acquire();
-  Result<Payload> fetched = co_await reader_.fetch_chunk(address);
+  Result<Payload> fetched = co_await reader_.fetch_chunk(address, std::move(may_retry));
   if (fetched) co_return co_await prepare_challenge(*std::move(fetched));
   if (fetched.error().code == ErrorCode::kUnavailable) co_return std::nullopt;
   co_return std::unexpected(std::move(fetched).error());
 }
 
 Task<Result<ChunkProbe>> Prober::probe_chunk(ChunkAddress address,
-                                             std::optional<ChunkChallenge> challenge) {
+                                             std::optional<ChunkChallenge> challenge,
+                                             RetryFilter may_retry) {
   const bool is_given = challenge.has_value();
   if (!is_given) {
-    CO_ASSIGN_OR_RETURN(challenge, co_await fetch_challenge(address));
+    CO_ASSIGN_OR_RETURN(challenge, co_await fetch_challenge(address, std::move(may_retry)));
   }
   RetryBudget retry = context_.make_retry_budget(context_.options.read_retry_budget);
   std::map<NodeId, Error> previous_errors;

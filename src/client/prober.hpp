@@ -17,14 +17,16 @@ class Prober {
   // These are the methods of Client.
   Task<ChunkChallenge> prepare_challenge(Payload payload);
   Task<Result<ChunkProbe>> probe_chunk(ChunkAddress address,
-                                       std::optional<ChunkChallenge> challenge);
+                                       std::optional<ChunkChallenge> challenge,
+                                       RetryFilter may_retry);
   Task<bool> is_chunk_claimed(ChunkAddress address);
 
  private:
   struct Round;
 
   // Returns nothing if no node supplies the chunk.
-  Task<Result<std::optional<ChunkChallenge>>> fetch_challenge(ChunkAddress address);
+  Task<Result<std::optional<ChunkChallenge>>> fetch_challenge(ChunkAddress address,
+                                                              RetryFilter may_retry = {});
   bool confirm_errors(const Round& round, const std::map<NodeId, Error>& previous_errors);
   Task<Result<>> run_round(Round& round);
   Task<Result<>> challenge_section(Round& round);

@@ -44,6 +44,7 @@ Task<Result<Payload>> RetryPolicy::run_fetch(
     std::function<Task<Result<Payload>>(RetryFilter)> fetch_chunk, FetchLimits limits) {
   std::optional<Duration> first_failure_time;
   bool has_expired = false;
+  bool is_absent = false;
   const SharedScope scope = get_scope(Operation::kFetch);
   const auto may_retry = [&](const Error& error) {
     const Duration now = clock_.read_elapsed_time();
@@ -54,15 +55,23 @@ Task<Result<Payload>> RetryPolicy::run_fetch(
          age >= kOverloadDelayFactor * limits.overdue_delay)) {
       limits.on_overdue();
     }
+    is_absent = error.is_answer;
     // After the timeout of earlier fetches, this one asks each holder once.
-    has_expired = (limits.timeout && age >= *limits.timeout) ||
+    has_expired = (limits.timeout && age >= *limits.timeout) || !may_retry_fetch(error) ||
                   (scope->failure_duration > Duration() && !has_remaining_time(*scope));
     return !has_expired;
   };
   // By default, one unavailable chunk does not hold up the report of the files that were restored.
   const auto final_code = retry_duration_ ? std::nullopt : std::optional(ErrorCode::kUnavailable);
-  co_return co_await run_with_retries(
+  Result<Payload> chunk = co_await run_with_retries(
       scope, [&] { return fetch_chunk(may_retry); }, final_code, [&] { return has_expired; });
+  if (!chunk && is_absent) record_absent_chunk(clock_.read_elapsed_time() - *first_failure_time);
+  co_return chunk;
+}
+
+void RetryPolicy::record_absent_chunk(Duration duration) {
+  has_lost_chunk_ |= retry_duration_ && !has_independent_requests_ &&
+                     duration + 2 * kRetryDelay >= *retry_duration_;
 }
 
 void RetryPolicy::record_success() {

@@ -102,6 +102,19 @@ class RetryPolicy {
   // started after the first timeout has had no success either.
   bool is_exhausted() const;
 
+  // Says that all nodes have lacked one chunk for `duration`. After a whole `retry_duration`, the
+  // job waits for no other such chunk, whatever succeeds in between.
+  void record_absent_chunk(Duration duration);
+  bool has_lost_chunk() const { return has_lost_chunk_; }
+  // The RetryFilter that applies this.
+  bool may_retry_fetch(const Error& error) const { return !has_lost_chunk_ || !error.is_answer; }
+
+  // How long the job has waited for the replication of chunks that then still had too few copies.
+  Duration get_failed_replication_wait() const { return failed_replication_wait_; }
+  void raise_failed_replication_wait(Duration duration) {
+    failed_replication_wait_ = std::max(failed_replication_wait_, duration);
+  }
+
   // Counts an answer from outside run_with_retries, which is no progress of any scope.
   void record_success();
 
@@ -130,6 +143,8 @@ class RetryPolicy {
   std::optional<Duration> last_success_time_;
   Duration last_offline_time_{};
   bool is_offline_ = false;
+  bool has_lost_chunk_ = false;
+  Duration failed_replication_wait_{};
   std::optional<Error> delay_reason_;
   TaskScope monitor_;
 };

@@ -95,6 +95,30 @@ TEST_F(RetryPolicyTest, OtherSuccessesDoNotExtendTheTimeoutOfAFetch) {
   EXPECT_EQ(loop.get_time() - start_time, 1min + 20s);
 }
 
+// Without `is_answer`, a holder is silent.
+Task<Result<Payload>> fail_fetch(EventLoop& loop, bool is_answer, RetryFilter may_retry) {
+  const Error error{.code = ErrorCode::kUnavailable, .message = "absent", .is_answer = is_answer};
+  const TimePoint end_time = loop.get_time() + 20s;
+  while (may_retry(error) && loop.get_time() < end_time) co_await sleep_for(loop, 1s);
+  co_return std::unexpected(error);
+}
+
+TEST_F(RetryPolicyTest, OnlyTheFirstChunkThatAllNodesLackGetsATimeout) {
+  RetryPolicy policy(loop, random, 10min);
+  const auto measure_fetch = [&](bool is_answer) {
+    EXPECT_TRUE(loop.run_task(policy.run_fetch(
+        [](const RetryFilter&) -> Task<Result<Payload>> { co_return Payload(); }, {})));
+    const TimePoint start_time = loop.get_time();
+    EXPECT_FALSE(loop.run_task(policy.run_fetch(
+        std::bind_front(fail_fetch, std::ref(loop), is_answer), {20s, [] {}, std::nullopt})));
+    return loop.get_time() - start_time;
+  };
+  EXPECT_GT(measure_fetch(false), 9min);
+  EXPECT_GT(measure_fetch(true), 9min);
+  EXPECT_EQ(measure_fetch(true), 0s);
+  EXPECT_GT(measure_fetch(false), 9min);
+}
+
 class ProgressScopeTest : public RetryPolicyTest {
  protected:
   using Operation = RetryPolicy::Operation;

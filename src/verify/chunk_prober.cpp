@@ -26,7 +26,8 @@ size_t count_ranked_holders(const ChunkProbe& probe) {
 ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_duration)
     : job_(job),
       on_probed_(std::move(on_probed)),
-      settle_deadline_(job.get_loop().get_time() + settle_duration),
+      earlier_wait_(job.get_retry_policy().get_failed_replication_wait()),
+      settle_deadline_(job.get_loop().get_time() + settle_duration - earlier_wait_),
       probes_(job.get_loop()) {}
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
@@ -43,7 +44,8 @@ Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chu
 }
 
 void ChunkProber::start_second_round(Duration settle_duration) {
-  settle_deadline_ = job_.get_loop().get_time() + settle_duration;
+  earlier_wait_ = job_.get_retry_policy().get_failed_replication_wait();
+  settle_deadline_ = job_.get_loop().get_time() + settle_duration - earlier_wait_;
   results_.clear();
   summary_ = {};
 }
@@ -71,7 +73,8 @@ std::set<ChunkAddress> ChunkProber::take_missing_addresses() {
 
 Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
     ChunkAddress address, std::optional<ChunkChallenge> challenge) {
-  Result<ChunkProbe> probe = co_await job_.get_client().probe_chunk(address, challenge);
+  Result<ChunkProbe> probe = co_await job_.get_client().probe_chunk(
+      address, challenge, std::bind_front(&RetryPolicy::may_retry_fetch, &job_.get_retry_policy()));
   if (probe) co_return *std::move(probe);
   const ErrorCode code = probe.error().code;
   if (!collects_inconclusive_ || !is_temporary(code) || code == ErrorCode::kLedgerUnavailable ||
@@ -86,15 +89,21 @@ Task<Result<std::optional<ChunkProbe>>> ChunkProber::try_probe(
 Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge> challenge) {
   EventLoop& loop = job_.get_loop();
   const TimePoint start_time = loop.get_time();
-  while (!error_) {
-    const auto probe = co_await job_.get_retry_policy().run_with_retries(
-        [&] { return try_probe(address, challenge); });
+  RetryPolicy& policy = job_.get_retry_policy();
+  for (bool has_waited = false; !error_; has_waited = true) {
+    const auto probe =
+        co_await policy.run_with_retries([&] { return try_probe(address, challenge); });
     if (!probe) {
       error_ = probe.error();
       failed_address_ = address;
     } else if (!*probe) {
       co_return;
-    } else if (is_replicated(**probe) || loop.get_time() >= settle_deadline_) {
+    } else if (is_replicated(**probe) || loop.get_time() >= settle_deadline_ ||
+               ((*probe)->holders.empty() && policy.has_lost_chunk())) {
+      const Duration duration = loop.get_time() - start_time;
+      if ((*probe)->holders.empty()) policy.record_absent_chunk(duration);
+      if (has_waited && !is_replicated(**probe))
+        policy.raise_failed_replication_wait(earlier_wait_ + duration);
       add_result(address, **probe);
       co_return;
     } else {

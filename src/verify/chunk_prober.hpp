@@ -30,7 +30,8 @@ size_t count_ranked_holders(const ChunkProbe& probe);
 class ChunkProber {
  public:
   // `on_probed` gets the final result of each chunk. A chunk that is not on its whole
-  // group is probed again until `settle_duration` has passed since this call.
+  // group is probed again until `settle_duration` has passed since this call, less the time for
+  // which the job's earlier probes have waited without success.
   explicit ChunkProber(Job& job, ProbeCallback on_probed = {}, Duration settle_duration = {});
 
   // Returns once the probe is started. Without `chunk`, the probe has to fetch it.
@@ -66,6 +67,7 @@ class ChunkProber {
 
   Job& job_;
   ProbeCallback on_probed_;
+  Duration earlier_wait_;  // RetryPolicy::get_failed_replication_wait at the start of the round.
   TimePoint settle_deadline_;
   size_t waiting_count_ = 0;
   bool has_progress_ = false;

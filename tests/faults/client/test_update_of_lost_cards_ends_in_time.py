@@ -20,7 +20,6 @@ MAX_DURATION_S = 9 * RETRY_DURATION_S
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_update_of_lost_cards_ends_in_time(stack, directory):
     production = Production(stack, directory, 5)
     owner = production.owner
