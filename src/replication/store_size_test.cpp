@@ -1,6 +1,7 @@
 // Repair of stores on both sides of the sizes at which the code takes another path.
 #include "core/async.hpp"
 #include "replication/test_network.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::replication {
 namespace {
@@ -88,6 +89,19 @@ class QueueBySize : public ::testing::TestWithParam<size_t> {
   void set_unreadable(bool is_unreadable) {
     for (auto& [address, replica] : machine.get_replicas()) replica.is_unreadable = is_unreadable;
   }
+  void read_unreadable_copies(size_t chunk_count) {
+    network.seed_chunks(chunk_count);
+    set_unreadable(true);
+    for (const ChunkAddress& address : network.addresses)
+      ASSERT_FALSE(network.world.run_task(machine.get_replicator().get_store().get_chunk(address)));
+    EXPECT_EQ(machine.get_replicator().get_status().backlog_chunk_count,
+              std::min<size_t>(chunk_count, 32'768));
+  }
+  bool wait_until_readable() {
+    const auto is_unreadable = [](const auto& entry) { return entry.second.is_unreadable; };
+    return network.wait_until(
+        [&] { return std::ranges::none_of(machine.get_replicas(), is_unreadable); }, 10min);
+  }
   bool are_stores_complete() const {
     return std::ranges::all_of(network.nodes, [](const Machine& node) {
       return node.get_replicas().size() == GetParam();
@@ -121,18 +135,14 @@ TEST_P(QueueBySize, UploadsThatReachedOnlyTheirCoordinatorAreCompleted) {
 }
 
 TEST_P(QueueBySize, UnreadableCopiesAreReplaced) {
-  network.seed_chunks(GetParam());
-  set_unreadable(true);
-  for (const ChunkAddress& address : network.addresses)
-    ASSERT_FALSE(network.world.run_task(machine.get_replicator().get_store().get_chunk(address)));
-  EXPECT_EQ(machine.get_replicator().get_status().backlog_chunk_count,
-            std::min<size_t>(GetParam(), 32'768));
-  EXPECT_TRUE(network.wait_until(
-      [&] {
-        return std::ranges::none_of(machine.get_replicas(),
-                                    [](const auto& entry) { return entry.second.is_unreadable; });
-      },
-      10min));
+  ASSERT_NO_FATAL_FAILURE(read_unreadable_copies(GetParam()));
+  EXPECT_TRUE(wait_until_readable());
+}
+
+TEST_P(QueueBySize, UnreadableCopiesBeyondTheRetriedOnesAreReplaced) {
+  if (__has_feature(address_sanitizer)) GTEST_SKIP() << "it would take minutes";
+  ASSERT_NO_FATAL_FAILURE(read_unreadable_copies(GetParam() + 5'000));
+  EXPECT_KNOWN_BUG(wait_until_readable());
 }
 
 TEST_P(QueueBySize, ADepartureWaitsForUnreadableLastCopies) {

@@ -117,18 +117,6 @@ std::vector<Result<>> BlockingStore::put_chunks(const std::vector<NewChunk>& chu
   return results;
 }
 
-Result<StoredChunk> BlockingStore::get_chunk(const ChunkAddress& address) {
-  return read_or_discard(address, &SegmentDirectory::read_chunk);
-}
-
-Result<StoredChunk> BlockingStore::get_unverified_chunk(const ChunkAddress& address) {
-  return read_or_discard(address, &SegmentDirectory::read_unverified_chunk);
-}
-
-Result<std::string> BlockingStore::get_proof(const ChunkAddress& address) {
-  return read_or_discard(address, &SegmentDirectory::read_proof);
-}
-
 Result<> BlockingStore::remove_chunk(const ChunkAddress& address) {
   const std::scoped_lock lock(write_mutex_);
   RETURN_IF_ERROR(check_index());
@@ -270,31 +258,18 @@ Result<> BlockingStore::update_segments(size_t max_deferred_count) {
   return {};
 }
 
-template <typename T>
-Result<T> BlockingStore::read_or_discard(const ChunkAddress& address, ReadMethod<T> read) {
-  // A read without the lock fails if it races with a removal, so only a second one, with the lock,
-  // proves corruption.
-  std::unique_lock lock(write_mutex_, std::defer_lock);
-  while (true) {
-    ASSIGN_OR_RETURN(const auto location,
-                     query_index([&](ChunkIndex& index) { return index.find_record(address); }));
-    if (!location) return make_not_stored_error(address);
-    Result<T> result = (segments_.*read)(*location);
-    if (result || result.error().code != ErrorCode::kCorruptData) return result;
-    if (!lock) {
-      lock.lock();
-      continue;
-    }
-    spdlog::warn("removing corrupt chunk {} of segment {:016x}: {}", address.to_hex(),
-                 std::to_underlying(location->segment_id), result.error().message);
-    RETURN_IF_ERROR(map_to_disk_error(discard_record(*location)));
-    return result;
-  }
+Result<RecordLocation> BlockingStore::locate_record(const ChunkAddress& address) const {
+  ASSIGN_OR_RETURN(const auto location,
+                   query_index([&](ChunkIndex& index) { return index.find_record(address); }));
+  if (!location) return make_not_stored_error(address);
+  return *location;
 }
 
 // Repair skips what is listed, so the other records that the same damage has taken are unlisted
 // too. Nothing is erased: the file may be restored, or the disk may return the right bytes later.
-Result<> BlockingStore::discard_record(const RecordLocation& location) {
+Result<> BlockingStore::discard_record(const RecordLocation& location, const Error& cause) {
+  spdlog::warn("removing corrupt chunk {} of segment {:016x}: {}", location.address.to_hex(),
+               std::to_underlying(location.segment_id), cause.message);
   log_damage(get_parts(), {&location, 1});
   if (!segments_.read_proof(location)) {
     const auto is_neighbor = [&](const RecordLocation& other) { return other != location; };

@@ -30,6 +30,9 @@ inline std::unexpected<Error> make_not_stored_error(const ChunkAddress& address)
   return make_error(ErrorCode::kNotFound, "chunk {} is not stored", address.to_hex());
 }
 
+template <typename T>
+using ReadMethod = Result<T> (SegmentDirectory::*)(const RecordLocation&) const;
+
 // The operations of ChunkStore as blocking, thread-safe calls. It orders the writes to the segments
 // and to the index so that a crash at any point is recoverable.
 class BlockingStore {
@@ -43,9 +46,22 @@ class BlockingStore {
   // Stores `chunks`, whose records total at most kMaxBatchSize, with one sync. Returns one result
   // per chunk.
   std::vector<Result<>> put_chunks(const std::vector<NewChunk>& chunks);
-  Result<StoredChunk> get_chunk(const ChunkAddress& address);
-  Result<StoredChunk> get_unverified_chunk(const ChunkAddress& address);
-  Result<std::string> get_proof(const ChunkAddress& address);
+  // Waits for no writer, and so can fail with kCorruptData if it races with a removal.
+  template <typename T>
+  Result<T> read_record(const ChunkAddress& address, ReadMethod<T> read) const {
+    ASSIGN_OR_RETURN(const RecordLocation location, locate_record(address));
+    return (segments_.*read)(location);
+  }
+  // Excludes the writers, so its kCorruptData is proven, and unlists the record.
+  template <typename T>
+  Result<T> read_or_discard(const ChunkAddress& address, ReadMethod<T> read) {
+    const std::scoped_lock lock(write_mutex_);
+    ASSIGN_OR_RETURN(const RecordLocation location, locate_record(address));
+    Result<T> result = (segments_.*read)(location);
+    if (!result && result.error().code == ErrorCode::kCorruptData)
+      RETURN_IF_ERROR(map_to_disk_error(discard_record(location, result.error())));
+    return result;
+  }
   Result<> remove_chunk(const ChunkAddress& address);
   Result<> probe_disk();
   Result<> refresh_index();
@@ -70,18 +86,13 @@ class BlockingStore {
   StoreUsage get_usage() const;
 
  private:
-  template <typename T>
-  using ReadMethod = Result<T> (SegmentDirectory::*)(const RecordLocation&) const;
-
-  template <typename T>
-  Result<T> read_or_discard(const ChunkAddress& address, ReadMethod<T> read);
-
+  Result<RecordLocation> locate_record(const ChunkAddress& address) const;
   // Expects either mutex to be held.
   Result<> check_index() const;
   // These expect write_mutex_ to be held.
   StoreParts get_parts() { return {*index_, segments_, damage_log_}; }
   void verify_next_rows();
-  Result<> discard_record(const RecordLocation& location);
+  Result<> discard_record(const RecordLocation& location, const Error& cause);
   Result<> rebuild_index();
   Result<> update_segments(size_t max_deferred_count);
   Result<> update_capacity();

@@ -11,8 +11,8 @@ namespace {
 
 using storage::BlockingStore;
 using storage::map_to_disk_error;
+using storage::SegmentDirectory;
 
-constexpr uint64_t kMaxOffloadedReadCount = 8;
 // Other programs change the free space of the file system.
 constexpr Duration kCapacityRefreshInterval = 10s;
 
@@ -60,19 +60,29 @@ Task<Result<>> SegmentStore::put_chunk(ChunkAddress address, StoredChunk chunk) 
   co_return map_to_disk_error(std::move(*put->result));
 }
 
+// Only the writer's thread discards, so a disk that stalls on writes keeps no reader.
+template <typename T, typename Method>
+Task<Result<T>> SegmentStore::read_record(ChunkAddress address, Method read) {
+  Result<T> result = co_await readers_.run(
+      [store = store_, address, read] { return store->read_record(address, read); });
+  if (result || result.error().code != ErrorCode::kCorruptData) co_return result;
+  co_return co_await writer_.run(
+      [store = store_, address, read] { return store->read_or_discard(address, read); });
+}
+
 Task<Result<StoredChunk>> SegmentStore::get_chunk(ChunkAddress address) {
-  return readers_.run([store = store_, address] { return store->get_chunk(address); });
+  return read_record<StoredChunk>(address, &SegmentDirectory::read_chunk);
 }
 
 Task<Result<StoredChunk>> SegmentStore::get_unverified_chunk(ChunkAddress address) {
-  return readers_.run([store = store_, address] { return store->get_unverified_chunk(address); });
+  return read_record<StoredChunk>(address, &SegmentDirectory::read_unverified_chunk);
 }
 
 Task<Result<std::string>> SegmentStore::get_proof(ChunkAddress address) {
   if (!store_->may_contain(address)) {
     co_return storage::make_not_stored_error(address);
   }
-  co_return co_await readers_.run([store = store_, address] { return store->get_proof(address); });
+  co_return co_await read_record<std::string>(address, &SegmentDirectory::read_proof);
 }
 
 Task<Result<>> SegmentStore::remove_chunk(ChunkAddress address) {

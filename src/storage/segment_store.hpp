@@ -20,6 +20,9 @@ class BlockingStore;
 // callers' Tasks.
 class SegmentStore final : public ChunkStore {
  public:
+  // The store occupies this many threads for blocking I/O, and one more for its writer.
+  static constexpr uint64_t kMaxOffloadedReadCount = 4;
+
   // Recovers from a crash, and blocks while it does so.
   static Result<std::unique_ptr<SegmentStore>> open(EventLoop& loop, SegmentStoreOptions options);
   SegmentStore(EventLoop& loop, std::unique_ptr<storage::BlockingStore> store);
@@ -48,6 +51,9 @@ class SegmentStore final : public ChunkStore {
  private:
   struct PendingPut;
 
+  // `read` is a storage::ReadMethod<T>.
+  template <typename T, typename Method>
+  Task<Result<T>> read_record(ChunkAddress address, Method read);
   Task<> commit_batches();
   Task<> commit_next_batch();
   Task<> refresh_capacity_periodically();

@@ -292,7 +292,8 @@ Result<> run_node(const NodeConfig& config, const TransportDecorator& decorate_t
   platform::configure_heap(4 * kMiB);
   // A closed terminal or a log rotation must not take the node's chunks offline.
   std::signal(SIGHUP, SIG_IGN);
-  AsioLoop loop;
+  // On a stalled disk, the store's writer, the state files and the log each keep a thread.
+  AsioLoop loop({.blocking_io_thread_count = SegmentStore::kMaxOffloadedReadCount + 4});
   const StopSignal stop(loop);
   Task<> signal_handler = forward_stop_signal(loop, stop);
   signal_handler.start();

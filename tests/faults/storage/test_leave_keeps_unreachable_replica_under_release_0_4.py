@@ -17,6 +17,7 @@ from harness.programs import build_command, run_json_command
 
 # A node counts as a replica for 120 s after its last append.
 OUTAGE_S = 135
+NODE_COUNT = 7
 
 
 def build_mixed_command(program, *arguments):
@@ -26,21 +27,25 @@ def build_mixed_command(program, *arguments):
     return command
 
 
-def close_port(endpoint):
+def close_port(endpoint, source_match):
     address, port = endpoint.split(":")
-    rule = f"ip daddr {address} tcp dport {port} reject with tcp reset"
+    rule = f"{source_match} ip daddr {address} tcp dport {port} reject with tcp reset"
     script = f"table ip fault {{ chain output {{ type filter hook output priority 0; {rule}; }}; }}"
     subprocess.run(["nft", "-f", "-"], input=script.encode(), check=True)
 
 
 @pytest.mark.skipif("RELEASE_0_4_BIN" not in os.environ, reason="needs release 0.4.0")
 @pytest.mark.slow
-def test_leave_keeps_unreachable_replica_under_release_0_4(stack, directory, monkeypatch):
+@pytest.mark.parametrize("caller", ["all", pytest.param("ledger", marks=pytest.mark.known_bug)])
+def test_leave_keeps_unreachable_replica_under_release_0_4(stack, directory, monkeypatch, caller):
     monkeypatch.setattr(ledger, "build_command", build_mixed_command)
-    network = start_network(stack, directory, replica_node_count=3, relayed_nodes="off")
+    network = start_network(stack, directory, NODE_COUNT, replica_node_count=3, relayed_nodes="off")
     network.wait_for_replicas()
     if not IS_CONTROL:
-        close_port(network.get_node_endpoint(0))
+        endpoints = map(network.get_node_endpoint, range(NODE_COUNT))
+        addresses = ", ".join(endpoint.split(":")[0] for endpoint in endpoints)
+        source_match = f"ip saddr != {{ {addresses} }}" if caller == "ledger" else ""
+        close_port(network.get_node_endpoint(0), source_match)
     time.sleep(OUTAGE_S)
 
     arguments = ("leave", "--data-dir", network.get_data_directory(0), "--timeout", "40s")

@@ -1,0 +1,13 @@
+# A node whose disk stalls on writes served no reads
+
+**Found by** an independent tester (a model), recorded histories, with `fsfreeze`.
+
+**Cause.** A read that found corruption waited for the writers' lock, or wrote, on its own thread. Each repetition took another of the node's four threads, which the state files and the log share.
+Eight reads could be running, so hung reads also blocked all writes.
+
+**Fix.** A failed read is repeated on the writer's one thread, which alone discards. Four reads run at once, as before in effect, and the node has four further threads.
+
+**Open.** A stall inside a transaction of the index still blocks every read, since the index has one connection. It is exclusive, so that it needs no shared-memory file on a full disk.
+A second, immutable connection would miss the rows in the write-ahead log, and report stored chunks as absent. It was not built.
+
+**Test.** `test_stalled_disk_serves_reads.py`; its case `index_write` is expected to fail.
