@@ -1,6 +1,7 @@
 #include "archive/graft.hpp"
 
 #include "archive/manifest_writer.hpp"
+#include "archive/parity_audit.hpp"
 #include "archive/same_content.hpp"
 #include "core/unicode.hpp"
 
@@ -101,6 +102,8 @@ Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<
   }
 }
 
+void GraftPoint::enable_parity_audit() { parity_audit_ = std::make_shared<ParityAudit>(*reader_); }
+
 Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) const {
   const std::vector<Entry>& siblings = directories_.back().children;
   std::vector<const Entry*> candidates;
@@ -125,7 +128,8 @@ Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) con
   }
   for (const Entry* candidate : candidates) {
     // An earlier copy that can no longer be read is no reason to omit this one.
-    const Result<bool> is_same = co_await has_same_content(*reader_, *candidate, entry);
+    const Result<bool> is_same =
+        co_await has_same_content(*reader_, *candidate, entry, parity_audit_.get());
     if (!is_same && !is_unreadable_entry(is_same.error().code))
       co_return std::unexpected(is_same.error());
     if (is_same && *is_same) co_return *candidate;
@@ -154,6 +158,7 @@ Task<Result<GraftPoint::Merge>> GraftPoint::merge_entries(WriteContext context, 
   const Metadata& metadata = directories_.back().metadata;
   ChangedEntry changed{stored_directory_.value_or(additions)};
   if (stored_directory_) {
+    merge_context.parity_audit = parity_audit_.get();
     CO_RETURN_IF_ERROR(co_await merge_directory(*reader_, changed, additions, merge_context));
     merge.added_size = changed.added_size;
     if (changed.children.empty()) {

@@ -17,6 +17,10 @@ class GraftPoint {
   static Task<Result<GraftPoint>> open(ArchiveReader& reader, std::optional<Link> root,
                                        std::string root_name, std::string path);
 
+  // For a tree that others can write: a stored entry then replaces an equal addition only if it has
+  // valid parity.
+  void enable_parity_audit();
+
   // Returns the tree's link and the path of `entry` in it. It replaces nothing: if another content
   // has the entry's name, the entry becomes "NAME (2)". If the directory has the same content under
   // one of those names, the tree stays as it is, and the chunks that lead there are stored again.
@@ -65,6 +69,7 @@ class GraftPoint {
                                        const ChangedEntry& new_entry) const;
 
   ArchiveReader* reader_ = nullptr;
+  std::shared_ptr<ParityAudit> parity_audit_;
   std::map<ChunkAddress, Slice> blocks_;  // One in each chunk from which `directories_` were read.
   std::optional<Link> root_;
   std::vector<Directory> directories_;     // From the root downward.

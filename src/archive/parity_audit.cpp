@@ -51,6 +51,15 @@ Task<Result<bool>> ParityAudit::add_piece(Slice piece, Payload stored_chunk) {
   co_return true;
 }
 
+Task<Result<bool>> ParityAudit::add_file(Entry file) {
+  for (LeafCursor pieces(reader_, file);;) {
+    CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
+    if (!piece) co_return true;
+    CO_ASSIGN_OR_RETURN(const bool has_stripe, co_await add_piece(piece->span.slice, {}));
+    if (!has_stripe) co_return false;
+  }
+}
+
 // `chunk` is of variant 0. Returns false unless it has the size that the stripe declares.
 Task<bool> ParityAudit::add_chunk(OpenStripe& open, size_t index, Payload chunk) {
   if (chunk.get_size() != open.stripe.members[index].size) co_return false;

@@ -17,6 +17,8 @@ class ParityAudit {
   // Returns false if `piece` is in no stripe, or in one that has failed. `stored_chunk` has the
   // bytes of its chunk, or is empty. Fails with kUnavailable if that stripe has lacked a chunk.
   Task<Result<bool>> add_piece(Slice piece, Payload stored_chunk);
+  // Calls add_piece for each piece of `file`, without its chunk.
+  Task<Result<bool>> add_file(Entry file);
   // Checks the remaining stripes. Returns false if one for which add_piece has returned true since
   // the previous call has failed.
   Task<Result<bool>> finish_stripes();

@@ -1,5 +1,6 @@
 #include "archive/same_content.hpp"
 
+#include "archive/parity_audit.hpp"
 #include "archive/range_reader.hpp"
 #include "archive/system_files.hpp"
 
@@ -7,12 +8,14 @@ namespace larkspur {
 namespace {
 
 // Equal keys would prove equal content, but not that the chunks of both entries exist.
-bool has_same_slices(const Entry& left, const Entry& right) {
+bool has_same_slices(const Entry& left, const Entry& right, bool compares_redundancy) {
   const auto get_fields = [](const Span& span) {
     return std::tie(span.slice, span.totals, span.first_name);
   };
   return left.height == right.height &&
-         std::ranges::equal(left.spans, right.spans, {}, get_fields, get_fields);
+         std::ranges::equal(left.spans, right.spans, {}, get_fields, get_fields) &&
+         (!compares_redundancy ||
+          std::ranges::equal(left.spans, right.spans, is_same_slice, &Span::slice, &Span::slice));
 }
 
 Task<Result<std::vector<Slice>>> list_pieces(ArchiveReader& reader, const Entry& file) {
@@ -79,10 +82,9 @@ Task<Result<std::optional<TreeEntry>>> read_comparable(
   }
 }
 
-}  // namespace
-
-Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right) {
-  if (left.metadata.type == right.metadata.type && has_same_slices(left, right)) co_return true;
+// Without `parity_audit` it compares the bytes of the files, and otherwise audits those of `left`.
+Task<Result<bool>> compare_trees(ArchiveReader& reader, Entry left, Entry right,
+                                 ParityAudit* parity_audit) {
   TreeCursor left_cursor(reader, std::move(left));
   TreeCursor right_cursor(reader, std::move(right));
   while (true) {
@@ -92,10 +94,35 @@ Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry rig
     const Entry& first = left_item->entry;
     const Entry& second = right_item->entry;
     if (!has_same_metadata(*left_item, *right_item)) co_return false;
-    if (first.metadata.type != EntryType::kFile || has_same_slices(first, second)) continue;
-    CO_ASSIGN_OR_RETURN(const bool is_same, co_await has_same_bytes(reader, first, second));
+    if (first.metadata.type != EntryType::kFile ||
+        has_same_slices(first, second, parity_audit != nullptr))
+      continue;
+    auto check = parity_audit == nullptr ? has_same_bytes(reader, first, second)
+                                         : parity_audit->add_file(first);
+    CO_ASSIGN_OR_RETURN(const bool is_same, co_await check);
     if (!is_same) co_return false;
   }
+}
+
+}  // namespace
+
+bool is_same_slice(const Slice& left, const Slice& right) {
+  if (left != right || left.mirror != right.mirror) return false;
+  if (!left.stripe || !right.stripe) return left.stripe == right.stripe;
+  return *left.stripe == *right.stripe && left.stripe->mirror == right.stripe->mirror;
+}
+
+Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right,
+                                    ParityAudit* parity_audit) {
+  if (left.metadata.type == right.metadata.type &&
+      has_same_slices(left, right, parity_audit != nullptr))
+    co_return true;
+  CO_ASSIGN_OR_RETURN(const bool is_same, co_await compare_trees(reader, left, right, nullptr));
+  if (!is_same || parity_audit == nullptr) co_return is_same;
+  const Result<bool> has_stripes = co_await compare_trees(reader, left, right, parity_audit);
+  // A stripe that stayed open would count for the next comparison.
+  CO_ASSIGN_OR_RETURN(const bool has_parity, co_await parity_audit->finish_stripes());
+  co_return has_stripes ? Result<bool>(*has_stripes && has_parity) : has_stripes;
 }
 
 Task<Result<std::string>> read_stored_file(ArchiveReader& reader, Entry file) {

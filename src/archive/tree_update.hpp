@@ -11,6 +11,8 @@
 // entry whose name has other content becomes "NAME (2)", and is found there again.
 namespace larkspur {
 
+class ParityAudit;
+
 // Returns the offset in the entry's name at which a label or a number is inserted.
 size_t find_extension(const Metadata& metadata);
 // Returns, for example, "A001", "A001 (2)" or "clip (unverified) (2).mov".
@@ -65,7 +67,8 @@ struct MergeContext {
   StoredNames& names;  // Gets those of the added entries.
   // Returns whether the file `added` at `path` has all that `stored` has, and so replaces it.
   std::function<Task<Result<bool>>(std::string path, Entry stored, Entry added)> is_extension;
-  RejectedFiles rejected_files{};  // An equal addition gets a number beside one of them.
+  RejectedFiles rejected_files{};       // An equal addition gets a number beside one of them.
+  ParityAudit* parity_audit = nullptr;  // See has_same_content.
 };
 
 // Adds to `directory` those entries below the stored directory `additions` that it lacks.

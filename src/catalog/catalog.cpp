@@ -11,6 +11,10 @@ namespace {
 
 constexpr Duration kReadRequestTimeout = 5s;
 constexpr Duration kLockTimeout = 1min;
+// A listing waits this long for another job to read the records that the ledger has.
+constexpr Duration kListingTimeout = 45s;
+constexpr Duration kListingLockTimeout = 1s;
+constexpr Duration kMarkerTimeout = 15s;
 constexpr Duration kRecordRetryDelay = 2s;
 // The revisions that entries use and skip never catch up with those of the clock.
 constexpr uint64_t kRevisionsPerSecond = uint64_t{1} << 24;
@@ -102,10 +106,28 @@ Task<Result<>> Catalog::synchronize(Job& job) {
 }
 
 Task<Result<std::optional<Error>>> Catalog::load_for_listing(Job& job) {
-  const auto lock = co_await try_acquire_lock(job.get_loop(), kReadRequestTimeout);
-  if (lock) co_return co_await load_records(job, false);
-  if (!log_) co_return std::unexpected(lock.error());
-  co_return std::optional(lock.error());
+  EventLoop& loop = job.get_loop();
+  const TimePoint deadline = loop.get_time() + kListingTimeout;
+  while (true) {
+    const auto lock = co_await try_acquire_lock(loop, kListingLockTimeout);
+    if (lock) co_return co_await load_records(job, false);
+    if (log_) {
+      const Result<bool> is_current =
+          co_await run_with_timeout(loop, kReadRequestTimeout, log_->check_cursor(job));
+      if (!is_current && !is_temporary(is_current.error().code))
+        co_return std::unexpected(is_current.error());
+      if (!is_current) co_return std::optional(is_current.error());
+      if (*is_current && !log_->has_new_records() && team_validator_.has_indexed_all_records())
+        co_return std::nullopt;
+    }
+    if (loop.get_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::kBusy,
+          "the catalog has changed, and another job is still using it after {:.0f} s; "
+          "try again when that job has saved its change",
+          to_seconds(kListingTimeout));
+    }
+  }
 }
 
 Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
@@ -242,13 +264,35 @@ Task<Result<>> Catalog::replicate_backlog(Job& job) {
     if (result) unrecorded_secrets_.pop_back();
   }
   CO_RETURN_IF_ERROR(co_await update_index(job));
-  const Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  if (stored) stored = co_await append_removal_markers(job);
   if (result && stored) co_return {};
   backlog_failure_ = {job.get_budget()->rank, job.get_loop().get_time()};
   co_return make_error(
       ErrorCode::kUnavailable,
       "the nodes may lack records of the catalog, which a later command stores: {}",
       (result ? stored : result).error().message);
+}
+
+Task<Result<>> Catalog::mark_removals(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  co_return co_await append_removal_markers(job);
+}
+
+Task<Result<>> Catalog::append_removal_markers(Job& job) {
+  if (job.get_session().get_team() != nullptr) co_return {};
+  std::set<ChunkAddress> addresses;
+  for (const wire::CatalogEntry& marker : index_.list_missing_removal_markers()) {
+    const std::string value = encrypt_catalog_entry(job.get_secret().derive_catalog_key(), marker);
+    const Result<> result =
+        co_await run_with_timeout(job.get_loop(), kMarkerTimeout, log_->append_record(job, value));
+    // An account that is frozen or beyond its quota must still be able to verify its uploads.
+    if (!result && !is_temporary(result.error().code)) break;
+    CO_RETURN_IF_ERROR(result);
+    addresses.insert(compute_chunk_address(value));
+  }
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  co_return co_await log_->replicate_backlog(job, std::move(addresses));
 }
 
 Task<Result<>> Catalog::append_key_record(Job& job, Secret other_secret) {

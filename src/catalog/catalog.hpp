@@ -33,7 +33,8 @@ class Catalog {
   // not. Fails unless the ledger answers.
   Task<Result<>> synchronize(Job& job);
   // Uses the home's copy if the ledger does not answer promptly. The copy may lack an upload or
-  // give a project's earlier link, so the caller only shows it.
+  // give a project's earlier link, so the caller only shows it. Fails with kBusy if the ledger has
+  // new records, but another job keeps the catalog locked.
   Task<Result<CatalogStatus>> synchronize_for_listing(Job& job);
   // The same for a server, which stores nothing on the nodes. `on_exchange` gets the result of the
   // exchange with the ledger, before the new records are validated.
@@ -84,6 +85,9 @@ class Catalog {
   Task<Result<>> replicate_link(Job& job, Link link);
   // replicate_link that also fails if an unreadable record may have forgotten the upload.
   Task<Result<>> confirm_link(Job& job, Link link);
+  // Stores the records with which release 0.3.0 stops following links across a removal, once the
+  // nodes have that removal. `synchronize` does so too.
+  Task<Result<>> mark_removals(Job& job);
   // Sends every decrypted record to the ledger and the nodes again, including superseded ones. It
   // does not wait through an outage.
   Task<Result<>> replicate_all_records(Job& job);
@@ -133,6 +137,7 @@ class Catalog {
   // Appends key records, through which every holder of the current secret reads those too. Then
   // stores on the nodes what this home has not stored yet.
   Task<Result<>> replicate_backlog(Job& job);
+  Task<Result<>> append_removal_markers(Job& job);
   Task<Result<>> append_key_record(Job& job, Secret other_secret);
   // Returns the absent records whose loss the owner has not accepted.
   std::set<ChunkAddress> list_missing_records() const;

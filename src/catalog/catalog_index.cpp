@@ -165,6 +165,10 @@ void CatalogIndex::add_decrypted_record(const ChunkAddress& address, wire::Catal
   if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
     key_record_addresses_.insert(address);
     if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
+  } else if (entry.removal_revision() != 0 && entry.removal_revision() == entry.revision()) {
+    // If the record of its removal is lost, the marker must not forget the upload.
+    removal_markers_.emplace(entry.link(), entry.revision());
+    last_revision_ = std::max(last_revision_, entry.revision());
   } else {
     add_entry(address, std::move(entry));
   }
@@ -298,6 +302,30 @@ bool CatalogIndex::has_removal_before(const std::string& link, uint64_t revision
     if (edit != nullptr && edit->kind() == wire::CatalogEdit::KIND_REMOVAL) return true;
   }
   return false;
+}
+
+std::vector<wire::CatalogEntry> CatalogIndex::list_missing_removal_markers() const {
+  const auto is_removal = [](const wire::CatalogEntry& entry) {
+    return entry.edit().kind() == wire::CatalogEdit::KIND_REMOVAL && find_edit(entry) != nullptr;
+  };
+  std::vector<wire::CatalogEntry> markers;
+  for (const wire::CatalogEntry& upload : list_uploads()) {
+    const wire::CatalogEntry* removal =
+        find_replacement(upload.link(), std::numeric_limits<uint64_t>::max());
+    while (removal != nullptr && !is_removal(*removal))
+      removal = find_replacement(removal->replaced_link(), removal->revision());
+    if (removal == nullptr) continue;
+    const uint64_t revision = removal->revision();
+    std::optional<wire::CatalogEntry> marker = find_entry(removal->replaced_link());
+    if (!marker || removal_markers_.contains({marker->link(), revision})) continue;
+    marker->set_is_forgotten(true);
+    marker->set_revision(revision);
+    marker->set_amendment_revision(revision);
+    marker->set_marked_revision(revision);
+    marker->set_removal_revision(revision);
+    markers.push_back(*std::move(marker));
+  }
+  return markers;
 }
 
 const CatalogIndex::Item* CatalogIndex::find_successor(const Item& item) const {

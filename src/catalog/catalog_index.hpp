@@ -101,6 +101,9 @@ class CatalogIndex {
   std::string find_charged_link(int64_t token) const;
   // Returns whether a replacement of `link` or of its successors before `revision` is a removal.
   bool has_removal_before(const std::string& link, uint64_t revision) const;
+  // Returns a removal marker for the latest removal of each listed upload that has none. See
+  // wire::CatalogEntry.
+  std::vector<wire::CatalogEntry> list_missing_removal_markers() const;
   // Returns the upload that has exactly `link`, in any state.
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
@@ -147,6 +150,7 @@ class CatalogIndex {
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
   std::map<int64_t, std::pair<uint64_t, std::string>> charged_links_;  // With the revision.
+  std::set<std::pair<std::string, uint64_t>> removal_markers_;         // Their links and revisions.
   std::set<std::string> undecided_links_;
   std::set<std::string> undecided_names_;  // See fold_name.
   std::set<ChunkAddress> unknown_team_entries_;

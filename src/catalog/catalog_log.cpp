@@ -110,7 +110,11 @@ Task<Result<>> CatalogLog::synchronize(Job& job, std::optional<Duration> request
   // Another home may since have sent an absent record to the ledger, which keeps its old position.
   if (!absent_addresses_.empty()) cursor_.Clear();
   CO_RETURN_IF_ERROR(co_await exchange_records(job, {}, request_timeout));
+  co_return co_await return_records(job, request_timeout);
+}
 
+Task<Result<>> CatalogLog::return_records(Job& job, std::optional<Duration> request_timeout) {
+  if (addresses_at_ledger_.size() == records_.size()) co_return {};
   std::vector<wire::SyncCatalogRequest> requests;
   for (const auto& [address, value] : records_) {
     if (addresses_at_ledger_.contains(address)) continue;
@@ -127,6 +131,14 @@ Task<Result<>> CatalogLog::synchronize(Job& job, std::optional<Duration> request
     }
   }
   co_return {};
+}
+
+Task<Result<bool>> CatalogLog::check_cursor(Job& job) const {
+  wire::SyncCatalogRequest request;
+  *request.mutable_after() = cursor_;
+  CO_ASSIGN_OR_RETURN(const auto page, co_await job.call_ledger(request));
+  co_return !page.has_more() && page.last().digest() == cursor_.digest() &&
+      ChunkAddress::from_bytes(page.untraced_address()) == untraced_address_;
 }
 
 Task<> CatalogLog::fetch_absent_records(Job& job) {
@@ -162,7 +174,10 @@ Task<Result<bool>> CatalogLog::append_team_record(Job& job, std::string cipherte
     const auto record = parse_message<wire::TeamRecord>(item.second);
     return record && record->ciphertext() == ciphertext;
   });
-  if (appended == new_records_.end()) co_return false;
+  if (appended == new_records_.end()) {
+    CO_RETURN_IF_ERROR(co_await return_records(job));
+    co_return false;
+  }
   appended_addresses_.insert(appended->first);
   co_return true;
 }
@@ -175,7 +190,10 @@ Task<Result<bool>> CatalogLog::append_if_current(Job& job, std::string value,
   request.add_values(value);
   request.set_is_conditional(true);
   CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
-  if (!response.has_proof()) co_return false;
+  if (!response.has_proof()) {
+    CO_RETURN_IF_ERROR(co_await return_records(job));
+    co_return false;
+  }
   unused_proofs_[compute_chunk_address(value)] = response.proof();
   appended_addresses_.insert(compute_chunk_address(value));
   co_return true;
@@ -273,6 +291,7 @@ Task<Result<bool>> CatalogLog::try_acquire_lease(Job& job, uint64_t lease_id) {
   wire::SyncCatalogRequest request;
   request.set_lease_id(lease_id);
   CO_ASSIGN_OR_RETURN(const auto response, co_await exchange_records(job, std::move(request)));
+  CO_RETURN_IF_ERROR(co_await return_records(job));
   co_return !response.is_lease_refused();
 }
 

@@ -19,6 +19,7 @@ class CatalogLog {
 
   // Returns the intact records that no earlier call has returned.
   Records take_new_records() { return std::exchange(new_records_, {}); }
+  bool has_new_records() const { return !new_records_.empty(); }
   const Records& get_records() const { return records_; }
   // With these keys, a record whose group does not answer is stored as another variant.
   void set_catalog_keys(std::vector<CipherKey> keys) { catalog_keys_ = std::move(keys); }
@@ -36,6 +37,8 @@ class CatalogLog {
   // Exchanges the records that the home or the ledger lacks, in one request if none does. With
   // `request_timeout`, it does not wait through an outage of the ledger.
   Task<Result<>> synchronize(Job& job, std::optional<Duration> request_timeout = {});
+  // Returns whether this object has read the ledger's whole log. It may overlap other calls.
+  Task<Result<bool>> check_cursor(Job& job) const;
   // Appends `value`, unless the ledger has records that this object had not seen. Returns whether
   // it did; otherwise those records are now known. A team's `value` is the ciphertext of a record,
   // whose sequence will exceed that of `latest_team_record`.
@@ -66,6 +69,8 @@ class CatalogLog {
   // Sends `request` and reads all pages. Returns the first one.
   Task<Result<wire::SyncCatalogResponse>> exchange_records(
       Job& job, wire::SyncCatalogRequest request, std::optional<Duration> request_timeout = {});
+  // Sends the records that the ledger lacks, so that no new record precedes its base there.
+  Task<Result<>> return_records(Job& job, std::optional<Duration> request_timeout = {});
   Task<Result<bool>> append_team_record(Job& job, std::string ciphertext,
                                         std::string latest_record);
   Task<Result<>> apply_page(Job& job, wire::SyncCatalogResponse page);

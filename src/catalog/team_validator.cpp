@@ -142,6 +142,7 @@ void TeamValidator::add_records(Job& job, const std::map<ChunkAddress, std::stri
     if (record->sequence() > latest_record_.first) latest_record_ = {record->sequence(), value};
     decryption_.add_record(address, *std::move(record));
     is_index_current_ = false;
+    has_unindexed_records_ = true;
   }
 }
 
@@ -159,6 +160,7 @@ Task<Result<>> TeamValidator::update_index(Job& job, CatalogIndex& index) {
         [&](const Replacement& replacement) { return results_.at(replacement).is_extension; });
     if (!is_index_current_) continue;
     index = std::move(replay.index);
+    has_unindexed_records_ = false;
     undecided_records_ = std::move(replay.undecided_records);
     record_counts_ = std::move(replay.record_counts);
   }

@@ -17,6 +17,8 @@ class TeamValidator {
   // Replaces `index` if anything has changed since the last call. Fails with kUnsupportedVersion,
   // but only for an owner's record.
   Task<Result<>> update_index(Job& job, CatalogIndex& index);
+  // Returns whether update_index has completed since the last add_records with a new record.
+  bool has_indexed_all_records() const { return !has_unindexed_records_; }
   // Makes update_index request the manifests again that it could not read.
   void retry_undecided_records();
   // Makes update_index also read those of the accepted versions again, as a new home does.
@@ -50,6 +52,7 @@ class TeamValidator {
   std::pair<int64_t, std::string> latest_record_;  // With its sequence.
   ExtensionResults results_;
   bool is_index_current_ = false;
+  bool has_unindexed_records_ = false;
   bool trusts_stored_extensions_ = true;
   std::map<ChunkAddress, UndecidedRecord> undecided_records_;
   std::set<std::pair<int64_t, ChunkAddress>> taken_chunks_;  // With the sequence of their record.

@@ -11,12 +11,6 @@ namespace {
 constexpr uint64_t kMaxComparedEntryCount = 4'000'000;
 constexpr uint64_t kMaxComparedSpanCount = 500'000;
 
-bool is_same_slice(const Slice& left, const Slice& right) {
-  if (left != right || left.mirror != right.mirror) return false;
-  if (!left.stripe || !right.stripe) return left.stripe == right.stripe;
-  return *left.stripe == *right.stripe && left.stripe->mirror == right.stripe->mirror;
-}
-
 bool is_same_span(const Span& left, const Span& right) {
   return is_same_slice(left.slice, right.slice) && left.totals == right.totals &&
          left.first_name == right.first_name;

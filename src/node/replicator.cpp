@@ -15,6 +15,22 @@ namespace larkspur {
 
 using namespace replication;
 
+namespace {
+
+// Returns the answer to the ledger's challenge for a chunk that the index of `store` lacks. Only
+// kUnavailable is a denial, which can detach a team's version for good.
+Task<ErrorCode> classify_unlisted_chunk(ChunkStore& store, ChunkAddress address) {
+  const auto corrupt_addresses = co_await store.list_corrupt_chunks();
+  if (!corrupt_addresses || std::ranges::count(*corrupt_addresses, address) > 0)
+    co_return ErrorCode::kIoError;
+  const StoreUsage usage = store.get_usage();
+  co_return usage.unreadable_segment_count + usage.orphaned_segment_count > 0
+      ? ErrorCode::kCorruptData
+      : ErrorCode::kUnavailable;
+}
+
+}  // namespace
+
 // Each member uses only those before it, except through listeners, which run from the loop.
 struct Replicator::Components {
   Components(NetworkContext network_context, Membership& membership, ChunkStore& chunk_store,
@@ -212,15 +228,17 @@ Task<Result<StoredChunk>> Replicator::read_for_proof(ChunkAddress address, Publi
                                                      bool skips_verification) {
   Result<StoredChunk> chunk =
       co_await components_->access.read_for_proof(address, peer, skips_verification);
-  // The ledger repeats its challenge, even to a standby that has counted surplus copies instead.
-  if (!chunk && chunk.error().code == ErrorCode::kNotFound &&
-      peer == components_->context.network.ledger_key)
+  if (chunk || chunk.error().code == ErrorCode::kBusy) co_return chunk;
+  ErrorCode& code = chunk.error().code;
+  if (peer != components_->context.network.ledger_key) {
+    code = ErrorCode::kUnavailable;
+  } else if (code == ErrorCode::kNotFound) {
+    // The ledger repeats its challenge, even to a standby that has counted surplus copies instead.
     components_->reconciler.replace_chunk(address);
-  // To the ledger, kUnavailable is a denial, which can detach a team's version for good.
-  const bool is_unreadable = !chunk && chunk.error().code == ErrorCode::kIoError &&
-                             peer == components_->context.network.ledger_key;
-  if (!chunk && chunk.error().code != ErrorCode::kBusy && !is_unreadable)
-    chunk.error().code = ErrorCode::kUnavailable;
+    code = co_await classify_unlisted_chunk(get_store(), address);
+  } else {
+    code = ErrorCode::kIoError;
+  }
   co_return chunk;
 }
 

@@ -15,6 +15,11 @@ Task<Result<std::optional<TreeChange>>> create_root(const wire::CatalogEntry& bu
   co_return bucket.link().empty() ? std::optional(TreeChange()) : std::nullopt;
 }
 
+// The `new_path` of an edit was free before it.
+bool may_change_key(const wire::CatalogEdit& edit, std::string_view key) {
+  return is_within_path(key, edit.path()) || is_within_path(edit.path(), key);
+}
+
 }  // namespace
 
 BucketStore::BucketStore(Job& job, Catalog& catalog)
@@ -137,6 +142,7 @@ Task<Outcome<std::optional<Entry>>> BucketStore::find_object(std::string link, s
 }
 
 Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::string bucket_name,
+                                                                        std::string key,
                                                                         int64_t unix_time_s) {
   std::vector<std::string> links;
   CO_ASSIGN_OR_RETURN(const wire::CatalogEntry bucket,
@@ -155,7 +161,8 @@ Task<Outcome<std::vector<std::string>>> BucketStore::list_earlier_links(std::str
       if (is_name_younger) break;
       co_return links;
     }
-    if (entry->second.has_edit()) links.push_back(entry->second.replaced_link());
+    if (entry->second.has_edit() && may_change_key(entry->second.edit(), key))
+      links.push_back(entry->second.replaced_link());
     entry = entries.find(entry->second.replaced_link());
   }
   links.emplace_back();

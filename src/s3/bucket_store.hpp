@@ -34,11 +34,11 @@ class BucketStore {
                                    Freshness freshness = Freshness::kRecent);
   // Returns the object of `key` in the version `link` of a bucket, or nullopt if that lacks it.
   Task<Outcome<std::optional<Entry>>> find_object(std::string link, std::string key);
-  // Returns the bucket's versions since `unix_time_s` that can have another object at a present
-  // key: each before an edit, and that of that time, which is "" if the bucket or its name may be
-  // younger.
+  // Returns the bucket's versions since `unix_time_s` that can have another object at the present
+  // `key`: each before an edit of a path that has it, and that of that time, which is "" if the
+  // bucket or its name may be younger.
   Task<Outcome<std::vector<std::string>>> list_earlier_links(std::string bucket_name,
-                                                             int64_t unix_time_s);
+                                                             std::string key, int64_t unix_time_s);
   // Returns the latest index that the store has. It is valid until the caller suspends.
   const CatalogIndex& get_index() const { return get_latest_catalog().get_index(); }
   // Succeeds if the bucket exists.

@@ -7,37 +7,42 @@
 namespace larkspur::s3 {
 namespace {
 
-// After more edits of its bucket, a key counts as modified.
+// After more edits that can concern it, a key counts as modified.
 constexpr size_t kMaxComparedVersionCount = 256;
-
-// A key can get an object whose own time is earlier than that of the one before, so only the
-// bucket's versions from `unix_time_s` on tell whether the key has changed since.
-Task<Outcome<bool>> is_modified_since(BucketStore& store, const Request& location,
-                                      const Entry& object, int64_t unix_time_s) {
-  const int64_t own_time_s = get_modification_time_s(object);
-  if (unix_time_s <= own_time_s) co_return unix_time_s < own_time_s;
-  CO_ASSIGN_OR_RETURN(const std::vector<std::string> links,
-                      co_await store.list_earlier_links(location.bucket, unix_time_s));
-  if (links.back().empty() || links.size() > kMaxComparedVersionCount) co_return true;
-  for (const std::string& link : links) {
-    CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
-    if (!earlier || compute_entity_tag(*earlier) != compute_entity_tag(object)) co_return true;
-  }
-  co_return false;
-}
+// Each with the header that takes precedence over it.
+constexpr std::array kDateHeaderNames{std::pair("if-modified-since", "if-none-match"),
+                                      std::pair("if-unmodified-since", "if-match")};
 
 // Returns whether the key may have had another object with the Last-Modified of `object`.
 Task<Outcome<bool>> has_ambiguous_date(BucketStore& store, const Request& location,
                                        const Entry& object) {
   const int64_t time_s = get_modification_time_s(object);
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> links,
-                      co_await store.list_earlier_links(location.bucket, time_s - 1));
+                      co_await store.list_earlier_links(location.bucket, location.key, time_s - 1));
   if (links.size() > kMaxComparedVersionCount) co_return true;
   for (const std::string& link : links) {
     CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
     if (earlier && get_modification_time_s(*earlier) == time_s &&
         compute_entity_tag(*earlier) != compute_entity_tag(object))
       co_return true;
+  }
+  co_return false;
+}
+
+// A key can get an object whose own time is earlier than that of the one before, so only the
+// bucket's versions from `unix_time_s` on tell whether the key has changed since.
+Task<Outcome<bool>> is_modified_since(BucketStore& store, const Request& location,
+                                      const Entry& object, int64_t unix_time_s) {
+  const int64_t own_time_s = get_modification_time_s(object);
+  if (unix_time_s < own_time_s) co_return true;
+  if (unix_time_s == own_time_s) co_return co_await has_ambiguous_date(store, location, object);
+  CO_ASSIGN_OR_RETURN(
+      const std::vector<std::string> links,
+      co_await store.list_earlier_links(location.bucket, location.key, unix_time_s));
+  if (links.back().empty() || links.size() > kMaxComparedVersionCount) co_return true;
+  for (const std::string& link : links) {
+    CO_ASSIGN_OR_RETURN(const auto earlier, co_await store.find_object(link, location.key));
+    if (!earlier || compute_entity_tag(*earlier) != compute_entity_tag(object)) co_return true;
   }
   co_return false;
 }
@@ -50,19 +55,15 @@ Task<Outcome<unsigned>> evaluate_conditions(Exchange& exchange, std::string pref
   for (const std::string name : {"if-match", "if-none-match"})
     conditions.headers[name] = quote_entity_tag(exchange.request.get_header(prefix + name));
   std::map<int64_t, bool> modifications;
-  for (const std::string name : {"if-modified-since", "if-unmodified-since"}) {
+  for (const auto& [name, tag_name] : kDateHeaderNames) {
+    // RFC 9110 ignores the date then.
+    if (!conditions.headers[tag_name].empty()) continue;
     conditions.headers[name] = exchange.request.get_header(prefix + name);
     if (const auto time_s = http::parse_http_date(conditions.headers[name])) {
       CO_ASSIGN_OR_RETURN(
           modifications[*time_s],
           co_await is_modified_since(exchange.state.store, location, object, *time_s));
     }
-  }
-  if (std::string& date = conditions.headers["if-modified-since"];
-      http::parse_http_date(date) == get_modification_time_s(object)) {
-    CO_ASSIGN_OR_RETURN(const bool is_ambiguous,
-                        co_await has_ambiguous_date(exchange.state.store, location, object));
-    if (is_ambiguous) date.clear();
   }
   co_return http::evaluate_preconditions(conditions, compute_entity_tag(object),
                                          [&](int64_t time_s) { return modifications.at(time_s); });
@@ -103,7 +104,12 @@ Task<Outcome<>> handle_get_object(Exchange& exchange) {
                       co_await evaluate_conditions(exchange, "", request, object));
   if (status == 412) co_return make_failure(kPreconditionFailed, "the object is another version");
   const auto date = http::format_http_date(get_modification_time_s(object));
-  const auto range = status == 200
+  bool is_date_ambiguous = false;
+  if (request.get_header("if-range") == date) {
+    CO_ASSIGN_OR_RETURN(is_date_ambiguous,
+                        co_await has_ambiguous_date(exchange.state.store, request, object));
+  }
+  const auto range = status == 200 && !is_date_ambiguous
                          ? http::select_range(request, size, compute_entity_tag(object), date)
                          : std::nullopt;
   if (range && range->length == 0)

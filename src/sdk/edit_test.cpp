@@ -250,6 +250,42 @@ TEST_F(EditTest, ConcurrentEditAndAdditionBothTakeEffect) {
   EXPECT_THAT(list_paths("Film"), ElementsAre("Day0/A/CLIPS/clip.mov", "Day2/B/CLIPS/clip.mov"));
 }
 
+TEST_F(EditTest, ListingDuringSlowCommitIsCurrentOrFails) {
+  add_card("A001", 1, "Film");
+  laptop.transports.faults.is_cut_from_nodes = true;
+  const auto job = laptop.account->create_job();
+  auto commit = laptop.account->move_entry(*job, "Film/A001", "Film/B001");
+  commit.start();
+  world.run_for(5s);
+  EXPECT_TRUE(list_uploads(laptop).status.is_synchronized);
+
+  Computer editor(world, kit);
+  ASSERT_TRUE(run_job(editor, &Account::rename_upload, "Film", "Movie"));
+  EXPECT_EQ(get_outcome_name(run_job(laptop, &Account::list_uploads, UploadState::kListed)),
+            "busy");
+
+  cluster.kill_ledger();
+  EXPECT_FALSE(list_uploads(laptop).status.is_synchronized);
+}
+
+TEST_F(EditTest, RemovalMarkerAloneForgetsNoProject) {
+  const std::string link = add_card("A001", 1, "Film").link.to_text();
+  Computer editor(world, kit);
+  list_uploads(editor);
+  CatalogIndex index = editor.account->get_catalog().get_index();
+  const std::string later_link = remove_entry("Film/A001")->project.link();
+  const CatalogIndex& complete_index = laptop.account->get_catalog().get_index();
+  EXPECT_THAT(complete_index.list_missing_removal_markers(), testing::IsEmpty());
+
+  CatalogIndex unmarked_index = index;
+  unmarked_index.add_decrypted_record(
+      {}, *complete_index.find_replacement(later_link, std::numeric_limits<uint64_t>::max()));
+  const std::vector<wire::CatalogEntry> markers = unmarked_index.list_missing_removal_markers();
+  ASSERT_THAT(markers, testing::SizeIs(1));
+  index.add_decrypted_record({}, markers[0]);
+  EXPECT_EQ(index.find_name("Film").value().value().link(), link);
+}
+
 TEST_F(EditTest, RemovedCardIsNotSafeToErase) {
   const LinkPath location = add_card("A", 1, "Film/Day1");
   const auto is_safe_to_erase = [&] {

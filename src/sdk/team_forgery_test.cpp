@@ -9,7 +9,6 @@
 #include "ledger/accounting/payments.hpp"
 #include "rpc/team_rpc.hpp"
 #include "sdk/changed_client_fixture.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -59,6 +58,13 @@ class TeamForgeryTest : public ChangedClientTest {
         .run_task(job->get_client().save_chunk(compute_chunk_address(chunk.get_bytes()), chunk))
         .value()
         .reference;
+  }
+
+  std::shared_ptr<Slice> save_stripe_block(const Stripe& stripe) {
+    const EncryptedBlock encrypted = encrypt_stripe_block(get_archive_key(), stripe);
+    return std::make_shared<Slice>(Slice{.chunk = save_chunk(Payload::copy_from(encrypted.bytes)),
+                                         .length = static_cast<uint32_t>(encrypted.bytes.size()),
+                                         .key = encrypted.key});
   }
 
   void release_chunks() {
@@ -294,6 +300,24 @@ TEST_F(TeamForgeryTest, UnreadableCopiesAreNotAttestedAsAbsent) {
   EXPECT_EQ(request_attestation(static_cast<int64_t>(entry.revision()), {address}), false);
 }
 
+// Release 0.4.0 does not ask the ledger to look for the manifest before its record.
+TEST_F(TeamForgeryTest, UnlistedCopiesOfUnseenManifestAreNotAttestedAsAbsent) {
+  // The census is idle.
+  world.run_for(5min);
+  const Link link = write_version("B001", {});
+  release_chunks();
+  const ChunkAddress& address = link.record.chunk.address;
+  ASSERT_TRUE(is_success(replace_project(writer, link.to_text())));
+  const auto sequence = static_cast<int64_t>(fetch_entry(writer.get_team()).revision());
+  world.run_for(2s);
+  for (sim::NodeHost& node : cluster.nodes) {
+    if (node.has_chunk(address)) node.get_replicas().at(address).is_corrupt = true;
+  }
+  // The first challenge makes each node unlist its copy.
+  for (int count = 0; count < 2; ++count)
+    EXPECT_EQ(request_attestation(sequence, {address}), false);
+}
+
 TEST_F(TeamForgeryTest, WithheldManifestIsDecidedAfterRestartOfLedger) {
   ASSERT_TRUE(is_success(replace_project(writer, write_version("B001", {}).to_text())));
   cluster.kill_ledger();
@@ -386,7 +410,35 @@ TEST_F(TeamForgeryTest, PlainPutAddsParityThatWriterHasOmitted) {
   for (const std::string& path : {card, card + "/CLIPS"})
     std::filesystem::permissions(path, std::filesystem::perms{0755});
   ASSERT_TRUE(is_success(put_card(colleague, card)));
-  EXPECT_KNOWN_BUG(list_cards(reader).contains("Film/B001 (2)"));
+  ASSERT_TRUE(is_success(put_card(colleague, card)));
+  EXPECT_THAT(list_cards(reader),
+              ElementsAre("Film/A001", "Film/B001", "Film/B001 (2)", "Trailer/B001"));
+}
+
+TEST_F(TeamForgeryTest, PlainPutAcceptsCardThatWasSavedInParts) {
+  const std::string card = write_card("B001", 2, kMiB + 1000);
+  ASSERT_TRUE(is_success(put_card(writer, card)));
+  std::ofstream(card + "/CLIPS/second.mov") << SeededRandom(3).generate_bytes(kMiB + 1000);
+  ASSERT_EQ(update_card(card), 1);
+  ASSERT_TRUE(is_success(put_card(owner, card)));
+  EXPECT_THAT(list_cards(reader), ElementsAre("Film/A001", "Film/B001"));
+}
+
+TEST_F(TeamForgeryTest, UpdateAddsParityBesideStripeOfUnsavedChunks) {
+  const std::string content = SeededRandom(2).generate_bytes(kMiB);
+  Entry file = describe_file(content);
+  Slice& piece = file.spans[0].slice;
+  piece.chunk = save_chunk(apply_keystream(piece.key, content));
+  Stripe stripe{.data_count = 2};
+  stripe.members.push_back({piece.chunk, kMiB});
+  for (int index = 0; index < 2; ++index)
+    stripe.members.push_back({{world.get_random().generate_id<ChunkAddress>()}, kMiB});
+  piece.stripe = save_stripe_block(stripe);
+  publish_file("B001", file);
+  const std::string card = write_card("B001", 2, kMiB);
+  update_card(card);
+  EXPECT_TRUE(read_file("Film/B001/CLIPS/clip (2).mov") == content);
+  EXPECT_EQ(update_card(card), 0);
 }
 
 TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasForged) {
@@ -398,12 +450,9 @@ TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasForged) {
   const Slice block = *honest_file.spans[0].slice.stripe;
   Stripe stripe = world.run_task(job->get_reader().get_chunk_loader().read_stripe(block)).value();
   stripe.members.back().chunk = save_chunk(Payload::copy_from(std::string(kMiB, 'x')));
-  const EncryptedBlock encrypted = encrypt_stripe_block(get_archive_key(), stripe);
-  const Slice forged_block{.chunk = save_chunk(Payload::copy_from(encrypted.bytes)),
-                           .length = static_cast<uint32_t>(encrypted.bytes.size()),
-                           .key = encrypted.key};
+  const std::shared_ptr<Slice> forged_block = save_stripe_block(stripe);
   Entry file = honest_file;
-  for (Span& span : file.spans) span.slice.stripe = std::make_shared<Slice>(forged_block);
+  for (Span& span : file.spans) span.slice.stripe = forged_block;
   publish_file("B001", file);
   publish_file("C001", honest_file);
   EXPECT_EQ(update_card(card), 1);

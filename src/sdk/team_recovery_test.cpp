@@ -132,6 +132,17 @@ TEST_F(TeamRecoveryTest, CardThatIsSavedAgainKeepsProjectWhenItsRecordReturns) {
   EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001", "Film/B001", "Film/C001"));
 }
 
+// A running server has synchronized before the restore.
+TEST_F(TeamRecoveryTest, ChangeAfterRestoreFirstReturnsItsBase) {
+  hide_record(owner, [&] { put_card(owner, write_card("B001", 2)).value(); });
+  Catalog& catalog = owner.get_team().get_catalog();
+  const std::string link = catalog.get_index().find_name("Film").value().value().link();
+  const auto job = owner.get_team().create_job();
+  const auto keep_entry = [](wire::CatalogEntry& /*entry*/) { return Result<>(); };
+  ASSERT_TRUE(is_success(world.run_task(catalog.modify_upload(*job, link, keep_entry))));
+  EXPECT_THAT(list_cards(reader), ElementsAre("Film/A001", "Film/B001"));
+}
+
 TEST_F(TeamRecoveryTest, ReturnedUploadTakesNoNameFromLaterOne) {
   hide_record(writer, [&] { put_card(writer, write_card("B001", 2), "Untitled").value(); });
   admit_member(reader, wire::TEAM_ROLE_WRITER);

@@ -33,6 +33,11 @@ class Committer {
   Task<Result<>> complete_commit() {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(outcome_.project.link()));
     CO_RETURN_IF_ERROR(co_await catalog_.replicate_link(job_, link));
+    if (outcome_.edit) {
+      if (const Result<> marked = co_await catalog_.mark_removals(job_); !marked)
+        job_.log_warning("a later command tells clients of release 0.3.0 of the removal: {}",
+                         marked.error().message);
+    }
     std::vector<Task<Result<>>> completions;
     for (const auto& upload : list_uploads())
       completions.push_back(upload->get_log().finish_upload());

@@ -76,6 +76,7 @@ Task<Result<bool>> restore_addition(Job& job, const CatalogIndex& index,
   CO_ASSIGN_OR_RETURN(GraftPoint point,
                       co_await GraftPoint::open(job.get_reader(), replaced_link, addition.name(),
                                                 std::move(directory_path)));
+  if (job.get_session().get_team() != nullptr) point.enable_parity_audit();
   const CipherKey key = job.get_secret().derive_archive_key();
   CO_ASSIGN_OR_RETURN(bool is_restored, co_await point.restore_addition(key, root, link));
   for (const int64_t time_s : list_root_times(index, addition)) {

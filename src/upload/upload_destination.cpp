@@ -1,5 +1,6 @@
 #include "upload/upload_destination.hpp"
 
+#include "archive/parity_audit.hpp"
 #include "archive/same_content.hpp"
 #include "catalog/edit_history.hpp"
 #include "catalog/tree_extension.hpp"
@@ -16,7 +17,10 @@ Task<Result<GraftPoint>> open_project(Job& job, const wire::CatalogEntry& projec
   if (!project.link().empty()) {
     CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
   }
-  co_return co_await GraftPoint::open(job.get_reader(), link, project.name(), std::move(path));
+  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await GraftPoint::open(job.get_reader(), link,
+                                                                  project.name(), std::move(path)));
+  if (job.get_session().get_team() != nullptr) point.enable_parity_audit();
+  co_return point;
 }
 
 // Returns whether `name` is "NAME@ID" with the NAME or the ID of an upload. Any other name of that
@@ -34,19 +38,21 @@ bool is_partial_match(const CatalogIndex& index, std::string_view name) {
       });
 }
 
-Task<Result<bool>> is_same_directory(ArchiveReader& reader, Link earlier_link, Link link) {
+Task<Result<bool>> is_same_directory(Job& job, Link earlier_link, Link link) {
+  ArchiveReader& reader = job.get_reader();
   CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry({earlier_link, ""}));
   if (earlier.metadata.type != EntryType::kDirectory) co_return false;
   CO_ASSIGN_OR_RETURN(const Entry root, co_await reader.open_entry({link, ""}));
   if (earlier.metadata.name != root.metadata.name || earlier.metadata.mode != root.metadata.mode)
     co_return false;
-  co_return co_await has_same_content(reader, earlier, root);
+  ParityAudit parity_audit(reader);
+  co_return co_await has_same_content(
+      reader, earlier, root, job.get_session().get_team() != nullptr ? &parity_audit : nullptr);
 }
 
 // System metadata is not saved, but it changes the time of its directory, and so the link. Returns
 // the link of a listed upload that differs from `source` in nothing else.
-Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
-                                                    const CatalogIndex& index,
+Task<Result<std::optional<Link>>> find_equal_upload(Job& job, const CatalogIndex& index,
                                                     const SavedSource& source) {
   if (index.find_link(source.link->to_text())) co_return std::nullopt;
   for (const wire::CatalogEntry& upload : index.list_uploads()) {
@@ -57,7 +63,7 @@ Task<Result<std::optional<Link>>> find_equal_upload(ArchiveReader& reader,
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
     // An upload of release 0.1.0 has no parity.
     if (!link.record.mirror || !index.check_decided(upload.link())) continue;
-    const Result<bool> is_same = co_await is_same_directory(reader, link, *source.link);
+    const Result<bool> is_same = co_await is_same_directory(job, link, *source.link);
     if (!is_same && !is_unreadable_entry(is_same.error().code))
       co_return std::unexpected(is_same.error());
     if (is_same && *is_same) co_return link;
@@ -201,7 +207,7 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
 Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
   CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
   CO_ASSIGN_OR_RETURN(const auto equal_link,
-                      co_await find_equal_upload(job_.get_reader(), catalog_.get_index(), source));
+                      co_await find_equal_upload(job_, catalog_.get_index(), source));
   if (equal_link) {
     const auto add_cost = [&](wire::CatalogEntry& entry) -> Result<> {
       add_charge(entry, charge);

@@ -1,13 +1,17 @@
-# A client of 0.3.0 gives SAFE TO ERASE for a removed card (open)
+# A client of 0.3.0 gave SAFE TO ERASE for a removed card
 
 **Found by:** a review of the project's records (a model).
 
-**Symptom:** After `rm`, that release accepts the card's earlier link, to which no name leads.
+**Symptom:** After `rm`, that release accepted the card's earlier link, to which no name leads.
 
 **Cause:** It takes every later link of a project to have all of the earlier ones.
 
-**Fix:** None. Only a catalog record that 0.3.0 refuses would stop it, and 0.3.0 and 0.4.0 accept the same record versions, so one
-`rm` would lock every client of 0.4.0 out of the account. The earlier link, which `ls --replaced` lists, still has the card, and
-`repair --all` now maintains it.
+**Fix:** The two releases read an amendment differently. To 0.3.0, a forgotten entry of the replaced link with the removal's revision ends the chain of links there; to 0.4.0 it lists nothing.
+Each removal adds this marker, and each command that reads the catalog adds a missing one, as after an `rm` of 0.4.0. The present release ignores markers, so that one whose removal is lost forgets no project.
 
-**Tests:** `tests/faults/client/test_release_0_3_denies_verdict_of_removed_card.py`, which is expected to fail.
+**Rejected:** A record that 0.3.0 refuses. Both releases accept the same versions, so one `rm` would lock every client of 0.4.0 out of the account. This was first taken for the only way.
+
+**Cost:** A second record for each commit that removes or replaces something. Release 0.3.0 also refuses the earlier links of the cards that stay, but not their names. Each marker makes a listing of 0.4.0 follow the
+project's later links once more. If only the marker survives a restore, both earlier releases list the project as forgotten until its next change.
+
+**Tests:** `tests/faults/client/test_release_0_3_denies_verdict_of_removed_card.py`, `EditTest.RemovalMarkerAloneForgetsNoProject`.

@@ -16,7 +16,7 @@ with the one in the bucket's version at that date. Both derive the ETag from the
 `tests/faults/connectors/test_unchanged_clip_keeps_its_entity_tag.py`, `tests/faults/connectors/test_s3_changes_take_effect_once.py`.
 
 **Second fix:** Two clips of the same second passed each other's date, which was reproduced from this lead. By name, the gateway now gives no 304 and no range for a date alone. S3 ignores an `If-Modified-Since` that
-another object of the key has had too. Its `If-Unmodified-Since` still passes then, as in S3 itself, since a refusal would hit the present object's own date.
+another object of the key has had too.
 
 **Found in the first fix, by another tester (a model):** A key that had returned to its earlier object passed. S3 now also compares the version
 before each later edit, and counts the key as modified after 256 edits (`test_rolled_back_object_fails_date_conditions.py`).

@@ -13,6 +13,8 @@
 **Regression, found by a tester (a model):** An honest stripe with a lost chunk counted as forged, so the update that restored it listed each clip twice. Its files are now sent again, and merge with the stored ones
 (`test_update_of_damaged_team_card_adds_no_duplicates`).
 
-**Remains:** A stripe that names a chunk which was never saved looks the same, and so stays; that has no test. A plain `put --into` of the same card compares only the bytes (`PlainPutAddsParityThatWriterHasOmitted`, expected to fail). Requiring equal stripes there would list an honest card twice if it was first saved in parts.
+**Second fix:** A plain `put --into` compared only the bytes, and so did the merge of an update, after which a stripe that named unsaved chunks stayed. Both now audit the parity of a stored copy whose stripes differ from those just saved.
+By then the upload has restored every chunk that it can, so a stripe that still lacks some protects nothing. Requiring equal stripes would list an honest card twice if it was first saved in parts; such a card is now downloaded once more.
+The first attempt changed nothing, because slices compare equal without their stripes.
 
-**Tests:** `TeamForgeryTest.UpdateAddsParityThatWriterHasOmitted`, `UpdateAddsParityThatWriterHasForged`.
+**Tests:** `TeamForgeryTest.UpdateAddsParityThatWriterHasOmitted`, `UpdateAddsParityThatWriterHasForged`, `UpdateAddsParityBesideStripeOfUnsavedChunks`, `PlainPutAddsParityThatWriterHasOmitted`, `PlainPutAcceptsCardThatWasSavedInParts`.

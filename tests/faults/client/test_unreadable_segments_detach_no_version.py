@@ -5,24 +5,38 @@ ledger. The writer's version stays detached after the segments are readable agai
 In the control, the segments stay readable.
 """
 
+import os
 import time
+from pathlib import Path
 
 import pytest
 
+from harness import programs
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, log_message
 from harness.store_faults import UNPRIVILEGED_LAUNCHER
-from harness.team_network import TEAM, Production, list_clip_paths
+from harness.team_network import TEAM, TEAM_NAME, Production, list_clip_paths
 
 # Longer than the interval at which a node checks its segments.
 OUTAGE_S = 25
 
 
 @pytest.mark.slow
-def test_unreadable_segments_detach_no_version(stack, directory):
+@pytest.mark.parametrize("writer_release", ["current", "0.4.0"])
+def test_unreadable_segments_detach_no_version(stack, directory, monkeypatch, writer_release):
     production = Production(stack, directory, 5)
     network, owner = production.network, production.owner
-    writer = production.add_member("writer", "writer")
-    production.add_card(writer, "A001", "Film")
+
+    def run_as_writer(function, *arguments):
+        with monkeypatch.context() as patch:
+            if writer_release != "current":
+                patch.setattr(programs, "PROGRAM_DIRECTORY", Path(os.environ["RELEASE_0_4_BIN"]))
+            return function(*arguments)
+
+    writer = run_as_writer(network.create_client, "writer")
+    account = run_as_writer(writer.get_account)
+    owner.run_command("team", "add", TEAM_NAME, account, "--role", "writer")
+    run_as_writer(writer.run_command, "team", "join", production.account)
+    run_as_writer(production.add_card, writer, "A001", "Film")
     list_clip_paths(owner)
     # A start begins a new segment.
     for node in network.nodes:
@@ -32,7 +46,7 @@ def test_unreadable_segments_detach_no_version(stack, directory):
         network.wait_for_nodes()
     earlier_paths = set(directory.glob("node*/chunks/*.segment"))
     time.sleep(20)
-    production.add_card(writer, "B001", "Film", "--verify")
+    run_as_writer(production.add_card, writer, "B001", "Film", "--verify")
     paths = set(directory.glob("node*/chunks/*.segment")) - earlier_paths
     chunk_counts = [len(network.list_chunks(index)) for index in range(5)]
 
