@@ -85,7 +85,7 @@ class Catalog {
   Task<Result<>> replicate_link(Job& job, Link link);
   // replicate_link that also fails if an unreadable record may have forgotten the upload.
   Task<Result<>> confirm_link(Job& job, Link link);
-  // Stores the records with which release 0.3.0 stops following links across a removal, once the
+  // Appends the records with which release 0.3.0 stops following links across a removal, once the
   // nodes have that removal. `synchronize` does so too.
   Task<Result<>> mark_removals(Job& job);
   // Sends every decrypted record to the ledger and the nodes again, including superseded ones. It

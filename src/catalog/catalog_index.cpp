@@ -159,16 +159,19 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
 }
 
 void CatalogIndex::add_decrypted_record(const ChunkAddress& address, wire::CatalogEntry entry) {
+  // A marker whose removal is lost must not forget the upload. Any home can write a lost marker
+  // again, so the nodes need not have it.
+  if (entry.removal_revision() != 0 && entry.removal_revision() == entry.revision()) {
+    removal_markers_.emplace(entry.link(), entry.revision());
+    last_revision_ = std::max(last_revision_, entry.revision());
+    return;
+  }
   decrypted_addresses_.insert(address);
   if (const auto lost_address = ChunkAddress::from_bytes(entry.lost_record_address()))
     lost_addresses_.insert(*lost_address);
   if (const auto key = CipherKey::from_bytes(entry.previous_catalog_key())) {
     key_record_addresses_.insert(address);
     if (std::ranges::count(catalog_keys_, *key) == 0) catalog_keys_.push_back(*key);
-  } else if (entry.removal_revision() != 0 && entry.removal_revision() == entry.revision()) {
-    // If the record of its removal is lost, the marker must not forget the upload.
-    removal_markers_.emplace(entry.link(), entry.revision());
-    last_revision_ = std::max(last_revision_, entry.revision());
   } else {
     add_entry(address, std::move(entry));
   }

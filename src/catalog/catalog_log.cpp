@@ -13,6 +13,7 @@ using sqlite::Row;
 constexpr Duration kRecordFetchTimeout = 8s;
 constexpr size_t kMaxConcurrentFetchCount = 64;
 constexpr Duration kBacklogStoreTimeout = 15s;
+constexpr Duration kBacklogProbeTimeout = 3s;
 // Each needs a request to the ledger, which admits 64 of one key.
 constexpr size_t kBacklogBatchSize = 16;
 
@@ -262,6 +263,15 @@ Task<Result<>> CatalogLog::store_backlog_record(Job& job, ChunkAddress address) 
   co_return co_await store_record(job, address, std::move(proof));
 }
 
+Task<Result<>> CatalogLog::probe_backlog_record(Job& job, ChunkAddress address) {
+  CO_ASSIGN_OR_RETURN(const ChunkProbe probe, co_await job.get_client().probe_chunk(address));
+  if (std::cmp_less(probe.holders.size(), job.get_network().parameters.get_majority()))
+    co_return make_error(ErrorCode::kUnavailable, "too few nodes have record {}", address.to_hex());
+  replicated_addresses_.insert(address);
+  submit_replicated_address(job.get_state(), address);
+  co_return {};
+}
+
 Task<Result<>> CatalogLog::replicate_backlog(Job& job, std::set<ChunkAddress> addresses) {
   std::erase_if(addresses, [&](const ChunkAddress& address) {
     return replicated_addresses_.contains(address);
@@ -269,14 +279,18 @@ Task<Result<>> CatalogLog::replicate_backlog(Job& job, std::set<ChunkAddress> ad
   if (addresses.empty()) co_return {};
   EventLoop& loop = job.get_loop();
   // A record's proof tells a restored ledger of the roster, so the roster is stored first.
-  CO_RETURN_IF_ERROR(co_await run_with_timeout(loop, kBacklogStoreTimeout, replicate_roster(job)));
+  // If that fails, as on full nodes, only the records that they already have count.
+  const Result<> roster =
+      co_await run_with_timeout(loop, kBacklogStoreTimeout, replicate_roster(job));
   Result<> outcome;
   for (bool has_progress = true; has_progress && !addresses.empty();) {
     std::vector<Task<Result<>>> stores;
     while (!addresses.empty() && stores.size() < kBacklogBatchSize) {
       const ChunkAddress address = addresses.extract(addresses.begin()).value();
       stores.push_back(
-          run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(job, address)));
+          roster
+              ? run_with_timeout(loop, kBacklogStoreTimeout, store_backlog_record(job, address))
+              : run_with_timeout(loop, kBacklogProbeTimeout, probe_backlog_record(job, address)));
     }
     has_progress = false;
     for (const Result<>& result : co_await gather(loop, std::move(stores))) {
@@ -284,7 +298,7 @@ Task<Result<>> CatalogLog::replicate_backlog(Job& job, std::set<ChunkAddress> ad
       if (outcome) outcome = result;
     }
   }
-  co_return outcome;
+  co_return outcome || roster ? outcome : roster;
 }
 
 Task<Result<bool>> CatalogLog::try_acquire_lease(Job& job, uint64_t lease_id) {

@@ -79,6 +79,7 @@ class CatalogLog {
   Task<Result<>> store_record(Job& job, ChunkAddress address, wire::Signed proof);
   Task<Result<wire::Signed>> fetch_proof(Job& job, std::string value);
   Task<Result<>> store_backlog_record(Job& job, ChunkAddress address);
+  Task<Result<>> probe_backlog_record(Job& job, ChunkAddress address);
   Task<> fetch_absent_records(Job& job);
   Task<> fetch_absent_record(Job& job, ChunkAddress address);
 

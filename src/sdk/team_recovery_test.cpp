@@ -1,6 +1,7 @@
 // Teams after a restore of the ledger without its log.
 
 #include "core/file.hpp"
+#include "ledger/accounting/account_keys.hpp"
 #include "ledger/accounting/accounts.hpp"
 #include "rpc/team_rpc.hpp"
 #include "sdk/changed_client_fixture.hpp"
@@ -52,6 +53,27 @@ class TeamRecoveryTest : public ChangedClientTest {
       return {};
     };
     ASSERT_TRUE(is_success(cluster.get_database().run_transaction(sql::Access::kWrite, unfreeze)));
+  }
+
+  // Returns the previous kit.
+  RecoveryKit rotate_key(Member& member) {
+    const std::filesystem::path path = drive.get_path() / member.get_id().to_text();
+    run_as(member.get_account(), &Account::rotate_key, path).value().finish_rotation().value();
+    member.computer->open_account();
+    return std::exchange(member.kit, RecoveryKit::from_file(path).value());
+  }
+
+  // As `unfreeze --key` does for a member who has only `kit`.
+  void assign_new_key(Member& member, const RecoveryKit& kit) {
+    CipherKey key = world.get_random().generate_id<CipherKey>();
+    key.bytes[0] = 1;
+    member.kit = {{kit.secret.key, key}, {kit.secret}};
+    const auto assign = [&](sql::Connection& connection) {
+      return accounting::assign_key(connection, member.get_id(),
+                                    member.kit.secret.derive_account_key_pair().public_key);
+    };
+    cluster.get_database().run_transaction(sql::Access::kWrite, assign).value();
+    member.recover_home(world);
   }
 
   // A client of release 0.4.0 stores no such copy.
@@ -268,6 +290,13 @@ TEST_F(TeamRecoveryTest, HomeWithoutRosterCopyListsAtOnceDuringOutage) {
   EXPECT_TRUE(is_success(owner.get_team().get_catalog().check_complete()));
 }
 
+TEST_F(TeamRecoveryTest, CatalogWithoutRosterCopyIsCompleteOnFullNodes) {
+  erase_roster_copy();
+  for (sim::NodeHost& node : cluster.nodes) node.host.disk.capacity_bytes = 1;
+  EXPECT_THAT(list_cards(reader), ElementsAre("Film/A001"));
+  EXPECT_TRUE(is_success(reader.get_team().get_catalog().check_complete()));
+}
+
 TEST_F(TeamRecoveryTest, LedgerRecoversRosterThatNoHomeReturns) {
   create_backup();
   ASSERT_EQ(run_as(owner.get_team(), remove_member, reader.get_id()), true);
@@ -286,16 +315,57 @@ TEST_F(TeamRecoveryTest, RecordWithoutTraceGivesNoOlderProject) {
 }
 
 TEST_F(TeamRecoveryTest, EarlierKitOpensNoLaterRoster) {
-  const Secret stolen_secret = writer.kit.secret;
-  run_as(writer.get_account(), &Account::rotate_key, drive.get_path())
-      .value()
-      .finish_rotation()
-      .value();
   const uint32_t generation = get_generation(get_known_team(owner).get_roster());
+  std::map<Member*, RecoveryKit> stolen_kits;
+  for (Member* member : {&writer, &colleague}) stolen_kits[member] = rotate_key(*member);
   list_files(owner);
   const Team team = get_known_team(owner);
   ASSERT_GT(get_generation(team.get_roster()), generation);
-  EXPECT_KNOWN_BUG(!Team::from_roster(team.get_envelope(), stolen_secret));
+  for (const auto& [member, kit] : stolen_kits)
+    EXPECT_FALSE(Team::from_roster(team.get_envelope(), kit));
+
+  // The roster is still for the key before this one.
+  rotate_key(writer);
+  writer.recover_home(world);
+  ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+  EXPECT_THAT(list_cards(colleague), ElementsAre("Film/A001", "Film/B001"));
+}
+
+TEST_F(TeamRecoveryTest, KitFromBeforeAdmissionOpensNoRoster) {
+  Member newcomer(world);
+  ASSERT_TRUE(is_success(
+      run_as(*laptop.account, transfer_funds, newcomer.get_id().to_text(), Amount{1}, "newcomer")));
+  const RecoveryKit stolen_kit = rotate_key(newcomer);
+  admit_member(newcomer, wire::TEAM_ROLE_READER);
+  EXPECT_FALSE(Team::from_roster(get_known_team(owner).get_envelope(), stolen_kit));
+  EXPECT_THAT(list_cards(newcomer), ElementsAre("Film/A001"));
+}
+
+TEST_F(TeamRecoveryTest, MemberWhoseThiefHasRotatedFirstRegainsTeam) {
+  const RecoveryKit own_kit = rotate_key(writer);
+  list_files(owner);
+  assign_new_key(writer, own_kit);
+  list_files(owner);
+  ASSERT_TRUE(is_success(run_as(writer.get_account(), synchronize_teams).result));
+  EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001"));
+}
+
+TEST_F(TeamRecoveryTest, OnlyOwnerWhoseThiefHasRotatedFirstRegainsTeam) {
+  const RecoveryKit own_kit = rotate_key(owner);
+  admit_member(colleague, wire::TEAM_ROLE_WRITER);
+  assign_new_key(owner, own_kit);
+  EXPECT_THAT(list_cards(owner), ElementsAre("Film/A001"));
+}
+
+// The previous test needs the same from such a kit.
+TEST_F(TeamRecoveryTest, EarlierKitOfOnlyOwnerOpensNoLaterRoster) {
+  admit_member(colleague, wire::TEAM_ROLE_WRITER);
+  const uint32_t generation = get_generation(get_known_team(owner).get_roster());
+  const RecoveryKit stolen_kit = rotate_key(owner);
+  list_files(owner);
+  const Team team = get_known_team(owner);
+  ASSERT_GT(get_generation(team.get_roster()), generation);
+  EXPECT_KNOWN_BUG(!Team::from_roster(team.get_envelope(), stolen_kit));
 }
 
 TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {

@@ -15,6 +15,9 @@
 **Regression, found by a tester (a model):** During an outage, each command in an upgraded home waited 15 s for the copy. It is now stored only before a record
 (`HomeWithoutRosterCopyListsAtOnceDuringOutage`).
 
+**Second regression, from the same tester's lead:** Full nodes refuse the copy, so `verify --all` of a new home failed for an intact team. If the copy fails, the home now asks the nodes for the records, and stores none
+(`CatalogWithoutRosterCopyIsCompleteOnFullNodes`).
+
 **Remains:** A change by a client of 0.4.0 has no copy until a later client stores a record, or runs `repair --all`. `unfreeze` is still the last resort then.
 
 **Tests:** `TeamRecoveryTest.KitFindsTeamThatBackupAndAllHomesLack`, `UnfreezeAdmitsNoRemovedOwner`, `LedgerRecoversRosterThatNoHomeReturns`.
