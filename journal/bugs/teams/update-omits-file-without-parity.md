@@ -17,4 +17,5 @@
 By then the upload has restored every chunk that it can, so a stripe that still lacks some protects nothing. Requiring equal stripes would list an honest card twice if it was first saved in parts; such a card is now downloaded once more.
 The first attempt changed nothing, because slices compare equal without their stripes.
 
-**Tests:** `TeamForgeryTest.UpdateAddsParityThatWriterHasOmitted`, `UpdateAddsParityThatWriterHasForged`, `UpdateAddsParityBesideStripeOfUnsavedChunks`, `PlainPutAddsParityThatWriterHasOmitted`, `PlainPutAcceptsCardThatWasSavedInParts`.
+**Tests:** `TeamForgeryTest.UpdateAddsParityThatWriterHasOmitted`, `UpdateAddsParityThatWriterHasForged`, `UpdateAddsParityBesideStripeOfUnsavedChunks`, `PlainPutAddsParityThatWriterHasOmitted`, `PlainPutAcceptsCardThatWasSavedInParts`,
+`test_partial_update_of_damaged_team_card_is_safe`.

@@ -13,7 +13,6 @@ from harness.team_network import TEAM, Production, list_clip_paths
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_partial_update_of_damaged_team_card_is_safe(stack, directory):
     production = Production(stack, directory, 5)
     owner, card = production.owner, directory / "A001"
