@@ -233,6 +233,7 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   last_revision_ = std::max(last_revision_, entry.revision());
   wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
   if (entry.revision() < first_entry.revision()) first_entry = entry;
+  if (entry.has_verdict()) verdict_entries_.try_emplace({entry.revision(), entry.link()}, entry);
   Item& item = items_[entry.link()];
   item.names[entry.revision()] = entry.is_forgotten() ? "" : entry.name();
   if (entry.amendment_revision() != entry.revision() || !entry.replaced_link().empty())

@@ -47,6 +47,8 @@ enum class UploadState { kListed, kForgotten, kReplaced };
 // each link, the entry with the highest revision counts.
 class CatalogIndex {
  public:
+  using EntryHistory = std::map<std::pair<uint64_t, std::string>, wire::CatalogEntry>;
+
   explicit CatalogIndex(const Secret& secret);
 
   // Skips the records that no known key decrypts. Fails with kUnsupportedVersion, but only for
@@ -92,6 +94,8 @@ class CatalogIndex {
   const std::map<std::string, wire::CatalogEntry>& get_first_entries() const {
     return first_entries_;
   }
+  // Returns each entry that has a verdict, also a superseded one, by its revision and its link.
+  const EntryHistory& get_verdict_entries() const { return verdict_entries_; }
   // Returns the latest entry before `revision` in which `link` has replaced another link, or null.
   const wire::CatalogEntry* find_replacement(const std::string& link, uint64_t revision) const;
   // Returns the revision since which the listed upload with `link` has had its present name, or 0
@@ -151,6 +155,7 @@ class CatalogIndex {
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
   std::map<int64_t, std::pair<uint64_t, std::string>> charged_links_;  // With the revision.
   std::set<std::pair<std::string, uint64_t>> removal_markers_;         // Their links and revisions.
+  EntryHistory verdict_entries_;
   std::set<std::string> undecided_links_;
   std::set<std::string> undecided_names_;  // See fold_name.
   std::set<ChunkAddress> unknown_team_entries_;

@@ -48,8 +48,7 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
-                                      bool ignores_removals) {
+Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location) {
   const std::string link = location.link.to_text();
   const auto project = index.find_link(link);
   if (!project) return location.path;
@@ -63,7 +62,6 @@ Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath&
     if (edit.kind() == wire::CatalogEdit::KIND_RESTORATION || !have_overlap(path, edit.path()))
       continue;
     if (edit.kind() != wire::CatalogEdit::KIND_MOVE) {
-      if (ignores_removals) continue;
       return make_error(ErrorCode::kNotFound,
                         "files in '{}/{}' have been removed since this link; `larkspur undo` or "
                         "`larkspur put` of the source lists them again",

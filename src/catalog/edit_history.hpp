@@ -22,8 +22,7 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
 
 // Returns the path at or below which the project's present link has all of `location`. Fails as
 // check_not_removed does.
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
-                                      bool ignores_removals = false);
+Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location);
 // Fails with kNotFound if the project's present link may lack a part of `location`.
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
 // The same, but it also accepts a present link that has the very entry at that path. A removal of

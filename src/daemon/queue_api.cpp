@@ -30,6 +30,7 @@ Json format_page_job(const QueuedJob& job) {
       {{"has_verdict", has_verdict(job)},
        {"is_damaged", is_damaged(job)},
        {"is_withdrawn", review.has_withdrawal()},
+       {"is_removed", is_removed(review)},
        {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
        {"omissions", job.omissions()},
        {"card_id", job.fingerprint().empty()

@@ -104,11 +104,23 @@ constexpr std::string_view kVersion5 = R"(
   CREATE TABLE unreported_edits (link TEXT PRIMARY KEY, command BLOB NOT NULL) WITHOUT ROWID;
 )";
 
+constexpr std::string_view kVersion6 = R"(
+  CREATE TABLE findings (id INTEGER PRIMARY KEY, revision INTEGER, unix_time_s INTEGER NOT NULL);
+  CREATE TABLE damaged_chunks (
+    sequence INTEGER PRIMARY KEY AUTOINCREMENT, address_prefix INTEGER NOT NULL,
+    finding_id INTEGER NOT NULL);
+  CREATE INDEX damaged_chunks_by_address ON damaged_chunks (address_prefix);
+  CREATE TABLE damage_searches (id BLOB PRIMARY KEY, paths BLOB NOT NULL) WITHOUT ROWID;
+  CREATE TRIGGER drop_outdated_searches AFTER INSERT ON findings BEGIN
+    DELETE FROM damage_searches;
+  END;
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
-  RETURN_IF_ERROR(
-      database.apply_migrations({kVersion1, kVersion2, kVersion3, kVersion4, kVersion5}));
+  RETURN_IF_ERROR(database.apply_migrations(
+      {kVersion1, kVersion2, kVersion3, kVersion4, kVersion5, kVersion6}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

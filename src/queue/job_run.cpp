@@ -3,7 +3,6 @@
 #include "archive/writer.hpp"
 #include "queue/copy_drives.hpp"
 #include "queue/source_samples.hpp"
-#include "queue/verdict_review.hpp"
 #include "upload/job_charges.hpp"
 #include "upload/source_identity.hpp"
 
@@ -218,11 +217,6 @@ Task<Result<>> JobRun::save_card(PutOptions options) {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.check_balance(*job_, record_, 0)));
   const PutOutcome outcome = co_await put_source(std::move(options));
   if (!job_->is_cancelled()) co_await examine_copies();
-  if (record_.is_safe_to_erase()) {
-    const auto time_s =
-        co_await find_latest_damage_time(*job_, (*account_)->get_catalog().get_index());
-    record_.mutable_review()->set_superseded_unix_time_s(time_s.value_or(0));
-  }
   co_return co_await explain_outcome(outcome);
 }
 
@@ -396,6 +390,8 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
   }
   record_.set_is_safe_to_erase(outcome.is_finished && outcome.erase_check == CheckResult::kPassed);
   if (record_.is_safe_to_erase()) {
+    const std::set<uint64_t>& hashes = outcome.evidence.path_hashes;
+    record_.mutable_verified_path_hashes()->Assign(hashes.begin(), hashes.end());
     record_.set_has_other_card(outcome.has_other_card);
     record_.set_read_unix_time_s(
         outcome.read_unix_time_s.value_or(to_unix_seconds(job_->get_loop().get_unix_time())));

@@ -22,6 +22,9 @@ inline bool needs_copies(const QueuedJob& job) {
 inline bool has_verdict(const QueuedJob& job) {
   return job.is_safe_to_erase() && !job.review().has_withdrawal();
 }
+inline bool is_removed(const QueuedJob::Review& review) {
+  return review.withdrawal().code() == std::to_underlying(ErrorCode::kNotFound);
+}
 inline bool is_damaged(const QueuedJob& job) {
   return job.review().withdrawal().code() == std::to_underlying(ErrorCode::kUnavailable);
 }

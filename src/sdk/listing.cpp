@@ -68,9 +68,8 @@ Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
     erase_repeated_cards(listing.unfinished);
   }
   const CatalogIndex& index = get_catalog().get_index();
-  CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_local_verdicts(job, index));
   listing.uploads = index.list_uploads(state);
-  for (wire::CatalogEntry& entry : listing.uploads) apply_local_verdict(verdicts, entry);
+  CO_RETURN_IF_ERROR(co_await resolve_verdicts(job, index, listing.uploads));
   co_return listing;
 }
 

@@ -12,9 +12,8 @@ namespace larkspur {
 namespace {
 
 // Returns the state of `location` once no further chunk can be rebuilt.
-Task<Result<TreeProbe>> restore_chunks(Job& job, const LinkPath& location,
+Task<Result<TreeProbe>> restore_chunks(Job& job, ChunkProber& prober, const LinkPath& location,
                                        uint64_t& restored_count) {
-  ChunkProber prober(job);
   // Rebuilding a chunk needs no proof of its loss.
   prober.set_collects_inconclusive(true);
   const TreeProbeOptions options{.probes_siblings = true};
@@ -61,10 +60,15 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
 Task<Result<>> repair_location(Job& job, Catalog* catalog, const LinkPath& location,
                                UploadRepair& repair) {
   repair.link = location.link;
-  CO_ASSIGN_OR_RETURN(repair.probe,
-                      co_await restore_chunks(job, location, repair.restored_chunk_count));
+  const auto revision = co_await synchronize_for_verification(job, catalog);
+  ChunkProber prober(job);
+  Result<TreeProbe> probed =
+      co_await restore_chunks(job, prober, location, repair.restored_chunk_count);
+  if (revision)
+    co_await record_probe_verdict(job, *catalog, prober.get_recorder(), location, *revision,
+                                  probed);
+  CO_ASSIGN_OR_RETURN(repair.probe, std::move(probed));
   const TreeProbe& probe = *repair.probe;
-  co_await synchronize_probe_verdict(job, catalog, location, probe);
   if (probe.chunks.is_damaged()) {
     co_return make_error(ErrorCode::kUnavailable,
                          "{} cannot be rebuilt; repeat this when more holders have returned, or "
@@ -87,6 +91,8 @@ Task<Result<>> repair_references(Job& job, Catalog& catalog, const wire::Catalog
   CO_ASSIGN_OR_RETURN(const SliceMap missing,
                       co_await probe_earlier_links(job, catalog.get_index(), upload));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, missing));
+  // Only a probe clears the home's record of their damage.
+  if (!restored.empty()) CO_RETURN_IF_ERROR(co_await find_missing_chunks(job, restored, {}));
   CO_RETURN_IF_ERROR(catalog.get_index().check_decided(link.to_text()));
   CO_RETURN_IF_ERROR(co_await catalog.replicate_link(job, link));
   if (restored.size() == missing.size()) co_return {};

@@ -29,6 +29,7 @@ class CatalogVerifier {
     CO_RETURN_IF_ERROR(report_.check_path());
     CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
     CO_RETURN_IF_ERROR(co_await catalog_.retry_missing_records(job_));
+    observed_revision_ = co_await prepare_verification(job_, catalog_);
     const std::vector<wire::CatalogEntry> uploads = catalog_.get_index().list_uploads();
     const std::vector<std::string> names = list_unique_names(uploads);
     uint64_t probe_count = 0;
@@ -78,15 +79,16 @@ class CatalogVerifier {
         job_, prober, location,
         {.sample_size = options_.sample_size, .shows_progress = false, .probes_siblings = true});
     const Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
+    {
+      const Semaphore::Permit permit = co_await verdict_lock_.acquire();
+      co_await record_probe_verdict(job_, catalog_, prober.get_recorder(), location,
+                                    observed_revision_, probed);
+    }
     if (!probed && probed.error().code == ErrorCode::kNetworkUnreachable) co_return result;
     if (!result) failures_.add_failure(name, result.error());
     const auto probe = std::make_shared<const TreeProbe>(
         probed ? std::move(*probed) : TreeProbe{.chunks = {.chunk_count = upload.chunk_count()}});
     const ChunkCounts& chunks = probe->chunks;
-    if (probed) {
-      const Semaphore::Permit permit = co_await verdict_lock_.acquire();
-      co_await record_probe_verdict(job_, catalog_, location, *probe);
-    }
     if (result) {
       const Result<> earlier = co_await verify_earlier_links(upload);
       if (!earlier) failures_.add_failure(name, earlier.error());
@@ -104,6 +106,7 @@ class CatalogVerifier {
   UploadObserver<TreeProbe> observer_;
   VerificationReport report_;
   Result<> outcome_;
+  int64_t observed_revision_ = 0;
   // Keeps the wait for the other verdicts out of the timeout of each.
   Semaphore verdict_lock_{job_.get_loop(), 1};
   ChunkCounts totals_;
@@ -145,12 +148,15 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   CO_RETURN_IF_ERROR(report.check_path());
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(job, std::move(upload)));
   observer.on_resolved();
+  const auto revision = co_await synchronize_for_verification(job, catalog_.get());
   ChunkProber prober(job, observer.on_probed);
-  const auto probe = std::make_shared<TreeProbe>();
-  CO_ASSIGN_OR_RETURN(
-      *probe, co_await probe_tree(job, prober, location,
-                                  {.sample_size = options.sample_size, .probes_siblings = true}));
-  co_await synchronize_probe_verdict(job, catalog_.get(), location, *probe);
+  Result<TreeProbe> probed = co_await probe_tree(
+      job, prober, location, {.sample_size = options.sample_size, .probes_siblings = true});
+  if (revision)
+    co_await record_probe_verdict(job, *catalog_, prober.get_recorder(), location, *revision,
+                                  probed);
+  CO_RETURN_IF_ERROR(probed);
+  const auto probe = std::make_shared<TreeProbe>(*std::move(probed));
   Result<> result;
   if (options.report_path) {
     // The argument may be the link, which the report must not reveal.

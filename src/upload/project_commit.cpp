@@ -2,7 +2,6 @@
 
 #include "catalog/edit_history.hpp"
 #include "upload/unreported_edits.hpp"
-#include "verify/verdict_log.hpp"
 #include "wire/s3.pb.h"
 
 namespace larkspur {
@@ -197,14 +196,6 @@ class Committer {
     if (change->edit) {
       *project.mutable_edit() = *change->edit;
       project.mutable_edit()->set_upload_id(compute_upload_id(project));
-      // The damaged file may now have another path, and a check of an absent path could never
-      // replace the verdict.
-      if (project.has_verdict() && is_within_path(project.verdict().path(), change->path))
-        project.mutable_verdict()->clear_path();
-      if (change->edit->is_undo()) {
-        CO_RETURN_IF_ERROR(
-            co_await restore_damage(job_, catalog_.get_index(), project.replaced_link(), project));
-      }
     }
     outcome_ = {project, change->edit};
     written_links_.push_back(project.link());

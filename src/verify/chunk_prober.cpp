@@ -32,6 +32,10 @@ ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_dura
 
 Task<> ChunkProber::start_probe(ChunkAddress address, std::optional<Payload> chunk) {
   if (error_ || !results_.try_emplace(address).second) co_return;
+  if (const Result<> prepared = co_await recorder_.prepare_round(); !prepared) {
+    error_ = prepared.error();
+    co_return;
+  }
   std::optional<ChunkChallenge> challenge;
   if (const auto unused = unused_challenges_.extract(address)) challenge = unused.mapped();
   if (chunk && has_second_round_) {
@@ -47,11 +51,14 @@ void ChunkProber::start_second_round(Duration settle_duration) {
   earlier_wait_ = job_.get_retry_policy().get_failed_replication_wait();
   settle_deadline_ = job_.get_loop().get_time() + settle_duration - earlier_wait_;
   results_.clear();
+  recorder_.end_round();
   summary_ = {};
 }
 
 Task<Result<ProbeSummary>> ChunkProber::wait_for_summary() {
   co_await probes_.wait_for_all();
+  // record_verdict reports an error.
+  std::ignore = co_await recorder_.wait_for_commit();
   if (error_) co_return std::unexpected(*error_);
   co_return summary_;
 }
@@ -128,6 +135,7 @@ bool ChunkProber::is_replicated(const ChunkProbe& probe) const {
 
 void ChunkProber::add_result(const ChunkAddress& address, const ChunkProbe& probe) {
   results_[address] = {probe.holders.size(), is_replicated(probe)};
+  recorder_.add_result(address, !probe.holders.empty());
   ++summary_.chunk_count;
   if (has_progress_) job_.get_progress().add_completed(1);
   if (probe.holders.empty()) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "session/job.hpp"
+#include "verify/damaged_chunks.hpp"
 
 namespace larkspur {
 
@@ -26,7 +26,7 @@ using ProbeCallback = std::function<void(const ChunkAddress&, const ChunkProbe&)
 // A standby's copy counts as much as a member's, so that one bad node cannot deny a verdict.
 size_t count_ranked_holders(const ChunkProbe& probe);
 
-// Challenges the holders of each distinct chunk, concurrently.
+// Challenges the holders of each distinct chunk, concurrently. The home learns which have none.
 class ChunkProber {
  public:
   // `on_probed` gets the final result of each chunk. A chunk that is not on its whole
@@ -38,6 +38,7 @@ class ChunkProber {
   Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
   Task<Result<ProbeSummary>> wait_for_summary();
   const ProbeSummary& get_summary() const { return summary_; }
+  const DamageRecorder& get_recorder() const { return recorder_; }
   // Returns nullopt unless a probe of `address` has finished.
   std::optional<ChunkCopies> find_result(const ChunkAddress& address) const;
   // Returns the addresses without a holder and the inconclusive ones, which start_probe then probes
@@ -66,6 +67,7 @@ class ChunkProber {
   void add_result(const ChunkAddress& address, const ChunkProbe& probe);
 
   Job& job_;
+  DamageRecorder recorder_{job_};
   ProbeCallback on_probed_;
   Duration earlier_wait_;  // RetryPolicy::get_failed_replication_wait at the start of the round.
   TimePoint settle_deadline_;

@@ -2,6 +2,7 @@
 
 #include "archive/compare.hpp"
 #include "catalog/edit_history.hpp"
+#include "core/unicode.hpp"
 #include "core/units.hpp"
 #include "mhl/tree_hasher.hpp"
 #include "verify/file_hashes.hpp"
@@ -12,6 +13,19 @@ namespace {
 
 // A verdict needs only the damaged files, and each kept one takes about 100 bytes.
 constexpr size_t kMaxKeptFileCount = 100'000;
+// Each takes 8 bytes in the record of a queued job.
+constexpr size_t kMaxHashedFileCount = 4096;
+constexpr Duration kImportTimeout = 10s;
+
+std::set<uint64_t> hash_paths(const std::vector<std::string>& files) {
+  std::set<uint64_t> hashes;
+  for (const std::string& file : files) {
+    const std::vector<std::string> names = split_path(file);
+    for (size_t depth = 0; depth <= names.size(); ++depth)
+      hashes.insert(hash_stored_path(join_path(std::span(names).first(depth))));
+  }
+  return hashes;
+}
 
 std::string describe_first_path(const FailureList& failures, const std::filesystem::path& root) {
   const auto& [path, error] = failures.listed.front();
@@ -79,6 +93,10 @@ std::optional<std::string_view> find_remedy(OmissionReason reason) {
 }
 
 }  // namespace
+
+uint64_t hash_stored_path(const std::string& path) {
+  return compute_sha256({normalize_unicode(path)}).get_prefix();
+}
 
 Task<Result<SourceSnapshot>> scan_source_tree(Job& job, std::string path,
                                               std::vector<std::string> excluded,
@@ -178,6 +196,7 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
   TreeProbeOptions options{.sample_size = sample_size,
                            .on_file = std::move(on_file),
                            .max_file_count = kMaxKeptFileCount};
+  is_probe_complete_ = false;
   PathSelection selection;
   if (options_.stored_names) {
     updated_files_.clear();
@@ -193,7 +212,8 @@ Task<Result<TreeProbe>> EraseVerdict::probe_upload(std::optional<uint64_t> sampl
     options.selection = &selection;
   }
   CO_ASSIGN_OR_RETURN(TreeProbe probe, co_await probe_tree(job_, prober_, location_, options));
-  damaged_paths_ = probe.list_damaged_paths();
+  is_probe_complete_ = probe.chunks.checked_count == probe.chunks.chunk_count &&
+                       (!options_.stored_names || !updated_files_.empty());
   co_return probe;
 }
 
@@ -292,19 +312,26 @@ Task<CheckOutcome> EraseVerdict::check_present_state() {
 }
 
 Task<> EraseVerdict::publish_verdict(bool is_safe) {
-  if (!is_safe && !damaged_paths_.empty())
-    return record_damage(job_, catalog_, location_, damaged_paths_);
-  return record_verdict(job_, catalog_, location_, is_safe ? "safe_to_erase" : "not_safe_to_erase",
-                        is_safe ? source_.get_omissions().size() : 0, is_partial_, updated_files_);
+  return record_verdict(job_, catalog_, prober_.get_recorder(),
+                        {.location = location_,
+                         .result = is_safe ? "safe_to_erase" : "not_safe_to_erase",
+                         .skipped_count = is_safe ? source_.get_omissions().size() : 0,
+                         .observed_revision = observed_revision_,
+                         .is_complete = is_probe_complete_,
+                         .probed_files = updated_files_,
+                         .is_sampled = is_partial_});
 }
 
 Task<CheckOutcome> EraseVerdict::run_checks(EraseEvidence& evidence) {
+  observed_revision_ = co_await prepare_verification(job_, catalog_, kImportTimeout);
   const CheckOutcome outcome = co_await check_upload(evidence);
   if (!outcome.has_passed()) co_return outcome;
   if (!options_.trusts_cache) CO_RETURN_IF_ERROR(check_uncached(source_));
   if (options_.stored_names) {
     CO_ASSIGN_OR_RETURN(const Entry root, co_await job_.get_reader().open_entry(location_));
     is_partial_ = root.get_totals().size != source_.get_size();
+    if (updated_files_.size() <= kMaxHashedFileCount)
+      evidence.path_hashes = hash_paths(updated_files_);
   }
   // The card ages while the catalog is confirmed, and the catalog while the card is read.
   for (const bool is_catalog_confirmed : {false, true}) {

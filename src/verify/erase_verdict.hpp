@@ -37,11 +37,16 @@ CheckOutcome classify_source_error(Result<> result);
 CheckOutcome summarize_comparison(const Result<CheckFindings>& findings,
                                   const SourceSnapshot& source);
 
+// Returns the stable hash of a path below the location of an update.
+uint64_t hash_stored_path(const std::string& path);
+
 // What the checks of a source have found. A member is absent unless its check has ended.
 struct EraseEvidence {
   std::optional<CheckFindings> findings;
   std::optional<mhl::MatchCounts> mhl_counts;  // Also absent if the source has no MHL list.
   std::optional<TreeProbe> probe;              // Of its files, only the damaged ones.
+  // Of an update, unless it has too many: hash_stored_path of its files and their directories.
+  std::set<uint64_t> path_hashes;
 };
 
 // The verdict on one source. Each step records it in the catalog. The arguments must outlive it.
@@ -100,7 +105,8 @@ class EraseVerdict {
   Options options_;
   ChunkProber prober_;
   bool is_partial_ = false;  // The location has further files, which are not checked.
-  std::vector<std::string> damaged_paths_;  // See TreeProbe::list_damaged_paths.
+  bool is_probe_complete_ = false;
+  int64_t observed_revision_ = 0;           // See prepare_verification.
   std::vector<std::string> updated_files_;  // The stored paths of an update's source files.
   uint64_t content_hash_ = 0;               // The sum of hash_file over the compared files.
   // From then on, the last read of the whole card is older than its own duration.

@@ -44,11 +44,10 @@ void ProbedFiles::add_file(const TreeEntry& item, const std::vector<Slice>& piec
     listed_size += piece.length;
   }
   const uint64_t size = item.entry.get_totals().size;
-  has_root_ = item.path.empty();
   append_file({.fingerprint = compute_file_fingerprint(pieces),
                .size = size,
                .is_complete = listed_size == size},
-              has_root_ ? item.entry.metadata.name : item.path, chunks);
+              item.path.empty() ? item.entry.metadata.name : item.path, chunks);
 }
 
 void ProbedFiles::append_file(File file, std::string_view path, std::span<const Chunk> chunks) {
@@ -96,7 +95,6 @@ bool ProbedFiles::has_chunk(size_t index, const ChunkAddress& address) const {
 
 ProbedFiles ProbedFiles::select_damaged_files() const {
   ProbedFiles damaged;
-  damaged.has_root_ = has_root_;
   for (size_t index = 0; index < files_.size(); ++index) {
     const ProbedFile file = get_file(index);
     if (file.chunks.is_damaged())

@@ -42,7 +42,6 @@ class ProbedFiles {
   void copy_results(const ChunkProber& prober);
 
   size_t get_count() const { return files_.size(); }
-  bool is_single_file_tree() const { return has_root_; }
   ProbedFile get_file(size_t index) const;
   bool has_chunk(size_t index, const ChunkAddress& address) const;
   // Returns a view of each ProbedFile.
@@ -77,7 +76,6 @@ class ProbedFiles {
   std::deque<std::string> directories_;  // Each is empty or ends with '/'.
   std::deque<char> names_;
   std::deque<Chunk> chunks_;  // Consecutive files in one chunk share its item.
-  bool has_root_ = false;
 };
 
 }  // namespace larkspur

@@ -85,16 +85,6 @@ Result<> TreeProbe::check_complete() const {
       chunks.missing_count, format_count(chunks.checked_count, "chunk"));
 }
 
-std::vector<std::string> TreeProbe::list_damaged_paths() const {
-  if (!chunks.is_damaged()) return {};
-  std::vector<std::string> paths;
-  for (const ProbedFile& file : files.list_files()) {
-    if (file.chunks.is_damaged()) paths.push_back(file.path);
-  }
-  if (paths.empty() || manifest_error || files.is_single_file_tree()) return {""};
-  return paths;
-}
-
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,
                                    TreeProbeOptions options) {
   TreeProbe probe{.has_parity = location.link.record.mirror.has_value()};

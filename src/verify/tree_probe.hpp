@@ -19,9 +19,6 @@ struct TreeProbe {
 
   // Fails if a chunk is missing, also a sibling.
   Result<> check_complete() const;
-  // Returns the paths of the damaged files, or "" for damage that belongs to no file of a
-  // directory.
-  std::vector<std::string> list_damaged_paths() const;
 };
 
 struct TreeProbeOptions {

@@ -1,61 +1,37 @@
 #include "verify/verdict_log.hpp"
 
-#include <fmt/format.h>
+#include <numeric>
 
 #include "archive/same_content.hpp"
 #include "catalog/edit_history.hpp"
 #include "core/async.hpp"
 #include "core/unicode.hpp"
 #include "protocol/signing.hpp"
-#include "verify/damaged_paths.hpp"
+#include "verify/damage_search.hpp"
+#include "verify/finding_import.hpp"
 
 namespace larkspur {
 namespace {
 
 // A verdict is part of a catalog record, whose size is limited.
 constexpr size_t kMaxPathSize = 512;
+// A team's members drop a verdict of over 600 bytes, which include its time.
+constexpr size_t kMaxVerdictSize = 580;
 // A verdict does not depend on its own record, so a silent ledger must not delay it for long.
 constexpr Duration kVerdictRecordTimeout = 10s;
+// A search that it cancels resumes in the next call.
+constexpr Duration kSearchTimeout = 5s;
 
 bool is_good(const wire::Verdict& verdict) {
   return verdict.result() == "intact" || verdict.result() == "safe_to_erase";
 }
 
-// What one verification has found.
-struct Finding {
-  LinkPath location;
-  wire::Verdict verdict;
-  bool is_sampled = false;
-  // Both are below `location`. The second are covered although the result is sampled.
-  std::vector<std::string> damaged_paths{};
-  std::vector<std::string> verified_files{};
-};
+bool is_bad(const wire::Verdict& verdict) {
+  return verdict.result() == "damaged" || verdict.result() == "not_safe_to_erase";
+}
 
-// Returns the verdict for the present `link`, or nullopt if `previous` stays.
-std::optional<wire::Verdict> merge_finding(const CatalogIndex& index, const std::string& link,
-                                           const wire::Verdict& previous, const Finding& finding) {
-  const auto& [location, verdict, is_sampled, damaged_paths, verified_files] = finding;
-  DamagedPaths paths = read_damaged_paths(index, previous);
-  for (const std::string& path : damaged_paths)
-    paths.insert(follow_moves(index, {location.link, location.path + "/" + path}));
-  if (!damaged_paths.empty())
-    return make_damaged_verdict(link, follow_moves(index, location), std::move(paths));
-  if (paths.empty()) {
-    if (!is_sampled || !is_good(verdict) || previous.result().empty() || is_good(previous) ||
-        (verdict.result() == "safe_to_erase" && previous.result() == "not_safe_to_erase")) {
-      return verdict;
-    }
-    return std::nullopt;
-  }
-  const auto is_covered = [directory = normalize_unicode(location.path)](const std::string& path) {
-    return is_within_path(path, directory);
-  };
-  const size_t earlier_count = paths.size();
-  if (!is_sampled) std::erase_if(paths, is_covered);
-  for (const std::string& file : verified_files)
-    paths.erase(normalize_unicode(join_path(split_path(location.path + "/" + file))));
-  if (verdict.result() == "not_safe_to_erase" || paths.size() == earlier_count) return std::nullopt;
-  return paths.empty() ? verdict : make_damaged_verdict(link, previous.path(), std::move(paths));
+std::string append_path(const std::string& directory, const std::string& path) {
+  return join_path(split_path(directory + "/" + path));
 }
 
 // Also true if the path now leads to another copy of a card, or to none.
@@ -71,19 +47,6 @@ Task<Result<bool>> has_grown(Job& job, const LinkPath& location, const wire::Cat
   co_return !is_same;
 }
 
-Task<Result<LocalVerdicts>> read_verdicts(StateDatabase& state) {
-  return state.run_query([](sqlite::Database& database) -> Result<LocalVerdicts> {
-    LocalVerdicts verdicts;
-    RETURN_IF_ERROR(database.for_each_row(
-        "SELECT link, verdict FROM verdicts", {}, [&](const sqlite::Row& row) {
-          if (auto verdict = parse_message<wire::Verdict>(row.get_bytes(1))) {
-            verdicts.emplace(row.get_bytes(0), std::move(*verdict));
-          }
-        }));
-    return verdicts;
-  });
-}
-
 SharedResult<void> store_verdict(Job& job, const std::string& link, const wire::Verdict& verdict) {
   return job.get_state().submit_mutation(
       [link, bytes = verdict.SerializeAsString()](sqlite::Database& database) {
@@ -92,70 +55,9 @@ SharedResult<void> store_verdict(Job& job, const std::string& link, const wire::
       });
 }
 
-Task<Result<>> apply_finding(Job& job, Catalog& catalog, const Finding& finding) {
-  const CatalogIndex& index = catalog.get_index();
-  const auto upload = index.find_link(finding.location.link.to_text());
-  if (!upload) co_return {};
-  CO_ASSIGN_OR_RETURN(const wire::Verdict previous, co_await find_verdict(job, index, *upload));
-  if (is_good(finding.verdict) || finding.verdict.result() == "under_replicated") {
-    CO_ASSIGN_OR_RETURN(const bool is_outdated, co_await has_grown(job, finding.location, *upload));
-    if (is_outdated) co_return {};
-  }
-  // The paths of a damaged verdict are those of the latest link, which may have changed meanwhile.
-  const auto merged = merge_finding(index, index.find_link(upload->link()).value_or(*upload).link(),
-                                    previous, finding);
-  if (!merged) co_return {};
-  wire::Verdict verdict = *merged;
-  // The later time decides, also between computers whose clocks differ.
-  const bool is_same = verdict.result() == previous.result() && verdict.path() == previous.path() &&
-                       std::ranges::equal(verdict.damaged_paths(), previous.damaged_paths());
-  verdict.set_unix_time_s(std::max(to_unix_seconds(job.get_loop().get_unix_time()),
-                                   previous.unix_time_s() + (is_same ? 0 : 1)));
-  std::ignore = store_verdict(job, upload->link(), verdict);
-  const bool concerns_damage =
-      verdict.result() == "damaged" || upload->verdict().result() == "damaged";
-  if (!verdict.result().ends_with("safe_to_erase") && !concerns_damage) co_return {};
-  // A new entry would undo a `rename` or `forget` in an unreadable record.
-  CO_RETURN_IF_ERROR(catalog.check_current());
-  bool has_new_link = false;
-  std::optional<wire::CatalogEntry> damaged_entry;
-  const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
-    if (entry.verdict().result() == "damaged" &&
-        entry.verdict().SerializeAsString() != upload->verdict().SerializeAsString()) {
-      damaged_entry = entry;
-      return make_error(ErrorCode::kBusy, "another verification has just found damage");
-    }
-    has_new_link = entry.link() != upload->link() && is_good(verdict);
-    if (has_new_link) {
-      return make_error(ErrorCode::kBusy, "another upload has just added to '{}'", entry.name());
-    }
-    *entry.mutable_verdict() = verdict;
-    return {};
-  };
-  const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
-  if (damaged_entry) {
-    const std::string& link = damaged_entry->link();
-    const wire::Verdict damage = merge_damage(index, link, verdict, damaged_entry->verdict());
-    CO_RETURN_IF_ERROR(co_await store_verdict(job, link, damage).wait_for_result());
-    co_return co_await apply_finding(job, catalog, finding);
-  }
-  // The addition is usually another card, which leaves the verified part as it was.
-  if (result || !has_new_link) co_return result;
-  co_return co_await apply_finding(job, catalog, finding);
-}
-
-Task<> record_finding(Job& job, Catalog& catalog, Finding finding) {
-  const Result<> outcome = co_await run_with_timeout(job.get_loop(), kVerdictRecordTimeout,
-                                                     apply_finding(job, catalog, finding));
-  if (!outcome)
-    job.log_warning("`ls` on other computers will not show this verdict: {}",
-                    outcome.error().message);
-}
-
-}  // namespace
-
+// A project's later link has all content of an earlier one, so it inherits a bad result.
 Task<Result<LocalVerdicts>> read_local_verdicts(Job& job, const CatalogIndex& index) {
-  CO_ASSIGN_OR_RETURN(LocalVerdicts verdicts, co_await read_verdicts(job.get_state()));
+  CO_ASSIGN_OR_RETURN(LocalVerdicts verdicts, co_await read_stored_verdicts(job.get_state()));
   // By the present link. A good verdict is outdated by an addition, but has still replaced all
   // earlier ones, whichever home has made it.
   std::map<std::string, int64_t> good_times_s;
@@ -197,52 +99,248 @@ Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
   co_return upload.verdict();
 }
 
-Task<> record_verdict(Job& job, Catalog& catalog, LinkPath location, std::string result,
-                      uint64_t skipped_count, bool is_sampled,
-                      std::vector<std::string> verified_files) {
+// Replaces the deepest paths by their parents.
+DamagedPaths shorten_paths(const DamagedPaths& paths) {
+  size_t max_depth = 0;
+  for (const std::string& path : paths) max_depth = std::max(max_depth, split_path(path).size());
+  DamagedPaths shortened;
+  for (const std::string& path : paths) {
+    std::vector<std::string> names = split_path(path);
+    names.resize(std::min(names.size(), max_depth - 1));
+    shortened.insert(join_path(names));
+  }
+  return shortened;
+}
+
+// Copies `finding` into `verdict`. As far as the size of a record requires, it names directories
+// instead of their damaged files, and omits intact paths.
+void attach_finding(const wire::Verdict& finding, wire::Verdict& verdict) {
+  verdict.set_finding_id(finding.finding_id());
+  verdict.set_link(finding.link());
+  verdict.set_observed_revision(finding.observed_revision());
+  verdict.clear_intact_paths();
+  const auto is_too_large = [&] { return verdict.ByteSizeLong() > kMaxVerdictSize; };
+  for (DamagedPaths paths(finding.damaged_paths().begin(), finding.damaged_paths().end());;
+       paths = shorten_paths(paths)) {
+    verdict.mutable_damaged_paths()->Assign(paths.begin(), paths.end());
+    if (is_too_large() && verdict.result() == "damaged") verdict.clear_path();
+    if (!is_too_large() || paths.empty() || paths.rbegin()->empty()) break;
+  }
+  for (const std::string& path : finding.intact_paths()) {
+    verdict.add_intact_paths(path);
+    if (is_too_large()) verdict.mutable_intact_paths()->RemoveLast();
+  }
+  if (verdict.result() == "damaged" || !verdict.damaged_paths().empty() ||
+      !verdict.intact_paths().empty()) {
+    return;
+  }
+  verdict.clear_link();
+  verdict.clear_observed_revision();
+}
+
+Task<Result<DamagedPaths>> search_with_timeout(Job& job, AddressPrefixes chunks,
+                                               LinkPath location) {
+  DamageSearch search(job, std::move(chunks));
+  co_return co_await run_with_timeout(job.get_loop(), kSearchTimeout,
+                                      search.search_location(std::move(location)));
+}
+
+// Returns the fields of a verdict that tell other homes which chunks are damaged or intact again.
+Task<wire::Verdict> describe_finding(Job& job, const DamageRecorder& recorder,
+                                     const VerificationResult& verification, bool was_damaged) {
+  const LinkPath& location = verification.location;
+  wire::Verdict finding;
+  finding.set_finding_id(recorder.get_finding_id() != 0 ? recorder.get_finding_id()
+                                                        : generate_finding_id(job));
+  finding.set_link(location.link.to_text());
+  finding.set_observed_revision(verification.observed_revision);
+  // A timeout would make the intact cards of a large project damaged in the other homes.
+  DamageSearch search(job, recorder.list_missing_chunks());
+  for (const std::string& path :
+       (co_await search.search_location(location)).value_or(DamagedPaths{""}))
+    finding.add_damaged_paths(append_path(location.path, path));
+  const AddressPrefixes cleared = recorder.list_cleared_chunks();
+  if (!verification.is_complete || (cleared.empty() && !was_damaged)) co_return finding;
+  if (verification.probed_files.empty()) {
+    finding.add_intact_paths(append_path(location.path, ""));
+    co_return finding;
+  }
+  const DamagedPaths cleared_paths =
+      (co_await search_with_timeout(job, cleared, location)).value_or(DamagedPaths{""});
+  for (const std::string& file : verification.probed_files) {
+    if (std::ranges::any_of(cleared_paths, std::bind_front(is_within_path, file)))
+      finding.add_intact_paths(append_path(location.path, file));
+  }
+  co_return finding;
+}
+
+// Returns whether `previous` stays the verdict of `upload`, although `verdict` is later.
+Task<Result<bool>> keeps_verdict(Job& job, const wire::CatalogEntry& upload,
+                                 const wire::Verdict& previous, const wire::Verdict& verdict,
+                                 const VerificationResult& verification) {
+  if (verdict.result() == "damaged") co_return false;
+  if (previous.result() == "damaged" || upload.verdict().result() == "damaged") {
+    CO_ASSIGN_OR_RETURN(const LinkPath root, LinkPath::from_text(upload.link()));
+    CO_ASSIGN_OR_RETURN(AddressPrefixes chunks, co_await read_damaged_chunks(job));
+    if (co_await search_with_timeout(job, std::move(chunks), root) != DamagedPaths())
+      co_return true;
+  } else if (verification.is_sampled && is_good(verdict) && !previous.result().empty() &&
+             !is_good(previous) &&
+             (verdict.result() != "safe_to_erase" || previous.result() != "not_safe_to_erase")) {
+    co_return true;
+  }
+  if (!is_good(verdict) && verdict.result() != "under_replicated") co_return false;
+  co_return co_await has_grown(job, verification.location, upload);
+}
+
+Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResult& verification,
+                             const wire::Verdict& finding) {
+  const CatalogIndex& index = catalog.get_index();
+  const auto upload = index.find_link(verification.location.link.to_text());
+  if (!upload) co_return {};
+  CO_ASSIGN_OR_RETURN(const wire::Verdict previous, co_await find_verdict(job, index, *upload));
   wire::Verdict verdict;
-  verdict.set_result(result);
-  verdict.set_skipped_count(skipped_count);
-  verdict.set_path(location.path.substr(0, kMaxPathSize));
-  return record_finding(
-      job, catalog,
-      {std::move(location), std::move(verdict), is_sampled, {}, std::move(verified_files)});
+  verdict.set_finding_id(finding.finding_id());
+  verdict.set_result(finding.damaged_paths().empty() ? verification.result : "damaged");
+  verdict.set_skipped_count(verification.skipped_count);
+  verdict.set_path(verification.location.path.substr(0, kMaxPathSize));
+  // The later time decides, also between computers whose clocks differ.
+  const bool is_same = verdict.result() == previous.result() && verdict.path() == previous.path();
+  verdict.set_unix_time_s(std::max(to_unix_seconds(job.get_loop().get_unix_time()),
+                                   previous.unix_time_s() + (is_same ? 0 : 1)));
+  CO_ASSIGN_OR_RETURN(const bool is_kept,
+                      co_await keeps_verdict(job, *upload, previous, verdict, verification));
+  if (!is_kept) std::ignore = store_verdict(job, upload->link(), verdict);
+  if (finding.damaged_paths().empty() && finding.intact_paths().empty() &&
+      (is_kept || !verdict.result().ends_with("safe_to_erase"))) {
+    co_return {};
+  }
+  // A new entry would undo a `rename` or `forget` in an unreadable record.
+  CO_RETURN_IF_ERROR(catalog.check_current());
+  bool has_changed = false;
+  const auto set_verdict = [&](wire::CatalogEntry& entry) -> Result<> {
+    has_changed = is_good(verdict) && !is_kept &&
+                  (entry.link() != upload->link() || (entry.verdict().result() == "damaged" &&
+                                                      upload->verdict().result() != "damaged"));
+    if (has_changed)
+      return make_error(ErrorCode::kBusy, "another command has just changed '{}'", entry.name());
+    if (!is_kept) *entry.mutable_verdict() = verdict;
+    if (!entry.has_verdict()) {
+      *entry.mutable_verdict() = verdict;
+      entry.mutable_verdict()->set_result("not_checked");
+    }
+    attach_finding(finding, *entry.mutable_verdict());
+    return {};
+  };
+  const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
+  // The change is usually another card, which leaves the verified part as it was.
+  if (result || !has_changed) co_return result;
+  CO_RETURN_IF_ERROR(co_await import_findings(job, index));
+  co_return co_await write_verdict(job, catalog, verification, finding);
 }
 
-Task<> record_damage(Job& job, Catalog& catalog, LinkPath location,
-                     std::vector<std::string> paths) {
-  return record_finding(job, catalog, {std::move(location), {}, false, std::move(paths)});
+// `is_resolved` tells how far a cancelled call has come.
+Task<Result<>> resolve_damage(Job& job, const CatalogIndex& index,
+                              std::span<wire::CatalogEntry> uploads,
+                              std::vector<bool>& is_resolved) {
+  CO_ASSIGN_OR_RETURN(AddressPrefixes chunks, co_await load_damaged_chunks(job, index));
+  CO_ASSIGN_OR_RETURN(const int64_t unix_time_s, co_await read_damage_unix_time(job));
+  DamageSearch search(job, std::move(chunks));
+  for (size_t upload_index = 0; upload_index < uploads.size(); ++upload_index) {
+    wire::CatalogEntry& upload = uploads[upload_index];
+    const Result<LinkPath> root = LinkPath::from_text(upload.link());
+    if (!root) continue;
+    const Result<DamagedPaths> paths = co_await search.search_location(*root);
+    if (!paths) continue;
+    is_resolved[upload_index] = true;
+    const bool was_damaged = upload.verdict().result() == "damaged";
+    if (paths->empty()) {
+      if (was_damaged) upload.clear_verdict();
+      continue;
+    }
+    wire::Verdict verdict;
+    verdict.set_result("damaged");
+    verdict.set_unix_time_s(was_damaged ? upload.verdict().unix_time_s() : unix_time_s);
+    verdict.set_path(
+        std::accumulate(paths->begin(), paths->end(), *paths->begin(), find_common_path));
+    *upload.mutable_verdict() = verdict;
+  }
+  co_return {};
 }
 
-Task<> record_probe_verdict(Job& job, Catalog& catalog, LinkPath location, const TreeProbe& probe) {
-  const ChunkCounts& chunks = probe.chunks;
-  if (chunks.is_damaged())
-    return record_damage(job, catalog, std::move(location), probe.list_damaged_paths());
-  return record_verdict(job, catalog, std::move(location), std::string(chunks.get_result()), 0,
-                        chunks.checked_count < chunks.chunk_count);
+}  // namespace
+
+Task<Result<LocalVerdicts>> read_stored_verdicts(StateDatabase& state) {
+  return state.run_query([](sqlite::Database& database) -> Result<LocalVerdicts> {
+    LocalVerdicts verdicts;
+    RETURN_IF_ERROR(database.for_each_row(
+        "SELECT link, verdict FROM verdicts", {}, [&](const sqlite::Row& row) {
+          if (auto verdict = parse_message<wire::Verdict>(row.get_bytes(1))) {
+            verdicts.emplace(row.get_bytes(0), std::move(*verdict));
+          }
+        }));
+    return verdicts;
+  });
 }
 
-Task<> synchronize_probe_verdict(Job& job, Catalog* catalog, LinkPath location,
-                                 const TreeProbe& probe) {
-  if (catalog == nullptr) co_return;
+Task<int64_t> prepare_verification(Job& job, const Catalog& catalog,
+                                   std::optional<Duration> timeout) {
+  const auto revision = static_cast<int64_t>(catalog.get_index().get_last_revision());
+  Task<Result<>> import = import_findings(job, catalog.get_index());
+  // A finding that is not imported now stays in force, which is safe.
+  if (timeout) import = run_with_timeout(job.get_loop(), *timeout, std::move(import));
+  std::ignore = co_await std::move(import);
+  co_return revision;
+}
+
+Task<std::optional<int64_t>> synchronize_for_verification(Job& job, Catalog* catalog) {
+  if (catalog == nullptr) co_return std::nullopt;
   const Result<CatalogStatus> status = co_await catalog->synchronize_for_listing(job);
-  if (status) co_return co_await record_probe_verdict(job, *catalog, std::move(location), probe);
+  if (status) co_return co_await prepare_verification(job, *catalog);
   job.log_warning("`ls` will not show this verdict: {}", status.error().message);
+  co_return std::nullopt;
 }
 
-Task<Result<>> restore_damage(Job& job, const CatalogIndex& index, std::string present_link,
-                              wire::CatalogEntry& undo_entry) {
-  const std::vector<wire::CatalogEntry> edits = list_edits(index, present_link, "");
-  const auto restored = edits.empty() ? std::nullopt : index.find_entry(edits[0].replaced_link());
-  const auto present = index.find_entry(present_link);
-  if (!restored || !present) co_return {};
-  CO_ASSIGN_OR_RETURN(const wire::Verdict damage, co_await find_verdict(job, index, *restored));
-  if (damage.result() != "damaged") co_return {};
-  CO_ASSIGN_OR_RETURN(const wire::Verdict latest, co_await find_verdict(job, index, *present));
-  // The readers of either verdict follow the undo from its own link.
-  wire::Verdict& verdict = *undo_entry.mutable_verdict() =
-      latest.result() == "damaged" ? merge_damage(index, present_link, latest, damage) : damage;
-  verdict.set_unix_time_s(std::max(latest.unix_time_s(), damage.unix_time_s()) + 1);
+Task<> record_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder,
+                      VerificationResult verification) {
+  if (const Result<> stored = co_await recorder.wait_for_commit(); !stored)
+    job.log_warning("the home cannot store which chunks are damaged: {}", stored.error().message);
+  const auto upload = catalog.get_index().find_link(verification.location.link.to_text());
+  if (!upload) co_return;
+  const wire::Verdict finding = co_await describe_finding(job, recorder, verification,
+                                                          upload->verdict().result() == "damaged");
+  const Result<> outcome = co_await run_with_timeout(
+      job.get_loop(), kVerdictRecordTimeout, write_verdict(job, catalog, verification, finding));
+  if (!outcome)
+    job.log_warning("`ls` on other computers will not show this verdict: {}",
+                    outcome.error().message);
+}
+
+Task<> record_probe_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder,
+                            LinkPath location, int64_t observed_revision,
+                            const Result<TreeProbe>& probe) {
+  if (!probe && recorder.list_missing_chunks().empty()) co_return;
+  const bool is_complete = probe && probe->chunks.checked_count == probe->chunks.chunk_count;
+  co_await record_verdict(job, catalog, recorder,
+                          {.location = std::move(location),
+                           .result = std::string(probe ? probe->chunks.get_result() : "damaged"),
+                           .observed_revision = observed_revision,
+                           .is_complete = is_complete,
+                           .is_sampled = !is_complete});
+}
+
+Task<Result<>> resolve_verdicts(Job& job, const CatalogIndex& index,
+                                std::span<wire::CatalogEntry> uploads) {
+  CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_local_verdicts(job, index));
+  for (wire::CatalogEntry& upload : uploads) apply_local_verdict(verdicts, upload);
+  std::vector<bool> is_resolved(uploads.size());
+  std::ignore = co_await run_with_timeout(job.get_loop(), kSearchTimeout,
+                                          resolve_damage(job, index, uploads, is_resolved));
+  for (size_t upload_index = 0; upload_index < uploads.size(); ++upload_index) {
+    wire::CatalogEntry& upload = uploads[upload_index];
+    if (!is_resolved[upload_index] && upload.has_verdict() && !is_bad(upload.verdict()))
+      upload.mutable_verdict()->set_result("not_checked");
+  }
   co_return {};
 }
 
@@ -250,7 +348,7 @@ Task<Result<bool>> may_lack_chunks(Job& job, const CatalogIndex& index, std::str
   const auto upload = index.find_link(link);
   if (!upload) co_return false;
   CO_ASSIGN_OR_RETURN(const wire::Verdict verdict, co_await find_verdict(job, index, *upload));
-  co_return verdict.result() == "damaged" || verdict.result() == "not_safe_to_erase";
+  co_return is_bad(verdict);
 }
 
 }  // namespace larkspur

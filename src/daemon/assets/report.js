@@ -19,9 +19,10 @@ function createRow(job) {
     createTextCell(badge, explanation, ...job.omissions, ...[job.error?.message, ...job.warnings].map(formatMessage)));
 }
 
-// A card that was added several times counts once, with its best job and the cost of all.
+// A card that was added several times counts once, with its best job and the cost of all. Known
+// damage outranks a job that has verified nothing.
 function mergeRepeatedCards(jobs) {
-  const getRank = (job) => 2 * job.has_verdict + (job.state === "saved");
+  const getRank = (job) => 4 * job.has_verdict + 2 * job.is_damaged + (job.state === "saved");
   const cards = new Map();
   for (const job of jobs) {
     const key = job.card_id ?? job.job_id;

@@ -14,7 +14,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_damage_reaches_other_card_with_the_clip(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))

@@ -14,7 +14,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_forget_of_grown_project_keeps_shared_damage(stack, directory):
     client = start_devnet(stack, directory).client
     card = write_camera_card(directory / "A", "a.mov", 4 * MIB)

@@ -13,7 +13,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_removed_damage_spares_card_with_its_name(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))

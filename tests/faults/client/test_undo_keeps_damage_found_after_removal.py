@@ -14,7 +14,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_undo_keeps_damage_found_after_removal(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))

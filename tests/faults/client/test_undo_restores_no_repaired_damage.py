@@ -13,7 +13,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_undo_restores_no_repaired_damage(stack, directory):
     client = start_devnet(stack, directory).client
     stack.enter_context(run_client_daemon(client))
