@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "rpc/network_file_exchange.hpp"
+
 namespace larkspur::ledger {
 
 namespace {
@@ -29,7 +31,7 @@ NetworkConfig add_ledger_member(NetworkConfig network, const char* name, const J
 ForcedSet ForcedSet::from_network(const NetworkConfig& network) {
   const Json member = Json::parse(network.to_json())["ledger"]["forced_log"];
   if (member.is_null()) return {};
-  ForcedSet set{member.at("term")};
+  ForcedSet set{get_forced_log_term(network)};
   for (const Json& address : member.at("replicas"))
     set.replicas.push_back(HostPort::from_text(address.get<std::string>()).value());
   return set;

@@ -6,7 +6,7 @@
 namespace larkspur::ledger {
 
 // The last `replica force`, as the member ledger.forced_log of the signed network file states it.
-// Nodes and clients pass that member on unread.
+// Nodes and clients read only its term.
 struct ForcedSet {
   ledger_log::Term term = 0;  // 0 if the file states none.
   std::vector<HostPort> replicas{};

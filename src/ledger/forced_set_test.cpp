@@ -4,6 +4,7 @@
 #include "rpc/forwarding_transport.hpp"
 #include "rpc/inspection_rpc.hpp"
 #include "rpc/ledger_command.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger {
 namespace {
@@ -134,6 +135,20 @@ TEST_F(ForcedSetTest, OlderBackupTakesNoPaymentBeforeItsFirstCensus) {
     ASSERT_FALSE(response && response->results(0).has_proof()) << attempt;
     world.run_for(attempt * 10ms);
   }
+}
+
+TEST_F(ForcedSetTest, OlderBackupTakesNoPaymentAmongUninformedNodes) {
+  set_online(successors, false);
+  // The nodes on this side of the partition have missed the force.
+  world.get_config() = first_network;
+  nodes.clear();
+  for (size_t index = 0; index < 5; ++index) nodes.push_back(hosts[index].identity);
+  serve_with_first_network_file(backup);
+  for (size_t index = 3; index < hosts.size(); ++index) hosts[index].kill_node();
+  world.run_for(5min);
+  const auto response = call(payer, make_batch(1, {100, 100, 100}));
+  ASSERT_TRUE(response || response.error().code == ErrorCode::kUnavailable);
+  EXPECT_KNOWN_BUG(!response || !response->results(0).has_proof());
 }
 
 TEST_F(ForcedSetTest, WaiverOfDepositFinishesNoRestore) {

@@ -32,7 +32,7 @@ namespace {
 std::function<ledger_log::Term()> make_forced_term_reader(const NetworkConfig& network) {
   return [&network, sequence = uint64_t{0}, term = ledger_log::Term{0}]() mutable {
     if (std::exchange(sequence, network.sequence) != network.sequence)
-      term = ledger::ForcedSet::from_network(network).term;
+      term = get_forced_log_term(network);
     return term;
   };
 }

@@ -145,17 +145,18 @@ Task<Result<wire::PublishNetworkResponse>> NetworkPublisher::publish_network(
 
 Task<Result<>> NetworkPublisher::publish_forced_set() {
   const ledger_log::WriterStatus log = context_.log.get_writer().get_status();
+  ForcedSet set{log.forced_term};
+  for (const ledger_log::ReplicaStatus& member : log.replicas)
+    set.replicas.push_back(member.replica.address);
+  if (const auto& file = files_.get_displaced_file(); file && get_forced_log_term(*file) > set.term)
+    set = ForcedSet::from_network(*file);
   const auto is_published = [&] {
-    return log.forced_term == 0 ||
-           log.forced_term <= ForcedSet::from_network(context_.network).term;
+    return set.term == 0 || set.term <= get_forced_log_term(context_.network);
   };
   if (is_published()) co_return {};
   CO_RETURN_IF_ERROR(co_await fetch_newest_file(wire::PublishNetworkRequest()));
   CO_RETURN_IF_ERROR(co_await synchronize_with_database());
   if (is_published()) co_return {};
-  ForcedSet set{log.forced_term};
-  for (const ledger_log::ReplicaStatus& member : log.replicas)
-    set.replicas.push_back(member.replica.address);
   CO_RETURN_IF_ERROR(
       co_await publish_successor(context_.network, set.add_to_network(context_.network)));
   census_.request_run();

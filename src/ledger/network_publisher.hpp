@@ -20,7 +20,8 @@ class NetworkPublisher {
   // Like ReplicatedDatabase::wait_until_recovered, but also adopts the network file of the replayed
   // log.
   Task<Result<ledger_log::Term>> wait_until_current();
-  // Publishes a file that names the log's last forced set, unless the current one does.
+  // Publishes a file that names the last forced set, of the log or of a displaced file, unless the
+  // current one does.
   Task<Result<>> publish_forced_set();
   // Publishes a file that states the number of `payout`, unless this process just has. The current
   // file may have that number from a discarded payout, so only a new file tells other copies.

@@ -185,6 +185,10 @@ Task<Result<wire::RecoverPaymentsResponse>> PaymentRecovery::recover_payments(
   }
   CO_RETURN_IF_ERROR(co_await context_.write_database(
       accounting::replace_scan_state, NodeScanState::kScanned, NodeScanState::kReported));
+  CO_ASSIGN_OR_RETURN(const int64_t recovery_unix_time_s,
+                      co_await context_.read_database(accounting::find_incomplete_recovery,
+                                                      context_.get_parameters().get_majority()));
+  totals_.set_blocks_names(recovery_unix_time_s != 0);
   totals_.set_scanned_node_count(node_count - failed_count);
   totals_.set_failed_node_count(failed_count);
   co_return std::exchange(totals_, {});

@@ -93,6 +93,8 @@ Task<Result<>> PayoutService::publish_to_nodes(wire::Payout payout, bool ignores
   if (!ignores_absent_nodes) CO_RETURN_IF_ERROR(poll);
   CO_RETURN_IF_ERROR(co_await publisher_.publish_payout(payout));
   poll = co_await node_poll_.poll_majority();
+  // A force since the first poll ends this database's term, so the payout is never confirmed.
+  CO_RETURN_IF_ERROR(co_await publisher_.publish_forced_set());
   co_return ignores_absent_nodes ? Result<>() : poll;
 }
 

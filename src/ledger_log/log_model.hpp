@@ -270,8 +270,6 @@ class LogModel {
     if (!processes_[index] || forced_term_ > 0) start_process(index);
     processes_[index]->clients.cancel_all();
     world_.run_for(40s);
-    // Severe faults leave several diverged logs, whose comparison takes up to 200 round trips.
-    if (has_severe_faults_ && get_host(index).link.latency > 100ms) world_.run_for(40s);
     auto last = world_.run_task(processes_[index]->commit_entry("last"));
     // Every copy of a forced log may have been erased.
     if (!last && last.error().message.contains("`replica force` has replaced")) {

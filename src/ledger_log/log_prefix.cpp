@@ -1,5 +1,6 @@
 #include "ledger_log/log_prefix.hpp"
 
+#include "core/async.hpp"
 #include "ledger_log/log_rpc.hpp"
 
 namespace larkspur::ledger_log {
@@ -40,18 +41,34 @@ Result<bool> has_position(LogTable& table, const LogPosition& position) {
   return entry.get_position() == position;
 }
 
-// An exponential search from the end, since logs differ in a short suffix.
-Task<Result<Index>> find_common_index(PrefixReader first, PrefixReader second, Index max_index) {
+// An exponential search from the end, since logs differ in a short suffix. It probes several
+// indexes per round trip, because no request is served during an election's comparisons.
+Task<Result<Index>> find_common_index(EventLoop& loop, PrefixReader first, PrefixReader second,
+                                      Index max_index) {
+  constexpr Index kMaxProbeCount = 8;
   Index common_index = 0;
   Index different_index = max_index + 1;
-  Index step = 1;
-  while (different_index - common_index > 1) {
-    step = std::min(step, (different_index - common_index) / 2);
-    const Index index = different_index - step;
-    CO_ASSIGN_OR_RETURN(const wire::LogPrefix first_prefix, co_await first(index));
-    CO_ASSIGN_OR_RETURN(const wire::LogPrefix second_prefix, co_await second(index));
-    (is_same_prefix(first_prefix, second_prefix) ? common_index : different_index) = index;
-    step *= 2;
+  // Usually one log continues the other, which the first probe shows.
+  Index probe_count = 1;
+  for (Index step = 1; different_index - common_index > 1; probe_count = kMaxProbeCount) {
+    const Index distance = different_index - common_index;
+    probe_count = std::min(probe_count, distance - 1);
+    step = std::min(step, distance / (probe_count + 1));
+    std::vector<Task<Result<wire::LogPrefix>>> reads;
+    for (Index number = 1; number <= probe_count; ++number) {
+      reads.push_back(first(different_index - number * step));
+      reads.push_back(second(different_index - number * step));
+    }
+    const auto prefixes = co_await gather(loop, std::move(reads));
+    for (const auto& prefix : prefixes) CO_RETURN_IF_ERROR(prefix);
+    for (size_t index = 0; index < prefixes.size(); index += 2) {
+      if (is_same_prefix(*prefixes[index], *prefixes[index + 1])) {
+        common_index = different_index - step;
+        break;
+      }
+      different_index -= step;
+    }
+    step *= probe_count;
   }
   co_return common_index;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/event_loop.hpp"
 #include "ledger_log/log_store.hpp"
 #include "wire/ledger_log.pb.h"
 
@@ -17,7 +18,8 @@ Result<bool> has_position(LogTable& table, const LogPosition& position);
 using PrefixReader = std::function<Task<Result<wire::LogPrefix>>(Index)>;
 
 // Returns the length of the longest common prefix of two logs that both reach `max_index`.
-Task<Result<Index>> find_common_index(PrefixReader first, PrefixReader second, Index max_index);
+Task<Result<Index>> find_common_index(EventLoop& loop, PrefixReader first, PrefixReader second,
+                                      Index max_index);
 
 // Removes up to `max_count` entries that have expired, by both `unix_time_s` and the last entry's
 // time. One wrong clock therefore removes nothing, and the last entry always stays.

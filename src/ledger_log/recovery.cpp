@@ -197,9 +197,10 @@ Result<Vote> Vote::from_response(const EntryCodec& codec, Replica replica,
 
 Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
                                    const LogCopy& second) {
-  return find_common_index([&](Index index) { return fetch_prefix(context, first, index); },
-                           [&](Index index) { return fetch_prefix(context, second, index); },
-                           std::min(first.log.last.index, second.log.last.index));
+  return find_common_index(
+      context.loop, [&](Index index) { return fetch_prefix(context, first, index); },
+      [&](Index index) { return fetch_prefix(context, second, index); },
+      std::min(first.log.last.index, second.log.last.index));
 }
 
 std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogSummary& outbox,

@@ -278,7 +278,7 @@ Task<Result<wire::LogPrefix>> TermReplicator::find_common_prefix(Replica replica
   Index index = std::min(state.last_index(), cache_.back().index);
   if (state.last_term() != term_) {
     CO_ASSIGN_OR_RETURN(
-        index, co_await find_common_index(context_.make_outbox_prefix_reader(),
+        index, co_await find_common_index(context_.loop, context_.make_outbox_prefix_reader(),
                                           context_.client.make_prefix_reader(replica), index));
     if (!control_.is_forced && has_replica(control_.replicas, replica.key))
       CO_RETURN_IF_ERROR(co_await detect_undone_restore(replica, state, index));

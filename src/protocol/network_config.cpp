@@ -184,9 +184,11 @@ Result<> verify_publication(const Json& document, const SignatureScheme& scheme,
   return {};
 }
 
-// With a `predecessor`, `text` must be an update of it. Nothing of a refused text is logged.
+using ConfigCheck = std::function<Result<>(const NetworkConfig&)>;
+
+// The content must pass `check`, if there is one. Nothing of a refused text is logged.
 Result<NetworkConfig> parse_network_file(std::string_view text, const SignatureScheme& scheme,
-                                         const NetworkConfig* predecessor) {
+                                         const ConfigCheck& check) {
   ASSIGN_OR_RETURN(const Json document, parse_document(text));
   const Json version = get_member(document, "format_version");
   if (version != 1 && version != 2 && version != kFormatVersion) {
@@ -218,10 +220,22 @@ Result<NetworkConfig> parse_network_file(std::string_view text, const SignatureS
     warnings.push_back(result.error().message);
   }
   RETURN_IF_ERROR(config.parameters.validate());
-  if (predecessor != nullptr) RETURN_IF_ERROR(predecessor->check_update(config));
+  if (check) RETURN_IF_ERROR(check(config));
   for (const std::string& warning : warnings)
     spdlog::warn("network file: {}, and is ignored", warning);
   return config;
+}
+
+Result<NetworkConfig> parse_untrusted_file(std::string_view text, const SignatureScheme& scheme,
+                                           const ConfigCheck& check) {
+  if (text.size() <= kMaxUpdateSize) return parse_network_file(text, scheme, check);
+  return make_config_error("the network file has {} bytes, the limit is {}", text.size(),
+                           kMaxUpdateSize);
+}
+
+Result<> check_same_network(const NetworkConfig& first, const NetworkConfig& second) {
+  if (first.id == second.id && first.ledger_key == second.ledger_key) return {};
+  return make_config_error("the network file has another network id or ledger key");
 }
 
 }  // namespace
@@ -361,9 +375,7 @@ std::string NetworkConfig::sign_successor(const SignatureScheme& scheme,
 }
 
 Result<> NetworkConfig::check_update(const NetworkConfig& other) const {
-  if (other.id != id || other.ledger_key != ledger_key) {
-    return make_config_error("the network file has another network id or ledger key");
-  }
+  RETURN_IF_ERROR(check_same_network(*this, other));
   if (other.sequence > sequence) return parameters.check_successor(other.parameters);
   return make_config_error("network file number {} is not newer than number {}, which is in use",
                            other.sequence, sequence);
@@ -371,9 +383,15 @@ Result<> NetworkConfig::check_update(const NetworkConfig& other) const {
 
 Result<NetworkConfig> NetworkConfig::verify_update(std::string_view text,
                                                    const SignatureScheme& scheme) const {
-  if (text.size() <= kMaxUpdateSize) return parse_network_file(text, scheme, this);
-  return make_config_error("the network file has {} bytes, the limit is {}", text.size(),
-                           kMaxUpdateSize);
+  return parse_untrusted_file(text, scheme, std::bind_front(&NetworkConfig::check_update, this));
+}
+
+Result<NetworkConfig> NetworkConfig::verify_file(std::string_view text,
+                                                 const SignatureScheme& scheme) const {
+  return parse_untrusted_file(text, scheme, [this](const NetworkConfig& other) -> Result<> {
+    if (other.signed_json.empty()) return make_config_error("the network file has no signature");
+    return check_same_network(*this, other);
+  });
 }
 
 }  // namespace larkspur

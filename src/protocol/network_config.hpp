@@ -93,6 +93,8 @@ struct NetworkConfig {
   Result<> check_update(const NetworkConfig& other) const;
   // Parses `text` from an untrusted peer. Fails as check_update does, or if it is too large.
   Result<NetworkConfig> verify_update(std::string_view text, const SignatureScheme& scheme) const;
+  // The same for a published file of this network with any sequence number.
+  Result<NetworkConfig> verify_file(std::string_view text, const SignatureScheme& scheme) const;
 
   bool operator==(const NetworkConfig&) const = default;
 };

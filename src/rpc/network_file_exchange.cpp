@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "core/hedge.hpp"
 #include "core/task_scope.hpp"
 
@@ -13,26 +15,34 @@ constexpr Duration kHedgeDelay = 1s;
 
 }  // namespace
 
+uint64_t get_forced_log_term(const NetworkConfig& network) {
+  const auto term = nlohmann::json::parse(network.to_json())["ledger"]["forced_log"]["term"];
+  return term.is_number_unsigned() ? term.get<uint64_t>() : 0;
+}
+
 Result<> NetworkFileExchange::adopt_file(std::string_view text) {
   ASSIGN_OR_RETURN(const NetworkConfig update,
                    context_.network.verify_update(text, context_.signatures));
   if (!on_update_) return {};
   spdlog::info("adopting network file number {}", update.sequence);
+  NetworkConfig previous = context_.network;
   on_update_(update);
+  if (displaced_file_ && get_forced_log_term(*displaced_file_) <= get_forced_log_term(update))
+    displaced_file_.reset();
+  retain_if_displaced(std::move(previous));
   return {};
 }
 
 Task<Result<>> NetworkFileExchange::exchange_with_node(Destination destination) {
   CO_ASSIGN_OR_RETURN(const auto reply, co_await call_rpc(context_.transport, destination,
                                                           make_request(), {.timeout = kTimeout}));
-  if (reply.body.sequence() >= context_.network.sequence) {
-    co_return adopt_if_newer(reply.body.sequence(), reply.body.file());
-  }
+  if (reply.body.sequence() >= context_.network.sequence) co_return process_response(reply.body);
   auto request = make_request();
   request.set_file(context_.network.signed_json);
-  CO_RETURN_IF_ERROR(
-      co_await call_rpc(context_.transport, destination, request, {.timeout = kTimeout}));
-  co_return {};
+  // The node may have got another file between the two requests.
+  CO_ASSIGN_OR_RETURN(const auto second_reply, co_await call_rpc(context_.transport, destination,
+                                                                 request, {.timeout = kTimeout}));
+  co_return process_response(second_reply.body);
 }
 
 Task<> NetworkFileExchange::fetch_update(LedgerClient& ledger) {
@@ -72,6 +82,7 @@ Task<Result<wire::ExchangeNetworkFileResponse>> NetworkFileExchange::answer_exch
   wire::ExchangeNetworkFileResponse response;
   response.set_sequence(context_.network.sequence);
   if (request.sequence() < response.sequence()) response.set_file(context_.network.signed_json);
+  if (displaced_file_) response.set_displaced_file(displaced_file_->signed_json);
   co_return response;
 }
 
@@ -84,6 +95,20 @@ wire::ExchangeNetworkFileRequest NetworkFileExchange::make_request() const {
 Result<> NetworkFileExchange::adopt_if_newer(uint64_t sequence, std::string_view text) {
   has_answer_ = true;
   return sequence > context_.network.sequence ? adopt_file(text) : Result<>();
+}
+
+Result<> NetworkFileExchange::process_response(const wire::ExchangeNetworkFileResponse& response) {
+  RETURN_IF_ERROR(adopt_if_newer(response.sequence(), response.file()));
+  if (response.displaced_file().empty()) return {};
+  ASSIGN_OR_RETURN(NetworkConfig file,
+                   context_.network.verify_file(response.displaced_file(), context_.signatures));
+  retain_if_displaced(std::move(file));
+  return {};
+}
+
+void NetworkFileExchange::retain_if_displaced(NetworkConfig file) {
+  if (get_forced_log_term(file) > get_forced_log_term(displaced_file_.value_or(context_.network)))
+    displaced_file_ = std::move(file);
 }
 
 }  // namespace larkspur

@@ -7,3 +7,6 @@
 **Fix.** The command then counts from the last contact. Alerts still need a recorded failure.
 
 **Test.** `test_nodes_lists_absence_of_all_nodes`.
+
+**Second fix.** Once one node returned, the census recorded a failure for the others, and their absence counted anew. A census without an answer now stores the start of each absence in a column of its own, which only this command reads.
+The failure time could not be moved instead: the check for a withheld manifest takes it as proof that the node was off. The column makes format version 7. Test: `test_returned_node_keeps_absence_of_others`.

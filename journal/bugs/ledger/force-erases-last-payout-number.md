@@ -14,7 +14,6 @@ just adopted, and the repetition of an unfinished payout on a restored database 
 
 **Rejected.** Publishing a force only after a poll of a majority. It delays the fence, and `--ignore-absent-nodes` would still erase the number.
 
-**Cost.** A third poll per payout. A payout's file can now replace that of a force, so it follows a poll directly. Two copies on different replica sets
-could both pay if a force, its `reconcile` and its first poll all fall between the other copy's poll and its publication, which are one transaction apart.
+**Cost.** A third poll per payout. A payout's file can now replace that of a force, so it follows a poll directly. That left [a race](payout-outlasts-force.md).
 
 **Tests.** `test_force_keeps_last_payout_number`, `test_nodes_remember_payout_of_release_0_4`.

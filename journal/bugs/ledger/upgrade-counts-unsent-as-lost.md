@@ -19,3 +19,6 @@ until a census sees a copy. `status` counts the rest apart, and `at-risk` warns 
 both releases use 32 random bytes as the batch id, and the conversion wrote no time. So the conversion from version 2 marks both as undetermined, up to the first
 payment that 0.2.0 has left unconfirmed. An earlier loss then moves from `at_risk_share` to `undetermined_chunk_count`. A database that 0.3.0 or 0.4.0 has converted again stays as it is:
 marking all its payments would put billions of rows into one entry of the log.
+
+**Failed attempt.** A client of 0.2.0 sends a tag with each payment, so the conversion was changed to mark only payments without one. With the real programs, all 7 lost chunks were still undetermined:
+that ledger stores a tag only for the rare other variants. Nothing else in its rows dates the first conversion. Both cases are expected failures: `test_upgrade_keeps_losses_of_release_0_2`, and `test_upgrade_counts_no_unsent_chunk_as_lost[by_0_2_and_0_3]`.

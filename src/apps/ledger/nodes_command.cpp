@@ -21,8 +21,10 @@ struct NodesOptions {
 
 // A census that reaches no node records no failure, so that the ledger's own outage alerts nobody.
 bool is_unreached_since(wire::NodeSummary node, int64_t unix_time_s) {
-  if (node.state() == "offline" && node.failure_unix_time_s() == 0)
-    node.set_failure_unix_time_s(node.last_seen_unix_time_s());
+  const int64_t failure_time = node.failure_unix_time_s();
+  const int64_t outage_time = node.outage_unix_time_s();
+  if (outage_time != 0 && (failure_time == 0 || outage_time < failure_time))
+    node.set_failure_unix_time_s(outage_time);
   return ledger::is_absent_since(node, unix_time_s);
 }
 

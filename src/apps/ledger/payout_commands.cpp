@@ -233,6 +233,12 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
     scan_request.set_ignores_absent_nodes(options.ignores_absent_nodes);
     ASSIGN_OR_RETURN(scan, client->call_long_running(scan_request));
   }
+  if (scan.blocks_names()) {
+    spdlog::warn(
+        "the absent nodes may have the only copies of catalog records, so names and `put` fail for "
+        "every account, also a new one. Start those nodes, or revoke all of them; until then, an "
+        "account with a balance can run `larkspur repair --all --accept-lost-records`");
+  }
   int64_t imported_amount = 0;
   for (const PayoutFile& file : files) {
     ASSIGN_OR_RETURN(const int64_t amount, import_payout(*client, file));

@@ -93,13 +93,17 @@ Result<> waive_unscanned_nodes(Connection& connection, const std::set<NodeId>& l
 Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t receipt_count) {
   ASSIGN_OR_RETURN(const ScanState state, get_scan_state(connection));
   if (state.recovery_unix_time_s == 0) return 0;
+  // A revocation shows nothing about a node's records, and any of the others can return with them.
   constexpr std::string_view kQuery = R"(
-    SELECT COUNT(CASE WHEN is_reconciled = $1 THEN 1 END), COUNT(*) FROM nodes
-    WHERE (is_reconciled = $1 OR was_online = 1) AND NOT EXISTS (
-      SELECT 1 FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0))";
+    SELECT COUNT(CASE WHEN is_reconciled = $1 THEN 1 END), COUNT(*),
+           COUNT(CASE WHEN is_reconciled = $1 AND NOT EXISTS (
+             SELECT 1 FROM sanctions WHERE sanctions.node_id = nodes.node_id AND kind = 0) THEN 1 END)
+    FROM nodes WHERE is_reconciled = $1 OR was_online = 1)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery, {NodeScanState::kWaived}));
   const int64_t waived_count = rows.at(0)[0].get_integer();
-  return waived_count >= receipt_count && 10 * waived_count > rows.at(0)[1].get_integer()
+  const bool may_any_return = rows.at(0)[2].get_integer() > 0;
+  return may_any_return && waived_count >= receipt_count &&
+                 10 * waived_count > rows.at(0)[1].get_integer()
              ? state.recovery_unix_time_s
              : 0;
 }

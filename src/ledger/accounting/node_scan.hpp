@@ -32,8 +32,8 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
                              int64_t receipt_count);
 // In the state kRestored, marks the unscanned nodes that check_scan_coverage expects as kWaived.
 Result<> waive_unscanned_nodes(Connection& connection, const std::set<NodeId>& listed_ids);
-// Returns ScanState::recovery_unix_time_s while the kWaived nodes that are not revoked are at least
-// `receipt_count` and exceed a tenth, and otherwise 0.
+// Returns ScanState::recovery_unix_time_s while the kWaived nodes are at least
+// `receipt_count`, exceed a tenth and are not all revoked, and otherwise 0.
 Result<int64_t> find_incomplete_recovery(Connection& connection, int64_t receipt_count);
 Result<> mark_payments_recovered(Connection& connection, int64_t restore_count,
                                  int64_t unix_time_s);

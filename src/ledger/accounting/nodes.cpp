@@ -79,7 +79,7 @@ Result<wire::ListNodesResponse> select_summaries(Connection& connection,
                SELECT 1 FROM node_alerts
                WHERE node_alerts.node_id = nodes.node_id AND kind = 0 AND is_open = 1)),
              failure_unix_time_s),
-           has_departed
+           has_departed, outage_unix_time_s
     FROM nodes LEFT JOIN earnings USING (node_id) LEFT JOIN node_contacts USING (node_id)
     WHERE node_id {} $1 ORDER BY node_id LIMIT $2)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(fmt::format(kQuery, comparison),
@@ -104,8 +104,19 @@ Result<wire::ListNodesResponse> select_summaries(Connection& connection,
     item.set_contact(row[12].get_text());
     item.set_failure_unix_time_s(row[13].get_integer());
     item.set_has_departed(row[14].get_integer() != 0);
+    item.set_outage_unix_time_s(row[15].get_integer());
   }
   return response;
+}
+
+// The ledger itself may be cut off, so this records no failure, on which alerts and quorums depend.
+Result<> record_outage(Connection& connection) {
+  return connection.execute(R"(
+    UPDATE nodes SET outage_unix_time_s = (
+      SELECT MAX(unix_time_s) FROM (
+        SELECT observation_unix_time_s AS unix_time_s FROM log_state
+        UNION ALL SELECT last_seen_unix_time_s UNION ALL SELECT failure_unix_time_s) AS times)
+    WHERE outage_unix_time_s = 0 AND last_seen_unix_time_s > 0)");
 }
 
 }  // namespace
@@ -248,6 +259,12 @@ Result<> restart_observation(Connection& connection, int64_t unix_time_s) {
   return connection.execute("UPDATE log_state SET observation_unix_time_s = $1", {unix_time_s});
 }
 
+Result<> discard_observations(Connection& connection, int64_t unix_time_s) {
+  RETURN_IF_ERROR(restart_observation(connection, unix_time_s));
+  return connection.execute(
+      "UPDATE nodes SET outage_unix_time_s = 0 WHERE outage_unix_time_s <> 0");
+}
+
 Result<> record_observations(Connection& connection, std::span<const NodeObservation> observations,
                              int64_t unix_time_s) {
   std::vector<sql::Row> rows;
@@ -255,7 +272,7 @@ Result<> record_observations(Connection& connection, std::span<const NodeObserva
     rows.push_back({id, state, version, unix_time_s, is_syncing});
   RETURN_IF_ERROR(
       connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
-  if (rows.empty()) return {};
+  if (rows.empty()) return record_outage(connection);
   // Several times the interval of the census at 30,000 nodes.
   constexpr Duration kMaxCensusGap = 6h;
   ASSIGN_OR_RETURN(const int64_t previous_time,
@@ -264,7 +281,8 @@ Result<> record_observations(Connection& connection, std::span<const NodeObserva
     RETURN_IF_ERROR(restart_observation(connection, unix_time_s));
   RETURN_IF_ERROR(connection.insert_rows(
       "UPDATE nodes SET state = column2, version = column3, last_seen_unix_time_s = column4, "
-      "is_upgrading = is_upgrading * column5, failure_unix_time_s = 0 "
+      "is_upgrading = is_upgrading * column5, failure_unix_time_s = 0, "
+      "outage_unix_time_s = 0 "
       "FROM (VALUES {}) AS observations WHERE node_id = column1",
       rows));
   return connection.execute(
@@ -276,7 +294,9 @@ Result<> record_observations(Connection& connection, std::span<const NodeObserva
 Result<> record_probe(Connection& connection, const NodeId& id, bool has_answered,
                       int64_t unix_time_s) {
   if (has_answered)
-    return connection.execute("UPDATE nodes SET failure_unix_time_s = 0 WHERE node_id = $1", {id});
+    return connection.execute(
+        "UPDATE nodes SET failure_unix_time_s = 0, outage_unix_time_s = 0 WHERE node_id = $1",
+        {id});
   return connection.execute(
       "UPDATE nodes SET failure_unix_time_s = $1 WHERE node_id = $2 AND failure_unix_time_s = 0",
       {unix_time_s, id});

@@ -87,6 +87,8 @@ Result<int64_t> get_last_census_time(Connection& connection);
 // An absent node may have run while this database had no census. Unless its `absent` event is
 // open, its summary then dates the absence from `unix_time_s`.
 Result<> restart_observation(Connection& connection, int64_t unix_time_s);
+// The same for a database that has missed censuses, which may have ended an outage.
+Result<> discard_observations(Connection& connection, int64_t unix_time_s);
 
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::NodeSummary> get_node_summary(Connection& connection, const NodeId& id);

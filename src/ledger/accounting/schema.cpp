@@ -458,11 +458,17 @@ constexpr std::array kVersion6Tables = {
       PRIMARY KEY (account, amount, row_hash))"},
 };
 
+constexpr std::array kVersion7Statements = {
+    "ALTER TABLE nodes ADD COLUMN outage_unix_time_s BIGINT NOT NULL DEFAULT 0",
+    "CREATE INDEX nodes_outages ON nodes (node_id) WHERE outage_unix_time_s <> 0",
+};
+
 // The log itself, and observations that each copy of the database makes on its own.
 constexpr auto kUnloggedNames = std::to_array<std::string_view>(
     {"log_entries", "log_state", "captured_rows", "diverged_changes", "retained_revocations",
      "witnesses", "catalog_leases", "books.commit_count", "nodes.state", "nodes.version",
-     "nodes.last_seen_unix_time_s", "nodes.failure_unix_time_s", "nodes.is_upgrading"});
+     "nodes.last_seen_unix_time_s", "nodes.failure_unix_time_s", "nodes.is_upgrading",
+     "nodes.outage_unix_time_s"});
 
 bool is_logged(std::string_view name) { return std::ranges::count(kUnloggedNames, name) == 0; }
 
@@ -474,6 +480,7 @@ constexpr std::array kMigrations = {
     Migration{kVersion4Tables, kVersion4Statements},
     Migration{kVersion5Tables, kVersion5Statements},
     Migration{kVersion6Tables, {}},
+    Migration{{}, kVersion7Statements},
 };
 static_assert(std::ssize(kMigrations) == kFormatVersion);
 

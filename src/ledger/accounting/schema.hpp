@@ -16,7 +16,7 @@ using sql::Connection;
 // The most rows in one page of a list.
 inline constexpr int kPageSize = 1000;
 
-inline constexpr int64_t kFormatVersion = 6;
+inline constexpr int64_t kFormatVersion = 7;
 // The first version that has the replicated log.
 inline constexpr int64_t kLogFormatVersion = 4;
 // Marks a copy that is still being written. No release serves it.

@@ -5,8 +5,6 @@ In the control, that node is never stopped.
 
 import time
 
-import pytest
-
 from harness.fault_network import start_network
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.programs import wait_until
@@ -14,7 +12,6 @@ from harness.programs import wait_until
 NODE_COUNT = 4
 
 
-@pytest.mark.known_bug
 def test_returned_node_keeps_absence_of_others(stack, directory):
     network = start_network(stack, directory, NODE_COUNT)
 

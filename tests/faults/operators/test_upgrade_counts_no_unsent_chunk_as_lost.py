@@ -29,8 +29,17 @@ def cancel_upload(client: Client, path: Path) -> None:
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("is_converted_by_previous_release", [False, True])
-def test_upgrade_counts_no_unsent_chunk_as_lost(directory, is_converted_by_previous_release):
+@pytest.mark.parametrize(
+    "converting_releases",
+    [
+        pytest.param([], id="direct"),
+        pytest.param(["PREVIOUS_BIN"], id="by_0_2"),
+        pytest.param(
+            ["PREVIOUS_BIN", "RELEASE_0_3_BIN"], id="by_0_2_and_0_3", marks=pytest.mark.known_bug
+        ),
+    ],
+)
+def test_upgrade_counts_no_unsent_chunk_as_lost(directory, converting_releases):
     select_released_programs()
     with create_ledger_network(directory) as network:
         network.start_ledgers()
@@ -39,8 +48,8 @@ def test_upgrade_counts_no_unsent_chunk_as_lost(directory, is_converted_by_previ
         if not IS_CONTROL:
             cancel_upload(client, directory / "clip")
         stop_for_upgrade(network)
-        if is_converted_by_previous_release:
-            programs.PROGRAM_DIRECTORY = Path(os.environ["PREVIOUS_BIN"])
+        for variable in converting_releases:
+            programs.PROGRAM_DIRECTORY = Path(os.environ[variable])
             network.start_ledgers()
             stop_for_upgrade(network)
         network.start_ledgers()

@@ -1,0 +1,15 @@
+# Revoking some absent holders gave the older project
+
+**Found by** two independent testers (models): one by reading, and one on the real programs.
+
+**Symptom.** After `reconcile --ignore-absent-nodes`, names failed, as they should. After `revoke-node` of one of three absent holders, `ls` succeeded with the name from before a `rename`, although the other two had the record.
+
+**Cause.** [The guard](../catalog/untraced-record-gives-older-project.md) left revoked nodes out of its count.
+
+**Fix.** They count until all absent nodes are revoked. `reconcile` also says now that names fail, which it did not.
+
+**Cost.** The administrator must revoke all of them, not some.
+
+**Not changed.** The guard also covers an account that is new or has no balance, since the restore may have lost its creation or deposit. Accepting the loss needs a balance, as does each upload that a name could refer to.
+
+**Test.** `test_revocation_of_one_receipt_holder_gives_no_older_project`.
