@@ -1,6 +1,7 @@
 #include "membership/admission.hpp"
 
 #include "core/hedge.hpp"
+#include "membership/dial_outcome.hpp"
 #include "rpc/error_class.hpp"
 
 namespace larkspur::membership {
@@ -111,6 +112,7 @@ Task<> Admission::dispatch_dials() {
       queue_.erase(queue_.begin());
       dial_bucket_.remove_tokens(1, now);
       pacer_.record_dial(now);
+      if (view_.undialable_peers.has_lasting_failure(*record)) on_undialable_candidate(record);
       scope_.spawn(dial_candidate(record, std::move(slot)));
       // The dial must reach the transport before its budget is read again.
       co_await sleep_for(view_.context.loop, 0s);
@@ -133,6 +135,8 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
     is_inconclusive =
         !result && is_caused_by_load(result.error()) && view_.health.is_near_overload();
     if (result) break;
+    // The candidate keeps its rank until the detour has failed too.
+    if (prepare_detour(record, result.error()) && attempt == 0) continue;
     view_.record_failed_dial(*record, result.error());
     // A dial that started before the report of the peer's return does not refute that report.
     if (!was_returning && view_.evicted_peers.is_returning(record->id, view_.get_time())) continue;
@@ -146,10 +150,6 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
       slot = co_await view_.health.acquire_dial_slot();
       continue;
     }
-    if (classify_error(result.error()) == ErrorClass::kUnreachable) {
-      view_.undialable_peers.record_failure(record);
-      on_undialable_candidate(record);
-    }
     // After its own outage or pause, a node would take its table for complete without the
     // candidates that it dialled meanwhile.
     const bool was_offline = result.error().code == ErrorCode::kTimeout && attempt == 0 &&
@@ -162,6 +162,15 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
   if (view_.needs_dial(*record)) record_failed_admission(*record);
   if (!is_inconclusive && !has_newer_record()) view_.evicted_peers.cancel_return(record->id);
   remove_candidate(record);
+}
+
+bool Admission::prepare_detour(const RecordPtr& record, const Error& error) {
+  // Without load, a stall can be a path that passes only the TCP handshake.
+  const bool is_path_blocked = get_dial_outcome(error) == wire::DIAL_OUTCOME_STALLED &&
+                               !record->is_relayed() && !view_.health.is_near_overload();
+  if (!is_path_blocked && classify_error(error) != ErrorClass::kUnreachable) return false;
+  view_.undialable_peers.record_failure(record);
+  return on_undialable_candidate(record) && view_.context.transport.is_connected(record->key);
 }
 
 void Admission::record_failed_admission(const NodeRecord& record) {

@@ -24,8 +24,11 @@ class Admission {
 
   // Is awaited before the first dial of a candidate.
   std::function<Task<>(RecordPtr)> prepare_dial = [](RecordPtr) -> Task<> { co_return; };
-  // Is called with a candidate whose dial was refused or dropped.
-  std::function<void(const RecordPtr&)> on_undialable_candidate = [](const RecordPtr&) {};
+  // Is called with a candidate whose dial has failed, and not by load. Returns whether the next
+  // dial may take a detour that this one could not.
+  std::function<bool(const RecordPtr&)> on_undialable_candidate = [](const RecordPtr&) {
+    return false;
+  };
   // Is called with a relayed sibling whose admission by a dial-back has failed repeatedly.
   std::function<void(const PublicKey&)> on_failed_dial_backs = [](const PublicKey&) {};
 
@@ -53,6 +56,9 @@ class Admission {
   Task<> dial_candidate(RecordPtr record, Semaphore::Permit slot);
   Task<Result<>> probe_with_hedge(RecordPtr record);
   void record_failed_admission(const NodeRecord& record);
+  // Records a failed dial that load does not explain. Returns whether a detour is now permitted,
+  // because the candidate has an open connection and so seems to run.
+  bool prepare_detour(const RecordPtr& record, const Error& error);
   void record_dial(const NodeRecord& record, Duration duration, const Result<>& result);
   void remove_candidate(const RecordPtr& dialled_record);
 

@@ -34,18 +34,19 @@ Task<Result<CallResult>> DetourTransport::call(Destination destination, MethodId
                   : call_through_relays(entry->second.relays, std::move(call));
 }
 
-void DetourTransport::permit_detour(const RecordPtr& candidate) {
+bool DetourTransport::permit_detour(const RecordPtr& candidate) {
   if (candidate->is_relayed() || !view_.table.is_sibling(*candidate) ||
       view_.health.is_overloaded() || view_.is_outbound_blocked || has_detour(candidate->key) ||
-      (!view_.find_peer(candidate->id) &&
-       !view_.undialable_peers.has_lasting_failure(*candidate))) {
-    return;
+      !may_be_running(*candidate)) {
+    return false;
   }
-  std::erase_if(detours_, [&](const auto& entry) {
-    const NodeRecord& target = *entry.second.target;
-    return !view_.find_peer(target.id) && !view_.undialable_peers.has_lasting_failure(target);
-  });
-  detours_[candidate->key] = {candidate};
+  std::erase_if(detours_, [&](const auto& entry) { return !may_be_running(*entry.second.target); });
+  return detours_.insert_or_assign(candidate->key, Detour{candidate}).second;
+}
+
+bool DetourTransport::may_be_running(const NodeRecord& target) const {
+  return view_.find_peer(target.id) || is_connected(target.key) ||
+         view_.undialable_peers.has_lasting_failure(target);
 }
 
 // A failure has the error of the direct dial, which is what the failure detector judges.

@@ -21,8 +21,9 @@ class DetourTransport final : public ForwardingTransport {
                                 CallOptions options) override;
 
   // Lets the probes of a node take a detour, unless this one has found that it cannot dial most. If
-  // it is no peer, its dials must have failed for longer than a dead node is listed.
-  void permit_detour(const RecordPtr& candidate);
+  // it is no peer, it must have an open connection, or its dials must have failed for longer than a
+  // dead node is listed. Returns whether the permission is new.
+  bool permit_detour(const RecordPtr& candidate);
   bool has_detour(const PublicKey& key) const {
     const auto entry = detours_.find(key);
     return entry != detours_.end() && !entry->second.relays.empty();
@@ -34,6 +35,7 @@ class DetourTransport final : public ForwardingTransport {
     std::vector<RecordPtr> relays{};
   };
 
+  bool may_be_running(const NodeRecord& target) const;
   Task<Result<CallResult>> probe_target(RelayedCall call);
   // Succeeds once `relay` completes `confirmers`.
   Task<Result<CallResult>> probe_through_relay(RecordPtr relay, RelayedCall call,

@@ -302,6 +302,10 @@ Task<> Discovery::run_comparison(RecordPtr peer) {
     checked_omissions_.insert_key(omitted->id.get_prefix() + key_offset);
     monitor_.raise_suspicion(omitted->id.get_prefix());
   }
+  // The peer's own probe of a node that this one has just evicted may still be running.
+  std::erase_if(listing->records, [&](const RecordPtr& record) {
+    return view_.evicted_peers.was_evicted_since(*record, view_.get_time() - kProbeTimeout);
+  });
   nominate_candidates(std::move(listing->records), Admission::Source::kUnverifiedReport);
   // Tables differ for as long as overload delays admissions.
   if (view_.health.is_near_overload()) co_await sleep_for(view_.context.loop, kProbeInterval);

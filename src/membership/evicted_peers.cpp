@@ -52,6 +52,11 @@ bool EvictedPeers::is_superseded_by(const NodeRecord& record) const {
   return eviction != evictions_.end() && eviction->second.sequence < record.sequence;
 }
 
+bool EvictedPeers::was_evicted_since(const NodeRecord& record, TimePoint time) const {
+  const auto eviction = evictions_.find(record.id);
+  return eviction != evictions_.end() && eviction->second.time > time && !is_superseded_by(record);
+}
+
 bool EvictedPeers::is_withdrawn(const NodeRecord& record) const {
   const auto withdrawal = withdrawals_.find(record.id);
   return withdrawal != withdrawals_.end() && withdrawal->second.record->sequence > record.sequence;

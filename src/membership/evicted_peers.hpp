@@ -24,6 +24,8 @@ class EvictedPeers {
   void record_withdrawal(const RecordPtr& record, TimePoint now);
   // Returns whether the peer was evicted with an older record than `record`.
   bool is_superseded_by(const NodeRecord& record) const;
+  // Returns whether the peer was evicted after `time`, and `record` is no newer than it had then.
+  bool was_evicted_since(const NodeRecord& record, TimePoint time) const;
   // Returns whether a withdrawal is newer than `record`.
   bool is_withdrawn(const NodeRecord& record) const;
   // Returns the withdrawals after `time`, in id order. They are kept for kMaxGracePeriod.

@@ -18,8 +18,8 @@ using Reports = FailureDetector::Reports;
 // A stopped process and a busy one look alike, because the kernel accepts connections for both.
 bool is_stall(ProbeOutcome outcome) { return outcome == kStalled || outcome == kUnanswered; }
 
-Duration get_report_delay(ProbeOutcome failure, Load load) {
-  if (failure != kDropped && load == Load::kSaturated) return kMaxGracePeriod;
+Duration get_report_delay(ProbeOutcome failure, const Evidence& evidence) {
+  if (failure != kDropped && evidence.load == Load::kSaturated) return evidence.grace_period;
   return failure == kDetached ? kEvictionDelay : kReportDelay;
 }
 
@@ -39,11 +39,20 @@ Duration get_backoff_delay(Duration check_duration) {
                               std::min(check_duration, kEvictionDelay));
 }
 
+// Returns whether a message that arrived during the check shows that the peer only answers late.
+bool is_exempted_by_message(ProbeOutcome failure, TimePoint message_time,
+                            const Evidence& evidence) {
+  // The message can be the last one of a peer that has stopped early in a long probe.
+  if (evidence.load == Load::kOverloaded) return evidence.now - message_time < kReportDelay;
+  // Without load, a peer that completes handshakes and sends pings must also answer them.
+  return failure != kUnanswered || evidence.load == Load::kSaturated || evidence.is_link_slow;
+}
+
 Action judge_timeout(ProbeOutcome failure, TimePoint start_time, const Probe& probe,
                      const Evidence& evidence) {
   if (probe.start.now - evidence.contact_time > kMaxGracePeriod) return Action::kEvict;
   const Duration duration = evidence.now - start_time;
-  const bool is_report_due = duration >= get_report_delay(failure, evidence.load);
+  const bool is_report_due = duration >= get_report_delay(failure, evidence);
   // A timeout counts only if this node was online, as a message or a report shows.
   const bool was_online = evidence.contact_time > probe.start.now;
   if (evidence.reports == Reports::kConfirmed || evidence.reports == Reports::kDisputed) {
@@ -113,9 +122,8 @@ Action FailureDetector::finish_probe(const Probe& probe, ProbeOutcome outcome,
   if (check == nullptr || probe.start.now < check->start_time) return Action::kNone;
   if (outcome == kAnswered) return end_check(now);
   if (discard_probe(*check, probe, outcome, evidence)) return Action::kNone;
-  // Without load, a peer that completes handshakes and sends pings must also answer them.
   const bool is_running = message_time_ >= check->start_time &&
-                          (outcome != kUnanswered || evidence.load != Load::kNormal);
+                          is_exempted_by_message(outcome, message_time_, evidence);
   if (outcome != kRefused && outcome != kDropped &&
       (is_running || evidence.reports == Reports::kDisputed)) {
     record_coverage<"failure_detector.stalled_but_alive">();

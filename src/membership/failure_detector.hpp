@@ -40,6 +40,8 @@ class FailureDetector {
     Reports reports = Reports::kUnconfirmed;
     Load load = Load::kNormal;
     Duration hedge_delay = kProbeHedgeDelay;  // After which its dials to any node are late.
+    Duration grace_period = kMaxGracePeriod;  // For which saturation exempts a stall.
+    bool is_link_slow = false;                // No peer has recently answered a probe promptly.
   };
   enum class ProbeKind { kRoutine, kRequested, kRepeated };
   struct Probe {

@@ -111,6 +111,21 @@ TEST_F(FailureDetectorTest, MessageExemptsAMissingAnswerOnlyUnderLoad) {
   EXPECT_EQ(run_probe(kUnanswered), Action::kKeep);
 }
 
+TEST_F(FailureDetectorTest, MessageExemptsAMissingAnswerOnASlowLink) {
+  is_peer_sending = true;
+  evidence.is_link_slow = true;
+  EXPECT_EQ(run_probe(kUnanswered), Action::kKeep);
+}
+
+TEST_F(FailureDetectorTest, LastMessageOfAStoppedPeerDoesNotExemptALongProbe) {
+  evidence.load = Load::kOverloaded;
+  const auto probe = detector.start_probe(evidence);
+  advance_time(1s);
+  detector.record_message(evidence.now);
+  advance_time(probe.timeout + 1s);
+  EXPECT_EQ(detector.finish_probe(probe, kStalled, evidence), Action::kReport);
+}
+
 TEST_F(FailureDetectorTest, SaturatedPeerGetsNoHedgeAndIsNoSuspect) {
   evidence.load = Load::kSaturated;
   for (int probe_index = 0; probe_index < 3; ++probe_index) {

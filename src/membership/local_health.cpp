@@ -65,6 +65,12 @@ void LocalHealth::record_lag(RttEstimator& estimator, Duration lag) {
   record_starvation();
 }
 
+// Starved peers do not answer at all, so the measurement expires sooner than their starvation.
+void LocalHealth::record_starvation() {
+  saturation_end_time_ = loop_.get_time() + kMaxGracePeriod;
+  if (has_measured_overload()) measured_saturation_end_time_ = saturation_end_time_;
+}
+
 bool LocalHealth::is_lagging() const {
   return std::max(loop_lag_.get_smoothed_rtt(), timer_lag_.get_smoothed_rtt()) > kMaxLag;
 }

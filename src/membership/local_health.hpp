@@ -31,7 +31,7 @@ class LocalHealth {
   // The same for an open connection. It counts only if it would be late even as a dial.
   void record_ping(const IpAddress& address, Duration duration);
   // Records that a running node has been silent for about as long as a probe waits.
-  void record_starvation() { saturation_end_time_ = loop_.get_time() + kMaxGracePeriod; }
+  void record_starvation();
   // Records that the own probe of such a node has timed out.
   void record_disputed_timeout() { late_answer_expiry_time_ = loop_.get_time() + kMaxGracePeriod; }
   // Unlike the lag of a running loop, that of a timer includes the wait for a core.
@@ -71,7 +71,8 @@ class LocalHealth {
   }
   // Returns whether overload has recently made a running node look like a stopped one.
   bool is_saturated() const {
-    return loop_.get_time() < saturation_end_time_ && has_measured_overload();
+    return loop_.get_time() <
+           (has_measured_overload() ? saturation_end_time_ : measured_saturation_end_time_);
   }
 
   // Bounds the concurrent admission dials by additive increase and multiplicative decrease.
@@ -111,6 +112,7 @@ class LocalHealth {
   TimePoint late_answer_expiry_time_;
   TimePoint starvation_end_time_;
   TimePoint saturation_end_time_;
+  TimePoint measured_saturation_end_time_;  // Counts only starvation during a measured overload.
   std::vector<PeerCondition> peer_conditions_;  // One per peer, the oldest first.
   size_t overloaded_peer_count_ = 0;
   double dial_window_size_;

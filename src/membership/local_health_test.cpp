@@ -25,5 +25,22 @@ TEST(LocalHealthTest, WidespreadOverloadRequiresThreeDistinctPeers) {
   EXPECT_TRUE(health.is_overload_widespread());
 }
 
+TEST(LocalHealthTest, SaturationOutlastsTheMeasurementOfTheOverload) {
+  VirtualLoop loop;
+  LocalHealth health(loop);
+  health.record_starvation();
+  EXPECT_FALSE(health.is_saturated());
+  for (int index = 0; index < 10; ++index) health.record_timer_lag(1s);
+  health.record_starvation();
+  for (int index = 0; index < 30; ++index) health.record_timer_lag(0s);
+  loop.run_for(kMaxGracePeriod - 1s);
+  ASSERT_FALSE(health.has_measured_overload());
+  EXPECT_TRUE(health.is_saturated());
+  // An announcement without a measurement does not extend it.
+  health.record_starvation();
+  loop.run_for(2s);
+  EXPECT_FALSE(health.is_saturated());
+}
+
 }  // namespace
 }  // namespace larkspur::membership

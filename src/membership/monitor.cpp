@@ -82,6 +82,9 @@ void Monitor::handle_report(uint64_t id_prefix) {
     const bool awaits_relays = std::ranges::count_if(view_.table.get_siblings(), is_relay) > 1;
     raise_suspicion(id_prefix, awaits_relays ? kProbeHedgeDelay
                                              : draw_delay(view_.context.random, 2 * kRedialDelay));
+    // These reports cause no probe, so the rate limit of checks need not postpone the eviction.
+    if (gossip_.is_confirmed_by_relays(*peer))
+      detectors_.at(id_prefix).schedule_check(view_.get_time() + kProbeHedgeDelay);
   }
   // The probes may have backed off while this node's own dials all failed, as in a mass failure.
   if (gossip_.is_confirmed(id_prefix) && classify_load(*peer) != Load::kSaturated)
@@ -276,7 +279,7 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
     co_await sleep_for(view_.context.loop, probe.start.now + probe.timeout - view_.get_time());
   --probe_count_;
   woken_.notify_all();
-  if (result && options.use_fresh_connection) handshake_time_ = view_.get_time();
+  if (result) record_answer(options, probe.start.now);
 
   const ProbeOutcome outcome = classify_probe(*record, result);
   if (RecordPtr peer = view_.find_peer(id_prefix)) record = std::move(peer);
@@ -306,12 +309,17 @@ Task<> Monitor::run_probe(RecordPtr record, FailureDetector::Probe probe) {
     gossip_.refute_reports(id_prefix);
     schedule_next_check(*record, detector, probe.start.now);
   } else if ((action != Action::kNone || confirms_report) && view_.table.is_sibling(*record)) {
-    gossip_.report_failure(
-        *target,
-        was_prompt(id_prefix) || detector.get_check_duration(view_.get_time()) >= kMaxGracePeriod);
+    const bool has_outlasted_grace_period =
+        detector.get_check_duration(view_.get_time()) >= get_grace_period(*record);
+    gossip_.report_failure(*target, was_prompt(id_prefix) || has_outlasted_grace_period);
   }
   if (action == Action::kEvict)
     view_.evict_peer(record, get_eviction_reason(outcome), result.error().message);
+}
+
+void Monitor::record_answer(const PingOptions& options, TimePoint start_time) {
+  if (view_.get_time() - start_time < kProbeHedgeDelay) prompt_answer_time_ = view_.get_time();
+  if (options.use_fresh_connection) handshake_time_ = view_.get_time();
 }
 
 bool Monitor::needs_indirect_probe(const NodeRecord& record,
@@ -431,12 +439,13 @@ Load Monitor::classify_load(const NodeRecord& peer) const {
   if (view_.health.is_saturated() && !was_prompt(id_prefix) &&
       !gossip_.has_conclusive_report(id_prefix, peer.sequence))
     return Load::kSaturated;
-  const bool is_overloaded = view_.suspects_overload(id_prefix);
+  const bool is_overloaded = view_.suspects_overload(id_prefix) || view_.health.is_saturated();
   const Load load = is_overloaded ? Load::kOverloaded : Load::kNormal;
   if (gossip_.is_confirmed(id_prefix)) return load;
   const TimePoint now = view_.get_time();
-  // If no other peer's handshake completes either, the cause is at this end.
-  if (!is_overloaded && now - handshake_time_ > kReportDelay) return Load::kSaturated;
+  // If no other peer's handshake completes either, or all answer late, the cause is at this end.
+  if (!is_overloaded && now - std::min(handshake_time_, prompt_answer_time_) > kReportDelay)
+    return Load::kSaturated;
   if (is_suspect(id_prefix) || (!is_overloaded && !view_.health.has_measured_overload()))
     return load;
   // Overload stalls handshakes long before it silences an open connection. So a node without one
@@ -451,6 +460,15 @@ bool Monitor::was_prompt(uint64_t id_prefix) const {
          detectors_.at(id_prefix).get_message_time() > view_.get_time() - kMaxFailureDetectionTime;
 }
 
+// A starved peer pings only its monitors, and the stalled dials of other nodes say little. A
+// subject that has become a suspect is no longer observed, but its last message is on record.
+Duration Monitor::get_grace_period(const NodeRecord& peer) const {
+  const bool expects_messages =
+      is_observer_of(peer) ||
+      detectors_.at(peer.id.get_prefix()).get_message_time() != TimePoint::min();
+  return expects_messages ? kMaxGracePeriod : 2 * kMaxGracePeriod;
+}
+
 bool Monitor::is_observer_of(const NodeRecord& peer) const {
   return is_subject(peer.id.get_prefix()) || has_relay(peer, view_.get_own_record()->key);
 }
@@ -461,8 +479,13 @@ bool Monitor::is_suspect(uint64_t id_prefix) const {
 }
 
 FailureDetector::Evidence Monitor::get_evidence(const RecordPtr& peer) const {
-  return {view_.get_time(), view_.health.get_contact_time(), classify_reports(peer),
-          classify_load(*peer), view_.health.get_hedge_delay()};
+  return {.now = view_.get_time(),
+          .contact_time = view_.health.get_contact_time(),
+          .reports = classify_reports(peer),
+          .load = classify_load(*peer),
+          .hedge_delay = view_.health.get_hedge_delay(),
+          .grace_period = get_grace_period(*peer),
+          .is_link_slow = view_.get_time() - prompt_answer_time_ > kReportDelay};
 }
 
 }  // namespace larkspur::membership

@@ -44,6 +44,7 @@ class Monitor {
   TimePoint start_due_probes();
   PingOptions choose_ping_options(const NodeRecord& record, bool is_routine) const;
   Task<> run_probe(RecordPtr record, FailureDetector::Probe probe);
+  void record_answer(const PingOptions& options, TimePoint start_time);
   // Returns whether other siblings should dial the peer, before this node reports or evicts it.
   bool needs_indirect_probe(const NodeRecord& record, const FailureDetector::Probe& probe) const;
   ProbeOutcome classify_probe(const NodeRecord& record, const Result<>& result) const;
@@ -62,6 +63,8 @@ class Monitor {
   // Returns whether the peer's last message is recent and announced no overload, and this
   // node has none either. The saturation of other machines then does not explain its silence.
   bool was_prompt(uint64_t id_prefix) const;
+  // Returns how long saturation explains the peer's silence.
+  Duration get_grace_period(const NodeRecord& peer) const;
   // Returns whether this node is a monitor or a relay of the peer, and so keeps a connection to it.
   bool is_observer_of(const NodeRecord& peer) const;
   bool is_suspect(uint64_t id_prefix) const;
@@ -85,7 +88,8 @@ class Monitor {
   // Of the table from which the subjects were selected. A new or cleared suspect resets it.
   std::optional<uint64_t> selected_table_version_ = 0;
   size_t probe_count_ = 0;
-  TimePoint handshake_time_;  // Of the last probe that was answered on a new connection.
+  TimePoint handshake_time_;      // Of the last probe that was answered on a new connection.
+  TimePoint prompt_answer_time_;  // Of the last one that was answered within kProbeHedgeDelay.
   Condition woken_;
   TaskScope scope_;
 };

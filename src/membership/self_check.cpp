@@ -12,6 +12,8 @@ namespace {
 // A caller shortens the delay after an inconclusive check by at most this factor.
 constexpr int kMaxCallerSpeedup = 10;
 
+Task<Result<RoundResult>> wrap_in_result(Task<RoundResult> round) { co_return co_await round; }
+
 std::string describe_failure(const RoundResult& result, bool is_stateful, const Endpoint& checked,
                              uint16_t listen_port) {
   const std::string dialled = result.observed_address.is_unspecified()
@@ -226,7 +228,7 @@ Task<RoundResult> SelfCheck::run_check() {
       state_.get_nat_state() != wire::NAT_VERDICT_STATEFUL &&
       next_state.get_nat_state() == wire::NAT_VERDICT_STATEFUL &&
       result.remembered_nat != wire::NAT_VERDICT_STATEFUL &&
-      co_await is_filtered_after_contact(std::move(plan.servers), result.failed_witnesses)) {
+      co_await is_caused_by_filter(std::move(plan.servers), result)) {
     record_coverage<"self_check.address_filter">();
     // The fault can be that of a few witnesses, so for a member the admission probe decides.
     const bool is_undecided = state_.is_dialable() && state_.get_failed_witnesses().empty();
@@ -240,6 +242,35 @@ Task<RoundResult> SelfCheck::run_check() {
     co_return RoundResult();
   }
   co_return result;
+}
+
+// A filter that has just ended admits the contacted witnesses too, so a failed witness that stays
+// uncontacted must then fail again. That delays a join, and is needless where other sections have
+// witnesses that can refute the verdict later.
+Task<bool> SelfCheck::is_caused_by_filter(std::vector<RecordPtr> servers, RoundResult result) {
+  // A NAT admits the servers, which this node has just called. One drop can be a lost packet.
+  const size_t earlier_count = state_.is_undialable() ? last_failure_.failed_server_count : 0;
+  if (earlier_count + result.failed_server_count > 1) co_return true;
+  std::vector<RecordPtr> witnesses = std::move(result.failed_witnesses);
+  RecordPtr control_witness;
+  if (state_.is_undialable() && !witnesses.empty() &&
+      view_.context.get_parameters().section_depth == 0) {
+    for (const RecordPtr& witness : state_.get_failed_witnesses()) {
+      if (witness->id != witnesses.front()->id && !seeds_.has_dialled(witness->endpoint.address))
+        control_witness = witness;
+    }
+  }
+  if (control_witness)
+    std::erase_if(witnesses,
+                  [&](const RecordPtr& other) { return other->id == control_witness->id; });
+  if (co_await is_filtered_after_contact(servers, std::move(witnesses))) co_return true;
+  if (!control_witness) co_return false;
+  RoundPlan plan{.servers = std::move(servers), .uncontacted_witnesses = {control_witness}};
+  // A nonce comes within a few round trips, long before a dropped dial is reported.
+  const auto control_result = co_await run_with_timeout(
+      view_.context.loop, kMaxQueueingDelay + 2 * view_.health.get_path_delay(),
+      wrap_in_result(run_round(std::move(plan), {})));
+  co_return control_result && control_result->outcome == RoundOutcome::kPassed;
 }
 
 Task<bool> SelfCheck::is_filtered_after_contact(std::vector<RecordPtr> servers,

@@ -70,6 +70,8 @@ class SelfCheck {
   // Returns whether they still fail, so that a NAT is not the cause.
   Task<bool> is_filtered_after_contact(std::vector<RecordPtr> servers,
                                        std::vector<RecordPtr> witnesses);
+  // Returns whether a filter, which may have ended since, explains the failures of `result`.
+  Task<bool> is_caused_by_filter(std::vector<RecordPtr> servers, RoundResult result);
   Task<RoundPlan> prepare_plan();
   RoundPlan make_plan() const;
   Task<RoundResult> run_round(RoundPlan plan, RoundOptions options);

@@ -89,6 +89,7 @@ std::optional<RoundResult> WitnessRound::find_result() const {
   }
   RoundResult result = result_;
   result.outcome = outcome;
+  result.failed_server_count = count_failures(Obstacle::kClosedPort);
   result.skipped_count = std::ranges::find_if(dials_, &Dial::has_passed) - dials_.begin();
   return result;
 }

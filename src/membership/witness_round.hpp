@@ -39,6 +39,7 @@ struct RoundResult {
 
   std::set<NodeId> reporters{};  // The servers that reported a failure.
   std::vector<RecordPtr> failed_witnesses{};
+  size_t failed_server_count = 0;  // The servers' own dials that were dropped or refused.
   // STALLED if any report says so, and otherwise the last report.
   wire::DialOutcome failure = wire::DIAL_OUTCOME_DROPPED;
   IpAddress observed_address{};

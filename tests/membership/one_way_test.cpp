@@ -2,7 +2,6 @@
 #include <ranges>
 
 #include "rpc/relay_rpc.hpp"
-#include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {
@@ -138,9 +137,21 @@ TEST_P(OneWayTest, JoinerThatFewSiblingsCannotDialIsInAllTablesWithinOneMinute) 
   const Member& joiner = network.start_new_member();
   filter_dials(joiner, kNodeCount - 3, false);
   const auto is_in_all_tables = [&] { return network.count_holders(joiner) == kNodeCount; };
-  const bool is_prompt = world.run_until(is_in_all_tables, 1min, 1s);
-  ASSERT_TRUE(world.run_until(is_in_all_tables, 10min, 1s));
-  EXPECT_KNOWN_BUG(is_prompt);
+  EXPECT_TRUE(world.run_until(is_in_all_tables, 1min, 1s));
+}
+
+TEST_P(OneWayTest, JoinerAndFewSiblingsAdmitEachOtherAlthoughHandshakesStallBothWays) {
+  const Member& joiner = network.start_new_member();
+  world.get_network().set_handshake_filter([&](const sim::Host& source, const sim::Host& target) {
+    return (&target == &joiner.host && source.index >= kNodeCount - 3) ||
+           (&source == &joiner.host && target.index >= kNodeCount - 3);
+  });
+  const auto are_tables_complete = [&] {
+    return network.count_holders(joiner) == kNodeCount &&
+           joiner.get_router().list_peers().size() == kNodeCount;
+  };
+  EXPECT_TRUE(world.run_until(are_tables_complete, 3min, 1s));
+  EXPECT_FALSE(world.run_until([&] { return !are_tables_complete(); }, 10min, 1s));
 }
 
 TEST_P(OneWayTest, SiblingsWithoutAnOpenConnectionTakeADetourUntilTheirDialsSucceed) {

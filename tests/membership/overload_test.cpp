@@ -309,6 +309,22 @@ TEST_F(LateAnswerTest, SiblingsDoNotRepeatTheGracePeriodOfStarvedMonitors) {
   EXPECT_LE(stop_member(4, 270s), kNodeCount / 5);
 }
 
+TEST_F(LateAnswerTest, StalledDialsOfOtherSiblingsReportNoPeerThatItsMonitorsHear) {
+  start_overloaded_network(10s);
+  run_with_pauses(3min);
+  const Member& subject = network.members[4];
+  world.get_network().set_handshake_filter([&](const sim::Host& source, const sim::Host& target) {
+    return &target == &subject.host && source.index % 6 == 0;
+  });
+  for (const Member& member : network.members) {
+    if (member.host.index % 6 == 0) member.get_router().report_failure(subject.identity.id);
+  }
+  // The subject disputes each report with a new record.
+  const uint64_t sequence = subject.get_router().get_own_record()->sequence;
+  run_with_pauses(5min);
+  EXPECT_EQ(subject.get_router().get_own_record()->sequence, sequence);
+}
+
 TEST_F(LateAnswerTest, StoppedPeerIsOutWithinOneMinuteWhileAllNodesAreStarved) {
   start_overloaded_network(10s);
   run_with_pauses(3min);

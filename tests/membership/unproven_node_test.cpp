@@ -106,5 +106,23 @@ TEST_F(UnprovenNodeTest, JoinerDoesNotTakeOneFilteredWitnessForAStatefulNat) {
   }
 }
 
+// The parameter is the filter's duration in seconds.
+class ShortFilterTest : public UnprovenNodeTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ShortFilterTest, JoinerDoesNotTakeAFilterThatEndsDuringItsCheckForAStatefulNat) {
+  network.bootstrap_count = 3;
+  start_network(7);
+  const Member& member = network.start_new_member();
+  world.get_network().set_dial_filter([&](const sim::Host& source, const sim::Host& target) {
+    return &target == &member.host && source.index >= network.members[3].host.index;
+  });
+  world.run_for(GetParam() * 1s);
+  world.get_network().set_dial_filter({});
+  world.run_for(30s);
+  EXPECT_TRUE(world.run_until([&] { return !is_relayed(member); }, 2min, 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Durations, ShortFilterTest, testing::Range(2, 16, 2));
+
 }  // namespace
 }  // namespace larkspur::membership_sim

@@ -22,13 +22,13 @@ FIXED_FILTERS = [
     "*/OneWayTest.MemberThatCannotDialKnowsItUntilItCan/*",
     "*/OneWayTest.MemberThatOnlyHalfOfItsSiblingsCanDialBecomesRelayed/*",
     "*/MassFailureTest.SeventyPercentOfTheNodesAreOutWithinOneMinute/*",
+    "FailureReportTest.KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsRelays",
+    "BusyNodeTest.NodesOnCongestedLinksEvictNoHealthyPeer",
 ]
 KNOWN_BUG_FILTERS = [
-    "FailureReportTest.KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsRelays",
     "PartitionTest.AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing",
     "LateAnswerTest.StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeOut",
     "LateAnswerTest.StarvationOfThreePeersDelaysNoEvictionOfOthers",
-    "BusyNodeTest.NodesOnCongestedLinksEvictNoHealthyPeer",
     "*/SubnetWitnessTest.DirectNodeDetectsNatAfterItHasContactedAllExternalNodes/*",
     "*/InitialNodeTest.NodesThatStartTogetherAreExactWithinSeconds/*",
 ]

@@ -20,7 +20,7 @@
 **Still open.** A true verdict outlasts the opening of the port where every node is contacted within 10 minutes: `UnprovenNodeTest.PortThatIsOpened*`. The node works through its relays.
 A fix needs two members that send each other no packet for 10 minutes, and so a relayed path for all their calls.
 
-A filter that ends between the second round and the new test also still gives the verdict: `test_filter_leaves_no_nat_verdict[short_filter]`. A fix was not tried.
-Passes of witnesses that have just started would have to outweigh the drops, and those are also what an inherited NAT mapping shows.
+A filter that ends between the second round and the new test also still gives the verdict: `test_filter_leaves_no_nat_verdict[short_filter]`. [A later fix](ended-filter-is-taken-for-nat.md) closed that, despite this doubt:
+passes of witnesses that have just started would have to outweigh the drops, and those are also what an inherited NAT mapping shows.
 
 **Tests.** `test_filter_leaves_no_nat_verdict[one_witness]`, `test_node_goes_direct_after_false_nat_verdict.py`, `UnprovenNodeTest.JoinerDoesNotTakeAFilter*`, `DialabilityTest.FirewallThatOpensAfter*`.

@@ -21,9 +21,7 @@ SHORT_FILTER_DURATION_S = 13
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "kind", ["one_witness", pytest.param("short_filter", marks=pytest.mark.known_bug)]
-)
+@pytest.mark.parametrize("kind", ["one_witness", "short_filter"])
 def test_filter_leaves_no_nat_verdict(stack, directory, kind):
     network = start_network(stack, directory, NODE_COUNT)
     filtered_count = NODE_COUNT if IS_CONTROL else {"one_witness": 1, "short_filter": 4}[kind]
