@@ -48,6 +48,7 @@ Result<Duration> RetryBudget::record_failure(Error error) {
 void RetryBudget::reset() {
   backoff_.reset();
   retry_count_ = 0;
+  reset_time_ = delays_.get_time();
   delay_.reset();
 }
 
@@ -63,7 +64,8 @@ TimePoint RetryBudget::compute_deadline(ErrorCode code) const {
   const TimePoint start_time = delay_->get_start_time();
   const auto progress_time = delays_.get_progress_time();
   if (!progress_time && code == ErrorCode::kNetworkUnreachable) {
-    return start_time + std::min(budget_, kFirstContactBudget);
+    // No transfer has shown a slow link, so the first attempt counts too.
+    return std::min(start_time + kFirstContactBudget, reset_time_ + budget_);
   }
   // Among 80,000 chunks some are unlucky, and failing one gains nothing while the others advance.
   return std::clamp(progress_time.value_or(start_time) + budget_, start_time + budget_,

@@ -31,6 +31,7 @@ class RetryBudget {
   DelayLog& delays_;
   Random& random_;
   Duration budget_;
+  TimePoint reset_time_ = delays_.get_time();
   Backoff backoff_{20ms, 2560ms};
   int retry_count_ = 0;
   std::optional<DelayLog::Entry> delay_;

@@ -33,7 +33,7 @@ from harness.team_network import Production
 from harness.waiting_operations import SUCCESS, Need, Workload
 
 TIMEOUT_S = 10
-MAX_TIMEOUT_FACTOR = 9
+MAX_TIMEOUT_FACTOR = 6
 NODE_FAULTS = ("full_nodes", "dead_nodes", "paused_nodes")
 
 
