@@ -4,7 +4,7 @@
 #include <memory>
 #include <string_view>
 
-#include "platform/system_result.hpp"
+#include "platform/file.hpp"
 
 // The running process and its user.
 namespace larkspur::platform {
@@ -37,6 +37,8 @@ bool is_owned_by_user(const std::filesystem::path& path);
 enum class StandardStream { kInput, kOutput, kError };
 
 bool is_terminal(StandardStream stream);
+// Unlike get_status, it needs nothing of an inherited `stream` but its type.
+bool is_regular_file(const FileHandle& stream);
 // Blocks until all bytes are written. It neither buffers nor allocates.
 SystemResult<> write_standard_stream(StandardStream stream, std::string_view bytes);
 

@@ -2,6 +2,7 @@
 
 #include "archive/graft.hpp"
 #include "core/scope_exit.hpp"
+#include "platform/process.hpp"
 #include "sdk/account.hpp"
 #include "sdk/source_preparation.hpp"
 #include "upload/card_check.hpp"
@@ -13,11 +14,6 @@ namespace {
 
 // The members that were not needed for a chunk's receipts may still be receiving it.
 constexpr Duration kNewUploadSettleDuration = 60s;
-
-bool is_regular_file(const File& file) {
-  const auto status = file.get_status();
-  return status && status->type == platform::FileType::kRegular;
-}
 
 UpdateSummary summarize_update(const Source& source, const StoredNames& names) {
   const uint64_t file_count = source.snapshot->get_file_count();
@@ -342,7 +338,8 @@ Result<> check_put_options(const PutOptions& options) {
                       options.paths.size());
   }
   if (has_stream && options.command_line.empty() && !options.stream_size && !options.is_dry_run &&
-      !options.accepts_unchecked_stream && !is_regular_file(*options.stream)) {
+      !options.accepts_unchecked_stream &&
+      !platform::is_regular_file(options.stream->get_handle())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "standard input is no regular file, and a pipe ends alike whether its writer "
                       "has finished or failed; use --stdin-from-command or --size, or "

@@ -1,6 +1,8 @@
 """A running `larkspur serve s3`, and the programs that use it."""
 
+import errno
 import os
+import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -13,6 +15,7 @@ from harness.devnet import Client
 from harness.network import choose_loopback_addresses
 from harness.programs import CLIENT_STOP_SIGNAL, REPOSITORY, wait_until
 
+PORT = 9000
 ACCESS_KEY = "test-access"
 SECRET_KEY = "test/secret+key"
 TOOL_DIRECTORY = REPOSITORY / "build/s3-clients/bin"
@@ -22,7 +25,8 @@ class S3Endpoint:
     def __init__(self, client: Client, *options: object) -> None:
         self.client = client
         self.log_path = client.home.with_suffix(".s3.log")
-        address = f"{choose_loopback_addresses(1)[0]}:9000"
+        self._host = choose_loopback_addresses(1)[0]
+        address = f"{self._host}:{PORT}"
         self.url = f"http://{address}"
         self._command = client.build_command("serve", "s3", "--listen", address, *options)
         self.process = self._start_process()
@@ -39,7 +43,13 @@ class S3Endpoint:
     def kill_and_restart(self) -> None:
         self.process.kill()
         self.process.wait()
+        # wineserver closes a program's sockets only after its exit.
+        wait_until(self._is_port_closed, 10, "the port is closed")
         self.process = self._start_process()
+
+    def _is_port_closed(self) -> bool:
+        with socket.socket() as connection:
+            return connection.connect_ex((self._host, PORT)) == errno.ECONNREFUSED
 
     def create_sdk_client(self, secret_key: str = SECRET_KEY) -> Any:
         """Returns a boto3 client that repeats no request."""

@@ -95,6 +95,11 @@ SystemResult<int> spawn_program(std::vector<std::string> command_line,
   return id;
 }
 
+bool is_regular_file(const FileHandle& stream) {
+  const auto status = get_status(stream);
+  return status && status->type == FileType::kRegular;
+}
+
 bool is_terminal(StandardStream stream) { return isatty(std::to_underlying(stream)) != 0; }
 
 SystemResult<> write_standard_stream(StandardStream stream, std::string_view bytes) {

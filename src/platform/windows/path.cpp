@@ -75,14 +75,9 @@ std::string get_entry_name(const fs::path& resolved_path) {
 }
 
 std::string get_volume_id(const fs::path& path) {
-  std::array<wchar_t, MAX_PATH + 1> root{};
-  DWORD serial_number = 0;
-  if (!GetVolumePathNameW(path.c_str(), root.data(), root.size()) ||
-      !GetVolumeInformationW(root.data(), nullptr, 0, &serial_number, nullptr, nullptr, nullptr,
-                             0)) {
-    return "";
-  }
-  return std::to_string(serial_number);
+  // It is the volume's serial number.
+  const auto status = get_status(path, FollowLink::kYes);
+  return status ? std::to_string(status->file_system_id) : "";
 }
 
 SystemResult<std::string> read_symbolic_link(const fs::path& path) {

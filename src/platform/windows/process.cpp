@@ -81,6 +81,10 @@ std::shared_ptr<void> prevent_idle_sleep() {
   return {nullptr, [](void*) { SetThreadExecutionState(ES_CONTINUOUS); }};
 }
 
+bool is_regular_file(const FileHandle& stream) {
+  return GetFileType(get_handle(stream)) == FILE_TYPE_DISK;
+}
+
 bool is_terminal(StandardStream stream) {
   DWORD mode = 0;
   return GetConsoleMode(get_stream_handle(stream), &mode) != FALSE;
