@@ -68,6 +68,16 @@ Link CatalogFollower::find_current_link(const Link& link) const {
   return upload ? Link::from_text(upload->link()).value_or(link) : link;
 }
 
+Link CatalogFollower::find_pinned_project(const PinRecord& pin) const {
+  const std::string name = fold_name(pin.name.substr(0, pin.name.find('/')));
+  for (const wire::CatalogEntry& upload :
+       get_catalog().get_index().list_continuations(pin.offline_link.to_text())) {
+    if (fold_name(upload.name()) == name)
+      return Link::from_text(upload.link()).value_or(pin.offline_link);
+  }
+  return find_current_link(pin.offline_link);
+}
+
 Task<CatalogFollower::Poll> CatalogFollower::run_poll() {
   Poll poll{loop_.get_time()};
   const auto record_exchange = [&](const Result<>& exchange) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cache/home_records.hpp"
 #include "catalog/catalog.hpp"
 
 namespace larkspur::cache {
@@ -29,6 +30,9 @@ class CatalogFollower {
   Task<Result<LinkPath>> resolve_name(std::string text);
   // Returns the link of the listed upload that has replaced `link`, or else `link`.
   Link find_current_link(const Link& link) const;
+  // The same for the offline link of `pin`. If several uploads have had that, the pin's name
+  // decides.
+  Link find_pinned_project(const PinRecord& pin) const;
 
  private:
   struct Poll {

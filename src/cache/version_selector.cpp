@@ -28,7 +28,7 @@ Task<std::optional<Link>> VersionSelector::find_pinned_version(Link current_link
   uint64_t newest_revision = 0;
   for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
     if (pin.offline_link == current_link) co_return current_link;
-    if (follower_.find_current_link(pin.offline_link) != current_link) continue;
+    if (follower_.find_pinned_project(pin) != current_link) continue;
     const auto entry = follower_.get_catalog().get_index().find_entry(pin.offline_link.to_text());
     if (!entry || entry->revision() < newest_revision) continue;
     newest_link = pin.offline_link;
@@ -68,7 +68,7 @@ Task<> VersionSelector::advance_pins() {
   while (true) {
     Duration delay = kAdvanceInterval;
     for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
-      const Link link = follower_.find_current_link(pin.offline_link);
+      const Link link = follower_.find_pinned_project(pin);
       if (link == pin.offline_link) continue;
       // After a failure, the pin still has its earlier version.
       if (!co_await pinner_->advance_pin(pin, link)) delay = kRetryDelay;

@@ -197,7 +197,7 @@ Task<std::optional<LinkPath>> Workspace::find_pinned_name(std::string text) {
     if (!pin.is_complete || pin.account != get_account() || name.empty() ||
         !is_at_or_below(pin.name, name))
       continue;
-    const Link link = follower_->find_current_link(pin.offline_link);
+    const Link link = follower_->find_pinned_project(pin);
     if (const auto location = LinkPath::from_text(link.to_text() + text.substr(name.size())))
       co_return *location;
   }
@@ -208,7 +208,8 @@ Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
   if (name.confirmed_link) {
     CO_RETURN_IF_ERROR(co_await wait_for_records(kMaxCatalogAge));
     const Catalog& catalog = follower_->get_catalog();
-    if (const auto project = catalog.get_index().find_link(name.confirmed_link->to_text())) {
+    if (const auto project = catalog.get_index().find_continuation(name.confirmed_link->to_text(),
+                                                                   name.confirmed_revision)) {
       if (!follower_->is_ledger_unreachable()) {
         CO_RETURN_IF_ERROR(catalog.check_current());
         CO_RETURN_IF_ERROR(catalog.get_index().check_decided(project->link()));
@@ -218,7 +219,10 @@ Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
     }
   }
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_name(name.text));
-  if (follower_->is_synchronized()) name.confirmed_link = location.link;
+  if (follower_->is_synchronized()) {
+    name.confirmed_link = location.link;
+    name.confirmed_revision = follower_->get_catalog().get_index().get_last_revision();
+  }
   co_return location;
 }
 
@@ -315,7 +319,7 @@ Task<Result<>> Workspace::advance_pins(Link link) {
 
 Task<Result<>> Workspace::try_advance_pins(Link link) {
   for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
-    if (pin.offline_link != link && follower_->find_current_link(pin.offline_link) == link)
+    if (pin.offline_link != link && follower_->find_pinned_project(pin) == link)
       CO_RETURN_IF_ERROR(co_await pinner_->advance_pin(pin, link));
   }
   co_return {};

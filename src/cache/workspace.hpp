@@ -14,6 +14,7 @@ class Workspace {
   struct FollowedName {
     std::string text;
     std::optional<Link> confirmed_link{};
+    uint64_t confirmed_revision = 0;  // The catalog's at that time.
   };
 
   // Uses the home's last cache with the changes of `options`, which the home then keeps. Without a

@@ -168,6 +168,7 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   const Result<> exchange = co_await exchange_records(
       job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
   if (on_exchange) on_exchange(exchange);
+  if (!exchange && !needs_ledger) CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
   CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_RETURN_IF_ERROR(add_missing_keys(job));
   if (exchange) {

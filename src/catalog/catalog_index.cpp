@@ -241,6 +241,8 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   entry.clear_amendment_revision();
   if (!entry.replaced_link().empty()) {
     replacements_.try_emplace({entry.link(), entry.revision()}, entry);
+    std::string& replacing_link = replacing_links_[entry.replaced_link()][entry.revision()];
+    replacing_link = std::max(replacing_link, entry.link());
     auto& successor = successors_[entry.replaced_link()];
     successor = std::max(successor, {entry.revision(), entry.link()});
     entry.clear_replaced_link();
@@ -398,6 +400,36 @@ std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& lin
   return entry;
 }
 
+std::optional<wire::CatalogEntry> CatalogIndex::find_continuation(std::string link,
+                                                                  uint64_t revision) const {
+  while (items_.contains(link) && replacing_links_.contains(link)) {
+    const auto& replacements = replacing_links_.at(link);
+    const auto next = replacements.upper_bound(revision);
+    if (next == replacements.end() || items_.at(link).listing_revision < next->first) break;
+    std::tie(revision, link) = *next;
+  }
+  return find_link(link);
+}
+
+std::vector<wire::CatalogEntry> CatalogIndex::list_continuations(const std::string& link) const {
+  std::vector<wire::CatalogEntry> uploads;
+  const auto add_upload = [&](const std::optional<wire::CatalogEntry>& upload) {
+    if (upload && std::ranges::count(uploads, upload->link(), &wire::CatalogEntry::link) == 0)
+      uploads.push_back(*upload);
+  };
+  add_upload(find_link(link));
+  if (const auto found = replacing_links_.find(link); found != replacing_links_.end()) {
+    for (const uint64_t revision : std::views::keys(found->second))
+      add_upload(find_continuation(link, revision - 1));
+  }
+  return uploads;
+}
+
+size_t CatalogIndex::count_replacements(const std::string& link) const {
+  const auto found = replacing_links_.find(link);
+  return found == replacing_links_.end() ? 0 : found->second.size();
+}
+
 bool CatalogIndex::was_safe_to_erase(const std::string& link, const std::string& path) const {
   std::set later_links{link};
   auto next = successors_.find(link);
@@ -429,7 +461,11 @@ Result<std::optional<wire::CatalogEntry>> CatalogIndex::find_name(std::string_vi
   std::set<std::string> identified_links;
   for (const auto& [link, item] : items_) {
     if (id.empty() || compute_upload_id(item.entry) != id) continue;
-    if (const auto upload = find_link(link)) identified_links.insert(upload->link());
+    const std::vector<wire::CatalogEntry> uploads = list_continuations(link);
+    const auto upload = std::ranges::find_if(uploads, [&](const wire::CatalogEntry& entry) {
+      return folded_name == fold_name(entry.name()) + "@" + id;
+    });
+    if (upload != uploads.end()) identified_links.insert(upload->link());
   }
   std::erase_if(matches, [&](const wire::CatalogEntry& entry) {
     if (has_exact_match) return entry.name() != name;

@@ -112,6 +112,13 @@ class CatalogIndex {
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
   std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
+  // `put` can list a replaced link again as another upload, to which find_link then leads. This
+  // returns the listed upload that had `link` at `revision`.
+  std::optional<wire::CatalogEntry> find_continuation(std::string link, uint64_t revision) const;
+  // Returns the result of find_link, followed by the other listed uploads that have had `link`.
+  std::vector<wire::CatalogEntry> list_continuations(const std::string& link) const;
+  // Returns how many entries have replaced `link`.
+  size_t count_replacements(const std::string& link) const;
   // Returns whether any link of the listed upload of `link` has had that verdict for exactly
   // `path`, or `link` or one of its successors has had it for a directory above `path`.
   bool was_safe_to_erase(const std::string& link, const std::string& path) const;
@@ -150,7 +157,9 @@ class CatalogIndex {
   std::map<std::string, wire::CatalogEntry> first_entries_;  // By link.
   // By link and revision. An addition of release 0.3.0 can repeat a link from before a removal.
   std::map<std::pair<std::string, uint64_t>, wire::CatalogEntry> replacements_;
-  // By replaced link: the revision and the link of the replacement.
+  // By replaced link and revision: the link of each replacement.
+  std::map<std::string, std::map<uint64_t, std::string>> replacing_links_;
+  // By replaced link: the revision and the link of the latest replacement.
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
   std::map<int64_t, std::pair<uint64_t, std::string>> charged_links_;  // With the revision.

@@ -90,6 +90,18 @@ Result<> CatalogLog::read_home(Database& database) {
       });
 }
 
+Task<Result<>> CatalogLog::read_home_records(Job& job) {
+  const auto count_records = [](Database& database) {
+    return database.query_integer("SELECT count(*) FROM catalog_records WHERE length(value) > 0");
+  };
+  CO_ASSIGN_OR_RETURN(const auto count, co_await job.get_state().run_query(count_records));
+  if (count == home_record_count_) co_return {};
+  CO_ASSIGN_OR_RETURN(const CatalogLog home_log, co_await load(job));
+  for (const auto& [address, value] : home_log.records_) add_record(address, value);
+  home_record_count_ = count.value_or(0);
+  co_return {};
+}
+
 std::set<ChunkAddress> CatalogLog::list_absent_addresses() const {
   std::set<ChunkAddress> addresses = absent_addresses_;
   if (untraced_address_) addresses.insert(*untraced_address_);

@@ -17,6 +17,9 @@ class CatalogLog {
   // Reads the home's copy.
   static Task<Result<CatalogLog>> load(Job& job);
 
+  // Adds the records that other processes have written to the home's copy since.
+  Task<Result<>> read_home_records(Job& job);
+
   // Returns the intact records that no earlier call has returned.
   Records take_new_records() { return std::exchange(new_records_, {}); }
   bool has_new_records() const { return !new_records_.empty(); }
@@ -98,6 +101,7 @@ class CatalogLog {
   std::map<ChunkAddress, wire::Signed> unused_proofs_;
   std::set<ChunkAddress> appended_addresses_;  // Until the nodes have them.
   int64_t ledger_unix_time_s_ = 0;
+  int64_t home_record_count_ = 0;  // At the last read_home_records.
 };
 
 }  // namespace larkspur

@@ -34,6 +34,7 @@ Task<Result<Json>> list_uploads(ApiContext& context, const ApiArguments& argumen
     entries.push_back({{"name", names[index]},
                        {"type", "upload"},
                        {"encoded_location", upload.link()},
+                       {"revision", std::to_string(upload.revision())},
                        {"bytes", upload.size()},
                        {"unix_time_s", upload.unix_time_s()}});
   }
@@ -54,7 +55,23 @@ struct OpenedLocation {
   LinkPath location;
   Entry entry;
   Json warnings = Json::array();
+  std::optional<wire::CatalogEntry> project{};
 };
+
+// The argument "revision" is that of the upload's entry when the page got `link`.
+Result<wire::CatalogEntry> find_shown_project(const CatalogIndex& index, const std::string& link,
+                                              const ApiArguments& arguments) {
+  std::vector<wire::CatalogEntry> projects;
+  if (const auto revision = arguments.require_integer("revision")) {
+    if (const auto project = index.find_continuation(link, *revision)) projects.push_back(*project);
+  } else {
+    projects = index.list_continuations(link);
+  }
+  if (projects.size() == 1) return projects.front();
+  if (projects.empty()) return make_error(ErrorCode::kNotFound, "this upload is no longer listed");
+  return make_error(ErrorCode::kSourceChanged,
+                    "several uploads have had this link; reload the page");
+}
 
 // With the argument "is_in_project", it opens the same path in the project's present link.
 Task<Result<OpenedLocation>> open_location(const RequestJob& request,
@@ -66,9 +83,10 @@ Task<Result<OpenedLocation>> open_location(const RequestJob& request,
     CO_ASSIGN_OR_RETURN(const CatalogStatus status,
                         co_await catalog.synchronize_for_listing(*request.job));
     opened.warnings = format_warnings(status);
-    const auto project = catalog.get_index().find_link(opened.location.link.to_text());
-    if (!project) co_return make_error(ErrorCode::kNotFound, "this upload is no longer listed");
-    CO_ASSIGN_OR_RETURN(opened.location.link, Link::from_text(project->link()));
+    CO_ASSIGN_OR_RETURN(
+        opened.project,
+        find_shown_project(catalog.get_index(), opened.location.link.to_text(), arguments));
+    CO_ASSIGN_OR_RETURN(opened.location.link, Link::from_text(opened.project->link()));
   }
   CO_ASSIGN_OR_RETURN(opened.entry, co_await request.job->get_reader().open_entry(opened.location));
   co_return opened;
@@ -89,7 +107,7 @@ Json describe_last_edit(const CatalogIndex& index, const std::string& link) {
 Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const OpenedLocation opened, co_await open_location(request, arguments));
-  const auto& [location, root, warnings] = opened;
+  const auto& [location, root, warnings, project] = opened;
   ArchiveReader& reader = request.job->get_reader();
   const std::string prefix = encode_location(location.link.to_text(), location.path);
   if (root.metadata.type != EntryType::kDirectory)
@@ -107,6 +125,7 @@ Task<Result<Json>> list_entries(ApiContext& context, const ApiArguments& argumen
       co_return page;
     }
     page["entries"].push_back(format_entry(*entry, encode_location(prefix, entry->metadata.name)));
+    if (project) page["entries"].back()["revision"] = std::to_string(project->revision());
   }
 }
 
@@ -153,8 +172,11 @@ Task<Result<Json>> find_files(ApiContext& context, const ApiArguments& arguments
 Task<Result<Json>> share_entry(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
   CO_ASSIGN_OR_RETURN(const OpenedLocation opened, co_await open_location(request, arguments));
+  // A file keeps its name, which has its extension.
+  const bool is_project = opened.project && split_path(opened.location.path).empty() &&
+                          opened.entry.metadata.type == EntryType::kDirectory;
   co_return Json{{"link", Link{opened.entry.record}.to_text()},
-                 {"name", opened.entry.metadata.name},
+                 {"name", is_project ? opened.project->name() : opened.entry.metadata.name},
                  {"warnings", opened.warnings}};
 }
 
@@ -220,15 +242,15 @@ Task<Result<Json>> move_entry(ApiContext& context, const ApiArguments& arguments
     }
   }
   co_return co_await format_edit(request.account.move_entry(
-      *request.job, arguments.get_text("location"), source.link.to_text() + "/" + path));
+      *request.job, source.link.to_text() + "/" + source.path, source.link.to_text() + "/" + path));
 }
 
 Task<Result<Json>> remove_entry(ApiContext& context, const ApiArguments& arguments) {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await lock_edits(context));
   CO_ASSIGN_OR_RETURN(const RequestJob request, RequestJob::create(context, arguments));
-  CO_RETURN_IF_ERROR(co_await check_shown_entry(request, arguments));
+  CO_ASSIGN_OR_RETURN(const LinkPath target, co_await check_shown_entry(request, arguments));
   co_return co_await format_edit(
-      request.account.remove_entry(*request.job, arguments.get_text("location")));
+      request.account.remove_entry(*request.job, target.link.to_text() + "/" + target.path));
 }
 
 // The argument "link" is that of the edit to revert, so a repeated request reverts no other.

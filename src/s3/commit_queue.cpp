@@ -1,5 +1,6 @@
 #include "s3/commit_queue.hpp"
 
+#include "archive/same_content.hpp"
 #include "catalog/edit_history.hpp"
 
 namespace larkspur::s3 {
@@ -17,6 +18,8 @@ constexpr Duration kLongIdleTime = 250ms;
 constexpr Duration kMaxBatchDelay = 2s;
 // A commit that follows another within this time reads the new records with its lease alone.
 constexpr Duration kSynchronizationInterval = 1s;
+constexpr std::string_view kEmptyMd5{
+    "\xd4\x1d\x8c\xd9\x8f\x00\xb2\x04\xe9\x80\x09\x98\xec\xf8\x42\x7e", 16};
 
 // A directory without attributes exists only through the keys below it.
 Task<Result<>> remove_object(TreeEditor& editor, PathNames path) {
@@ -31,8 +34,34 @@ Task<Result<>> remove_object(TreeEditor& editor, PathNames path) {
   co_return {};
 }
 
+// An empty directory without attributes is a key, and must stay one when it gets a child.
+Task<Result<>> keep_parent_object(TreeEditor& editor, PathNames path) {
+  for (size_t depth = 1; depth < path.size(); ++depth) {
+    CO_ASSIGN_OR_RETURN(EditedEntry* const parent, co_await editor.find_entry(path.first(depth)));
+    if (parent == nullptr) break;
+    if (!parent->is_empty_directory() || !parent->entry.metadata.attributes.empty()) continue;
+    wire::EntryAttributes attributes;
+    attributes.set_md5(std::string(kEmptyMd5));
+    parent->entry.metadata.attributes = attributes.SerializeAsString();
+  }
+  co_return {};
+}
+
+// Returns whether `change` gives its existing key the chunks that it has, and so removes nothing.
+Task<Result<bool>> keeps_content(TreeEditor& editor, const ObjectChange& change) {
+  if (!change.object || change.object->content) co_return false;
+  CO_ASSIGN_OR_RETURN(const EditedEntry* const present,
+                      co_await editor.find_entry(change.key.names));
+  const Entry& object = change.object->entry;
+  co_return !present->is_directory() && !present->content &&
+      present->entry.height == object.height &&
+      std::ranges::equal(present->entry.spans, object.spans, is_same_slice, &Span::slice,
+                         &Span::slice);
+}
+
 Task<Result<>> write_object(TreeEditor& editor, const ObjectChange& change) {
   if (!change.object) co_return co_await remove_object(editor, change.key.names);
+  CO_RETURN_IF_ERROR(co_await keep_parent_object(editor, change.key.names));
   if (!change.key.is_directory)
     co_return co_await editor.set_entry(change.key.names, *change.object);
   CO_ASSIGN_OR_RETURN(EditedEntry* const directory,
@@ -172,11 +201,16 @@ Task<Result<std::optional<TreeChange>>> CommitQueue::change_tree(const Batch& ba
     if (name->second) exists = co_await check_in_commit(job_.get_session(), base, change);
     item->failure = exists ? std::nullopt : std::optional(exists.error());
     if (!exists || (!*exists && !change.object)) continue;
+    bool is_removal = *exists;
+    if (is_removal) {
+      CO_ASSIGN_OR_RETURN(const bool is_kept, co_await keeps_content(editor, change));
+      is_removal = !is_kept;
+    }
     CO_RETURN_IF_ERROR(co_await write_object(editor, change));
     const std::string path = join_path(change.key.names);
     if (!total) total = TreeChange{path};
     total->path = find_common_path(total->path, path);
-    if (*exists)
+    if (is_removal)
       total->edit =
           describe_removal(total->edit ? find_common_path(total->edit->path(), path) : path);
     if (change.upload) total->uploads.push_back(change.upload);

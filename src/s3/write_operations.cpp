@@ -136,6 +136,54 @@ Task<Outcome<>> receive_content(Exchange& exchange, BodyReader& body, ObjectChan
   co_return {};
 }
 
+// Adds the digests of the whole `body` to `attributes`, and returns the headers of the response.
+std::vector<http::Header> add_digests(const BodyReader& body, wire::EntryAttributes& attributes) {
+  attributes.set_md5(body.compute_md5());
+  std::vector<http::Header> headers{{"ETag", format_entity_tag(attributes.md5())}};
+  for (const auto& [name, value] : body.get_checksums()) {
+    add_header(attributes, name, value);
+    headers.emplace_back(name, value);
+  }
+  return headers;
+}
+
+Task<Outcome<std::string>> compute_source_digest(EventLoop& loop, ByteSource source) {
+  const Hashers hashers{{"sha256", Hasher::create("sha256")}};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Payload bytes, co_await source());
+    if (bytes.get_size() == 0) co_return hashers.at("sha256")->compute_digest();
+    co_await hash_payload(loop, hashers, bytes);
+  }
+}
+
+// A team's writer replaces no object, but its tool repeats a request whose answer is lost. Fails
+// with `refusal` unless the key has the request's bytes and attributes.
+Task<Outcome<>> confirm_repeated_object(Exchange& exchange, Failure refusal) {
+  const Request& request = exchange.request;
+  BucketStore& store = exchange.state.store;
+  const Outcome<Entry> object = co_await store.open_object(request.bucket, request.key);
+  CO_ASSIGN_OR_RETURN(wire::EntryAttributes attributes, collect_attributes(request));
+  CO_ASSIGN_OR_RETURN(BodyReader body, exchange.open_body(kMaxPutSize));
+  if (!object || read_attributes(*object).md5().empty()) co_return std::unexpected(refusal);
+  const uint64_t size = object->metadata.type == EntryType::kFile ? object->get_totals().size : 0;
+  if (size != body.get_size()) co_return std::unexpected(refusal);
+  CO_ASSIGN_OR_RETURN(
+      const std::string digest,
+      co_await compute_source_digest(exchange.get_loop(), [&] { return body.read_next(); }));
+  std::vector<http::Header> headers = add_digests(body, attributes);
+  if (attributes.SerializeAsString() != object->metadata.attributes)
+    co_return std::unexpected(refusal);
+  // Another writer can have chosen the attributes.
+  if (size > 0) {
+    CO_ASSIGN_OR_RETURN(const std::string stored_digest,
+                        co_await compute_source_digest(exchange.get_loop(),
+                                                       exchange.open_range(*object, {0, size})));
+    if (stored_digest != digest) co_return std::unexpected(refusal);
+  }
+  CO_RETURN_IF_ERROR(co_await store.replicate_bucket(request.bucket));
+  co_return co_await exchange.send_status(200, std::move(headers));
+}
+
 Task<Outcome<>> check_exact_key(Exchange& exchange, std::string key) {
   BucketStore& store = exchange.state.store;
   CO_ASSIGN_OR_RETURN(Entry root, co_await store.open_bucket(exchange.request.bucket));
@@ -174,22 +222,28 @@ Task<Outcome<ObjectChange>> prepare_change(Exchange& exchange) {
 Task<Outcome<>> handle_put_object(Exchange& exchange) {
   // A sync tool must find a file newer than its object if it was edited during the request.
   const int64_t arrival_time_s = exchange.get_unix_time_s();
-  CO_ASSIGN_OR_RETURN(ObjectChange change, co_await prepare_change(exchange));
-  if (exchange.request.headers.contains("x-amz-copy-source"))
+  BucketStore& store = exchange.state.store;
+  const bool is_copy = exchange.request.headers.contains("x-amz-copy-source");
+  const bool may_be_repetition =
+      !is_copy && store.get_job().get_session().get_role() == wire::TEAM_ROLE_WRITER;
+  if (const auto key = ObjectKey::from_text(exchange.request.key); key && may_be_repetition) {
+    const TimePoint start_time = exchange.get_loop().get_time();
+    co_await store.wait_for_changes(*key);
+    CO_RETURN_IF_ERROR(store.get_outages().check_wait(start_time));
+  }
+  Outcome<ObjectChange> prepared = co_await prepare_change(exchange);
+  if (!prepared && may_be_repetition && prepared.error().code.name == kAccessDenied.name)
+    co_return co_await confirm_repeated_object(exchange, prepared.error());
+  CO_ASSIGN_OR_RETURN(ObjectChange change, std::move(prepared));
+  if (is_copy)
     co_return co_await exchange.send_slow_document(copy_object(exchange, std::move(change)));
   CO_ASSIGN_OR_RETURN(wire::EntryAttributes attributes, collect_attributes(exchange.request));
   CO_ASSIGN_OR_RETURN(BodyReader body,
                       exchange.open_body(change.key.is_directory ? 0 : kMaxPutSize));
   CO_RETURN_IF_ERROR(co_await receive_content(exchange, body, change));
-  attributes.set_md5(body.compute_md5());
-  std::vector<http::Header> headers{{"ETag", format_entity_tag(attributes.md5())}};
-  for (const auto& [name, value] : body.get_checksums()) {
-    add_header(attributes, name, value);
-    headers.emplace_back(name, value);
-  }
+  std::vector<http::Header> headers = add_digests(body, attributes);
   change.object->entry.metadata = make_metadata(change.key, attributes, arrival_time_s);
-  CO_RETURN_IF_ERROR(
-      co_await exchange.state.store.apply_change(exchange.request.bucket, std::move(change)));
+  CO_RETURN_IF_ERROR(co_await store.apply_change(exchange.request.bucket, std::move(change)));
   co_return co_await exchange.send_status(200, std::move(headers));
 }
 

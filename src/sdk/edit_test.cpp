@@ -268,6 +268,32 @@ TEST_F(EditTest, ListingDuringSlowCommitIsCurrentOrFails) {
   EXPECT_FALSE(list_uploads(laptop).status.is_synchronized);
 }
 
+TEST_F(EditTest, ProjectIsFollowedAfterItsFirstLinkIsListedAgain) {
+  const std::string card = write_card("Day03", 1);
+  ASSERT_TRUE(is_success(put_sources(laptop, {.paths = {card}}).result));
+  const wire::CatalogEntry first = list_uploads(laptop).uploads.at(0);
+  const std::string grown_link = add_card("B001", 2, "Day03").link.to_text();
+  ASSERT_TRUE(is_success(put_sources(laptop, {.paths = {card}, .name = "Original"}).result));
+  const CatalogIndex& index = laptop.account->get_catalog().get_index();
+  EXPECT_EQ(index.find_continuation(first.link(), first.revision()).value().link(), grown_link);
+  EXPECT_EQ(index.find_continuation(first.link(), index.get_last_revision()).value().name(),
+            "Original");
+  EXPECT_EQ(index.find_name("Day03@" + compute_upload_id(first)).value().value().link(),
+            grown_link);
+}
+
+TEST_F(EditTest, ListingInOutageHasRecordsOfOtherProcess) {
+  add_card("A001", 1, "Film");
+  const auto other_process =
+      Account::open({laptop.host.loop, laptop.host.random, sim::World::get_signatures()},
+                    laptop.transports, {.home = laptop.home.get_path()})
+          .value();
+  const auto job = other_process->create_job();
+  ASSERT_TRUE(world.run_task(other_process->rename_upload(*job, "Film", "Movie")));
+  cluster.kill_ledger();
+  EXPECT_EQ(list_uploads(laptop).uploads.at(0).name(), "Movie");
+}
+
 TEST_F(EditTest, RemovalMarkerAloneForgetsNoProject) {
   const std::string link = add_card("A001", 1, "Film").link.to_text();
   Computer editor(world, kit);

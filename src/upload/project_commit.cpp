@@ -120,7 +120,8 @@ class Committer {
       return existing.value_or(commit_.project);
     }
     RETURN_IF_ERROR(index.check_decided(commit_.project.link()));
-    if (auto project = index.find_link(commit_.project.link())) return *std::move(project);
+    if (auto project = index.find_continuation(commit_.project.link(), commit_.project.revision()))
+      return *std::move(project);
     return make_error(ErrorCode::kNotFound, "'{}' is no longer in the catalog",
                       commit_.project.name());
   }
@@ -135,6 +136,9 @@ class Committer {
       CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.link()));
       CO_ASSIGN_OR_RETURN(Entry stored, co_await reader_.open_entry({link, ""}));
       root = EditedEntry::from_stored(std::move(stored));
+      // Another upload may have had the link, and the same edit.
+      if (const size_t count = catalog_.get_index().count_replacements(project.link()); count > 0)
+        predecessor += fmt::format(" {}", count);
     }
     if (!root.is_directory()) {
       co_return make_error(ErrorCode::kInvalidArgument, "'{}' is a single file, not a project",

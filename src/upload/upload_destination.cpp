@@ -124,9 +124,10 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
   const CatalogIndex& index = catalog_.get_index();
   // Once found, the project is followed by its link: its name or its ID may change during the run.
   const auto link = Link::from_text(*project_name_);
-  if (link) project_link_ = link->to_text();
+  if (link && project_link_.empty()) project_link_ = link->to_text();
   RETURN_IF_ERROR(index.check_decided(project_link_));
-  std::optional<wire::CatalogEntry> project = index.find_link(project_link_);
+  std::optional<wire::CatalogEntry> project =
+      index.find_continuation(project_link_, project_revision_);
   if (!project && link)
     return make_error(ErrorCode::kNotFound, "the link of --into is not in this account's catalog");
   if (!project) {
@@ -138,6 +139,7 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
   }
   if (!project) project.emplace().set_name(*project_name_);
   project_link_ = project->link();
+  project_revision_ = project->revision();
   return *project;
 }
 
@@ -333,6 +335,8 @@ Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& sour
   }
   CO_RETURN_IF_ERROR(result);
   project_link_ = location.link.to_text();
+  project_revision_ =
+      catalog_.get_index().find_entry(project_link_).value_or(wire::CatalogEntry()).revision();
   co_return location;
 }
 

@@ -76,6 +76,7 @@ class UploadDestination {
   Catalog& catalog_;
   std::optional<std::string> project_name_;
   std::string project_link_;
+  uint64_t project_revision_ = std::numeric_limits<uint64_t>::max();  // Of that link's entry.
   std::string directory_path_;
   bool renames_upload_;
   std::optional<StoredNames> stored_names_;

@@ -32,10 +32,35 @@ def test_job_without_funds_asks_for_a_deposit(devnet, open_pages, tmp_path):
     pages.wait_for_text("SAFE TO ERASE")
 
 
-def test_changed_card_and_cancelled_job_say_what_to_do(client, open_pages, tmp_path):
-    card = write_clips(tmp_path / "A001", "a.mov")
+def test_job_whose_funds_end_midway_names_the_currency(open_pages, tmp_path):
+    with ExitStack() as stack:
+        network = start_network(stack, tmp_path, 3, group_size=3, standby_count=0, currency="EUR")
+        client = network.create_client("client", BALANCE)
+        other_account = network.create_client("other").get_account()
+        pages = open_pages(client.home)
+        pages.api.call_method("set-bwlimit", bwlimit="100K")
+        job_id = add_job(client, write_random_file(tmp_path / "clip.mov", 200 * MIB))
+        wait_until(lambda: list_jobs(client)[job_id]["paid_amount"] > 0, 60, "a payment", 0.1)
+
+        def transfer_balance():
+            arguments = (other_account, client.get_balance(), "--reference", "all")
+            return client.try_command("wallet", "transfer", *arguments).exit_status == 0
+
+        wait_until(transfer_balance, 60, "the account is empty")
+        pages.api.call_method("set-bwlimit", bwlimit="off")
+        notice = pages.wait_for_text("deposit is needed").text
+        assert "the balance is EUR 0" in notice
+        assert "the job then continues" in notice
+
+
+@pytest.mark.parametrize("gains_clip", [True, False])
+def test_changed_card_and_cancelled_job_say_what_to_do(client, open_pages, tmp_path, gains_clip):
+    card = write_clips(tmp_path / "A001", "a.mov", "b.mov")
     add_job(client, card, "--verify")
-    write_clips(card, "b.mov")
+    if gains_clip:
+        write_clips(card, "c.mov")
+    else:
+        (card / "b.mov").unlink()
     pages = open_pages(client.home)
     pages.wait_for_text("cancel the job and add the card again")
     pages.press_button("Cancel")
@@ -97,7 +122,13 @@ def test_impossible_copy_is_refused_at_the_first_click(client, open_pages, tmp_p
     pages.type_text("exclude", "*.lrv", "dialog")
     pages.find_visible("//*[@id = 'start-job']").click()
     pages.wait_for_text("would overlap")
+    (tmp_path / "ssd").mkdir()
     for directories in ([tmp_path], [tmp_path / "ssd"] * 2):
+        pages.press_button("Remove", "Copy to")
+        for directory in directories:
+            pages.choose_path("Add a local copy", directory)
+        pages.press_button("Start")
+        pages.wait_for_text(f"copy '{directories[0] / 'A001'}' would overlap")
         options = [word for directory in directories for word in ("--copy-to", directory)]
         assert client.try_command("queue", "add", card, *options).exit_status == 2
     assert list_jobs(client) == {}

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
+from harness.cards import list_matching_paths
 from harness.footage import write_clips
 
 
@@ -129,3 +130,17 @@ def test_removed_member_sees_no_old_members(devnet, client, open_pages, tmp_path
     pages.press_button("Teams")
     pages.wait_for_text("no longer a member")
     assert "spent 0" not in pages.read_text()
+
+
+def test_removal_follows_project_whose_first_link_is_listed_again(client, open_pages, tmp_path):
+    source = write_clips(tmp_path / "Day03", "A001.mov", "A002.mov")
+    client.run_command("put", source)
+    pages = open_pages(client.home)
+    pages.press_button("Projects")
+    pages.press_button("Day03", "Day03")
+    pages.press_button("Edit", "A001.mov")
+    client.run_command("put", write_clips(tmp_path / "B001", "B001.mov"), "--into", "Day03")
+    client.run_command("put", source, "--name", "Original")
+    pages.press_button("Remove")
+    pages.wait_for_text("B001")
+    assert list_matching_paths(client, "A001.mov") == ["Original/A001.mov"]

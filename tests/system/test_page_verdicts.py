@@ -109,6 +109,6 @@ def test_report_has_each_card_of_the_selected_account_once(client, open_pages, c
     )
     pages.press_button("Report")
     pages.wait_for_text("1 of 1 card safe to erase")
-    pages.wait_for_text("queue for team Crew")
+    assert "saved with larkspur put" in pages.wait_for_text("queue for team Crew").text
     assert f" {sum(amounts):,} units " in pages.read_text()
     assert "PRIVATE" not in pages.read_text()

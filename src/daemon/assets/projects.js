@@ -11,7 +11,7 @@ let viewCount = 0;
 
 // An entry of a project follows that project's later links. That of a pasted link or a search does not.
 const getLocation = (views, entry) =>
-  ({ encoded_location: entry.encoded_location, is_in_project: views.length === 1 || isInProject(views) });
+  ({ encoded_location: entry.encoded_location, revision: entry.revision ?? "", is_in_project: views.length === 1 || isInProject(views) });
 
 const makeView = (views, entry) => ({
   name: entry.name,
