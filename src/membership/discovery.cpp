@@ -333,7 +333,17 @@ Task<> Discovery::merge_table_of(RecordPtr peer) {
     return view_.find_peer(record->id) != nullptr;
   });
   if (3 * common_count >= 2 * std::max(members.size(), listing->records.size())) co_return;
-  for (RecordPtr& record : listing->records) admission_.nominate_reached_node(std::move(record));
+  // A peer that shares many members may be on its side, and still evicting the other one.
+  // A false return would be spread, and would then suppress the true one.
+  const bool may_lag = 3 * common_count >= members.size();
+  for (RecordPtr& record : listing->records) {
+    if (may_lag &&
+        view_.evicted_peers.was_evicted_since(*record, view_.get_time() - kEvictionDelay)) {
+      admission_.nominate_candidate(std::move(record), Admission::Source::kUnverifiedReport);
+    } else {
+      admission_.nominate_reached_node(std::move(record));
+    }
+  }
 }
 
 std::vector<RecordPtr> Discovery::nominate_candidates(std::vector<RecordPtr> records,

@@ -3,6 +3,7 @@
 #include <ranges>
 #include <thread>
 
+#include "testing/support/known_bug.hpp"
 #include "transport/raw_peer_fixture.hpp"
 #include "transport/request_throttle.hpp"
 #include "transport/transport_fixture.hpp"
@@ -157,6 +158,17 @@ auto open_silent_connections(const Endpoint& endpoint, uint32_t subnet_count,
   return ScopeExit([descriptors] { std::ranges::for_each(descriptors, close); });
 }
 
+std::string record_client_hello(const KeyPair& key_pair) {
+  std::array<int, 2> descriptors{};
+  EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
+  const ScopeExit close_socket([&] { close(descriptors[1]); });
+  RawPeer(descriptors[0], TlsRole::kDialler, key_pair).poll_socket();
+  std::string hello(4 * kKiB, '\0');
+  hello.resize(std::max<ssize_t>(recv(descriptors[1], hello.data(), hello.size(), 0), 0));
+  EXPECT_FALSE(hello.empty());
+  return hello;
+}
+
 TEST_F(ListenerTest, SilentConnectionsOfFewSubnetsDoNotBlockAnother) {
   start_server({.max_inbound_handshake_count = 16});
   const auto sockets = open_silent_connections(server.destination.endpoint, 3);
@@ -180,19 +192,21 @@ TEST_F(ListenerTest, PartialHellosOfManySubnetsDoNotDelayAnother) {
 
 // At 2 s for each connection, the kernel's queue would drain in 23 s.
 TEST_F(ListenerTest, AbandonedHandshakesOfManySubnetsDoNotBlockAnother) {
-  std::array<int, 2> descriptors{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, descriptors.data()), 0);
-  const ScopeExit close_socket([&] { close(descriptors[1]); });
-  RawPeer(descriptors[0], TlsRole::kDialler, generate_key_pair()).poll_socket();
-  std::string hello(4 * kKiB, '\0');
-  const ssize_t hello_size = recv(descriptors[1], hello.data(), hello.size(), 0);
-  ASSERT_GT(hello_size, 0);
-  hello.resize(hello_size);
-
   start_server();
-  const auto sockets = open_silent_connections(server.destination.endpoint, 32, 1500, hello);
+  const auto sockets = open_silent_connections(server.destination.endpoint, 32, 1500,
+                                               record_client_hello(generate_key_pair()));
   const Peer client = start_peer({.limits = {.handshake_timeout = kTestTimeout}});
   EXPECT_THAT(call(client, server.destination, kEcho, {}, make_options(15s)), succeeds());
+}
+
+// As with 128 slots and 1,300 subnets, none of which exhausts its budget.
+TEST_F(ListenerTest, ReplayedHellosOfTenSubnetsPerSlotDoNotBlockAnother) {
+  start_server({.max_inbound_handshake_count = 4});
+  const auto sockets = open_silent_connections(server.destination.endpoint, 41, 41,
+                                               record_client_hello(generate_key_pair()));
+  const auto result = call(start_peer(), server.destination, kEcho, {}, make_options(5s));
+  if (!result) ASSERT_EQ(result.error().code, ErrorCode::kTimeout);
+  EXPECT_KNOWN_BUG(result.has_value());
 }
 
 TEST_F(ListenerTest, BurstOfSlowDiallersLosesNoHandshake) {

@@ -24,9 +24,9 @@ FIXED_FILTERS = [
     "*/MassFailureTest.SeventyPercentOfTheNodesAreOutWithinOneMinute/*",
     "FailureReportTest.KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsRelays",
     "BusyNodeTest.NodesOnCongestedLinksEvictNoHealthyPeer",
+    "PartitionTest.AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing",
 ]
 KNOWN_BUG_FILTERS = [
-    "PartitionTest.AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing",
     "LateAnswerTest.StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeOut",
     "LateAnswerTest.StarvationOfThreePeersDelaysNoEvictionOfOthers",
     "*/SubnetWitnessTest.DirectNodeDetectsNatAfterItHasContactedAllExternalNodes/*",

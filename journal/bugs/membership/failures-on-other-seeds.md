@@ -87,3 +87,10 @@ These still fail:
 
 **Cores that are overloaded several times over** evicted live nodes 6 to 249 times in 8 seeds. Most of those came either within 90 s of the load's onset, or after over 3 minutes of it. Those are the two bounds
 within which a stopped node must leave, so a longer wait trades this bug for `*WhileAllNodesAreStarved`.
+
+## Later fixes
+
+These corrected several of the causes above: [congested links](congested-node-blames-its-peers.md), [the healing](false-return-suppresses-true-one.md), [the killed relayed node](evicted-node-is-dialled-again.md),
+[overloaded cores](stalled-dials-evict-starved-nodes.md) and, in part, [late evictions](last-message-exempts-long-probe.md).
+
+`NodesThatStartTogetherAreExact*` (3 of 30 offsets) and `DirectNodeDetectsNatAfter*` (3 of 40) were traced again, and not changed. In both the node has no uncontacted witness, and keeps the documented bounds, which are longer than the tests' limits.

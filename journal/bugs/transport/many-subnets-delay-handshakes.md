@@ -16,3 +16,6 @@ a ClientHello can still fill a node's slots, and a flood can still overflow the 
 `BurstOfSlowDiallersLosesNoHandshake` guards the honest case.
 
 **Rejected:** Evicting sooner fails the honest bursts of a mass restart. Evicting only connections without any byte is evaded with one byte.
+
+**Still open.** `ListenerTest.ReplayedHellos*` shows the replay with 4 slots and 41 subnets. Two more ideas were rejected without a trial. A shorter wait while most handshakes fail only raises the number of subnets, and hits starved diallers.
+Preferring known subnets does not help, because keys are free, and a dialler's address is unknown while it waits in the kernel's queue.
