@@ -13,3 +13,9 @@ Each was judged by reading the code; none was run again.
 | `replica add` accepts a local address that later calls refuse | A replica joins only after it has copied the log, so the command fails and names the reason |
 | Two restarts of a single replica gave no restore | That was a test network, which trusts a single replica |
 | A killed `restore --move` cannot be repeated with `--move` | True if it has left a `-wal` file. The error says to copy, and nothing is lost |
+| Each payout raises the network file's sequence number by a million | No overflow: files and messages have 64 bits and the database 63, which last for 9e12 payouts. `reconcile` requires consecutive numbers, so no file can raise it further |
+| An announcement can replace a concurrent first `publish` | No: `store_own_file` now checks its predecessor at sequence 0 too |
+| `invitations` lists a suspended token as usable | No longer: it has `is_suspended` |
+| One silent node in the random group makes a payment `busy` before the first census | True. The client repeats it, and nothing is charged |
+| `--new-rows` for a possible return is not remembered | True. Later imports name the row, and credit nothing |
+| On PostgreSQL, a conversion behind a long `backup` ends `serve` | Possible after 15 s. The conversion is one transaction, so the next start repeats it |

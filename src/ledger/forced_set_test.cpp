@@ -33,23 +33,8 @@ class SlowCensusTransport final : public ForwardingTransport {
 class ForcedSetTest : public NetworkTest {
  protected:
   ForcedSetTest() : NetworkTest(1000h) {
-    ledger_options.audit_interval = 1000h;
-    start_nodes(7);
-    for (sim::NodeHost& node : hosts) {
-      node.options.on_network_update = [this](const NetworkConfig& update) {
-        world.get_config() = update;
-      };
-      node.start_node();
-      world.run_for(1min);
-    }
+    start_nodes_with_earnings(7);
     first_network = world.get_config();
-    upload_file("first", 10);
-    change_database(
-        accounting::record_audit,
-        accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
-    change_database(accounting::close_epoch_if_due, 0s,
-                    to_unix_seconds(ledger_host.loop.get_unix_time()));
-    get_status();
     backup = copy_database(*database);
 
     set_online(replicas, false);

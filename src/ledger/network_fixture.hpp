@@ -1,5 +1,7 @@
 #pragma once
 
+#include "ledger/accounting/audits.hpp"
+#include "ledger/accounting/epochs.hpp"
 #include "ledger/ledger_fixture.hpp"
 #include "testing/cluster/cluster.hpp"
 #include "testing/cluster/file_transfer.hpp"
@@ -34,6 +36,26 @@ class NetworkTest : public LedgerTest {
     ASSERT_TRUE(world.run_until(
         [&] { return std::ranges::all_of(hosts, &sim::NodeHost::is_active); }, 10min));
     world.run_for(5s);
+  }
+
+  // Starts nodes that adopt network files, of which the first has earnings.
+  void start_nodes_with_earnings(int count) {
+    ledger_options.audit_interval = 1000h;
+    start_nodes(count);
+    for (sim::NodeHost& node : hosts) {
+      node.options.on_network_update = [this](const NetworkConfig& update) {
+        world.get_config() = update;
+      };
+      node.start_node();
+      world.run_for(1min);
+    }
+    upload_file("first", 10);
+    change_database(
+        accounting::record_audit,
+        accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
+    change_database(accounting::close_epoch_if_due, 0s,
+                    to_unix_seconds(ledger_host.loop.get_unix_time()));
+    get_status();
   }
 
   void start_dishonest_node(dishonest::Behavior behavior) {

@@ -1,5 +1,3 @@
-#include "ledger/accounting/audits.hpp"
-#include "ledger/accounting/epochs.hpp"
 #include "ledger/network_fixture.hpp"
 #include "rpc/forwarding_transport.hpp"
 #include "rpc/ledger_command.hpp"
@@ -37,22 +35,7 @@ class HeldFileTransport final : public ForwardingTransport {
 class PayoutDuringForceTest : public NetworkTest {
  protected:
   PayoutDuringForceTest() : NetworkTest(1000h) {
-    ledger_options.audit_interval = 1000h;
-    start_nodes(7);
-    for (sim::NodeHost& node : hosts) {
-      node.options.on_network_update = [this](const NetworkConfig& update) {
-        world.get_config() = update;
-      };
-      node.start_node();
-      world.run_for(1min);
-    }
-    upload_file("first", 10);
-    change_database(
-        accounting::record_audit,
-        accounting::AuditReport{.price = {100}, .passed_nodes = {hosts[0].identity.id}});
-    change_database(accounting::close_epoch_if_due, 0s,
-                    to_unix_seconds(ledger_host.loop.get_unix_time()));
-    get_status();
+    start_nodes_with_earnings(7);
     const auto backup = copy_database(*database);
     ledger_options.background_transport = transport;
     start_with_own_file(ledger, ledger_process, first_network, database);

@@ -39,20 +39,36 @@ bool has_name(const ledger_log::Replica& replica, const std::string& name) {
   return name == replica.key.to_hex() || name == replica.address.to_text();
 }
 
-Result<> require_former_replica(sql::Connection& connection, const ledger_log::EntryCodec& codec,
-                                const std::string& name) {
-  bool was_replica = false;
+// Returns the key of the replica that has last had `name`.
+Result<PublicKey> find_former_replica(sql::Connection& connection,
+                                      const ledger_log::EntryCodec& codec,
+                                      const std::string& name) {
+  std::optional<PublicKey> key;
   RETURN_IF_ERROR(connection.for_each_row(
-      "SELECT content FROM log_entries WHERE kind = 0", {}, [&](const sql::Row& row) -> Result<> {
+      "SELECT content FROM log_entries WHERE kind = 0 ORDER BY log_index", {},
+      [&](const sql::Row& row) -> Result<> {
         ASSIGN_OR_RETURN(const auto entry, ledger_log::LogEntry::from_bytes(row[0].get_bytes()));
         ASSIGN_OR_RETURN(const ledger_log::Control control, codec.open_control(entry));
-        for (const ledger_log::Replica& replica : control.replicas)
-          was_replica |= has_name(replica, name);
+        for (const ledger_log::Replica& replica : control.replicas) {
+          if (has_name(replica, name)) key = replica.key;
+        }
         return {};
       }));
-  if (was_replica) return {};
+  if (key) return *key;
   return make_error(ErrorCode::kNotFound,
                     "'{}' has never been a replica; `replica list` shows the set", name);
+}
+
+// Fails with `code` if the node with `key` is a member under another address than `address`.
+Result<> check_member_address(const ledger_log::WriterStatus& log, const PublicKey& key,
+                              const std::string& address, ErrorCode code) {
+  for (const ledger_log::ReplicaStatus& member : log.replicas) {
+    if (member.replica.key != key || has_name(member.replica, address)) continue;
+    return make_error(
+        code, "the node of '{}' is a replica under the address '{}', so nothing has changed",
+        address, member.replica.address.to_text());
+  }
+  return {};
 }
 
 }  // namespace
@@ -112,6 +128,8 @@ Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasReque
   }
   if (!request.added_address().empty()) {
     CO_ASSIGN_OR_RETURN(auto replica, co_await identify_replica(request.added_address()));
+    CO_RETURN_IF_ERROR(check_member_address(writer_.get_status(), replica.key,
+                                            replica.address.to_text(), ErrorCode::kAlreadyExists));
     co_return co_await writer_.add_replica(std::move(replica), kChangeTimeout);
   }
   if (const std::string& name = request.removed_replica(); !name.empty()) {
@@ -123,8 +141,12 @@ Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasReque
       co_return co_await writer_.remove_replica(members.front().replica.key, kChangeTimeout);
     if (members.empty()) {
       const ledger_log::Term term = writer_.get_status().term;
-      CO_RETURN_IF_ERROR(co_await context_.read_database(
-          require_former_replica, ledger_log::EntryCodec(context_.key_pair.seed), name));
+      CO_ASSIGN_OR_RETURN(
+          const PublicKey key,
+          co_await context_.read_database(find_former_replica,
+                                          ledger_log::EntryCodec(context_.key_pair.seed), name));
+      CO_RETURN_IF_ERROR(
+          check_member_address(writer_.get_status(), key, name, ErrorCode::kNotFound));
       co_return co_await context_.log.confirm_reads(term);
     }
     co_return make_error(

@@ -32,8 +32,11 @@ Result<std::shared_ptr<Database>> open_existing_database(
   return open_ledger_database(url, network.id, mode);
 }
 
-// Returns the state of the copy.
-Result<accounting::RestoreState> copy_rows(Database& source, const std::string& destination_url) {
+using CommitHook = std::function<Result<>()>;
+
+// Returns the state of the copy. Calls `before_commit`, if any, once only the last commit remains.
+Result<accounting::RestoreState> copy_rows(Database& source, const std::string& destination_url,
+                                           const CommitHook& before_commit) {
   ASSIGN_OR_RETURN(const auto destination, Database::from_url(destination_url));
   accounting::RestoreState state{};
   const auto copy_from = [&](sql::Connection& reader) {
@@ -41,7 +44,7 @@ Result<accounting::RestoreState> copy_rows(Database& source, const std::string& 
       RETURN_IF_ERROR(accounting::copy_and_mark_tables(reader, writer));
       RETURN_IF_ERROR(source.check_unchanged());
       ASSIGN_OR_RETURN(state, accounting::get_restore_state(writer));
-      return {};
+      return before_commit ? before_commit() : Result<>();
     };
     return destination->run_transaction(sql::Access::kWrite, copy_to, sql::kScanTimeout);
   };
@@ -81,11 +84,12 @@ Result<> copy_sqlite_file(const fs::path& source_path, const std::string& path) 
 // From one SQLite file to a new one, whole tables are copied, which is many times faster than rows.
 Result<accounting::RestoreState> copy_database(Database& source, const std::string& source_url,
                                                const std::string& url,
-                                               uint64_t max_verified_size = UINT64_MAX) {
+                                               uint64_t max_verified_size = UINT64_MAX,
+                                               const CommitHook& before_commit = {}) {
   if (!source_url.starts_with(sql::kSqliteScheme) || !url.starts_with(sql::kSqliteScheme))
-    return copy_rows(source, url);
+    return copy_rows(source, url, before_commit);
   const std::string path = fs::absolute(url.substr(sql::kSqliteScheme.size()));
-  if (!is_absent(path) || !is_absent(path + "-wal")) return copy_rows(source, url);
+  if (!is_absent(path) || !is_absent(path + "-wal")) return copy_rows(source, url, before_commit);
 
   const std::string partial_path = path + kPartialCopySuffix;
   const auto remove_partial_files = [&] {
@@ -371,10 +375,12 @@ Result<bool> restore_backup(const LedgerDirectory& backup, const LedgerDirectory
   // Without a record, serving after an interrupted restore would create empty ledger tables.
   if (!directory.has_recorded_database()) RETURN_IF_ERROR(directory.record_database_url(url));
   ASSIGN_OR_RETURN(const std::string source_url, backup.resolve_database_url(""));
-  ASSIGN_OR_RETURN(const auto state,
-                   moves_file ? move_database(backup, source_url, url)
-                              : copy_database(*source, source_url, url, kMaxSmallBackupSize));
-  RETURN_IF_ERROR(directory.record_database_url(url));
+  // The commit can take effect without an answer, and `serve` must not open the old database then.
+  const CommitHook record_url = [&] { return directory.record_database_url(url); };
+  ASSIGN_OR_RETURN(const auto state, moves_file ? move_database(backup, source_url, url)
+                                                : copy_database(*source, source_url, url,
+                                                                kMaxSmallBackupSize, record_url));
+  RETURN_IF_ERROR(record_url());
   return state != accounting::RestoreState::kNone;
 }
 

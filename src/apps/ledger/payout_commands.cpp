@@ -50,15 +50,20 @@ std::vector<fs::path> list_exports(const AdminOptions& admin) {
   return paths;
 }
 
-Result<int64_t> find_last_exported_number(const AdminOptions& admin) {
+struct Export {
   int64_t number = 0;
+  fs::path path{};
+};
+
+Result<Export> find_last_export(const AdminOptions& admin) {
+  Export last;
   for (const fs::path& path : list_exports(admin)) {
     // The treasurer may keep other CSV files there.
     ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxCsvSize));
     const auto file = PayoutFile::from_csv(text);
-    if (file) number = std::max(number, file->payout.number());
+    if (file && file->payout.number() > last.number) last = {file->payout.number(), path};
   }
-  return number;
+  return last;
 }
 
 template <typename Request>
@@ -146,10 +151,16 @@ Result<CommandOutput> run_payout(const AdminOptions& admin, const PayoutOptions&
   wire::RecordPayoutRequest request;
   request.set_reference(options.reference);
   request.set_min_amount(min_amount.value);
-  ASSIGN_OR_RETURN(const int64_t last_exported_number, find_last_exported_number(admin));
-  request.set_last_exported_number(last_exported_number);
+  ASSIGN_OR_RETURN(const Export last_export, find_last_export(admin));
+  request.set_last_exported_number(last_export.number);
   request.set_ignores_absent_nodes(options.ignores_absent_nodes);
-  ASSIGN_OR_RETURN(const auto response, client->call(request));
+  auto answer = client->call(request);
+  if (!answer && answer.error().code == ErrorCode::kCorruptData && last_export.number > 0) {
+    answer.error().message += fmt::format(
+        "; if `reconcile` has discarded that payout, since the bank has never seen it, delete '{}'",
+        last_export.path.string());
+  }
+  ASSIGN_OR_RETURN(const auto response, std::move(answer));
   const wire::Payout& payout = response.payout();
   if (payout.number() == 0) {
     spdlog::info("no account is owed a payout, so reference '{}' stays unused", options.reference);
@@ -192,6 +203,32 @@ Result<std::vector<PayoutFile>> read_payouts(const std::vector<fs::path>& paths,
     files.push_back(std::move(*file));
   }
   return files;
+}
+
+// No command undoes a recorded payout, so this refuses the file of one that the bank has not seen.
+// `files` are read from `paths`.
+Result<> check_later_payouts(AdminClient& client, const std::vector<PayoutFile>& files,
+                             const std::vector<fs::path>& paths,
+                             const std::string& last_reference) {
+  const auto last = std::ranges::find(files, fold_case(last_reference), [](const PayoutFile& file) {
+    return fold_case(file.payout.reference());
+  });
+  if (last == files.end() && !last_reference.empty()) return {};
+  for (size_t index = 0; index < files.size(); ++index) {
+    const wire::Payout& payout = files[index].payout;
+    if (last != files.end() && payout.number() <= last->payout.number()) continue;
+    wire::ListPayoutItemsRequest request;
+    request.set_reference(payout.reference());
+    ASSIGN_OR_RETURN(const auto recorded, client.call(request));
+    if (!recorded.items().empty()) continue;
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "payouts stay frozen: '{0}' has the later payout '{1}', which the database lacks. If "
+        "the bank has seen it or will get it, pass --last-payout {1}; otherwise delete "
+        "that file, and pass --discard-missing-payouts",
+        paths[index].string(), payout.reference());
+  }
+  return {};
 }
 
 // Returns the amount that the database lacked.
@@ -239,6 +276,7 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
         "every account, also a new one. Start those nodes, or revoke all of them; until then, an "
         "account with a balance can run `larkspur repair --all --accept-lost-records`");
   }
+  RETURN_IF_ERROR(check_later_payouts(*client, files, paths, options.last_payout_reference));
   int64_t imported_amount = 0;
   for (const PayoutFile& file : files) {
     ASSIGN_OR_RETURN(const int64_t amount, import_payout(*client, file));

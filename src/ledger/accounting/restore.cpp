@@ -7,6 +7,7 @@
 #include "ledger/accounting/invitations.hpp"
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
+#include "ledger/accounting/team_access.hpp"
 #include "ledger/accounting/write_off.hpp"
 
 namespace larkspur::accounting {
@@ -48,7 +49,9 @@ Result<> clear_destination(Connection& connection) {
                    connection.find_row("SELECT 1 FROM books WHERE format_version = $1",
                                        {kIncompleteCopyVersion}));
   if (!marker) {
-    return make_error(ErrorCode::kAlreadyExists, "the destination database already holds a ledger");
+    return make_error(ErrorCode::kAlreadyExists,
+                      "the destination database already holds a ledger; if an interrupted "
+                      "`restore` has written it, that copy is complete and can be served");
   }
   ASSIGN_OR_RETURN(const auto names, list_tables(connection));
   for (const std::string_view name : names) {
@@ -227,6 +230,7 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   RETURN_IF_ERROR(
       connection.execute("UPDATE books SET restore_state = 'none', min_payout_number = 0"));
   RETURN_IF_ERROR(resume_invitations(connection));
+  RETURN_IF_ERROR(clear_spending_offsets(connection));
   RETURN_IF_ERROR(recompute_spent_earnings(connection));
   ASSIGN_OR_RETURN(const int64_t overdrawn_count, write_off_overdrafts(connection, unix_time_s));
   response.set_overdrawn_account_count(overdrawn_count);

@@ -78,7 +78,7 @@ Result<wire::TeamState::Spending> get_spending(Connection& connection, const Acc
   wire::TeamState::Spending spending;
   spending.set_account(member.key.to_bytes());
   if (!row) return spending;
-  spending.set_recovered_amount((*row)[1].get_integer());
+  spending.set_recovered_amount(std::max<int64_t>((*row)[1].get_integer(), 0));
   spending.set_amount((*row)[0].get_integer() + spending.recovered_amount());
   return spending;
 }
@@ -126,6 +126,23 @@ Result<> add_recovered_spending(Connection& connection, const AccountId& payer, 
   return connection.execute(
       "UPDATE team_counters SET recovered_amount = recovered_amount + $1 WHERE account = $2",
       {amount.value, payer.to_text()});
+}
+
+Result<> offset_missing_spending(Connection& connection) {
+  return connection.execute(R"(
+    UPDATE team_counters SET recovered_amount = amount FROM (
+      SELECT account AS team_account,
+             (SELECT COALESCE(SUM(amount), 0) FROM journal WHERE kind = 'payment'
+                AND substr(debit_account, 1, 8) = substr(account, 1, 8)
+                AND debit_account || '' = account) -
+             (SELECT COALESCE(SUM(spent_amount), 0) FROM team_members WHERE team = account) AS amount
+      FROM team_counters) AS unattributed
+    WHERE account = team_account AND amount < recovered_amount)");
+}
+
+Result<> clear_spending_offsets(Connection& connection) {
+  return connection.execute(
+      "UPDATE team_counters SET recovered_amount = 0 WHERE recovered_amount < 0");
 }
 
 }  // namespace larkspur::accounting

@@ -70,5 +70,10 @@ Result<> charge_member_quota(Connection& connection, const Actor& actor, size_t 
                              Amount price_floor);
 // Has no effect unless `payer` is a team.
 Result<> add_recovered_spending(Connection& connection, const AccountId& payer, Amount amount);
+// After a gap in the log, the replayed counters include payments that the journal lacks. This
+// subtracts them from the recovered amount, even below 0, so that their recovery counts them once.
+Result<> offset_missing_spending(Connection& connection);
+// Ends that for the payments that no node has supplied.
+Result<> clear_spending_offsets(Connection& connection);
 
 }  // namespace larkspur::accounting

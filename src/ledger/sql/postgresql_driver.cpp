@@ -147,8 +147,13 @@ class PostgresqlConnection final : public Connection {
     std::jthread reporter;
     if (access == Access::kWrite && timeout_ > kStatementTimeout)
       reporter = std::jthread(report_slow_commit);
-    RETURN_IF_ERROR(execute("COMMIT"));
-    return access == Access::kWrite ? wait_for_standby() : Result<>();
+    Result<> commit = execute("COMMIT");
+    if (access == Access::kRead) return commit;
+    // With synchronous replication, COMMIT itself waits for the standby.
+    if (!commit && PQtransactionStatus(handle_.get()) == PQTRANS_ACTIVE)
+      commit.error().message +=
+          fmt::format("; if the server runs and has a standby, {}", kStandbyAdvice);
+    return commit ? wait_for_standby() : commit;
   }
 
   Result<> for_each_row(std::string_view sql, const Row& parameters,
