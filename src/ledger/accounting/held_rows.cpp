@@ -9,7 +9,7 @@
 namespace larkspur::accounting {
 namespace {
 
-// A payout is sent and returned within this time.
+// A transfer is sent and returned within this time.
 constexpr int64_t kMaxPayoutAgeDays = 90;
 // Fees and rates of exchange change the amount of a return by less than this factor.
 constexpr int64_t kMaxAmountFactor = 2;
@@ -37,8 +37,16 @@ Result<std::vector<HeldRow>> list_held_rows(Connection& connection, const std::s
   return held_rows;
 }
 
+bool may_precede_return(const wire::DepositRequest& row, const HeldRow& held) {
+  if (row.unix_days().empty() || held.origin.unix_days().empty()) return true;
+  const int64_t age_days =
+      int64_t{std::ranges::max(held.origin.unix_days())} - std::ranges::min(row.unix_days());
+  return age_days >= 0 && age_days <= kMaxPayoutAgeDays;
+}
+
 bool may_be_same_transfer(const wire::DepositRequest& row, const HeldRow& held) {
   if (row.alternative_reference() == held.row_hash) return true;
+  if (held.origin.is_return_of_credit()) return !row.is_refused() && may_precede_return(row, held);
   const wire::RowOrigin origin = make_row_origin(row);
   const bool has_other_id = origin.source() == held.origin.source() &&
                             origin.reference_hash() != held.origin.reference_hash() &&
@@ -77,7 +85,7 @@ std::vector<HeldRow> find_unlisted_rows(std::vector<HeldRow> held_rows,
   for (const wire::DepositRequest& row : rows) {
     if (row.return_reason().empty()) continue;
     auto held = std::ranges::find(held_rows, row.alternative_reference(), &HeldRow::row_hash);
-    if (held == held_rows.end()) {
+    if (held == held_rows.end() && !row.is_return_of_credit()) {
       held = std::ranges::find_if(held_rows, [&](const HeldRow& other) {
         return may_be_same_transfer(row, other) &&
                std::ranges::count(rows, other.row_hash,
@@ -108,10 +116,12 @@ Result<std::vector<std::string>> assess_returns(Connection& connection, const st
       return held.covers_all_rows || may_be_same_transfer(row, held);
     };
     if (!reason.empty()) {
+      wire::RowOrigin origin = make_row_origin(row);
+      origin.set_is_return_of_credit(row.is_return_of_credit());
       RETURN_IF_ERROR(connection.execute(
           "INSERT INTO held_rows VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
           {account, row.amount(), row.alternative_reference(),
-           encode_hex(make_row_origin(row).SerializeAsString()), row.returns_debit()}));
+           encode_hex(origin.SerializeAsString()), row.returns_debit()}));
     } else if (std::ranges::any_of(unlisted_rows, covers_row)) {
       reason = "another file has shown that it may be taken back, or return an outgoing transfer";
     } else if (!has_payment_code_prefix(row.account())) {

@@ -167,6 +167,7 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
   struct Group {
     std::vector<wire::DepositRequest> rows;
     std::vector<wire::DepositOutcome*> outcomes;
+    std::vector<wire::DepositRequest> refused_rows;
   };
   std::map<std::pair<std::string, Amount>, Group> groups;
   wire::ImportDepositsResponse response;
@@ -178,6 +179,8 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
       ASSIGN_OR_RETURN(outcome, convert_refusal(apply_deposit(row)));
     } else if (const auto account = validate_row(connection, row); !account) {
       ASSIGN_OR_RETURN(outcome, convert_refusal(std::unexpected(account.error())));
+    } else if (row.is_refused()) {
+      groups[{*account, {row.amount()}}].refused_rows.push_back(row);
     } else {
       Group& group = groups[{*account, {row.amount()}}];
       group.rows.push_back(row);
@@ -185,7 +188,10 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
     }
   }
   for (auto& [key, group] : groups) {
-    ASSIGN_OR_RETURN(const auto return_reasons, assess_returns(connection, key.first, group.rows));
+    std::vector<wire::DepositRequest> all_rows = group.rows;
+    std::ranges::copy(group.refused_rows, std::back_inserter(all_rows));
+    ASSIGN_OR_RETURN(const auto return_reasons, assess_returns(connection, key.first, all_rows));
+    if (group.rows.empty()) continue;
     for (wire::DepositRequest& row : group.rows) row.set_account(key.first);
     ASSIGN_OR_RETURN(auto transfers,
                      list_known_transfers(connection, key.first, key.second, group.rows));

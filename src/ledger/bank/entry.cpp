@@ -123,6 +123,21 @@ Result<wire::DepositRequest> make_deposit(const Entry& entry, size_t copy_index,
   return deposit;
 }
 
+// Returns nothing if `entry` shows no return, or lacks what the ledger would compare.
+std::optional<wire::DepositRequest> make_refused_return(Entry entry, size_t copy_index,
+                                                        const Currency& currency) {
+  if (entry.return_reason.empty() || entry.has_unknown_amount) return std::nullopt;
+  const bool is_debit = entry.amount < 0;
+  entry.amount = std::max(entry.amount, -entry.amount);
+  entry.defect.clear();
+  entry.is_reversal = false;
+  Result<wire::DepositRequest> deposit = make_deposit(entry, copy_index, currency);
+  if (!deposit) return std::nullopt;
+  deposit->set_is_refused(true);
+  deposit->set_is_return_of_credit(is_debit);
+  return *std::move(deposit);
+}
+
 }  // namespace
 
 bool is_usable_id(std::string_view text) {
@@ -153,7 +168,10 @@ BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency
           result.rows.emplace_back(entry.number, describe_entry(entry),
                                    make_deposit(entry, copy_counts[entry.content], currency),
                                    std::max(entry.booking_date, entry.latest_booking_date));
-      if (!row.deposit) continue;
+      if (!row.deposit) {
+        row.refused_return = make_refused_return(entry, copy_counts[entry.content], currency);
+        continue;
+      }
       ++copy_counts[entry.content];
       if (const auto period = periods.find(entry.source); period != periods.end()) {
         row.deposit->set_first_listed_unix_day(get_unix_day(period->second.first));

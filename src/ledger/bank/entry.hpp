@@ -50,6 +50,8 @@ struct BankRow {
   std::string description;               // Its date, amount and id.
   Result<wire::DepositRequest> deposit;  // Or why the row cannot be credited.
   std::optional<Date> booking_date{};    // Its latest possible reading.
+  // Of a refused row that shows a return, which the ledger must remember.
+  std::optional<wire::DepositRequest> refused_return{};
 };
 
 // Accounts for every transfer of a file, and for every other line below a CSV file's header.

@@ -7,7 +7,17 @@ namespace {
 constexpr size_t kBatchSize = 100;
 constexpr size_t kMaxBatchSize = 500;
 
-using Batch = std::vector<size_t>;  // Indexes of rows.
+struct BatchEntry {
+  size_t row_index = 0;
+  bool is_group_split = false;  // An earlier batch has rows of its account and amount.
+};
+using Batch = std::vector<BatchEntry>;
+
+// Returns null if the ledger needs nothing of `row`.
+const wire::DepositRequest* find_request(const BankRow& row) {
+  if (row.deposit) return &*row.deposit;
+  return row.refused_return ? &*row.refused_return : nullptr;
+}
 
 // The ledger compares the rows of one account and amount with each other, so they share a batch.
 // Where more than kMaxBatchSize are split, it can hold more of them back, but never credit more.
@@ -15,16 +25,19 @@ std::vector<Batch> split_into_batches(std::span<const BankRow> rows) {
   std::map<std::pair<std::string, int64_t>, size_t> group_indexes;
   std::vector<Batch> groups;
   for (size_t index = 0; index < rows.size(); ++index) {
-    if (!rows[index].deposit) continue;
+    const wire::DepositRequest* const request = find_request(rows[index]);
+    if (request == nullptr) continue;
     NamedAccounts accounts;
-    find_accounts(rows[index].deposit->account(), accounts);
+    find_accounts(request->account(), accounts);
     const auto [group, is_new] = group_indexes.try_emplace(
-        {accounts.empty() ? "" : accounts.begin()->first, rows[index].deposit->amount()});
-    if (is_new || groups[group->second].size() == kMaxBatchSize) {
+        {accounts.empty() ? "" : accounts.begin()->first, request->amount()});
+    const bool is_full = !is_new && groups[group->second].size() == kMaxBatchSize;
+    const bool is_split = is_full || (!is_new && groups[group->second].back().is_group_split);
+    if (is_new || is_full) {
       group->second = groups.size();
       groups.emplace_back();
     }
-    groups[group->second].push_back(index);
+    groups[group->second].emplace_back(index, is_split);
   }
   std::vector<Batch> batches;
   for (const Batch& group : groups) {
@@ -48,18 +61,21 @@ Result<std::vector<wire::DepositOutcome>> send_rows(std::span<const BankRow> row
   for (const Batch& batch : split_into_batches(rows)) {
     wire::ImportDepositsRequest request;
     request.set_is_dry_run(options.is_dry_run);
-    for (const size_t index : batch) {
-      wire::DepositRequest& deposit = *request.add_deposits() = *rows[index].deposit;
+    for (const auto& [index, is_group_split] : batch) {
+      wire::DepositRequest& deposit = *request.add_deposits() = *find_request(rows[index]);
       deposit.set_is_repeated(options.is_repeated);
+      if (deposit.is_refused()) continue;
       if (options.recorded_rows.numbers.contains(rows[index].number)) {
-        deposit.set_decided_status(wire::DEPOSIT_STATUS_RECORDED);
+        // The ledger cannot see which deposits the rows of the earlier batch have matched.
+        if (!is_group_split) deposit.set_decided_status(wire::DEPOSIT_STATUS_RECORDED);
       } else if (options.new_rows.numbers.contains(rows[index].number)) {
         deposit.set_decided_status(wire::DEPOSIT_STATUS_NEW);
       }
     }
     ASSIGN_OR_RETURN(const auto response, call_ledger(request));
     for (int index = 0; index < std::ssize(batch); ++index) {
-      outcomes[batch[index]] = response.outcomes().at(index);
+      const size_t row_index = batch[index].row_index;
+      if (rows[row_index].deposit) outcomes[row_index] = response.outcomes().at(index);
     }
   }
   return outcomes;
@@ -88,6 +104,8 @@ std::vector<BankRow> hold_future_rows(std::span<const BankRow> rows, Date today)
   std::vector<BankRow> result(rows.begin(), rows.end());
   for (BankRow& row : result) {
     if (!row.deposit || row.booking_date <= today) continue;
+    if (!row.deposit->return_reason().empty())
+      row.refused_return.emplace(*row.deposit).set_is_refused(true);
     row.deposit =
         make_error(ErrorCode::kCorruptData,
                    "it is dated after today, {}, so it is pending; import a later file or, if its "

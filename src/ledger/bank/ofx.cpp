@@ -178,6 +178,7 @@ Statement read_statement(xml_node node) {
   for (const pugi::xpath_node& item : transactions) {
     StatementEntry entry = read_transaction(item.node(), currency);
     if (entry.defect.empty()) entry.defect = find_defect(item.node(), entry, corrected_ids);
+    if (entry.amount > 0 && corrected_ids.contains(entry.id)) entry.return_reason = entry.defect;
     statement.entries.push_back(std::move(entry));
   }
   hold_undirected_transfers(transactions, statement.entries);

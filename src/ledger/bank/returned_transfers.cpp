@@ -96,10 +96,13 @@ class OpenTransfers {
 class ReturnMatcher {
  public:
   void add_credit(Entry& credit) {
-    if (!credit.defect.empty()) return;
     const EntryKeys keys(credit);
-    std::vector<Entry*> debits = debits_.take_latest(keys.ids, {credit.amount});
-    if (debits.empty())
+    // A pending row may be listed again as booked, so it leaves its debit open.
+    const bool is_booked = credit.defect.empty();
+    std::vector<Entry*> debits = is_booked
+                                     ? debits_.take_latest(keys.ids, {credit.amount})
+                                     : debits_.find_first(keys.ids, credit.amount, credit.amount);
+    if (debits.empty() && is_booked)
       debits =
           debits_.take_latest(credit.is_reversal ? keys.accounts : keys.texts, {credit.amount});
     // These may be deposits, so the debit can still bounce.
@@ -108,8 +111,13 @@ class ReturnMatcher {
       debits = debits_.find_first(keys.texts, credit.amount - credit.amount / kMaxGainDivisor,
                                   credit.amount * kMaxAmountFactor);
     }
-    if (credit.is_reversal) return;
+    if (credit.is_reversal) {
+      credit.returns_debit = true;
+      credit.return_reason = "it is marked as a return";
+      return;
+    }
     if (debits.empty()) {
+      if (!is_booked) return;
       credits_.add_transfer(credit, keys);
       ++credit_counts_[credit.amount];
       return;
@@ -131,6 +139,7 @@ class ReturnMatcher {
     }
     for (Entry* const credit : credits)
       credit->return_reason = fmt::format("the bank may take it back in row {}", debit.number);
+    if (debit.is_reversal && credits.empty()) debit.return_reason = "it is marked as a return";
     // Only an exact match with a payment code shows that the debit is no payout or refund, which
     // could bounce.
     const bool is_return =
