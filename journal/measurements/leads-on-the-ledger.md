@@ -17,5 +17,7 @@ Each was judged by reading the code; none was run again.
 | An announcement can replace a concurrent first `publish` | No: `store_own_file` now checks its predecessor at sequence 0 too |
 | `invitations` lists a suspended token as usable | No longer: it has `is_suspended` |
 | One silent node in the random group makes a payment `busy` before the first census | True. The client repeats it, and nothing is charged |
+| `revoke-node` of an absent node ignores paid chunks that no census has seen and no client has reported | True. Counting them would refuse it after every cancelled upload, whose chunks look the same |
+| A backup over 32 days old may repeat a delivered alert | Possible, since alerts are in expiring entries. None is lost |
 | `--new-rows` for a possible return is not remembered | True. Later imports name the row, and credit nothing |
 | On PostgreSQL, a conversion behind a long `backup` ends `serve` | Possible after 15 s. The conversion is one transaction, so the next start repeats it |

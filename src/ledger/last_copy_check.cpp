@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/async.hpp"
+#include "ledger/accounting/node_scan.hpp"
 #include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/payments.hpp"
 #include "ledger/accounting/sanctions.hpp"
@@ -42,6 +43,19 @@ AddressRange get_possible_range(const NodeSnapshot& others, const NodeId& id, in
   // The node may have been absent during the last split.
   const int depth = std::min(std::countl_zero(differing_bits), std::max(section_depth - 1, 0));
   return AddressRange::from_prefix(id.get_prefix(), depth);
+}
+
+// Fails if the node may have chunks whose payments a restore has lost.
+Result<> check_payments_known(sql::Connection& connection, const NodeId& id,
+                              int64_t receipt_count) {
+  ASSIGN_OR_RETURN(const int64_t recovery_unix_time_s,
+                   accounting::find_incomplete_recovery(connection, receipt_count));
+  if (recovery_unix_time_s == 0) return {};
+  ASSIGN_OR_RETURN(const auto unscanned_ids, accounting::list_unscanned_nodes(connection));
+  if (!unscanned_ids.contains(id)) return {};
+  return make_error(ErrorCode::kUnderReplicated,
+                    "it has been absent since the restore, like many others, and may have the only "
+                    "copy of a chunk that the ledger does not know");
 }
 
 // Fails unless `others` have each chunk of `range` that may have been sent.
@@ -116,6 +130,8 @@ Task<Result<>> LastCopyCheck::run_check(NodeId id) {
                            missing->to_hex());
     }
   }
+  CO_RETURN_IF_ERROR(co_await context_.read_database(check_payments_known, id,
+                                                     context_.get_parameters().get_majority()));
   co_return co_await check_paid_chunks(
       context_, others, get_possible_range(*others, id, context_.get_parameters().section_depth));
 }

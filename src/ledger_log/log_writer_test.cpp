@@ -1,6 +1,7 @@
 #include "core/async.hpp"
 #include "ledger_log/log_fixture.hpp"
 #include "ledger_log/log_prefix.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger_log {
 namespace {
@@ -71,6 +72,15 @@ class LogWriterTest : public testing::Test {
 class FiveReplicasTest : public LogWriterTest {
  protected:
   FiveReplicasTest() : LogWriterTest(5) {}
+
+  void append_unconfirmed_entries(sim::MemoryLog& log) {
+    const EntryCodec codec(world.get_ledger_key_pair().seed);
+    for (int index = 0; index < 2; ++index) {
+      const LogEntry last = log.find_last_entry(kMaxIndex).value();
+      ASSERT_TRUE(log.append_entry(
+          codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "unconfirmed")));
+    }
+  }
 };
 
 TEST_F(LogWriterTest, CreatesFirstSetOnceAllSeedsAnswer) {
@@ -360,12 +370,7 @@ TEST_F(FiveReplicasTest, RefilledReplicasOutvoteNoConfirmedHistory) {
   world.run_for(1s);
   first = nullptr;
   // The database has gone back, and has sent two other entries to two erased replicas.
-  const EntryCodec codec(world.get_ledger_key_pair().seed);
-  for (int index = 0; index < 2; ++index) {
-    const LogEntry last = second_history.find_last_entry(kMaxIndex).value();
-    ASSERT_TRUE(second_history.append_entry(
-        codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "unconfirmed")));
-  }
+  append_unconfirmed_entries(second_history);
   get_outbox(host) = second_history;
   ASSERT_TRUE(second_history.set_incomplete(true));
   for (const size_t index : {1, 4}) restart_with_log(index, second_history);
@@ -375,6 +380,25 @@ TEST_F(FiveReplicasTest, RefilledReplicasOutvoteNoConfirmedHistory) {
   EXPECT_TRUE(has_forced_entry());
   EXPECT_EQ(has_position(get_outbox(host), committed), true);
   expect_equal_logs();
+}
+
+TEST_F(FiveReplicasTest, RefilledReplicasKeepHistoryThatTheyConfirmed) {
+  commit_entry();
+  world.run_for(1s);
+  sim::MemoryLog second_history = get_outbox(host);
+  append_unconfirmed_entries(second_history);
+  cut_links(host, {3, 4});
+  const LogPosition committed = commit_entry();
+  first = nullptr;
+  for (const size_t index : {3, 4}) restart_with_log(index, second_history);
+  sim::MemoryLog refilled = get_outbox(host);
+  ASSERT_TRUE(refilled.set_incomplete(true));
+  for (const size_t index : {0, 1}) restart_with_log(index, refilled);
+  cut_links(host, {});
+  first = start_writer(host);
+  ASSERT_TRUE(commit_entry(*first));
+  ASSERT_TRUE(has_forced_entry());
+  EXPECT_KNOWN_BUG(has_position(get_outbox(host), committed) == true);
 }
 
 TEST_F(LogWriterTest, InterruptedUndoForForcedSetCountsAsForced) {

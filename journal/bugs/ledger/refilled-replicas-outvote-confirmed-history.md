@@ -11,8 +11,10 @@ The election saw two histories with two holders each, could exclude neither, and
 
 **Wrong guess.** That the election had not waited for the replica with the deposit. All five had voted.
 
-**What no election can decide.** If as many replicas with intact disks hold each history, either may be the confirmed one, depending on what the erased disks had. The states are equal, so the term counts as a restore.
+**What no election can decide.** A tester (a model) read the mirror case: three replicas confirm a history, two of them are erased and refilled with it, and the other two have an unconfirmed one. The majority of holders was right there, and the new rule is wrong.
+But all disks are then as if those two and an erased one had confirmed the second history. So the term counts as a restore, and `FiveReplicasTest.RefilledReplicasKeepHistoryThatTheyConfirmed` is expected to fail.
+The new rule needs the fewest lost copies to explain its choice: one there, against two.
 
-**Cost.** None.
+**Cost.** That case.
 
 **Tests.** `FiveReplicasTest.RefilledReplicasOutvoteNoConfirmedHistory`, `RefilledReplicas/ModelTest.*`.

@@ -8,7 +8,9 @@
 
 **Fix.** They count until all absent nodes are revoked. `reconcile` also says now that names fail, which it did not.
 
-**Cost.** The administrator must revoke all of them, not some.
+The check for last copies also approved such a node, since it knew no payment for its chunks. It now refuses while the guard is on.
+
+**Cost.** The administrator must revoke all of them, not some, and with `--force`.
 
 **Not changed.** The guard also covers an account that is new or has no balance, since the restore may have lost its creation or deposit. Accepting the loss needs a balance, as does each upload that a name could refer to.
 

@@ -273,7 +273,8 @@ Result<CommandOutput> run_reconcile(const AdminOptions& admin, const ReconcileOp
   if (scan.blocks_names()) {
     spdlog::warn(
         "the absent nodes may have the only copies of catalog records, so names and `put` fail for "
-        "every account, also a new one. Start those nodes, or revoke all of them; until then, an "
+        "every account, also a new one. Start those nodes, or, if they are lost, revoke all with "
+        "--force; until then, an "
         "account with a balance can run `larkspur repair --all --accept-lost-records`");
   }
   RETURN_IF_ERROR(check_later_payouts(*client, files, paths, options.last_payout_reference));

@@ -42,7 +42,10 @@ def test_revocation_of_one_receipt_holder_gives_no_older_project(stack, director
     network, editor = restore_without_holders(stack, directory)
     require_condition(editor.try_command("ls").exit_status != 0, "names fail after the restore")
     if not IS_CONTROL:
-        network.try_command("revoke-node", network.node_ids[HOLDER_INDEXES[0]])
+        revocation = ("revoke-node", network.node_ids[HOLDER_INDEXES[0]])
+        outcome = network.try_command(*revocation)
+        assert_no_bug(outcome.exit_status == 0, "an unscanned holder is revoked without --force")
+        network.run_command(*revocation, "--force")
     time.sleep(2)
 
     outcome = editor.try_command("ls")
