@@ -1,7 +1,6 @@
 #include "archive/graft.hpp"
 
 #include "archive/manifest_writer.hpp"
-#include "archive/parity_audit.hpp"
 #include "archive/same_content.hpp"
 #include "core/unicode.hpp"
 
@@ -101,8 +100,6 @@ Task<Result<>> GraftPoint::enter_directory(ArchiveReader& reader, std::optional<
     directories_.back().children.push_back(std::move(*child));
   }
 }
-
-void GraftPoint::enable_parity_audit() { parity_audit_ = std::make_shared<ParityAudit>(*reader_); }
 
 Task<Result<std::optional<Entry>>> GraftPoint::find_copy(const Entry& entry) const {
   const std::vector<Entry>& siblings = directories_.back().children;

@@ -19,7 +19,9 @@ class GraftPoint {
 
   // For a tree that others can write: a stored entry then replaces an equal addition only if it has
   // valid parity.
-  void enable_parity_audit();
+  void set_parity_audit(std::shared_ptr<ParityAudit> audit) { parity_audit_ = std::move(audit); }
+  // Returns the copy of `entry` that add_entry would take in its place.
+  Task<Result<std::optional<Entry>>> find_copy(const Entry& entry) const;
 
   // Returns the tree's link and the path of `entry` in it. It replaces nothing: if another content
   // has the entry's name, the entry becomes "NAME (2)". If the directory has the same content under
@@ -60,7 +62,6 @@ class GraftPoint {
 
   Task<Result<>> enter_directory(ArchiveReader& reader, std::optional<Entry> existing,
                                  std::string name);
-  Task<Result<std::optional<Entry>>> find_copy(const Entry& entry) const;
   Task<Result<LinkPath>> insert_entry(const WriteContext& context, Entry entry,
                                       std::string_view label) const;
   Task<Result<>> restore_blocks() const;

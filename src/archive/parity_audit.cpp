@@ -2,6 +2,7 @@
 
 #include "archive/same_content.hpp"
 #include "core/async.hpp"
+#include "core/file.hpp"
 
 namespace larkspur {
 namespace {
@@ -23,6 +24,11 @@ bool has_full_redundancy(const Stripe& stripe) {
   return addresses.size() == stripe.members.size() &&
          (stripe.members.size() - stripe.data_count) * kStripeDataCount >=
              stripe.data_count * kStripeParityCount;
+}
+
+Task<> store_chunk(Payload chunk, Payload& output) {
+  output = std::move(chunk);
+  co_return;
 }
 
 }  // namespace
@@ -51,11 +57,35 @@ Task<Result<bool>> ParityAudit::add_piece(Slice piece, Payload stored_chunk) {
   co_return true;
 }
 
-Task<Result<bool>> ParityAudit::add_file(Entry file) {
+Task<Payload> ParityAudit::rebuild_from_source(Leaf piece, std::string path) {
+  const Slice& slice = piece.span.slice;
+  if (source_root_.empty() || slice.offset != 0 || slice.length != kMaxChunkSize) co_return {};
+  auto read_piece = [file_path = path.empty() ? source_root_ : source_root_ / path,
+                     offset = piece.offset]() -> Result<Payload> {
+    ASSIGN_OR_RETURN(const File file, File::open(file_path, FileAccess::kReadRegular));
+    PayloadBuffer buffer(kMaxChunkSize);
+    ASSIGN_OR_RETURN(const size_t size, file.read_at(offset, buffer.get_span()));
+    return std::move(buffer).to_payload().get_slice(0, size);
+  };
+  const Result<Payload> bytes =
+      co_await run_offloaded(reader_.get_loop(), WorkKind::kBlockingIo, std::move(read_piece));
+  Payload stored_chunk;
+  const auto keep_chunk = [&](ChunkAddress /*address*/, Payload chunk) {
+    return store_chunk(std::move(chunk), stored_chunk);
+  };
+  if (bytes) std::ignore = co_await reader_.compare_piece(slice, *bytes, keep_chunk);
+  co_return stored_chunk;
+}
+
+Task<Result<bool>> ParityAudit::add_file(Entry file, std::string path) {
   for (LeafCursor pieces(reader_, file);;) {
     CO_ASSIGN_OR_RETURN(const auto piece, co_await pieces.read_next());
     if (!piece) co_return true;
-    CO_ASSIGN_OR_RETURN(const bool has_stripe, co_await add_piece(piece->span.slice, {}));
+    const Slice& slice = piece->span.slice;
+    Payload chunk;
+    if (slice.stripe && !verdicts_.contains(get_stripe_id(*slice.stripe)))
+      chunk = co_await rebuild_from_source(*piece, path);
+    CO_ASSIGN_OR_RETURN(const bool has_stripe, co_await add_piece(slice, std::move(chunk)));
     if (!has_stripe) co_return false;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <list>
 #include <set>
 
@@ -12,13 +13,15 @@ namespace larkspur {
 // chunks that add_piece has not got. Calls must not overlap.
 class ParityAudit {
  public:
-  explicit ParityAudit(ArchiveReader& reader) : reader_(reader) {}
+  // add_file takes the chunks from the files below `source_root` that have them.
+  explicit ParityAudit(ArchiveReader& reader, std::filesystem::path source_root = {})
+      : reader_(reader), source_root_(std::move(source_root)) {}
 
   // Returns false if `piece` is in no stripe, or in one that has failed. `stored_chunk` has the
   // bytes of its chunk, or is empty. Fails with kUnavailable if that stripe has lacked a chunk.
   Task<Result<bool>> add_piece(Slice piece, Payload stored_chunk);
-  // Calls add_piece for each piece of `file`, without its chunk.
-  Task<Result<bool>> add_file(Entry file);
+  // Calls add_piece for each piece of `file`, which the source has at `path`.
+  Task<Result<bool>> add_file(Entry file, std::string path);
   // Checks the remaining stripes. Returns false if one for which add_piece has returned true since
   // the previous call has failed.
   Task<Result<bool>> finish_stripes();
@@ -36,12 +39,15 @@ class ParityAudit {
   static StripeId get_stripe_id(const Slice& block) {
     return {block.chunk, block.offset, block.length, block.key};
   }
+  // Returns no bytes unless the file at `path` has the whole chunk of `piece`.
+  Task<Payload> rebuild_from_source(Leaf piece, std::string path);
   Task<bool> add_chunk(OpenStripe& open, size_t index, Payload chunk);
   Task<Result<bool>> fetch_other_chunks(OpenStripe& open);
   Task<Result<bool>> check_stripe(OpenStripe& open);
   Task<Result<>> finish_stripe(StripeId id);
 
   ArchiveReader& reader_;
+  std::filesystem::path source_root_;
   std::map<StripeId, OpenStripe> open_stripes_;
   std::list<StripeId> accumulating_ids_;  // Of those that have a chunk, oldest first.
   std::map<StripeId, bool> verdicts_;

@@ -84,7 +84,7 @@ Task<Result<std::optional<TreeEntry>>> read_comparable(
 
 // Without `parity_audit` it compares the bytes of the files, and otherwise audits those of `left`.
 Task<Result<bool>> compare_trees(ArchiveReader& reader, Entry left, Entry right,
-                                 ParityAudit* parity_audit) {
+                                 ParityAudit* parity_audit, std::string source_path) {
   TreeCursor left_cursor(reader, std::move(left));
   TreeCursor right_cursor(reader, std::move(right));
   while (true) {
@@ -97,8 +97,10 @@ Task<Result<bool>> compare_trees(ArchiveReader& reader, Entry left, Entry right,
     if (first.metadata.type != EntryType::kFile ||
         has_same_slices(first, second, parity_audit != nullptr))
       continue;
-    auto check = parity_audit == nullptr ? has_same_bytes(reader, first, second)
-                                         : parity_audit->add_file(first);
+    auto check = parity_audit == nullptr
+                     ? has_same_bytes(reader, first, second)
+                     : parity_audit->add_file(
+                           first, join_path(split_path(source_path + "/" + right_item->path)));
     CO_ASSIGN_OR_RETURN(const bool is_same, co_await check);
     if (!is_same) co_return false;
   }
@@ -113,13 +115,14 @@ bool is_same_slice(const Slice& left, const Slice& right) {
 }
 
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right,
-                                    ParityAudit* parity_audit) {
+                                    ParityAudit* parity_audit, std::string source_path) {
   if (left.metadata.type == right.metadata.type &&
       has_same_slices(left, right, parity_audit != nullptr))
     co_return true;
-  CO_ASSIGN_OR_RETURN(const bool is_same, co_await compare_trees(reader, left, right, nullptr));
+  CO_ASSIGN_OR_RETURN(const bool is_same, co_await compare_trees(reader, left, right, nullptr, ""));
   if (!is_same || parity_audit == nullptr) co_return is_same;
-  const Result<bool> has_stripes = co_await compare_trees(reader, left, right, parity_audit);
+  const Result<bool> has_stripes =
+      co_await compare_trees(reader, left, right, parity_audit, source_path);
   // A stripe that stayed open would count for the next comparison.
   CO_ASSIGN_OR_RETURN(const bool has_parity, co_await parity_audit->finish_stripes());
   co_return has_stripes ? Result<bool>(*has_stripes && has_parity) : has_stripes;

@@ -13,9 +13,11 @@ bool is_same_slice(const Slice& left, const Slice& right);
 // times, the times of directories, and system metadata that only `left` has, even if their tails
 // are packed differently. Before it returns true, it has read the chunks of `left` that `right`
 // does not share, so a lost one is an error. With `parity_audit`, the files of `left` whose slices
-// differ from those in `right` must also have valid parity.
+// differ from those in `right` must also have valid parity. `source_path` is that of `right` in the
+// audit's source.
 Task<Result<bool>> has_same_content(ArchiveReader& reader, Entry left, Entry right,
-                                    ParityAudit* parity_audit = nullptr);
+                                    ParityAudit* parity_audit = nullptr,
+                                    std::string source_path = "");
 
 // Returns whether an error of reading a stored entry concerns only that entry, which is then no
 // reason to omit another copy.

@@ -299,7 +299,7 @@ Task<Result<bool>> merge_entry(ArchiveReader& reader, ChangedEntry& directory, c
     directory.added_size += child.added_size - earlier_size;
   } else if (is_merged) {
     const Result<bool> is_same =
-        co_await has_same_content(reader, child.entry, entry, context.parity_audit);
+        co_await has_same_content(reader, child.entry, entry, context.parity_audit, path);
     if (!is_same && !is_unreadable_entry(is_same.error().code)) co_return is_same;
     is_merged = is_same.value_or(false);
   } else if (entry.metadata.type == EntryType::kFile &&

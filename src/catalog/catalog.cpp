@@ -282,6 +282,7 @@ Task<Result<>> Catalog::mark_removals(Job& job) {
 
 Task<Result<>> Catalog::append_removal_markers(Job& job) {
   if (job.get_session().get_team() != nullptr) co_return {};
+  std::set<ChunkAddress> addresses;
   for (const wire::CatalogEntry& marker : index_.list_missing_removal_markers()) {
     const std::string value = encrypt_catalog_entry(job.get_secret().derive_catalog_key(), marker);
     const Result<> result =
@@ -289,7 +290,10 @@ Task<Result<>> Catalog::append_removal_markers(Job& job) {
     // An account that is frozen or beyond its quota must still be able to verify its uploads.
     if (!result && !is_temporary(result.error().code)) break;
     CO_RETURN_IF_ERROR(result);
+    addresses.insert(compute_chunk_address(value));
   }
+  // Only earlier releases need them there.
+  std::ignore = co_await log_->replicate_backlog(job, std::move(addresses));
   co_return co_await update_index(job);
 }
 

@@ -23,17 +23,6 @@ Result<> check_name(const std::string& name) {
                     kMaxTeamNameSize);
 }
 
-// See wire::TeamMember.
-Result<std::string> open_member_box(const RecoveryKit& secrets, const std::string& box) {
-  const KeyPair first_key_pair = Secret{secrets.secret.key}.derive_account_key_pair();
-  for (const Secret& secret : secrets.list_secrets()) {
-    if (!secret.rotated_key) continue;
-    if (const auto inner_box = open_box(secret.derive_account_key_pair(), box))
-      return open_box(first_key_pair, *inner_box);
-  }
-  return open_box(first_key_pair, box);
-}
-
 }  // namespace
 
 Result<Team> Team::create(const std::string& name, const AccountId& owner, Random& random) {
@@ -48,7 +37,7 @@ Result<Team> Team::create(const std::string& name, const AccountId& owner, Rando
   return team;
 }
 
-Result<Team> Team::from_roster(const wire::Signed& envelope, const RecoveryKit& member_secrets) {
+Result<Team> Team::from_roster(const wire::Signed& envelope, const Secret& member_secret) {
   Team team;
   team.envelope_ = envelope;
   ASSIGN_OR_RETURN(team.roster_, parse_message<wire::TeamRoster>(envelope.body()));
@@ -57,11 +46,11 @@ Result<Team> Team::from_roster(const wire::Signed& envelope, const RecoveryKit& 
       ErrorCode::kCorruptData,
       "the roster of team {} has no valid secrets for this account; an owner must add it again",
       team.id_.to_text());
-  const wire::TeamMember* member =
-      find_member(team.roster_, member_secrets.secret.derive_account_id());
+  const wire::TeamMember* member = find_member(team.roster_, member_secret.derive_account_id());
   if (member == nullptr) return failure;
   team.role_ = member->role();
-  const auto keys = open_member_box(member_secrets, member->sealed_secrets());
+  const auto keys =
+      open_box(Secret{member_secret.key}.derive_account_key_pair(), member->sealed_secrets());
   if (!keys || keys->size() != 2 * CipherKey::kSize) return failure;
   const auto get_key = [](std::string_view bytes, size_t index) {
     return *CipherKey::from_bytes(bytes.substr(index * CipherKey::kSize, CipherKey::kSize));
@@ -141,25 +130,6 @@ Result<std::vector<AccountId>> Team::rotate_secret(Random& random) {
   for (wire::TeamMember& member : *roster_.mutable_members())
     RETURN_IF_ERROR(admit_member({*PublicKey::from_bytes(member.account())}, member));
   return unadmitted_accounts;
-}
-
-Result<> Team::seal_for_rotated_keys(const std::vector<std::string>& rotated_keys) {
-  auto& members = *roster_.mutable_members();
-  const auto owner_count =
-      std::ranges::count(members, wire::TEAM_ROLE_OWNER, &wire::TeamMember::role);
-  for (int index = 0; index < members.size(); ++index) {
-    wire::TeamMember& member = members[index];
-    ASSIGN_OR_RETURN(const auto first_key, parse_id<PublicKey>(member.account(), "account"));
-    if (member.admission_tag() != compute_admission_tag({first_key})) continue;
-    RETURN_IF_ERROR(admit_member({first_key}, member));
-    // Nobody could readmit an only owner whom the treasurer has given a new key.
-    if (member.role() == wire::TEAM_ROLE_OWNER && owner_count == 1) continue;
-    // A ledger of release 0.4.0 names no keys.
-    if (index >= std::ssize(rotated_keys) || rotated_keys[index].empty()) continue;
-    ASSIGN_OR_RETURN(const auto key, parse_id<PublicKey>(rotated_keys[index], "rotated_keys"));
-    ASSIGN_OR_RETURN(*member.mutable_sealed_secrets(), seal_box(key, member.sealed_secrets()));
-  }
-  return {};
 }
 
 }  // namespace larkspur

@@ -12,8 +12,8 @@ class Team {
  public:
   // Returns a team that the ledger does not know yet, with `owner` as its only member.
   static Result<Team> create(const std::string& name, const AccountId& owner, Random& random);
-  // It does not verify the ledger's signature.
-  static Result<Team> from_roster(const wire::Signed& envelope, const RecoveryKit& member_secrets);
+  // Accepts any secret of the member's account. It does not verify the ledger's signature.
+  static Result<Team> from_roster(const wire::Signed& envelope, const Secret& member_secret);
 
   const AccountId& get_id() const { return id_; }
   const std::string& get_name() const { return name_; }
@@ -37,9 +37,6 @@ class Team {
   // Gives the members a new catalog secret. It first removes, and then returns, those whom no owner
   // has admitted.
   Result<std::vector<AccountId>> rotate_secret(Random& random);
-  // Seals the secrets of each admitted member again, so that opening them also needs its element of
-  // `rotated_keys`. See wire::GetTeamResponse.
-  Result<> seal_for_rotated_keys(const std::vector<std::string>& rotated_keys);
 
  private:
   Team() = default;

@@ -21,10 +21,10 @@ fs::path get_team_path(const Home& home, const AccountId& team, std::string_view
   return get_teams_directory(home) / fmt::format("{:.32}{}", team.to_text(), extension);
 }
 
-Result<Team> read_team(const fs::path& path, const RecoveryKit& secrets) {
+Result<Team> read_team(const fs::path& path, const Secret& secret) {
   ASSIGN_OR_RETURN(const std::string bytes, read_file(path, kMaxRosterFileSize));
   ASSIGN_OR_RETURN(const auto envelope, parse_message<wire::Signed>(bytes));
-  return Team::from_roster(envelope, secrets);
+  return Team::from_roster(envelope, secret);
 }
 
 Result<std::vector<fs::path>> list_team_files(const Home& home, std::string_view extension) {
@@ -49,10 +49,10 @@ Result<> retire_roster(const Home& home, const AccountId& team) {
   return write_file(get_team_path(home, team, suffix), *bytes, Overwrite::kYes);
 }
 
-Result<> add_retired_secrets(const Home& home, const RecoveryKit& secrets, Team& team) {
+Result<> add_retired_secrets(const Home& home, const Secret& secret, Team& team) {
   ASSIGN_OR_RETURN(const auto paths, list_team_files(home, kRetiredExtension));
   for (const fs::path& path : paths) {
-    if (const Result<Team> retired = read_team(path, secrets);
+    if (const Result<Team> retired = read_team(path, secret);
         retired && retired->get_id() == team.get_id())
       team.add_retired_secrets(*retired);
   }
@@ -65,14 +65,14 @@ fs::path get_team_state_path(const Home& home, const AccountId& team) {
   return get_team_path(home, team, ".sqlite");
 }
 
-Result<Team> write_team(const Home& home, Team team, const RecoveryKit& member_secrets) {
+Result<Team> write_team(const Home& home, Team team, const Secret& member_secret) {
   RETURN_IF_ERROR(ensure_directory(get_teams_directory(home)));
   const fs::path path = get_team_path(home, team.get_id(), kRosterExtension);
-  if (const Result<Team> previous = read_team(path, member_secrets);
+  if (const Result<Team> previous = read_team(path, member_secret);
       !previous || !team.list_absent_secrets(*previous).empty())
     RETURN_IF_ERROR(retire_roster(home, team.get_id()));
   RETURN_IF_ERROR(write_file(path, team.get_envelope().SerializeAsString(), Overwrite::kYes));
-  RETURN_IF_ERROR(add_retired_secrets(home, member_secrets, team));
+  RETURN_IF_ERROR(add_retired_secrets(home, member_secret, team));
   return team;
 }
 
@@ -86,12 +86,12 @@ Result<> remove_team(const Home& home, const AccountId& team) {
 }
 
 Result<std::vector<Team>> read_teams(const Home& home) {
-  ASSIGN_OR_RETURN(const RecoveryKit secrets, home.read_secrets());
+  ASSIGN_OR_RETURN(const Secret secret, home.read_secret());
   ASSIGN_OR_RETURN(const auto paths, list_team_files(home, kRosterExtension));
   std::vector<Team> teams;
   for (const fs::path& path : paths) {
-    if (Result<Team> team = read_team(path, secrets)) {
-      RETURN_IF_ERROR(add_retired_secrets(home, secrets, teams.emplace_back(*std::move(team))));
+    if (Result<Team> team = read_team(path, secret)) {
+      RETURN_IF_ERROR(add_retired_secrets(home, secret, teams.emplace_back(*std::move(team))));
     } else {
       spdlog::warn("ignoring '{}': {}", path.string(), team.error().message);
     }

@@ -11,7 +11,7 @@ std::filesystem::path get_team_state_path(const Home& home, const AccountId& tea
 
 // Returns `team` with the home's retired secrets. It retires the previous roster instead of
 // replacing it, if `team` lacks one of its secrets.
-Result<Team> write_team(const Home& home, Team team, const RecoveryKit& member_secrets);
+Result<Team> write_team(const Home& home, Team team, const Secret& member_secret);
 // Retires the roster, and keeps the state database, which has receipts.
 Result<> remove_team(const Home& home, const AccountId& team);
 // Returns them by name. It skips a damaged file, which `team list` replaces.

@@ -10,7 +10,7 @@ class RosterTest : public testing::Test {
   static Result<Team> open_roster(const wire::TeamRoster& roster, const Secret& secret) {
     wire::Signed envelope;
     envelope.set_body(roster.SerializeAsString());
-    return Team::from_roster(envelope, {secret});
+    return Team::from_roster(envelope, secret);
   }
 
   SeededRandom random{1};

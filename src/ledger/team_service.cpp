@@ -28,12 +28,6 @@ Task<Result<wire::GetTeamResponse>> TeamService::get_team(const wire::GetTeamReq
                       co_await context_.read_database(accounting::get_team_state, credential));
   if (request.joins_team())
     CO_RETURN_IF_ERROR(co_await context_.write_database(accounting::join_team, credential));
-  if (!request.key_accounts().empty()) {
-    const std::vector accounts(request.key_accounts().begin(), request.key_accounts().end());
-    CO_ASSIGN_OR_RETURN(const auto keys, co_await context_.read_database(
-                                             accounting::list_rotated_keys, credential, accounts));
-    response.mutable_rotated_keys()->Assign(keys.begin(), keys.end());
-  }
   if (request.has_copy_variant()) {
     CO_RETURN_IF_ERROR(
         co_await add_roster_copy(context_, credential, request.copy_variant(), response));

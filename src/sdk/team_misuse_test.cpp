@@ -186,7 +186,7 @@ TEST_P(TeamRestoreTest, RemovedMemberReadsNoLaterRecord) {
   expect_no_write(writer);
   EXPECT_EQ(get_outcome_name(call_ledger(writer.get_team(), wire::SyncCatalogRequest())),
             "permission_denied");
-  EXPECT_FALSE(Team::from_roster(get_known_team(owner).get_envelope(), writer.kit));
+  EXPECT_FALSE(Team::from_roster(get_known_team(owner).get_envelope(), writer.kit.secret));
 
   // A node's operator has the records without the ledger.
   std::vector<uint64_t> readable_sizes;

@@ -314,58 +314,21 @@ TEST_F(TeamRecoveryTest, RecordWithoutTraceGivesNoOlderProject) {
   EXPECT_KNOWN_BUG(!location || list_cards(reader).contains("Film/B001"));
 }
 
-TEST_F(TeamRecoveryTest, EarlierKitOpensNoLaterRoster) {
-  const uint32_t generation = get_generation(get_known_team(owner).get_roster());
-  std::map<Member*, RecoveryKit> stolen_kits;
-  for (Member* member : {&writer, &colleague}) stolen_kits[member] = rotate_key(*member);
-  list_files(owner);
-  const Team team = get_known_team(owner);
-  ASSERT_GT(get_generation(team.get_roster()), generation);
-  for (const auto& [member, kit] : stolen_kits)
-    EXPECT_FALSE(Team::from_roster(team.get_envelope(), kit));
-
-  // The roster is still for the key before this one.
-  rotate_key(writer);
-  writer.recover_home(world);
-  ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
-  EXPECT_THAT(list_cards(colleague), ElementsAre("Film/A001", "Film/B001"));
-}
-
-TEST_F(TeamRecoveryTest, KitFromBeforeAdmissionOpensNoRoster) {
-  Member newcomer(world);
-  ASSERT_TRUE(is_success(
-      run_as(*laptop.account, transfer_funds, newcomer.get_id().to_text(), Amount{1}, "newcomer")));
-  const RecoveryKit stolen_kit = rotate_key(newcomer);
-  admit_member(newcomer, wire::TEAM_ROLE_READER);
-  EXPECT_FALSE(Team::from_roster(get_known_team(owner).get_envelope(), stolen_kit));
-  EXPECT_THAT(list_cards(newcomer), ElementsAre("Film/A001"));
-}
-
 TEST_F(TeamRecoveryTest, MemberWhoseThiefHasRotatedFirstRegainsTeam) {
   const RecoveryKit own_kit = rotate_key(writer);
   list_files(owner);
   assign_new_key(writer, own_kit);
-  list_files(owner);
-  ASSERT_TRUE(is_success(run_as(writer.get_account(), synchronize_teams).result));
   EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001"));
 }
 
-TEST_F(TeamRecoveryTest, OnlyOwnerWhoseThiefHasRotatedFirstRegainsTeam) {
-  const RecoveryKit own_kit = rotate_key(owner);
-  admit_member(colleague, wire::TEAM_ROLE_WRITER);
-  assign_new_key(owner, own_kit);
-  EXPECT_THAT(list_cards(owner), ElementsAre("Film/A001"));
-}
-
 // The previous test needs the same from such a kit.
-TEST_F(TeamRecoveryTest, EarlierKitOfOnlyOwnerOpensNoLaterRoster) {
-  admit_member(colleague, wire::TEAM_ROLE_WRITER);
+TEST_F(TeamRecoveryTest, EarlierKitOpensNoLaterRoster) {
+  const Secret stolen_secret = rotate_key(writer).secret;
   const uint32_t generation = get_generation(get_known_team(owner).get_roster());
-  const RecoveryKit stolen_kit = rotate_key(owner);
   list_files(owner);
   const Team team = get_known_team(owner);
   ASSERT_GT(get_generation(team.get_roster()), generation);
-  EXPECT_KNOWN_BUG(!Team::from_roster(team.get_envelope(), stolen_kit));
+  EXPECT_KNOWN_BUG(!Team::from_roster(team.get_envelope(), stolen_secret));
 }
 
 TEST_F(TeamRecoveryTest, HomePassesOnSecretOfLostRoster) {

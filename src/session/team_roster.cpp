@@ -13,8 +13,8 @@ constexpr int kMaxConflictCount = 20;
 Task<Result<TeamStatus>> accept_state(Job& job, AccountId id, wire::TeamState state,
                                       const Team* known = nullptr) {
   const Session& session = job.get_session();
-  const RecoveryKit secrets = session.get_own_secrets();
-  CO_ASSIGN_OR_RETURN(Team team, Team::from_roster(state.roster(), secrets));
+  const Secret& secret = session.get_own_secrets().secret;
+  CO_ASSIGN_OR_RETURN(Team team, Team::from_roster(state.roster(), secret));
   const int64_t known_version = known == nullptr ? 0 : known->get_roster().version();
   if (team.get_id() != id || team.get_roster().version() < known_version)
     co_return make_error(ErrorCode::kNotFound, "the ledger lacks the team's current roster");
@@ -22,7 +22,7 @@ Task<Result<TeamStatus>> accept_state(Job& job, AccountId id, wire::TeamState st
     co_return TeamStatus{*known, std::move(state)};
   CO_ASSIGN_OR_RETURN(
       team, co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo,
-                                   std::bind_front(write_team, session.get_home(), team, secrets)));
+                                   std::bind_front(write_team, session.get_home(), team, secret)));
   co_return TeamStatus{std::move(team), std::move(state)};
 }
 
@@ -47,23 +47,12 @@ Task<Result<TeamStatus>> fetch_successor(Job& job, const Team& known, bool sends
   co_return co_await accept_successor(job, known, response.state());
 }
 
-Task<Result<>> seal_for_current_keys(Job& job, Team& team) {
-  wire::GetTeamRequest request;
-  request.set_team_account(team.get_roster().team());
-  for (const wire::TeamMember& member : team.get_roster().members())
-    request.add_key_accounts(member.account());
-  CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(request));
-  co_return team.seal_for_rotated_keys(
-      {response.rotated_keys().begin(), response.rotated_keys().end()});
-}
-
 // Returns false if this account has left the team, and otherwise updates `status`.
 Task<Result<bool>> apply_edit(Job& job, TeamStatus& status, RosterEdit edit) {
   for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
     Team team = status.team;
     CO_ASSIGN_OR_RETURN(const bool is_changed, edit(team));
     if (!is_changed) co_return true;
-    CO_RETURN_IF_ERROR(co_await seal_for_current_keys(job, team));
     wire::UpdateTeamRequest request;
     *request.mutable_roster() = team.get_roster();
     const auto answer = co_await job.call_ledger(request);

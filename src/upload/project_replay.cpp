@@ -1,6 +1,7 @@
 #include "upload/project_replay.hpp"
 
 #include "archive/graft.hpp"
+#include "upload/upload_destination.hpp"
 #include "upload/upload_sinks.hpp"
 
 namespace larkspur {
@@ -67,7 +68,7 @@ std::set<int64_t> list_root_times(const CatalogIndex& index, const wire::Catalog
 
 Task<Result<bool>> restore_addition(Job& job, const CatalogIndex& index,
                                     const wire::CatalogEntry& addition, std::string directory_path,
-                                    Entry root) {
+                                    Entry root, std::shared_ptr<ParityAudit> parity_audit) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(addition.link()));
   std::optional<Link> replaced_link;
   if (!addition.replaced_link().empty()) {
@@ -76,7 +77,7 @@ Task<Result<bool>> restore_addition(Job& job, const CatalogIndex& index,
   CO_ASSIGN_OR_RETURN(GraftPoint point,
                       co_await GraftPoint::open(job.get_reader(), replaced_link, addition.name(),
                                                 std::move(directory_path)));
-  if (job.get_session().get_team() != nullptr) point.enable_parity_audit();
+  point.set_parity_audit(std::move(parity_audit));
   const CipherKey key = job.get_secret().derive_archive_key();
   CO_ASSIGN_OR_RETURN(bool is_restored, co_await point.restore_addition(key, root, link));
   for (const int64_t time_s : list_root_times(index, addition)) {
@@ -108,9 +109,10 @@ Task<Result<>> replay_addition(Job& job, const CatalogIndex& index, const Source
   root.metadata.name = source.name;
   const std::string directory_path =
       project_path.substr(std::min(project_path.find('/'), project_path.size()));
+  const auto parity_audit = create_parity_audit(job, source.snapshot->get_root());
   for (const wire::CatalogEntry& addition : additions) {
     const Result<bool> result =
-        co_await restore_addition(job, index, addition, directory_path, root);
+        co_await restore_addition(job, index, addition, directory_path, root, parity_audit);
     // The addition of another source may have a lost predecessor, or a file at this path.
     if (result || is_missing_chunk(result.error().code) ||
         result.error().code == ErrorCode::kAlreadyExists)

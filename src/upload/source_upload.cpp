@@ -130,7 +130,8 @@ class Upload {
                             .log = sink.get_log(),
                             .context = make_write_context(sink),
                             .is_verified = is_verified,
-                            .copy_location = location};
+                            .copy_location = location,
+                            .root = get_source_root()};
     CO_ASSIGN_OR_RETURN(location, co_await destination.add_source(saved));
     CO_RETURN_IF_ERROR(co_await destination.get_catalog().replicate_link(job_, location.link));
     CO_RETURN_IF_ERROR(co_await sink.get_log().finish_upload());
@@ -138,6 +139,10 @@ class Upload {
   }
 
  private:
+  std::filesystem::path get_source_root() const {
+    return source_.snapshot ? source_.snapshot->get_root() : std::filesystem::path();
+  }
+
   // Another card may have the same names, sizes and times, which are all that a read checks.
   Task<Result<>> check_same_card() const {
     const auto& identity = source_.is_partial ? source_.additions_identity : source_.identity;
@@ -199,7 +204,7 @@ class Upload {
       if (!source_.additions) summary.location = {*link, ""};
     }
     SavingSink& sink = *sink_;
-    const SavedSource saved{
+    SavedSource saved{
         link,
         source_.name,
         summary.saved_size,
@@ -209,6 +214,7 @@ class Upload {
         make_write_context(sink),
         source_.stored_root ? std::optional(Link{source_.stored_root->record}) : std::nullopt,
         source_.is_partial};
+    saved.root = get_source_root();
     CO_ASSIGN_OR_RETURN(summary.location, co_await destination.add_source(saved));
     CO_RETURN_IF_ERROR(
         co_await destination.get_catalog().replicate_link(job_, summary.location->link));

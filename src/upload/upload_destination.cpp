@@ -17,10 +17,7 @@ Task<Result<GraftPoint>> open_project(Job& job, const wire::CatalogEntry& projec
   if (!project.link().empty()) {
     CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
   }
-  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await GraftPoint::open(job.get_reader(), link,
-                                                                  project.name(), std::move(path)));
-  if (job.get_session().get_team() != nullptr) point.enable_parity_audit();
-  co_return point;
+  co_return co_await GraftPoint::open(job.get_reader(), link, project.name(), std::move(path));
 }
 
 // Returns whether `name` is "NAME@ID" with the NAME or the ID of an upload. Any other name of that
@@ -38,16 +35,14 @@ bool is_partial_match(const CatalogIndex& index, std::string_view name) {
       });
 }
 
-Task<Result<bool>> is_same_directory(Job& job, Link earlier_link, Link link) {
-  ArchiveReader& reader = job.get_reader();
+Task<Result<bool>> is_same_directory(ArchiveReader& reader, Link earlier_link, Link link,
+                                     ParityAudit* parity_audit) {
   CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry({earlier_link, ""}));
   if (earlier.metadata.type != EntryType::kDirectory) co_return false;
   CO_ASSIGN_OR_RETURN(const Entry root, co_await reader.open_entry({link, ""}));
   if (earlier.metadata.name != root.metadata.name || earlier.metadata.mode != root.metadata.mode)
     co_return false;
-  ParityAudit parity_audit(reader);
-  co_return co_await has_same_content(
-      reader, earlier, root, job.get_session().get_team() != nullptr ? &parity_audit : nullptr);
+  co_return co_await has_same_content(reader, earlier, root, parity_audit);
 }
 
 // System metadata is not saved, but it changes the time of its directory, and so the link. Returns
@@ -55,6 +50,7 @@ Task<Result<bool>> is_same_directory(Job& job, Link earlier_link, Link link) {
 Task<Result<std::optional<Link>>> find_equal_upload(Job& job, const CatalogIndex& index,
                                                     const SavedSource& source) {
   if (index.find_link(source.link->to_text())) co_return std::nullopt;
+  const auto parity_audit = create_parity_audit(job, source.root);
   for (const wire::CatalogEntry& upload : index.list_uploads()) {
     if (upload.name() != source.name || upload.size() < source.size ||
         upload.size() - source.size > kMaxSystemMetadataSize) {
@@ -63,7 +59,8 @@ Task<Result<std::optional<Link>>> find_equal_upload(Job& job, const CatalogIndex
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
     // An upload of release 0.1.0 has no parity.
     if (!link.record.mirror || !index.check_decided(upload.link())) continue;
-    const Result<bool> is_same = co_await is_same_directory(job, link, *source.link);
+    const Result<bool> is_same =
+        co_await is_same_directory(job.get_reader(), link, *source.link, parity_audit.get());
     if (!is_same && !is_unreadable_entry(is_same.error().code))
       co_return std::unexpected(is_same.error());
     if (is_same && *is_same) co_return link;
@@ -83,6 +80,11 @@ Task<Result<bool>> is_longer_chain(ArchiveReader& reader, std::string path, Entr
 }
 
 }  // namespace
+
+std::shared_ptr<ParityAudit> create_parity_audit(Job& job, std::filesystem::path source_root) {
+  if (job.get_session().get_team() == nullptr) return nullptr;
+  return std::make_shared<ParityAudit>(job.get_reader(), std::move(source_root));
+}
 
 UploadDestination::UploadDestination(Job& job, Catalog& catalog,
                                      const std::optional<std::string>& project_path,
@@ -294,6 +296,7 @@ Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource
     co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
   }
   CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
+  point.set_parity_audit(parity_audit_);
   uint64_t added_size = source.size;
   const auto write_project = [&] { return write_addition(point, source, root, added_size); };
   CO_ASSIGN_OR_RETURN(location, co_await write_project());
@@ -325,6 +328,13 @@ Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& sour
     CO_ASSIGN_OR_RETURN(root, co_await job_.get_reader().open_entry({*source.link, ""}));
   }
   root.metadata.name = source.name;
+  parity_audit_ = create_parity_audit(job_, source.root);
+  if (parity_audit_ && !is_update() && catalog_.check_current()) {
+    // The audit may read the whole source, so it precedes the lease. The commit reuses its results.
+    CO_ASSIGN_OR_RETURN(std::optional<GraftPoint> point, co_await open_directory());
+    point->set_parity_audit(parity_audit_);
+    CO_RETURN_IF_ERROR(co_await point->find_copy(root));
+  }
   LinkPath location;
   const auto compute_entry = [&] { return compute_project_entry(source, root, location); };
   Result<> result = co_await catalog_.apply_paid_change(job_, compute_entry);

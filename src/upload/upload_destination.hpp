@@ -22,8 +22,12 @@ struct SavedSource {
   bool is_partial = false;            // See Source.
   // If present, the project has the source already; see GraftPoint::label_entry.
   std::optional<bool> is_verified{};
-  LinkPath copy_location{};  // With `is_verified`: the copy that was compared.
+  LinkPath copy_location{};      // With `is_verified`: the copy that was compared.
+  std::filesystem::path root{};  // Of its local files, if it has any.
 };
+
+// Returns null unless others can write the job's catalog.
+std::shared_ptr<ParityAudit> create_parity_audit(Job& job, std::filesystem::path source_root);
 
 // Where `put` lists a source: under its own name in the catalog, or in a directory of a project.
 class UploadDestination {
@@ -81,7 +85,8 @@ class UploadDestination {
   bool renames_upload_;
   std::optional<StoredNames> stored_names_;
   RejectedFiles rejected_files_;
-  std::optional<Entry> compared_directory_;  // What open_directory has first found for an update.
+  std::shared_ptr<ParityAudit> parity_audit_;  // For all attempts of one add_source.
+  std::optional<Entry> compared_directory_;    // What open_directory has first found for an update.
 };
 
 }  // namespace larkspur

@@ -11,7 +11,10 @@ Each removal adds this marker, and each command that reads the catalog adds a mi
 
 **Rejected:** A record that 0.3.0 refuses. Both releases accept the same versions, so one `rm` would lock every client of 0.4.0 out of the account. This was first taken for the only way.
 
-**Cost:** A second record at the ledger for each commit that removes or replaces something. Release 0.3.0 also refuses the earlier links of the cards that stay, but not their names. Each marker makes a listing of 0.4.0 follow the
-project's later links once more. If one of them has stored a marker on the nodes, and only that survives a restore, both earlier releases list the project as forgotten until its next change.
+**Cost:** A second record for each commit that removes or replaces something. Release 0.3.0 also refuses the earlier links of the cards that stay, but not their names. Each marker makes a listing of 0.4.0 follow the
+project's later links once more. If only the marker survives a restore, both earlier releases list the project as forgotten until its next change.
+
+**Regression, found by a tester (a model):** Markers first stayed off the nodes, so `verify --all` of both earlier releases failed once those were full. Its author now tries once to store each
+(`test_earlier_release_verifies_on_full_nodes_after_removal`).
 
 **Tests:** `tests/faults/client/test_release_0_3_denies_verdict_of_removed_card.py`, `EditTest.RemovalMarkerAloneForgetsNoProject`.

@@ -1,20 +1,18 @@
-# A stolen earlier kit opened a team's later secrets
+# A stolen earlier kit opens a team's later secrets (open)
 
 **Found by:** a reviewer (a model), by reading.
 
-**Symptom:** With a kit from before `key rotate`, and a roster from a backup of the ledger or from a member's disk, a thief had each later catalog secret.
+**Symptom:** With a kit from before `key rotate`, and a roster that the ledger or a member hands over, a thief has each later catalog secret.
 
-**Cause:** A member's box was sealed only to the account's first key, which every kit has.
+**Cause:** A member's box is sealed to the account's first key, which every kit has.
 
-**Fix:** An owner asks the ledger for the members' current keys, and seals each box again for that key. Opening it needs both, so a ledger that invents a rotation reads nothing, as before.
+**Undone attempt:** For half an hour, an owner sealed each box again for the member's current key, except that of an only owner. That passed the test. An independent tester (a model) then showed that `unfreeze --key`
+locked an owner out of all names for good if the second owner was gone, and any other member until an owner acted. The larger boxes also made a full team without money refuse a removal.
 
-**Cost:** One request for each change of a roster, and 48 bytes for each member who has rotated. Such a member needs a later client than 0.4.0, and after `unfreeze --key` a command of an owner.
-An owner's client of 0.4.0 still writes single boxes.
-
-**Remains, and cannot be fixed:** An only owner keeps a single box. `unfreeze --key` promises the account to an owner whose thief has rotated first, and who so has just an earlier kit and what the ledger hands over.
-Nobody else could seal the secret for that owner. The thief in this bug has the same two things, so whatever readmits the one admits the other. A second owner closes the gap.
-A ledger that cooperates with a thief can also name an earlier key, since only it knows the current one.
+**Why no fix is possible:** `unfreeze --key` promises the account, with its teams, to a member who has only an earlier kit, also if nobody else acts. That member has the kit and what the ledger hands over.
+The thief has the same two things, so whatever readmits the one admits the other. A box that only the ledger releases changes nothing if the ledger cooperates, and a member can hand over the secret itself.
 
 **Ruled out:** Hiding a writer's ETags would not protect a sync tool. It then compares sizes and times, which the writer chooses too.
 
-**Tests:** `TeamRecoveryTest.EarlierKitOpensNoLaterRoster`, `KitFromBeforeAdmissionOpensNoRoster`, `*WhoseThiefHasRotatedFirstRegainsTeam`; `EarlierKitOfOnlyOwnerOpensNoLaterRoster` is expected to fail.
+**Tests:** `TeamRecoveryTest.EarlierKitOpensNoLaterRoster` is expected to fail. `MemberWhoseThiefHasRotatedFirstRegainsTeam`, `tests/faults/client/test_assigned_key_opens_team_of_two_owners.py`
+and `test_unfunded_team_removes_member_after_rotations` hold what the attempt broke.

@@ -14,8 +14,11 @@
 (`test_update_of_damaged_team_card_adds_no_duplicates`).
 
 **Second fix:** A plain `put --into` compared only the bytes, and so did the merge of an update, after which a stripe that named unsaved chunks stayed. Both now audit the parity of a stored copy whose stripes differ from those just saved.
-By then the upload has restored every chunk that it can, so a stripe that still lacks some protects nothing. Requiring equal stripes would list an honest card twice if it was first saved in parts; such a card is now downloaded once more.
+By then the upload has restored every chunk that it can, so a stripe that still lacks some protects nothing. Requiring equal stripes would list an honest card twice if it was first saved in parts; such a card is now read once more.
 The first attempt changed nothing, because slices compare equal without their stripes.
+
+**Regression, found by a tester (a model):** That audit downloaded the whole card, under the catalog's lease, and again after each conflict. It now rebuilds the full chunks from the source, keeps its results for
+all attempts, and for a plain `put` runs before the lease (`tests/faults/client/test_repeated_team_put_downloads_no_card.py`).
 
 **Tests:** `TeamForgeryTest.UpdateAddsParityThatWriterHasOmitted`, `UpdateAddsParityThatWriterHasForged`, `UpdateAddsParityBesideStripeOfUnsavedChunks`, `PlainPutAddsParityThatWriterHasOmitted`, `PlainPutAcceptsCardThatWasSavedInParts`,
 `test_partial_update_of_damaged_team_card_is_safe`.

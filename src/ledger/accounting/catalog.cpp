@@ -8,6 +8,7 @@ namespace larkspur::accounting {
 namespace {
 
 constexpr size_t kMaxRotationValueSize = 128;
+constexpr int64_t kFreeRecordCountPerRotation = 4;
 constexpr int64_t kRosterCopyQuotaFactor = 64;
 constexpr size_t kRecordFramingSize = 48;
 constexpr size_t kMaxPageValueSize = kMaxBodySize - kPageSize * kRecordFramingSize - 16 * kKiB;
@@ -72,13 +73,32 @@ Result<bool> restore_value(Connection& connection, const AccountId& account,
   return existing.has_value();
 }
 
+// A key that `unfreeze --key` has assigned needs its records too, whatever the quota.
+Result<bool> has_free_rotation_record(Connection& connection, const AccountId& account) {
+  constexpr std::string_view kQuery = R"(
+    SELECT (SELECT COALESCE(MAX(generation), 0) FROM account_keys WHERE account = $1) * {} - COUNT(*)
+    FROM catalog_records WHERE account = $1 AND length(value) BETWEEN 1 AND {})";
+  ASSIGN_OR_RETURN(const int64_t free_count,
+                   connection.query_integer(
+                       fmt::format(kQuery, kFreeRecordCountPerRotation, kMaxRotationValueSize),
+                       {account.to_text()}));
+  return free_count > 0;
+}
+
 // Restores a stored value that is absent or damaged, and with `may_append` appends a new one.
 // Returns whether the log has the record.
 Result<bool> store_catalog_value(Connection& connection, const AccountId& account,
                                  const std::string& value, Amount price_floor, bool may_append) {
   ASSIGN_OR_RETURN(const bool is_known, restore_value(connection, account, value));
   if (is_known || !may_append) return is_known;
-  RETURN_IF_ERROR(charge_entry(connection, account.to_text(), value.size(), price_floor));
+  const Result<> charge = charge_entry(connection, account.to_text(), value.size(), price_floor);
+  if (!charge) {
+    if (charge.error().code != ErrorCode::kInsufficientFunds ||
+        value.size() > kMaxRotationValueSize)
+      return std::unexpected(charge.error());
+    ASSIGN_OR_RETURN(const bool is_free, has_free_rotation_record(connection, account));
+    if (!is_free) return std::unexpected(charge.error());
+  }
   RETURN_IF_ERROR(
       append_record(connection, account.to_text(), compute_chunk_address(value), value));
   return true;

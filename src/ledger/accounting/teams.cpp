@@ -10,7 +10,7 @@
 namespace larkspur::accounting {
 namespace {
 
-constexpr size_t kMaxEncryptedFieldSize = 160;
+constexpr size_t kMaxEncryptedFieldSize = 128;
 constexpr size_t kMaxRosterSize = 128 * kKiB;
 constexpr int64_t kMaxJoinedTeamCount = 1000;
 // Anyone can create a team, so this bounds what is stored for one that has never had money.
@@ -21,15 +21,12 @@ AccountId get_member_account(const wire::TeamMember& member) {
   return {PublicKey::from_bytes(member.account()).value()};
 }
 
-std::unexpected<Error> refuse_team_size() {
-  return make_error(ErrorCode::kPermissionDenied,
-                    "a team has at most {} members and {} key rotations", kMaxTeamMemberCount,
-                    kMaxTeamGeneration);
-}
-
 Result<> check_roster(const wire::TeamRoster& roster) {
-  if (roster.members_size() > kMaxTeamMemberCount || get_generation(roster) > kMaxTeamGeneration)
-    return refuse_team_size();
+  if (roster.members_size() > kMaxTeamMemberCount || get_generation(roster) > kMaxTeamGeneration) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "a team has at most {} members and {} key rotations", kMaxTeamMemberCount,
+                      kMaxTeamGeneration);
+  }
   std::set<std::string> accounts;
   const auto is_valid = [&](const wire::TeamMember& member) {
     return member.account().size() == PublicKey::kSize && member.account() != roster.team() &&
@@ -235,24 +232,6 @@ Result<wire::TeamState> get_team_state(Connection& connection, const Credential&
                        {actor->key.account.to_text(), actor->account.to_text()}));
   state.set_needs_join(has_joined == 0);
   return state;
-}
-
-Result<std::vector<std::string>> list_rotated_keys(Connection& connection,
-                                                   const Credential& credential,
-                                                   const std::vector<std::string>& accounts) {
-  ASSIGN_OR_RETURN(const Actor actor, resolve_actor(connection, credential));
-  if (std::cmp_greater(accounts.size(), kMaxTeamMemberCount)) return refuse_team_size();
-  RETURN_IF_ERROR(actor.check_role(wire::TEAM_ROLE_OWNER, "a change of the members"));
-  std::vector<std::string> keys;
-  for (const std::string& bytes : accounts) {
-    ASSIGN_OR_RETURN(const auto account_key, parse_id<PublicKey>(bytes, "key_accounts"));
-    ASSIGN_OR_RETURN(const auto row,
-                     connection.find_row("SELECT public_key FROM account_keys WHERE account = $1 "
-                                         "ORDER BY generation DESC LIMIT 1",
-                                         {AccountId{account_key}.to_text()}));
-    keys.push_back(row ? (*row)[0].get_bytes() : "");
-  }
-  return keys;
 }
 
 Result<> join_team(Connection& connection, const Credential& credential) {

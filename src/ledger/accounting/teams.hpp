@@ -27,10 +27,6 @@ Result<std::chrono::seconds> get_record_age(Connection& connection, const Creden
 
 // Returns kNotFound while the roster is outdated, so that the caller sends its own.
 Result<wire::TeamState> get_team_state(Connection& connection, const Credential& credential);
-// See wire::GetTeamResponse.
-Result<std::vector<std::string>> list_rotated_keys(Connection& connection,
-                                                   const Credential& credential,
-                                                   const std::vector<std::string>& accounts);
 Result<> join_team(Connection& connection, const Credential& credential);
 Result<wire::ListTeamsResponse> list_teams(Connection& connection, const PublicKey& caller);
 

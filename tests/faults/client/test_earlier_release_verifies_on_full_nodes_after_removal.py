@@ -1,0 +1,41 @@
+"""An earlier release verifies intact footage on full nodes after a later client's `rm`.
+
+In the control, the card is moved instead of removed.
+"""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.administration import EARLIER_RANKING
+from harness.fault_network import BALANCE, start_network
+from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
+from harness.footage import write_clips
+from harness.programs import run_json_command
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("variable", ["RELEASE_0_3_BIN", "RELEASE_0_4_BIN"])
+def test_earlier_release_verifies_on_full_nodes_after_removal(stack, directory, variable):
+    network = start_network(stack, directory, 5, **EARLIER_RANKING)
+    client = network.create_client("client", BALANCE)
+
+    def run_release(*arguments):
+        program = Path(os.environ[variable]) / "larkspur"
+        return run_json_command([*map(str, (program, "--home", directory / "old", *arguments))])
+
+    run_release("init", "--recovery-key", network.copy_recovery_kit(client)).require_success()
+    for name in ("A001", "A002"):
+        client.run_command("put", write_clips(directory / name, "clip.mov"), "--into", "Film")
+    client.run_command(*(("mv", "Film/A001", "Film/B001") if IS_CONTROL else ("rm", "Film/A001")))
+    network.set_min_free_space("1000T")
+    client.run_command("verify", "--all")
+    start_time = time.monotonic()
+    outcome = run_release("verify", "--all")
+    assert_no_bug(
+        outcome.exit_status != 0,
+        f"verify --all has {describe_outcome(outcome)} after {time.monotonic() - start_time:.0f} s:"
+        f" {outcome.output.get('error')}",
+    )
