@@ -22,7 +22,12 @@ from harness.programs import build_command, run_json_command, wait_until
 from harness.s3_endpoint import run_s3_endpoint
 from harness.upload_queue import add_job, run_client_daemon, wait_for_state
 
-ARCHIVE_NAMES = ["0.4.0.tar.xz", "0.4.0-postgresql.tar.xz"]
+ARCHIVE_NAMES = [
+    "0.4.0.tar.xz",
+    "0.4.0-postgresql.tar.xz",
+    "0.4.0+ledger-5.tar.xz",
+    "0.4.0+ledger-6-postgresql.tar.xz",
+]
 NEWER_VERSION = 9
 
 
@@ -86,6 +91,13 @@ def check_roles_and_profile(network):
     assert (wallet["balance"], payer.get_balance()) == (300, 600)
 
 
+def check_held_row(network, statement):
+    path = network.directory / "bounce.xml"
+    path.write_text(statement)
+    assert network.try_command("deposit", "--statement", path).output["refused_count"] == 1
+    assert Client(network.directory / "refunded").get_balance() == 0
+
+
 @pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
 @pytest.mark.parametrize("source", ["database", "backup_and_log"])
 def test_teams_roles_and_statements_keep_their_meaning(network, expected, source):
@@ -98,6 +110,8 @@ def test_teams_roles_and_statements_keep_their_meaning(network, expected, source
     assert entries[: len(expected["audit_log"])] == expected["audit_log"]
     check_team(network, expected)
     check_roles_and_profile(network)
+    if "bounce_statement" in expected:
+        check_held_row(network, expected["bounce_statement"])
     network.wait_for_replicas()
     assert network.run_command("check")["is_balanced"]
 

@@ -4,6 +4,7 @@ import hashlib
 import struct
 from pathlib import Path
 
+from harness.bank_statements import format_camt, format_camt_entry
 from harness.devnet import Client
 from harness.footage import describe_tree, write_clips, write_random_file
 from harness.formats import execute_sql
@@ -77,6 +78,17 @@ def fill_administration(network: LedgerNetwork, directory: Path) -> None:
     run_program(*treasurer, "deposit", "--csv", export)
 
 
+def hold_bounced_refund(network: LedgerNetwork, directory: Path) -> str:
+    """Imports a refund with its bounce, and returns a statement that has only the bounce."""
+    code = network.create_client("refunded").run_command("wallet", "balance")["payment_code"]
+    text = f"<RmtInf><Ustrd>{code}</Ustrd></RmtInf>"
+    bounce = format_camt_entry(2, "50.00", "CRDT", text)
+    path = directory / "refund.xml"
+    path.write_text(format_camt(format_camt_entry(1, "50.00", "DBIT", text, day=2), bounce))
+    assert network.try_command("deposit", "--statement", path).output["refused_count"] == 2
+    return format_camt(bounce)
+
+
 def archive_receipts(editor: Client, directory: Path) -> Json:
     """Saves enough chunks for several payment requests, and lets the home archive them."""
     source = directory / "frames"
@@ -127,6 +139,7 @@ def fill_newer_formats(network: LedgerNetwork, directory: Path) -> Json:
     """Returns what a later version must report. The sources are written to `directory`."""
     expected = fill_team(network, directory)
     fill_administration(network, directory)
+    expected["bounce_statement"] = hold_bounced_refund(network, directory)
     editor = network.create_client("editor", BALANCE)
     expected["archived_receipts"] = archive_receipts(editor, directory)
     expected["pinned_tree"] = fill_queue(editor, directory)
