@@ -167,6 +167,7 @@ One file for each bug, named for its symptom.
 - [Review of copied cards, write-offs, archived receipts, night members and hole punching](measurements/review-write-offs-and-punching.md)
 - [Existing tests that changed with the fixes after 0.4.0](measurements/review-tests-after-0.4.0.md)
 - [Leads on the ledger that needed no fix](measurements/leads-on-the-ledger.md)
+- [Leads on teams and servers that needed no fix](measurements/leads-on-teams-and-servers.md)
 - [Release 0.1.0 on thousands of real nodes](measurements/scale-0.1.0.md)
 - [Release 0.2.0 on real machines](measurements/scale-0.2.0.md)
 - [The fault scenarios of release 0.4.0](measurements/scenarios-0.4.0.md)

@@ -62,12 +62,12 @@ Outcome<ObjectKey> ObjectKey::from_text(std::string_view text) {
   const bool is_directory = text.ends_with('/');
   std::vector<std::string> names =
       split_text(text.substr(0, text.size() - (is_directory ? 1 : 0)), '/');
-  if (names.empty() || names.size() > kMaxSourceDepth ||
+  if (names.empty() || names.size() > kMaxTreeDepth ||
       !std::ranges::all_of(names,
                            [](const auto& name) { return is_valid_name(name, kMaxNameSize); })) {
     return make_failure(kInvalidArgument,
                         "a key is a path of at most {} names, none of which is empty, '.' or '..'",
-                        kMaxSourceDepth);
+                        kMaxTreeDepth);
   }
   return ObjectKey{std::move(names), is_directory};
 }

@@ -409,10 +409,11 @@ TEST_F(TeamForgeryTest, PlainPutAddsParityThatWriterHasOmitted) {
   // The directories get the mode of those that write_version makes.
   for (const std::string& path : {card, card + "/CLIPS"})
     std::filesystem::permissions(path, std::filesystem::perms{0755});
-  ASSERT_TRUE(is_success(put_card(colleague, card)));
-  ASSERT_TRUE(is_success(put_card(colleague, card)));
-  EXPECT_THAT(list_cards(reader),
-              ElementsAre("Film/A001", "Film/B001", "Film/B001 (2)", "Trailer/B001"));
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(is_success(put_card(colleague, card)));
+    EXPECT_THAT(list_cards(reader),
+                ElementsAre("Film/A001", "Film/B001", "Film/B001 (2)", "Trailer/B001"));
+  }
 }
 
 TEST_F(TeamForgeryTest, PlainPutAcceptsCardThatWasSavedInParts) {

@@ -240,6 +240,13 @@ TEST_P(ReturnedNameTest, ReturnedMiddleVersionsKeepProjectWhole) {
   EXPECT_THAT(list_cards(colleague), testing::SizeIs(4));
 }
 
+TEST_P(ReturnedNameTest, ReturnedFirstVersionKeepsNameOfItsProject) {
+  hide_record(
+      author, [&] { put_card(author, lost_card, "Movie").value(); }, std::get<1>(GetParam()),
+      [&] { put_card(reader, later_card, "Movie").value(); });
+  EXPECT_THAT(list_cards_after_return("Movie"), ElementsAre("Movie/B001", "Movie/C001"));
+}
+
 TEST_P(ReturnedNameTest, ReturnedRenameTakesNoLaterName) {
   hide_record(
       owner, [&] { run_as(owner.get_team(), &Account::rename_upload, "Film", "Movie").value(); },

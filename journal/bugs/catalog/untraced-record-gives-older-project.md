@@ -15,5 +15,9 @@ Refusing for any three absent nodes: 30,000 nodes always lack that many, and a r
 
 **Remains:** A record that no scanned node has leaves no trace if at most a tenth of the nodes is absent (`TeamRecoveryTest.RecordWithoutTraceGivesNoOlderProject`, expected to fail).
 
+**Why no fix is possible:** Once the log and every reachable copy of a record are gone, the ledger and the nodes are as they would be without that change, and only its author's home differs. A `rename` leaves nothing else.
+An addition leaves payments, but so does each upload that the disaster has interrupted, and refusing its account's names would keep it from resuming. A second chunk as a witness only raises the number of copies that must be lost.
+What remains is to refuse all names after each such restore, although a kit is promised to list its uploads then. The author's next command returns the record, and no card is dropped meanwhile.
+
 **Tests:** `test_restore_without_holders_gives_no_older_project`. The first version needed a whole group to be absent, and a tester (a model) showed a record that only its three receipt holders had
 (`test_restore_without_receipt_holders_gives_no_older_project`).

@@ -14,6 +14,7 @@
 
 **Remains:** A tunnel's user who sends the gateway's own port, or none, is the same to it as a local player. Only a secret in each address
 would tell them apart, and that would end the documented addresses by name.
+No look at the peer helps: the tunnel is a process of the same user and sends the same bytes. `ssh -R` has no listening socket, and in the test one process is both the tunnel and a local player.
 The expected failure is `tests/faults/connectors/test_tunnel_gets_no_names.py`.
 
 **Undone attempt:** For half an hour, the gateway served names only with a new option. That passed the test, but broke the documented default, editors' saved addresses and the tests of stored data of 0.4.0,

@@ -20,7 +20,7 @@ of its section have been offline since within 10 minutes of its record.
 look for the chunks that its own comparison has read before it appends the record, which costs a request and a logged write (`LedgerSeesManifestBeforeItsRecord`).
 
 **Third fix:** That gap stayed for a writer of 0.4.0, and if that request failed. Its cause was in the node, which denied a chunk that it had only unlisted. It now tells the ledger that its copy is damaged, or that
-a segment with unknown chunks is unreadable, and neither is a denial (`UnlistedCopiesOfUnseenManifestAreNotAttestedAsAbsent`, and the fault test with a writer of 0.4.0). Where writer and nodes are all of 0.4.0, no changed program takes part.
+a segment with unknown chunks is unreadable, and neither is a denial (`UnlistedCopiesOfUnseenManifestAreNotAttestedAsAbsent`; the fault test with a writer of 0.4.0 depends on the census's timing, and passed in its one run without the fix). Where writer and nodes are all of 0.4.0, no changed program takes part.
 A ledger that looks for the team's latest payments at each append was rejected: one journal entry has minutes of them, and it cannot tell which are the manifest.
 
 **Tests:** `TeamForgeryTest.VersionThatLedgerHasSeenIsNotDetached`, `ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline`, `WithheldManifestIsDecidedAfterRestartOfLedger`,

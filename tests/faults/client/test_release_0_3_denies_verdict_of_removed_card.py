@@ -31,7 +31,9 @@ def test_release_0_3_denies_verdict_of_removed_card(stack, directory, removing_r
         run_release(variable, "init", "--recovery-key", kit).require_success()
     card, other_card = (write_clips(directory / name, "clip.mov") for name in ("A001", "A002"))
     link = client.run_command("put", card, "--into", "Film")["link"]
-    client.run_command("put", other_card, "--into", "Film")
+    # In the second case, the removal replaces a later link than `link`.
+    other_project = "Trailer" if removing_release == "current" else "Film"
+    client.run_command("put", other_card, "--into", other_project)
     if not IS_CONTROL and removing_release == "current":
         client.run_command("rm", "Film/A001")
     elif not IS_CONTROL:
@@ -44,8 +46,9 @@ def test_release_0_3_denies_verdict_of_removed_card(stack, directory, removing_r
     )
     for variable in variables:
         entries = run_release(variable, "ls").require_success()["entries"]
-        assert [entry["name"] for entry in entries] == ["Film"]
-        run_release(variable, "verify", "Film/A002", "--source", other_card).require_success()
+        assert sorted(entry["name"] for entry in entries) == sorted({"Film", other_project})
+        arguments = (f"{other_project}/A002", "--source", other_card)
+        run_release(variable, "verify", *arguments).require_success()
     if not IS_CONTROL:
         run_release("RELEASE_0_4_BIN", "undo", "Film").require_success()
     client.run_command("verify", f"{link}/A001", "--source", card)
