@@ -165,9 +165,14 @@ Task<> Admission::dial_candidate(RecordPtr record, Semaphore::Permit slot) {
 }
 
 bool Admission::prepare_detour(const RecordPtr& record, const Error& error) {
-  // Without load, a stall can be a path that passes only the TCP handshake.
-  const bool is_path_blocked = get_dial_outcome(error) == wire::DIAL_OUTCOME_STALLED &&
-                               !record->is_relayed() && !view_.health.is_near_overload();
+  // Without load, a stall can be a path that drops large packets. The dialler's TLS handshake ends
+  // before the listener's, so the loss of its last flight shows as an unacknowledged request.
+  const wire::DialOutcome outcome = get_dial_outcome(error);
+  const bool has_stalled = outcome == wire::DIAL_OUTCOME_STALLED ||
+                           (outcome == wire::DIAL_OUTCOME_UNANSWERED &&
+                            !view_.context.transport.is_acknowledged(record->key));
+  const bool is_path_blocked =
+      has_stalled && !record->is_relayed() && !view_.health.is_near_overload();
   if (!is_path_blocked && classify_error(error) != ErrorClass::kUnreachable) return false;
   view_.undialable_peers.record_failure(record);
   return on_undialable_candidate(record) && view_.context.transport.is_connected(record->key);

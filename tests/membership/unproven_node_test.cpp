@@ -60,6 +60,15 @@ TEST_F(UnprovenNodeTest, ThreeNewcomersRevealAStatefulNat) {
   EXPECT_EQ(count_relayed_members(), 1);
 }
 
+TEST_F(UnprovenNodeTest, NewStatefulNatIsNoticedWithinThreeMinutesInASmallNetwork) {
+  start_network(15);
+  for (size_t index = 11; index < 15; ++index) {
+    network.members[index].host.firewall = sim::Firewall::kStatefulNat;
+    network.members[index].host.nat_timeout = 60s;
+  }
+  EXPECT_KNOWN_BUG(world.run_until([&] { return count_relayed_members() == 4; }, 3min, 1s));
+}
+
 TEST_F(UnprovenNodeTest, PortThatIsOpenedInAStatefulNatIsNoticedInATinyNetwork) {
   start_network(5);
   const Member& member = network.start_new_member(sim::Firewall::kStatefulNat);

@@ -6,8 +6,11 @@
 
 **Fix.** A candidate with an open connection gets its detour at once, and keeps its rank meanwhile. Without load, a stalled handshake counts. A lasting failure permits the detour before the dial.
 
-**Not kept.** Counting an unanswered request too: a node that ignores some siblings then got more pings than `NodeThatSomeTablesLack*` allows, on half of the seeds.
+**First version.** It passed in simulation, but on real nodes only the joiner took a detour. The sibling's TLS handshake ends before its last flight is lost, so it saw an unanswered request.
+That now counts too, if the peer's kernel has not acknowledged the bytes.
+
+**Not kept.** Counting every unanswered request: a node that ignores some siblings then got more pings than `NodeThatSomeTablesLack*` allows, on half of the seeds.
 
 **Cost.** A node that stops right after its call makes each callee ask up to 6 siblings to dial it. Where neither side can call the other, the detour still starts only after a minute.
 
-**Tests.** `OneWayTest.JoinerThatFewSiblingsCannotDial*` and `JoinerAndFewSiblingsAdmitEachOther*`, on 400 seeds each.
+**Tests.** `OneWayTest.JoinerThatFewSiblingsCannotDial*` and `JoinerAndFewSiblingsAdmitEachOther*`, on 400 seeds each; `test_stalled_path_takes_detour.py`.
