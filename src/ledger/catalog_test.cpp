@@ -120,6 +120,19 @@ TEST_F(CatalogTest, RepeatedRotationChargesAnotherValueLikeAnyRecord) {
   EXPECT_EQ(sync_catalog(second.public_key, {})->records_size(), 1);
 }
 
+TEST_F(CatalogTest, AssignedKeyGetsFourShortRecordsWithoutQuota) {
+  const KeyPair owner = world.generate_key_pair();
+  ASSERT_THAT(assign_key(owner.public_key), succeeds());
+  const auto exhaust_quota = [](sql::Connection& connection) {
+    return connection.execute("UPDATE accounts SET entry_bytes = 1000000000000000");
+  };
+  database->run_transaction(sql::Access::kWrite, exhaust_quota).value();
+  const auto is_refused = fails_with(ErrorCode::kInsufficientFunds);
+  EXPECT_THAT(sync_catalog(owner.public_key, {std::string(129, 'x')}), is_refused);
+  EXPECT_THAT(sync_catalog(owner.public_key, {"1", "2", "3", "4"}), succeeds());
+  EXPECT_THAT(sync_catalog(owner.public_key, {"5"}), is_refused);
+}
+
 TEST_F(CatalogTest, FrozenAccountTakesOnlyAssignedKey) {
   const KeyPair owner = world.generate_key_pair();
   set_frozen(payer, true);

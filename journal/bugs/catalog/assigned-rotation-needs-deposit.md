@@ -8,4 +8,4 @@
 
 **Fix:** Beyond its quota, an account may have four records of a rotation's size for each generation of its key.
 
-**Test:** `test_unfunded_member_finishes_assigned_rotation`.
+**Tests:** `test_unfunded_member_finishes_assigned_rotation`, `CatalogTest.AssignedKeyGetsFourShortRecordsWithoutQuota`.
