@@ -13,6 +13,8 @@ using storage::BlockingStore;
 using storage::map_to_disk_error;
 using storage::SegmentDirectory;
 
+// Below the timeouts of peers, which would otherwise take this node for a stalled source.
+constexpr Duration kDiscardTimeout = 5s;
 // Other programs change the free space of the file system.
 constexpr Duration kCapacityRefreshInterval = 10s;
 
@@ -66,8 +68,13 @@ Task<Result<T>> SegmentStore::read_record(ChunkAddress address, Method read) {
   Result<T> result = co_await readers_.run(
       [store = store_, address, read] { return store->read_record(address, read); });
   if (result || result.error().code != ErrorCode::kCorruptData) co_return result;
-  co_return co_await writer_.run(
-      [store = store_, address, read] { return store->read_or_discard(address, read); });
+  result = co_await run_with_timeout(loop_, kDiscardTimeout,
+                                     writer_.run([store = store_, address, read] {
+                                       return store->read_or_discard(address, read);
+                                     }));
+  if (result || result.error().code != ErrorCode::kTimeout) co_return result;
+  co_return make_error(ErrorCode::kIoError, "chunk {} is unreadable, and the disk does not write",
+                       address.to_hex());
 }
 
 Task<Result<StoredChunk>> SegmentStore::get_chunk(ChunkAddress address) {

@@ -7,7 +7,10 @@ Eight reads could be running, so hung reads also blocked all writes.
 
 **Fix.** A failed read is repeated on the writer's one thread, which alone discards. Four reads run at once, as before in effect, and the node has four further threads.
 
+**A gap in that fix.** The next tester showed that a read of a corrupt chunk then waited for the stalled writer. With 40 such chunks, repair spent its transfers on timeouts, and left half of 50 intact last copies.
+The repetition now fails after 5 s, as a read error, which deletes nothing and is no denial.
+
 **Open.** A stall inside a transaction of the index still blocks every read, since the index has one connection. It is exclusive, so that it needs no shared-memory file on a full disk.
 A second, immutable connection would miss the rows in the write-ahead log, and report stored chunks as absent. It was not built.
 
-**Test.** `test_stalled_disk_serves_reads.py`; its case `index_write` is expected to fail.
+**Tests.** `test_stalled_disk_supplies_intact_chunks.py`; `test_stalled_disk_serves_reads.py`, whose case `index_write` is expected to fail.

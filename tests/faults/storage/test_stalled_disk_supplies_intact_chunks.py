@@ -1,0 +1,55 @@
+"""P3, N7: repair gets the intact chunks of a node whose disk stalls on writes within 10 minutes.
+
+`fsfreeze` blocks all writes to the node's file system, and the other holders then lose their disks.
+The chunks of another upload are corrupt on that node. In the control, the disk does not stall.
+"""
+
+import subprocess
+import time
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.cluster_node import corrupt_chunks
+from harness.fault_test import IS_CONTROL, assert_no_bug
+from harness.faulty_disk import mount_small_disk
+from harness.footage import MIB
+from harness.store_faults import erase_stores, try_list_chunks
+
+WITHDRAWAL_TIMEOUT_S = 70
+REPAIR_TIMEOUT_S = 600
+
+
+@pytest.mark.slow
+def test_stalled_disk_supplies_intact_chunks(directory, stack):
+    cluster = Cluster(directory)
+    other_nodes = [cluster.add_node() for _ in range(5)]
+    mount_small_disk(mount_point := directory / "disk")
+    stack.callback(subprocess.run, ["fsfreeze", "--unfreeze", mount_point])
+    node = cluster.add_node(data_dir=mount_point / "node")
+    cluster.wait_until_active()
+    for _ in range(10):
+        cluster.upload_file(100_000)
+    cluster.wait_for_copies(6)
+    intact_addresses = try_list_chunks(node)
+    cluster.upload_file(40 * MIB)
+    cluster.wait_for_copies(6)
+    time.sleep(25)
+    corrupt_chunks(node, MIB)
+    if not IS_CONTROL:
+        subprocess.run(["fsfreeze", "--freeze", mount_point], check=True)
+        time.sleep(WITHDRAWAL_TIMEOUT_S)
+    erase_stores(other_nodes)
+    for other_node in other_nodes:
+        other_node.start_process()
+
+    start_time = time.monotonic()
+    missing_counts = [len(intact_addresses)]
+    while any(missing_counts) and time.monotonic() - start_time < REPAIR_TIMEOUT_S:
+        time.sleep(5)
+        missing_counts = [len(intact_addresses - try_list_chunks(other)) for other in other_nodes]
+    assert_no_bug(
+        any(missing_counts),
+        f"after {time.monotonic() - start_time:.0f} s, the other nodes lack {missing_counts} "
+        f"of {len(intact_addresses)} intact chunks",
+    )
