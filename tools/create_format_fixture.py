@@ -10,11 +10,11 @@ full chunk, which keeps it small. The keys belong to a test network that exists 
 
 import argparse
 import json
-import tarfile
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
+from harness.archived_network import write_archive
 from harness.devnet import Client, fetch_node_page, list_stored_addresses, run_devnet
 from harness.footage import MIB, describe_tree, write_card, write_clips
 from harness.format_samples import fill_newer_formats, write_segment_tables
@@ -200,10 +200,7 @@ def main() -> None:
             if url:
                 dump_database(url, directory / LEDGER_DUMP_NAME)
         (directory / "expected.json").write_text(json.dumps(expected, default=str, indent=2))
-        with tarfile.open(arguments.archive, "x:xz") as archive:
-            for path in sorted(directory.iterdir()):
-                if path.suffix != ".log":
-                    archive.add(path, path.name)
+        write_archive(directory, arguments.archive)
 
 
 if __name__ == "__main__":

@@ -57,6 +57,14 @@ def update_json_file(path: Path, update: Callable[[Json], object]) -> None:
     path.write_text(json.dumps(document))
 
 
+def write_archive(directory: Path, archive_path: Path) -> None:
+    """Omits the logs of the network in `directory`."""
+    with tarfile.open(archive_path, "x:xz") as archive:
+        for path in sorted(directory.iterdir()):
+            if path.suffix != ".log":
+                archive.add(path, path.name)
+
+
 @contextmanager
 def _reserve_subnet(endpoint: str) -> Iterator[list[str]]:
     """Yields the addresses of the /24 of `endpoint`, once no concurrent test run uses them."""
