@@ -33,7 +33,7 @@ Json format_page_job(const QueuedJob& job) {
        {"is_removed", is_removed(review)},
        {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
        {"omissions", job.omissions()},
-       {"card_id", job.fingerprint().empty()
+       {"card_id", job.fingerprint().empty() || job.has_other_instance()
                        ? Json()
                        : Json(job.volume_id() + " " + job.fingerprint() + job.sample_digest())}});
   return item;
@@ -168,9 +168,11 @@ Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments
                       services->get_account().open_team(job.options().team()));
   CO_ASSIGN_OR_RETURN(const bool is_same,
                       co_await is_same_card(*account->create_job({.retry_duration = 10s}), job));
-  CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(
-      context.loop, &QueueStore::modify_job, id,
-      [is_same](QueuedJob& stored) { stored.set_has_other_card(!is_same); }));
+  CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(context.loop, &QueueStore::modify_job,
+                                                           id, [is_same](QueuedJob& stored) {
+                                                             stored.set_has_other_card(!is_same);
+                                                             stored.clear_has_other_instance();
+                                                           }));
   if (!is_same) {
     co_return make_error(ErrorCode::kSourceChanged,
                          "'{}' has another card, or its files have changed: DO NOT ERASE it",

@@ -46,6 +46,9 @@ bool is_designated_mount_point(const std::filesystem::path& resolved_path);
 std::vector<std::filesystem::path> list_mount_points();
 // Returns the serial number or UUID of the file system of `path`, or "" if it is unknown.
 std::string get_volume_id(const std::filesystem::path& path);
+// Returns an id that changes when the medium of `path` is removed or the system restarts, or "" if
+// it is unknown. A clone of the medium never has it.
+std::string get_insertion_id(const std::filesystem::path& path);
 // Removes a file or a tree. An absent `path` is no error.
 SystemResult<> remove_tree(const std::filesystem::path& path);
 

@@ -32,7 +32,10 @@ std::string_view find_remedy(const Error& error, bool is_device_absent) {
   using enum ErrorCode;
   if (error.code == kInsufficientFunds || error.message.contains("add the card again")) return "";
   if (is_device_absent) return "Connect the card or drive; the job then continues by itself";
-  if (error.code == kDiskFull) return "Free space on that drive; the job then continues by itself";
+  if (error.code == kDiskFull && !error.is_answer)
+    return "Free space on that drive; the job then continues by itself";
+  if (error.code == kPermissionDenied)
+    return "If `larkspur key rotate` was interrupted, repeat it; the job then continues by itself";
   if (is_outage(error.code)) {
     return "Check this computer's connection, or ask your collective; the job continues by itself "
            "once the network answers";
@@ -167,7 +170,7 @@ QueuedJob::State JobRun::classify_failure(ErrorCode code) {
   if (record_.watch_id() != 0 && record_.file_count() == 0) return QueuedJob::CANCELLED;
   const bool may_end =
       is_device_absent_ || is_temporary(code) || code == kInsufficientFunds || code == kDiskFull ||
-      code == kResourceExhausted || (code == kSourceChanged && record_.watch_id() != 0) ||
+      (code == kSourceChanged && record_.watch_id() != 0) ||
       (code == kPermissionDenied &&
        (context_.account.is_secret_outdated() || context_.account.has_pending_secret()));
   // A device that was absent only for a moment gets one more run.
@@ -195,6 +198,7 @@ Task<Result<>> JobRun::save_source() {
     record_.set_is_copied(false);
     for (QueuedJob::Copy& copy : *record_.mutable_copies()) copy.set_is_verified(false);
     copied_source_.reset();
+    record_.set_has_other_instance(has_scanned_other_instance_);
   };
   options.on_copied = std::bind_front(&JobRun::record_copies, this);
   options.acquire_upload_turn = std::bind_front(&JobRun::acquire_turn, this);
@@ -208,7 +212,12 @@ Task<PutOutcome> JobRun::put_source(PutOptions options) {
   if (!options.copy_directories.empty()) monitors.spawn(monitor_copies());
   PutOutcome outcome = co_await (*account_)->put_sources(*job_, std::move(options));
   outage_.reset();
-  if (!outcome.sources.empty()) record_outcome(outcome.sources.front());
+  if (outcome.sources.empty()) co_return outcome;
+  const SourceOutcome& item = outcome.sources.front();
+  // The card may have been exchanged while the run awaited its turn.
+  if (item.is_finished && !item.copied_source)
+    record_.set_has_other_instance(co_await is_other_instance(*item.source.snapshot));
+  record_outcome(item);
   co_return outcome;
 }
 
@@ -288,9 +297,16 @@ Task<Result<>> JobRun::select_card(PutOptions& options) {
 Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
   EventLoop& loop = job_->get_loop();
   CO_RETURN_IF_ERROR(co_await check_sample_digest(loop, *outcome.source.snapshot, record_));
+  if (!record_.options().copy_directories().empty())
+    has_scanned_other_instance_ = co_await is_other_instance(*outcome.source.snapshot);
   if (has_verified_copy(record_)) co_return {};
   co_return co_await run_offloaded(loop, WorkKind::kBlockingIo,
                                    std::bind_front(check_samples, record_));
+}
+
+Task<bool> JobRun::is_other_instance(const SourceSnapshot& source) {
+  if (record_.instance_id().empty()) co_return false;
+  co_return co_await identify_instance(job_->get_loop(), source) != record_.instance_id();
 }
 
 // A run retries for minutes before it fails, and the user should learn the cause sooner.
@@ -392,7 +408,7 @@ void JobRun::record_outcome(const SourceOutcome& outcome) {
   if (record_.is_safe_to_erase()) {
     const std::set<uint64_t>& hashes = outcome.evidence.path_hashes;
     record_.mutable_verified_path_hashes()->Assign(hashes.begin(), hashes.end());
-    record_.set_has_other_card(outcome.has_other_card);
+    record_.set_has_other_card(outcome.has_other_card || record_.has_other_instance());
     record_.set_read_unix_time_s(
         outcome.read_unix_time_s.value_or(to_unix_seconds(job_->get_loop().get_unix_time())));
   }

@@ -169,6 +169,38 @@ TEST_F(JobRunTest, UpdateFinishesFromItsSecondCopyIfTheFirstIsDeleted) {
   EXPECT_TRUE(read_job(id).copies(1).is_verified());
 }
 
+Task<Result<>> fail_run(const Error& error, Job& /*job*/, Task<Result<>> /*run*/) {
+  co_return std::unexpected(error);
+}
+
+TEST_F(JobRunTest, WaitsOnlyForACauseThatCanEndAndNamesItsRemedy) {
+  crash_daemon();
+  Error error;
+  tasks.spawn(queue.emplace(loop, *laptop.account, *store, std::bind_front(fail_run, std::cref(error)))
+                  .run_jobs());
+  const std::string source = write_card("A001", 1);
+  const auto fail_job = [&](const Error& cause) {
+    error = cause;
+    const int64_t id = add_job(source);
+    world.run_for(30s);
+    const QueuedJob job = read_job(id);
+    store->control_job(id, JobCommand::kCancel, 0).value();
+    world.run_for(5s);
+    return job;
+  };
+  for (uint32_t value = 1; decode_error_code(value) != ErrorCode::kInternal; ++value) {
+    const ErrorCode code = decode_error_code(value);
+    // Its own message names the deposit.
+    if (code == ErrorCode::kInsufficientFunds) continue;
+    const QueuedJob job = fail_job({code, "the cause"});
+    const bool can_end = is_temporary(code) || code == ErrorCode::kDiskFull;
+    EXPECT_EQ(job.state(), can_end ? QueuedJob::WAITING : QueuedJob::FAILED) << get_error_name(code);
+    if (can_end) EXPECT_THAT(job.error().message(), testing::ContainsRegex("the cause.+by itself"));
+  }
+  const QueuedJob job = fail_job({.code = ErrorCode::kDiskFull, .is_answer = true});
+  EXPECT_THAT(job.error().message(), HasSubstr("ask your collective"));
+}
+
 TEST_F(JobRunTest, RefusesToCopyACardWithoutData) {
   write_clip(card / "empty.mov", 1, 0);
   wire::UploadOptions options;

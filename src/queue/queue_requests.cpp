@@ -21,6 +21,19 @@ Result<> check_options(const std::string& path, const wire::UploadOptions& messa
   return check_put_options(options);
 }
 
+// Returns `options` with resolved copy directories. Blocks.
+Result<wire::UploadOptions> prepare_copy_directories(const Home& home,
+                                                     const std::filesystem::path& root,
+                                                     const std::string& source_name,
+                                                     wire::UploadOptions options) {
+  CopyOptions copy_options{{}, options.name().empty() ? source_name : options.name()};
+  for (std::string& directory : *options.mutable_copy_directories())
+    directory = copy_options.directories.emplace_back(resolve_existing_prefix(directory)).string();
+  if (!copy_options.directories.empty()) RETURN_IF_ERROR(check_copy_paths(root, copy_options));
+  for (const auto& directory : copy_options.directories) record_mount_points(home, directory);
+  return options;
+}
+
 }  // namespace
 
 Result<> assign_team(const Home& home, const std::string& team, wire::UploadOptions& options) {
@@ -47,18 +60,20 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
   CO_RETURN_IF_ERROR(co_await examine_copied_cards(loop, home, snapshot.get_resolved_root()));
   if (const Result<Secret> secret = home.read_secret())
     CO_RETURN_IF_ERROR(co_await check_no_recovery_kit(loop, snapshot, *secret));
-  CopyOptions copy_options{{}, options.name().empty() ? snapshot.get_name() : options.name()};
-  for (std::string& directory : *options.mutable_copy_directories())
-    directory = copy_options.directories.emplace_back(resolve_existing_prefix(directory)).string();
-  if (!copy_options.directories.empty())
-    CO_RETURN_IF_ERROR(check_copy_paths(snapshot.get_resolved_root(), copy_options));
-  for (const auto& directory : copy_options.directories) record_mount_points(home, directory);
+  CO_ASSIGN_OR_RETURN(
+      options, co_await run_offloaded(
+                   loop, WorkKind::kBlockingIo,
+                   std::bind_front(prepare_copy_directories, home, snapshot.get_resolved_root(),
+                                   snapshot.get_name(), std::move(options))));
   QueuedJob job;
   job.set_source(snapshot.get_resolved_root().string());
   job.set_volume_id(identity.volume_id);
   if (!options.is_update()) {
     job.set_fingerprint(identity.fingerprint);
     CO_ASSIGN_OR_RETURN(*job.mutable_sample_digest(), co_await sample_each_file(loop, snapshot));
+  }
+  if (!options.is_update() && options.should_verify()) {
+    CO_ASSIGN_OR_RETURN(*job.mutable_instance_id(), co_await identify_instance(loop, snapshot));
   }
   // `path` may be a symbolic link with a name of its own.
   if (options.name().empty() &&
@@ -91,6 +106,8 @@ Result<wire::Watch> prepare_watch(const Home& home, const std::string& directory
   }
   options.set_is_update(true);
   RETURN_IF_ERROR(check_options(directory, options));
+  for (std::string& copy_directory : *options.mutable_copy_directories())
+    copy_directory = resolve_existing_prefix(copy_directory).string();
   wire::Watch watch;
   watch.set_directory(resolved.string());
   *watch.mutable_options() = std::move(options);

@@ -152,8 +152,11 @@ Result<QueuedJob> QueueStore::add_job(const QueuedJob& job) {
     for (QueuedJob& other : unfinished) {
       if (!apply_repeated_request(other, job)) continue;
       RETURN_IF_ERROR(write_job(other));
-      // An earlier update may have scanned its source already.
-      if (!job.options().is_update()) return other;
+      // An earlier update may have scanned its source already, and another instance may be a clone.
+      if (!job.options().is_update() &&
+          (other.instance_id().empty() || other.instance_id() == job.instance_id())) {
+        return other;
+      }
     }
     if (std::ssize(unfinished) < kMaxUnfinishedJobCount) return insert_job(job);
     return make_error(ErrorCode::kResourceExhausted, "the queue already has {} unfinished jobs",

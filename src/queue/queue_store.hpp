@@ -66,7 +66,8 @@ class QueueStore : public std::enable_shared_from_this<QueueStore> {
   }
 
   // An unfinished job with the same source and options takes the limits and the drives of `job`,
-  // and is no longer paused. Returns that job unless it is an update, and else `job` with its id.
+  // and is no longer paused. Returns that job unless it is an update or has another
+  // instance id, and else `job` with its id.
   Result<QueuedJob> add_job(const QueuedJob& job);
   Result<QueuedJob> read_job(int64_t id);
   Result<QueuedJob> control_job(int64_t id, JobCommand command, int64_t unix_time_s);

@@ -37,7 +37,12 @@ std::string_view get_state_name(QueuedJob::State state) {
 
 std::vector<std::string> list_warnings(const QueuedJob& job) {
   std::vector<std::string> warnings(job.warnings().begin(), job.warnings().end());
-  if (job.has_other_card()) {
+  if (job.has_other_card() && job.has_other_instance()) {
+    warnings.push_back(fmt::format(
+        "the card at '{}' was reconnected or its files were touched after it was added, so the "
+        "verdict may be about a clone of it; check the card on the page, or add it again",
+        job.source()));
+  } else if (job.has_other_card()) {
     warnings.push_back(fmt::format(
         "ANOTHER card, or other files, were later at '{}'; the verdict does not cover those",
         job.source()));

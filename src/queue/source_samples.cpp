@@ -83,6 +83,21 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
   co_return co_await sample_drives(loop, drives, job);
 }
 
+Task<Result<std::string>> identify_instance(EventLoop& loop, const SourceSnapshot& source) {
+  if (!source.get_findings().has_change_times) {
+    co_return co_await run_offloaded(
+        loop, WorkKind::kBlockingIo,
+        std::bind_front(platform::get_insertion_id, source.get_resolved_root()));
+  }
+  uint64_t hash = 0;
+  for (SourceWalker walker(loop, source);;) {
+    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
+    if (!entry) co_return fmt::format("{:016x}", hash);
+    // System metadata changes the times of directories.
+    if (entry->metadata.type == EntryType::kFile) hash += entry->fingerprint;
+  }
+}
+
 Task<Result<>> check_sample_digest(EventLoop& loop, const SourceSnapshot& source, QueuedJob job) {
   if (job.sample_digest().empty()) co_return {};
   CO_ASSIGN_OR_RETURN(const std::string digest, co_await sample_each_file(loop, source));

@@ -41,12 +41,14 @@ Result<> record_check(SourceOutcome& item, const CheckOutcome& outcome) {
 
 class PutRun {
  public:
-  PutRun(Job& job, Catalog& catalog, const PutOptions& options, std::vector<SourceOutcome>& sources)
-      : job_(job), catalog_(catalog), options_(options), sources_(sources) {}
+  PutRun(Job& job, Catalog& catalog, PutOptions options, std::vector<SourceOutcome>& sources)
+      : job_(job), catalog_(catalog), options_(std::move(options)), sources_(sources) {}
 
   Task<Result<>> run_steps() {
     // All sources are scanned first, so that a user sees their faults before leaving for the night.
     job_.get_progress().start_phase("scanning");
+    for (std::string& directory : options_.copy_directories)
+      directory = (co_await resolve_offloaded(job_.get_loop(), directory)).string();
     std::vector<SourceOutcome> further_items;
     for (SourceOutcome& item : sources_)
       record_failure(item, co_await open_source(job_, options_, item, further_items));
@@ -84,7 +86,7 @@ class PutRun {
       if (const Result<> result = co_await finish_local_copies(job_, options_, item); !result)
         log_warning(item, result.error());
     } else if (!item.is_device_absent) {
-      std::ignore = check_local_copies(item);
+      std::ignore = co_await refresh_local_copies(job_, item);
       item.is_device_absent = co_await is_device_absent(job_, options_, item);
     }
   }
@@ -262,7 +264,7 @@ class PutRun {
   }
 
   Task<CheckOutcome> check_original(SourceOutcome& item) {
-    CO_RETURN_IF_ERROR(check_local_copies(item));
+    CO_RETURN_IF_ERROR(co_await refresh_local_copies(job_, item));
     co_return co_await item.copied_source->check_original(job_, item.has_other_card);
   }
 
@@ -301,7 +303,7 @@ class PutRun {
 
   Job& job_;
   Catalog& catalog_;
-  const PutOptions& options_;
+  PutOptions options_;
   std::vector<SourceOutcome>& sources_;
   std::set<const SourceOutcome*> added_sources_;  // Their copies were not in the catalog before.
   std::map<const SourceOutcome*, UploadDestination> updates_;
@@ -361,8 +363,8 @@ wire::UploadOptions encode_put_options(const PutOptions& options, const JobOptio
   message.set_trusts_cache(options.trusts_cache);
   if (const auto limit = limits.max_price) message.set_max_price(limit->value);
   if (const auto limit = limits.max_total) message.set_max_total(limit->value);
-  for (const std::string& directory : options.copy_directories)
-    message.add_copy_directories(resolve_existing_prefix(directory).string());
+  message.mutable_copy_directories()->Assign(options.copy_directories.begin(),
+                                             options.copy_directories.end());
   message.set_is_update(options.is_update);
   return message;
 }
@@ -383,7 +385,7 @@ Task<PutOutcome> Account::put_sources(Job& job, PutOptions options) {
   PutOutcome outcome{.result = check_put_options(options)};
   if (!outcome.result) co_return outcome;
   for (const std::string& path : options.paths) outcome.sources.push_back({.argument = path});
-  PutRun run(job, get_catalog(), options, outcome.sources);
+  PutRun run(job, get_catalog(), std::move(options), outcome.sources);
   outcome.result = co_await job.run_cancellable(run.run_steps());
   for (SourceOutcome& item : outcome.sources) {
     item.source.on_input_ended = {};

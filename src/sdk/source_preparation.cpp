@@ -12,8 +12,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool is_reachable(const fs::path& path) {
-  return platform::get_status(path, platform::FollowLink::kYes).has_value();
+// Any call on a card or a copy can hang, so none runs on the thread of the event loop.
+Task<bool> is_reachable(Job& job, fs::path path) {
+  return run_offloaded(job.get_loop(), WorkKind::kBlockingIo, [path = std::move(path)] {
+    return platform::get_status(path, platform::FollowLink::kYes).has_value();
+  });
+}
+
+MountPointLog open_mount_points(Job& job) {
+  return MountPointLog(job.get_session().get_home().get_directory());
 }
 
 SourceRecordStore open_store(Job& job, const PutOptions& options, const fs::path& root) {
@@ -22,17 +29,18 @@ SourceRecordStore open_store(Job& job, const PutOptions& options, const fs::path
 
 // Explains a failed scan: the path is absent, or is the bare mount point of the card. An expected
 // card has passed a scan before, so one that denies access is another.
-bool is_card_absent(Job& job, const PutOptions& options, const fs::path& path, const Error& error) {
-  return !is_reachable(path) || (options.expected_identity && names_denied_path(error)) ||
-         MountPointLog(job.get_session().get_home().get_directory()).is_bare_mount_point(path);
+Task<bool> is_card_absent(Job& job, const PutOptions& options, fs::path path, Error error) {
+  if (options.expected_identity && names_denied_path(error)) co_return true;
+  if (!co_await is_reachable(job, path)) co_return true;
+  auto check = [log = open_mount_points(job), path] { return log.is_bare_mount_point(path); };
+  co_return co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, std::move(check));
 }
 
 // Returns the state of the copy in each directory of `options`.
 std::vector<LocalCopy> list_copies(const PutOptions& options, const CopiedSource& copied) {
   const SourceRecord& record = copied.get_record();
   std::vector<LocalCopy> copies;
-  for (const std::string& argument : options.copy_directories) {
-    const fs::path directory = resolve_existing_prefix(argument);
+  for (const fs::path directory : options.copy_directories) {
     const auto path = std::ranges::find(record.copy_paths, directory, &fs::path::parent_path);
     if (path != record.copy_paths.end()) {
       copied.update_status(copies.emplace_back(*path, true));
@@ -53,13 +61,17 @@ bool needs_card(const std::vector<LocalCopy>& copies) {
   return std::ranges::none_of(copies, &LocalCopy::is_verified) || has_failed_copy(copies);
 }
 
-bool is_copy_drive_absent(Job& job, const PutOptions& options) {
-  const MountPointLog mount_points(job.get_session().get_home().get_directory());
-  return options.is_copy_drive_absent ||
-         !std::ranges::all_of(options.copy_directories, [&](const fs::path& directory) {
-           return is_reachable(get_parent_directory(directory)) &&
-                  mount_points.check_drive_present(directory);
-         });
+Task<bool> is_copy_drive_absent(Job& job, const PutOptions& options) {
+  if (options.is_copy_drive_absent) co_return true;
+  for (const std::string& directory : options.copy_directories) {
+    if (!co_await is_reachable(job, get_parent_directory(directory))) co_return true;
+    auto check = [log = open_mount_points(job), directory] {
+      return log.check_drive_present(directory);
+    };
+    if (!co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, std::move(check)))
+      co_return true;
+  }
+  co_return false;
 }
 
 // Returns the earlier states of the card, whose copies `record` has extended.
@@ -102,6 +114,7 @@ class SourceOpener {
     source_.stream = options_.stream;
     source_.command_line = options_.command_line;
     if (item_.argument == "-") co_return {};
+    root_ = co_await resolve_offloaded(job_.get_loop(), item_.argument);
 
     CopiedSources cards;
     bool is_record_current = false;
@@ -112,14 +125,16 @@ class SourceOpener {
       is_record_current = !cards.empty() && !open_store(job_, options_, cards[0]->get_record().root)
                                                  .is_marked_changed(cards[0]->get_record());
       if (is_record_current && !needs_card(list_copies(options_, *cards[0])))
-        co_return resume_from_copies(cards[0]);
+        co_return co_await resume_from_copies(cards[0]);
     }
     const Result<> result = co_await scan_tree();
     // The card supplies the bytes of its record while the drive of its copy is away.
-    if (result && is_record_current && is_copy_drive_absent(job_, options_) &&
-        !has_failed_copy(list_copies(options_, *cards[0]))) {
-      item_.copies = list_copies(options_, *cards[0]);
-      use_copies(cards[0]);
+    if (result && is_record_current) {
+      const bool is_drive_absent = co_await is_copy_drive_absent(job_, options_);
+      if (is_drive_absent && !has_failed_copy(list_copies(options_, *cards[0]))) {
+        item_.copies = list_copies(options_, *cards[0]);
+        use_copies(cards[0]);
+      }
     }
     if (result || !item_.is_device_absent) co_return result;
     if (!knows_card) {
@@ -129,10 +144,9 @@ class SourceOpener {
     // The command does not tell which of these cards it means, so each gets its own result.
     for (const auto& card : cards | std::views::drop(1)) {
       SourceOutcome& further = further_items.emplace_back(item_.argument, source_);
-      if (const Result<> opened = SourceOpener(job_, options_, further).resume_from_copies(card);
-          !opened) {
+      SourceOpener opener(job_, options_, further);
+      if (const Result<> opened = co_await opener.resume_from_copies(card); !opened)
         further.error = opened.error();
-      }
     }
     CO_ASSIGN_OR_RETURN(const auto unfinished, co_await list_unfinished_uploads(job_.get_state()));
     if (!is_queued_job() && describe_card(get_uncopied_identity()).is_listed_in(unfinished)) {
@@ -143,7 +157,7 @@ class SourceOpener {
                      item_.argument)
               .error();
     }
-    co_return resume_from_copies(cards[0]);
+    co_return co_await resume_from_copies(cards[0]);
   }
 
   Task<Result<>> make_copies() {
@@ -160,8 +174,8 @@ class SourceOpener {
                              options_.is_update,
                              options_.trusts_cache,
                              options_.expected_identity.has_value()};
-    std::ranges::transform(options_.copy_directories, std::back_inserter(copy_options.directories),
-                           resolve_existing_prefix);
+    copy_options.directories.assign(options_.copy_directories.begin(),
+                                    options_.copy_directories.end());
     bool is_accepted = false;
     copy_options.on_accepted = [&] { is_accepted = true; };
     const PendingCard uncopied = describe_card(get_uncopied_identity());
@@ -211,7 +225,7 @@ class SourceOpener {
   bool is_queued_job() const { return !job_.get_options().charge_key.empty(); }
 
   PendingCard describe_card(const SourceIdentity& identity) const {
-    return {resolve_existing_prefix(source_.path).string(), identity, source_.options};
+    return {source_.snapshot ? source_.path : root_.string(), identity, source_.options};
   }
 
   // An earlier record of the card may have these copies.
@@ -249,19 +263,22 @@ class SourceOpener {
     item_.evidence.mhl_counts = copied->get_record().mhl_counts;
   }
 
-  Result<> resume_from_copies(const std::shared_ptr<CopiedSource>& copied) {
+  Task<Result<>> resume_from_copies(std::shared_ptr<CopiedSource> copied) {
     item_.copies = list_copies(options_, *copied);
     const SourceRecord& record = copied->get_record();
-    item_.is_device_absent = std::ranges::none_of(record.copy_paths, is_reachable);
+    item_.is_device_absent = true;
+    for (const fs::path& path : record.copy_paths) {
+      if (co_await is_reachable(job_, path)) item_.is_device_absent = false;
+    }
     if (item_.is_device_absent) {
-      return make_error(
+      co_return make_error(
           ErrorCode::kSourceUnreadable,
           "the upload of '{}' needs its copy '{}', which is absent; connect that drive",
           record.root.string(), record.copy_paths.front().string());
     }
     item_.is_resumed_from_copies = true;
     use_copies(copied);
-    return {};
+    co_return {};
   }
 
   // Returns the cards that this command may resume, and that have a copy in one of its directories.
@@ -269,7 +286,7 @@ class SourceOpener {
     CopiedSources cards;
     if (options_.copy_directories.empty()) co_return cards;
     const std::optional<SourceIdentity>& identity = options_.expected_identity;
-    auto list = [store = open_store(job_, options_, resolve_existing_prefix(item_.argument)),
+    auto list = [store = open_store(job_, options_, root_),
                  identity]() -> Result<std::vector<SourceRecord>> {
       if (!identity || identity->fingerprint.empty()) return store.list_unfinished_records();
       ASSIGN_OR_RETURN(auto record, store.find_record(*identity));
@@ -284,9 +301,9 @@ class SourceOpener {
     const bool has_one_card = identity || is_queued_job();
     for (SourceRecord& record : records) {
       if (identity && !record.identity.matches(*identity)) continue;
-      if (std::ranges::find_first_of(record.copy_paths, options_.copy_directories, {},
-                                     &fs::path::parent_path,
-                                     resolve_existing_prefix) == record.copy_paths.end()) {
+      if (std::ranges::find_first_of(record.copy_paths, options_.copy_directories,
+                                     std::equal_to<fs::path>(),
+                                     &fs::path::parent_path) == record.copy_paths.end()) {
         continue;
       }
       if (!has_one_card && !describe_card(record.identity).is_listed_in(unfinished)) {
@@ -337,10 +354,11 @@ class SourceOpener {
 
   Task<Result<>> scan_tree() {
     const Result<> result = co_await take_snapshot(MetadataPolicy::kOmit);
-    CO_RETURN_IF_ERROR(co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(),
-                                                     resolve_existing_prefix(item_.argument)));
+    CO_RETURN_IF_ERROR(
+        co_await examine_copied_cards(job_.get_loop(), job_.get_session().get_home(), root_));
     if (!result) {
-      item_.is_device_absent = is_card_absent(job_, options_, item_.argument, result.error());
+      item_.is_device_absent =
+          co_await is_card_absent(job_, options_, item_.argument, result.error());
       co_return result;
     }
     CO_RETURN_IF_ERROR(co_await identify_card());
@@ -389,9 +407,15 @@ class SourceOpener {
   const PutOptions& options_;
   SourceOutcome& item_;
   Source& source_;
+  fs::path root_;  // The resolved argument, from open_source on.
 };
 
 }  // namespace
+
+Task<fs::path> resolve_offloaded(EventLoop& loop, fs::path path) {
+  return run_offloaded(loop, WorkKind::kBlockingIo,
+                       std::bind_front(resolve_existing_prefix, std::move(path)));
+}
 
 Task<Result<>> open_source(Job& job, const PutOptions& options, SourceOutcome& item,
                            std::vector<SourceOutcome>& further_items) {
@@ -416,6 +440,15 @@ Task<Result<>> examine_local_copies(Job& job, SourceOutcome& item) {
   co_return check_local_copies(item);
 }
 
+Task<Result<>> refresh_local_copies(Job& job, SourceOutcome& item) {
+  if (!item.copied_source) co_return {};
+  co_await run_offloaded(job.get_loop(), WorkKind::kBlockingIo, [copied = item.copied_source] {
+    copied->find_unplugged_copies();
+    return true;
+  });
+  co_return check_local_copies(item);
+}
+
 Result<> check_local_copies(SourceOutcome& item) {
   if (!item.copied_source) return {};
   for (LocalCopy& copy : item.copies) item.copied_source->update_status(copy);
@@ -428,11 +461,10 @@ Result<> check_local_copies(SourceOutcome& item) {
 }
 
 Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOutcome& item) {
-  if (std::ranges::any_of(item.copies, [](const LocalCopy& copy) {
-        return copy.error &&
-               (copy.error->code == ErrorCode::kNotFound || !is_reachable(copy.path.parent_path()));
-      })) {
-    co_return true;
+  for (const LocalCopy& copy : item.copies) {
+    if (!copy.error) continue;
+    if (copy.error->code == ErrorCode::kNotFound) co_return true;
+    if (!co_await is_reachable(job, copy.path.parent_path())) co_return true;
   }
   if (item.error->code != ErrorCode::kSourceUnreadable &&
       item.error->code != ErrorCode::kSourceChanged)
@@ -444,7 +476,7 @@ Task<bool> is_device_absent(Job& job, const PutOptions& options, const SourceOut
   if (!options.expected_identity) co_return false;
   const auto present = co_await scan_source_tree(job, item.argument, options.excluded,
                                                  MetadataPolicy::kOmit, options.selection);
-  if (!present) co_return is_card_absent(job, options, item.argument, present.error());
+  if (!present) co_return co_await is_card_absent(job, options, item.argument, present.error());
   const auto identity = co_await identify_source(job.get_loop(), *present);
   co_return !present->has_user_data() ||
       (identity && !identity->matches(*options.expected_identity));

@@ -176,6 +176,20 @@ void CopiedSource::examine_copies() {
   }
   for (const fs::path& root : record_.copy_paths)
     access_copy(root, [&] { return check_sizes(root); });
+  find_unplugged_copies();
+}
+
+// An unplugged drive fails its reads until the system has unmounted it.
+void CopiedSource::find_unplugged_copies() {
+  std::unique_lock lock(mutex_);
+  const auto failures = failures_;
+  lock.unlock();
+  std::set<fs::path> roots;
+  for (const auto& [root, error] : failures) {
+    if (error && error->code == ErrorCode::kIoError && is_absent(root)) roots.insert(root);
+  }
+  lock.lock();
+  unplugged_roots_ = std::move(roots);
 }
 
 void CopiedSource::update_status(LocalCopy& copy) const {
@@ -183,10 +197,7 @@ void CopiedSource::update_status(LocalCopy& copy) const {
   const auto failure = failures_.find(copy.path);
   copy.is_verified = failure == failures_.end() && !copy.error;
   if (failure == failures_.end()) return;
-  // An unplugged drive fails its reads until the system has unmounted it.
-  const bool is_unplugged =
-      failure->second && failure->second->code == ErrorCode::kIoError && is_absent(copy.path);
-  copy.error = is_unplugged ? std::nullopt : failure->second;
+  copy.error = unplugged_roots_.contains(copy.path) ? std::nullopt : failure->second;
 }
 
 // Cards of one camera may share a volume id, and many systems tell none. So a file must also have
@@ -288,10 +299,13 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home, Progre
     if (progress != nullptr) progress->start_phase("rereading", present->get_size());
     is_same = co_await has_same_content(loop, progress);
   }
-  if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence))
-    co_return present ? present->has_user_data()
-                      : !is_absent(record_.root) &&
-                            !MountPointLog(home.get_directory()).is_bare_mount_point(record_.root);
+  if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, check_presence)) {
+    if (present) co_return present->has_user_data();
+    auto has_content = [root = record_.root, log = MountPointLog(home.get_directory())] {
+      return !is_absent(root) && !log.is_bare_mount_point(root);
+    };
+    co_return co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(has_content));
+  }
   if (!was_present)
     co_return make_error(ErrorCode::kBusy, "'{}' was mounted during its check",
                          record_.root.string());

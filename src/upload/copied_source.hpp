@@ -19,6 +19,8 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
 
   // Checks the sizes of the files of each copy, also of one that was absent. Blocks.
   void examine_copies();
+  // The part of that which tells an unplugged drive from one that has failed. Blocks.
+  void find_unplugged_copies();
   // A copy that an earlier run has found damaged stays so, unless this rereads all of it as equal.
   Task<> reread_damaged_copies(Job& job, bool trusts_cache);
   // Applies to `copy` what that check and the reads have found.
@@ -53,6 +55,7 @@ class CopiedSource : public std::enable_shared_from_this<CopiedSource> {
   mutable std::mutex mutex_;
   // By the path of the copy. Nullopt if that path was absent.
   std::map<std::filesystem::path, std::optional<Error>> failures_;
+  std::set<std::filesystem::path> unplugged_roots_;
 };
 
 // Applies CopiedSource::examine_card to the unfinished uploads at, above or below the resolved

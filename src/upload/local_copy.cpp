@@ -133,7 +133,9 @@ class SourceCopier {
   }
 
   Task<Result<>> check_own_copy(fs::path path) {
-    if (!is_directory() || is_absent(path)) co_return {};
+    if (!is_directory()) co_return {};
+    if (co_await run_offloaded(loop_, WorkKind::kBlockingIo, std::bind_front(is_absent, path)))
+      co_return {};
     co_return co_await check_existing_copy(loop_, path, *record_, source_.get_excluded(), hasher_,
                                            options_.is_update);
   }

@@ -15,10 +15,10 @@ On every drive, a job samples the start, middle and end of each file, and reads 
 
 **Wrong guess:** Reading all of a file whose middle has any repetition would read ordinary clips in full, because their frames have padding.
 
-**Open:** A job takes an edited clone of its card for that card. Only reading the whole card in `queue add` tells them apart, because the first is gone when the second arrives. No job, copy or
+**Left open then** ([later](../queue/job-verdict-is-about-a-clone.md)): A job takes an edited clone of its card for that card. Only reading the whole card in `queue add` tells them apart, because the first is gone when the second arrives. No job, copy or
 page would start for the minutes or hours of that read, so it was not done. The job's verdict is true of the card in the reader, and the page's check refuses the other.
 
-**Tests:** `test_verdict_covers_change_outside_samples.py`, `test_checks_cover_each_byte_of_a_card.py`, `test_cards_that_differ_outside_samples_get_two_jobs.py`, whose case `inner_bytes` is expected to fail,
+**Tests:** `test_verdict_covers_change_outside_samples.py`, `test_checks_cover_each_byte_of_a_card.py`, `test_cards_that_differ_outside_samples_get_two_jobs.py`,
 `test_jobs_tell_cards_apart_on_drive_with_change_times.py`, `test_report_lists_each_card_of_equal_listing.py`.
 
 **Follow-up, from an independent tester (a model):** The reread preceded a wait for the ledger, so its age is now tested after that too. A job of 0.4.0 has no samples, so adding its card again made a second job;

@@ -11,7 +11,8 @@ and up to 12 such runs hold up no other.
 
 **Considered:** A fixed pool of that size would give each thread a heap of its own in every daemon. Ending the run would block another thread at each retry.
 
-**Open:** A running job examines a few paths on the daemon's main thread. If a share starts to hang just before one of those, the daemon stops until it answers.
+**Follow-up:** A running job resolved and examined some paths on the daemon's main thread, so a share that started to hang just then stopped the daemon. `strace` of that thread showed them. They now run on workers, and the copy directories are resolved once.
+That thread still closes the descriptors of a copy. A hang there was not reproduced. Test: `test_daemon_main_thread_accesses_no_drive.py`.
 
 **Regression:** An independent tester (a model) found that a copied job then waited for its hung source, which it does not need. Its start no longer asks that drive.
 

@@ -75,6 +75,9 @@ std::string describe_job(const QueuedJob& job) {
         job.has_other_card() ? "Verified, but DO NOT ERASE what is at that path now"
                              : "SAFE TO ERASE",
         format_count(job.file_count(), "file"), format_local_time(job.read_unix_time_s())));
+  } else if (job.is_copied() && job.state() == QueuedJob::RUNNING &&
+             job.progress().phase() == "rereading") {
+    lines.emplace_back("Copied: pause the job to remove the card now. It is NOT SAFE TO ERASE");
   } else if (job.is_copied() && job.state() <= QueuedJob::SAVED) {
     lines.emplace_back("Copied: the card can be removed, but is NOT SAFE TO ERASE");
   } else if (job.options().should_verify() && has_ended(job.state())) {

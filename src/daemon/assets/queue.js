@@ -61,7 +61,8 @@ export function describeVerdict(job) {
     return [name, className, `Do not erase the card. It is not saved, and no upload follows until you ${remedy}.`];
   }
   if (!job.is_copied) return [name, className, `Do not erase the card.${skipped}`];
-  return [`COPIED · ${name}`, className, `You can remove the card. Do not erase it yet.${skipped}`];
+  const removal = job.progress?.phase === "rereading" ? "Pause the job to remove the card now." : "You can remove the card.";
+  return [`COPIED · ${name}`, className, `${removal} Do not erase it yet.${skipped}`];
 }
 
 export const describeDestination = (job) => job.present_path || job.into;

@@ -12,6 +12,7 @@
 
 #include "platform/directory.hpp"
 #include "platform/mount_configuration.hpp"
+#include "platform/process.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -172,6 +173,21 @@ std::vector<std::filesystem::path> list_mount_points() {
 }
 
 // The f_fsid of FAT and exFAT is only the number of the reader's device.
+std::string get_insertion_id(const std::filesystem::path& path) {
+  const auto file = open_file(path, FileAccess::kReadRegular);
+  const std::optional<Mount> mount = file ? find_mount(*file) : std::nullopt;
+  if (!mount || !mount->source.is_absolute()) return "";
+  std::error_code error;
+  const std::filesystem::path device =
+      "/sys/class/block" / std::filesystem::canonical(mount->source, error).filename();
+  // A partition has the sequence number of its disk.
+  for (const char* name : {"diskseq", "../diskseq"}) {
+    if (std::string sequence; std::ifstream(device / name) >> sequence)
+      return get_system_id() + " " + sequence;
+  }
+  return "";
+}
+
 std::string get_volume_id(const std::filesystem::path& path) {
   const auto file = open_file(path, FileAccess::kReadRegular);
   const std::optional<Mount> mount = file ? find_mount(*file) : std::nullopt;

@@ -98,6 +98,8 @@ std::vector<std::filesystem::path> list_mount_points() {
   return paths;
 }
 
+std::string get_insertion_id(const std::filesystem::path& /*path*/) { return ""; }
+
 std::string get_volume_id(const std::filesystem::path& path) {
   struct statfs status{};
   attrlist request{};

@@ -74,6 +74,8 @@ std::string get_entry_name(const fs::path& resolved_path) {
   return fs::path(label.data()).string();
 }
 
+std::string get_insertion_id(const fs::path& /*path*/) { return ""; }
+
 std::string get_volume_id(const fs::path& path) {
   // It is the volume's serial number.
   const auto status = get_status(path, FollowLink::kYes);

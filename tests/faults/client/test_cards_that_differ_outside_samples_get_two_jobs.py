@@ -27,10 +27,7 @@ DIFFERENCES = {
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "difference",
-    ["take", "header", "around_silence", pytest.param("inner_bytes", marks=pytest.mark.known_bug)],
-)
+@pytest.mark.parametrize("difference", DIFFERENCES)
 def test_cards_that_differ_outside_samples_get_two_jobs(stack, directory, difference):
     client = start_devnet(stack, directory).client
     reader, unix_time_s = directory / "CARD", int(time.time()) - 3600
