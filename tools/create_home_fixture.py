@@ -44,7 +44,8 @@ def fill_home(network: LedgerNetwork, directory: Path) -> Json:
     assert client.try_command("verify", "Film").output["result"] == "damaged"
     client.run_command("mv", "Film/A", "Film/Day01/A")
     with run_client_daemon(client):
-        wait_until(lambda: not list_jobs(client)["2"]["safe_to_erase"], 60, "A is damaged")
+        wait_until(lambda: "damaged" in str(list_jobs(client)["2"]), 60, "A is damaged")
+        wait_until(lambda: bool(list_jobs(client)["4"]["safe_to_erase"]), 60, "C is reviewed")
     watches = client.run_command("watch", "list")["watches"]
     return {"jobs": list_jobs(client), "watches": watches}
 

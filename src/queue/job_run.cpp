@@ -168,11 +168,10 @@ QueuedJob::State JobRun::classify_failure(ErrorCode code) {
   using enum ErrorCode;
   if (job_->is_cancelled()) return QueuedJob::QUEUED;
   if (record_.watch_id() != 0 && record_.file_count() == 0) return QueuedJob::CANCELLED;
-  const bool may_end =
-      is_device_absent_ || is_temporary(code) || code == kInsufficientFunds || code == kDiskFull ||
-      (code == kSourceChanged && record_.watch_id() != 0) ||
-      (code == kPermissionDenied &&
-       (context_.account.is_secret_outdated() || context_.account.has_pending_secret()));
+  const bool may_end = is_device_absent_ || is_temporary(code) || code == kInsufficientFunds ||
+                       code == kDiskFull || (code == kSourceChanged && record_.watch_id() != 0) ||
+                       (code == kPermissionDenied && (context_.account.is_secret_outdated() ||
+                                                      context_.account.has_pending_secret()));
   // A device that was absent only for a moment gets one more run.
   const bool is_device_error = code == kSourceChanged || code == kSourceUnreadable ||
                                code == kIoError || code == kHashMismatch || code == kNotFound;
@@ -224,6 +223,10 @@ Task<PutOutcome> JobRun::put_source(PutOptions options) {
 Task<Result<>> JobRun::save_card(PutOptions options) {
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(select_card(options)));
   CO_RETURN_IF_ERROR(co_await job_->run_cancellable(funds_.check_balance(*job_, record_, 0)));
+  // A verdict of this run proves each chunk of the card that is known to be damaged now.
+  CO_ASSIGN_OR_RETURN(const int64_t damage_sequence,
+                      co_await job_->get_state().run_query(query_damage_sequence));
+  record_.mutable_review()->set_damage_sequence(damage_sequence);
   const PutOutcome outcome = co_await put_source(std::move(options));
   if (!job_->is_cancelled()) co_await examine_copies();
   co_return co_await explain_outcome(outcome);

@@ -176,8 +176,9 @@ Task<Result<>> fail_run(const Error& error, Job& /*job*/, Task<Result<>> /*run*/
 TEST_F(JobRunTest, WaitsOnlyForACauseThatCanEndAndNamesItsRemedy) {
   crash_daemon();
   Error error;
-  tasks.spawn(queue.emplace(loop, *laptop.account, *store, std::bind_front(fail_run, std::cref(error)))
-                  .run_jobs());
+  tasks.spawn(
+      queue.emplace(loop, *laptop.account, *store, std::bind_front(fail_run, std::cref(error)))
+          .run_jobs());
   const std::string source = write_card("A001", 1);
   const auto fail_job = [&](const Error& cause) {
     error = cause;
@@ -194,7 +195,8 @@ TEST_F(JobRunTest, WaitsOnlyForACauseThatCanEndAndNamesItsRemedy) {
     if (code == ErrorCode::kInsufficientFunds) continue;
     const QueuedJob job = fail_job({code, "the cause"});
     const bool can_end = is_temporary(code) || code == ErrorCode::kDiskFull;
-    EXPECT_EQ(job.state(), can_end ? QueuedJob::WAITING : QueuedJob::FAILED) << get_error_name(code);
+    EXPECT_EQ(job.state(), can_end ? QueuedJob::WAITING : QueuedJob::FAILED)
+        << get_error_name(code);
     if (can_end) EXPECT_THAT(job.error().message(), testing::ContainsRegex("the cause.+by itself"));
   }
   const QueuedJob job = fail_job({.code = ErrorCode::kDiskFull, .is_answer = true});

@@ -1,6 +1,7 @@
 #include "queue/verdict_review.hpp"
 
 #include "catalog/edit_history.hpp"
+#include "home/team_files.hpp"
 #include "verify/damage_search.hpp"
 #include "verify/erase_verdict.hpp"
 #include "verify/finding_import.hpp"
@@ -90,6 +91,8 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   Result<> synchronized = co_await catalog.synchronize(*job);
   if (synchronized) synchronized = catalog.check_current();
   const Result<> imported = co_await import_findings(*job, catalog.get_index());
+  CO_ASSIGN_OR_RETURN(const int64_t damage_sequence,
+                      co_await job->get_state().run_query(query_damage_sequence));
   CO_ASSIGN_OR_RETURN(AddressPrefixes chunks, co_await read_damaged_chunks(*job));
   DamageSearch search(*job, std::move(chunks));
   Result<> result = synchronized;
@@ -102,6 +105,7 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
     // Without the catalog, other homes' findings may be missing, so no verdict returns.
     if (synchronized || !review.has_withdrawal()) {
       const Result<> reviewed = co_await review_damage(search, imported, record, review);
+      review.set_damage_sequence(damage_sequence);
       if (result) result = reviewed;
     }
     if (review.SerializeAsString() == record.review().SerializeAsString()) continue;
@@ -113,7 +117,38 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   co_return result;
 }
 
+// An absent database has no damage, nor has one that no present program has opened.
+Result<int64_t> read_damage_sequence(const Home& home, const std::string& team) {
+  std::filesystem::path path = home.get_state_path();
+  if (!team.empty()) {
+    ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(team));
+    path = get_team_state_path(home, id);
+  }
+  if (is_absent(path)) return 0;
+  ASSIGN_OR_RETURN(auto state, sqlite::Database::open(path));
+  ASSIGN_OR_RETURN(
+      const auto table_count,
+      state.query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'damaged_chunks'"));
+  return table_count == 0 ? 0 : query_damage_sequence(state);
+}
+
 }  // namespace
+
+void withdraw_outdated_verdicts(const Home& home, std::span<QueuedJob> jobs) {
+  std::map<std::string, Result<int64_t>> sequences;  // By team.
+  for (QueuedJob& job : jobs) {
+    if (!has_verdict(job)) continue;
+    const std::string& team = job.options().team();
+    if (!sequences.contains(team)) sequences.emplace(team, read_damage_sequence(home, team));
+    const Result<int64_t>& sequence = sequences.at(team);
+    if (sequence && *sequence <= job.review().damage_sequence()) continue;
+    *job.mutable_review()->mutable_withdrawal() = encode_error(
+        {ErrorCode::kNotChecked,
+         sequence ? "a verification has found damage since, and the daemon has not checked yet "
+                    "whether it concerns this card"
+                  : sequence.error().message});
+  }
+}
 
 Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<QueuedJob> jobs) {
   std::set<std::string> teams;

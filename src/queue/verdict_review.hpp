@@ -11,6 +11,10 @@ namespace larkspur {
 // first error that has left one unchecked.
 Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<QueuedJob> jobs);
 
+// Withdraws in `jobs` each verdict whose review precedes damage that the home knows. It needs no
+// daemon and no network, and blocks.
+void withdraw_outdated_verdicts(const Home& home, std::span<QueuedJob> jobs);
+
 // Reviews the jobs that `queue list` shows, until it is cancelled.
 Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store);
 

@@ -1,17 +1,12 @@
 #include "verify/damaged_chunks.hpp"
 
 namespace larkspur {
-namespace {
 
-Task<Result<int64_t>> query_maximum(Job& job, std::string_view sql) {
-  CO_ASSIGN_OR_RETURN(const auto value,
-                      co_await job.get_state().run_query([sql](sqlite::Database& database) {
-                        return database.query_integer(sql);
-                      }));
-  co_return value.value_or(0);
+Result<int64_t> query_damage_sequence(sqlite::Database& state) {
+  ASSIGN_OR_RETURN(const auto sequence,
+                   state.query_integer("SELECT max(sequence) FROM damaged_chunks"));
+  return sequence.value_or(0);
 }
-
-}  // namespace
 
 Task<Result<AddressPrefixes>> read_damaged_chunks(Job& job) {
   return job.get_state().run_query([](sqlite::Database& database) -> Result<AddressPrefixes> {
@@ -25,9 +20,12 @@ Task<Result<AddressPrefixes>> read_damaged_chunks(Job& job) {
 }
 
 Task<Result<int64_t>> read_damage_unix_time(Job& job) {
-  return query_maximum(job,
-                       "SELECT max(unix_time_s) FROM findings "
-                       "WHERE id IN (SELECT finding_id FROM damaged_chunks)");
+  return job.get_state().run_query([](sqlite::Database& database) -> Result<int64_t> {
+    ASSIGN_OR_RETURN(const auto unix_time_s,
+                     database.query_integer("SELECT max(unix_time_s) FROM findings "
+                                            "WHERE id IN (SELECT finding_id FROM damaged_chunks)"));
+    return unix_time_s.value_or(0);
+  });
 }
 
 int64_t generate_finding_id(Job& job) { return static_cast<int64_t>(job.get_random()() | 1); }
@@ -35,7 +33,7 @@ int64_t generate_finding_id(Job& job) { return static_cast<int64_t>(job.get_rand
 Task<Result<>> DamageRecorder::prepare_round() {
   if (known_prefixes_ || !job_.get_session().has_secret()) co_return {};
   CO_ASSIGN_OR_RETURN(const int64_t sequence,
-                      co_await query_maximum(job_, "SELECT max(sequence) FROM damaged_chunks"));
+                      co_await job_.get_state().run_query(query_damage_sequence));
   AddressPrefixes prefixes;
   if (sequence > 0) {
     CO_ASSIGN_OR_RETURN(prefixes, co_await read_damaged_chunks(job_));

@@ -12,6 +12,9 @@ namespace larkspur {
 using AddressPrefixes = std::vector<uint64_t>;
 
 Task<Result<AddressPrefixes>> read_damaged_chunks(Job& job);
+// Each damaged chunk that the home stores gets a higher sequence number. Returns the highest among
+// the present ones, or 0.
+Result<int64_t> query_damage_sequence(sqlite::Database& state);
 // Returns when the latest damage was found. It is only shown, and orders nothing.
 Task<Result<int64_t>> read_damage_unix_time(Job& job);
 // Returns a value for wire::Verdict::finding_id.

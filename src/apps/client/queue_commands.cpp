@@ -5,6 +5,7 @@
 #include "daemon/daemon_control.hpp"
 #include "queue/queue_requests.hpp"
 #include "queue/upload_queue.hpp"
+#include "queue/verdict_review.hpp"
 
 namespace larkspur::client_app {
 namespace {
@@ -127,6 +128,7 @@ Result<CommandOutput> list_jobs(const QueueContext& context) {
   ASSIGN_OR_RETURN(auto jobs, context.store.list_jobs(context.arguments.lists_all
                                                           ? std::numeric_limits<int64_t>::max()
                                                           : kListedEndedJobCount));
+  withdraw_outdated_verdicts(context.home, jobs);
   CommandOutput output{.json = {{"jobs", Json::array()}}, .text = jobs.empty() ? "No jobs.\n" : ""};
   for (QueuedJob& job : jobs) {
     if (!context.has_daemon && job.state() == QueuedJob::RUNNING) job.set_state(QueuedJob::QUEUED);
