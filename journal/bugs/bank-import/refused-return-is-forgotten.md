@@ -8,9 +8,18 @@
 
 **Fix.** Each refused row that shows a return is sent with `is_refused`. The ledger remembers it, and matches it with no deposit. A pending bounce is paired without using up its debit, since the file may list it again as booked.
 
-**Cost.** Two fields of `DepositRequest`, and one of the stored origin. A new transfer with a return's account and amount, on its day or in the 90 before it, needs `--new-rows`.
+**The first fix was wrong in part,** as the next tester showed:
+
+| Symptom | Fix |
+|---|---|
+| A refused bounce "accounted for" a held credit of a near date, which was then credited: a regression | A refused row accounts only for itself, and a bounce for no returned credit |
+| A pending bounce without its final id or date was credited once booked | It is remembered without its source, so no id excludes it, and under the file's last date |
+| A return was forgotten beside a smaller credit, with a fee, or as a correction | Each is remembered, also under its original amount |
+
+**Cost.** Two fields of `DepositRequest`, and one of the stored origin. A new transfer with a return's account and amount, on its day or in the 90 before it, or within 6 days of a bounce, can need `--new-rows`.
 Rows that earlier imports have refused are remembered once their file is imported again.
 
 **Also.** Of over 500 equal rows, `--recorded-rows all` let a second batch match the deposits of the first. It now applies to the first batch only, and the other rows stay held back.
 
-**Tests.** `test_refused_return_stays_held_back.py`, `test_equal_rows_beyond_batch_are_distinct_deposits.py`.
+**Tests.** `test_other_return_releases_no_held_row.py`, `test_pending_bounce_stays_held_back.py`, `test_earlier_import_of_return_holds_its_credit.py`,
+`test_refused_return_stays_held_back.py`, `test_equal_rows_beyond_batch_are_distinct_deposits.py`.

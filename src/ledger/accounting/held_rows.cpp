@@ -23,10 +23,11 @@ struct HeldRow {
 
 Result<std::vector<HeldRow>> list_held_rows(Connection& connection, const std::string& account,
                                             int64_t amount) {
-  ASSIGN_OR_RETURN(const auto found,
-                   connection.query_rows("SELECT row_hash, origin, returns_debit FROM held_rows "
-                                         "WHERE account = $1 AND amount = $2",
-                                         {account, amount}));
+  ASSIGN_OR_RETURN(
+      const auto found,
+      connection.query_rows("SELECT row_hash, origin, returns_debit FROM held_rows "
+                            "WHERE account = $1 AND amount = $2 ORDER BY returns_debit, row_hash",
+                            {account, amount}));
   std::vector<HeldRow> held_rows;
   for (const sql::Row& columns : found) {
     HeldRow& held = held_rows.emplace_back(columns[0].get_text(), columns[2].get_integer() != 0);
@@ -46,7 +47,7 @@ bool may_precede_return(const wire::DepositRequest& row, const HeldRow& held) {
 
 bool may_be_same_transfer(const wire::DepositRequest& row, const HeldRow& held) {
   if (row.alternative_reference() == held.row_hash) return true;
-  if (held.origin.is_return_of_credit()) return !row.is_refused() && may_precede_return(row, held);
+  if (held.origin.is_return_of_credit()) return may_precede_return(row, held);
   const wire::RowOrigin origin = make_row_origin(row);
   const bool has_other_id = origin.source() == held.origin.source() &&
                             origin.reference_hash() != held.origin.reference_hash() &&
@@ -85,9 +86,11 @@ std::vector<HeldRow> find_unlisted_rows(std::vector<HeldRow> held_rows,
   for (const wire::DepositRequest& row : rows) {
     if (row.return_reason().empty()) continue;
     auto held = std::ranges::find(held_rows, row.alternative_reference(), &HeldRow::row_hash);
-    if (held == held_rows.end() && !row.is_return_of_credit()) {
+    if (held == held_rows.end() && !row.is_refused()) {
       held = std::ranges::find_if(held_rows, [&](const HeldRow& other) {
-        return may_be_same_transfer(row, other) &&
+        // Only a return itself accounts for a return, and a bounce for no returned credit.
+        return !other.origin.is_return_of_credit() &&
+               (other.returns_debit || !row.returns_debit()) && may_be_same_transfer(row, other) &&
                std::ranges::count(rows, other.row_hash,
                                   &wire::DepositRequest::alternative_reference) == 0;
       });

@@ -113,6 +113,7 @@ Result<wire::DepositRequest> make_deposit(const Entry& entry, size_t copy_index,
   deposit.set_alternative_reference("row:" + row_hash);
   deposit.set_return_reason(entry.return_reason);
   deposit.set_returns_debit(entry.returns_debit);
+  deposit.set_is_return_of_credit(entry.is_return_of_credit);
   deposit.set_may_repeat_reference(entry.may_repeat_id);
   deposit.set_may_change_reference(entry.may_change_id);
   deposit.set_source(compute_sha256({entry.source}).get_prefix());
@@ -124,18 +125,24 @@ Result<wire::DepositRequest> make_deposit(const Entry& entry, size_t copy_index,
 }
 
 // Returns nothing if `entry` shows no return, or lacks what the ledger would compare.
-std::optional<wire::DepositRequest> make_refused_return(Entry entry, size_t copy_index,
-                                                        const Currency& currency) {
-  if (entry.return_reason.empty() || entry.has_unknown_amount) return std::nullopt;
-  const bool is_debit = entry.amount < 0;
-  entry.amount = std::max(entry.amount, -entry.amount);
-  entry.defect.clear();
+// `last_date` is the latest booking date of its source in the file.
+std::vector<wire::DepositRequest> make_refused_returns(Entry entry, std::optional<Date> last_date,
+                                                       size_t copy_index,
+                                                       const Currency& currency) {
+  if (entry.return_reason.empty() || entry.has_unknown_amount) return {};
+  std::set<Decimal> amounts = {std::max(entry.amount, -entry.amount)};
+  if (entry.is_return_of_credit)
+    amounts.insert(entry.other_amounts.begin(), entry.other_amounts.end());
+  if (entry.dates.empty() && last_date) entry.dates = {*last_date};
+  const bool may_be_pending = !std::exchange(entry.defect, "").empty();
   entry.is_reversal = false;
-  Result<wire::DepositRequest> deposit = make_deposit(entry, copy_index, currency);
-  if (!deposit) return std::nullopt;
-  deposit->set_is_refused(true);
-  deposit->set_is_return_of_credit(is_debit);
-  return *std::move(deposit);
+  std::vector<wire::DepositRequest> requests;
+  for (const Decimal amount : amounts) {
+    entry.amount = amount;
+    if (const auto deposit = make_deposit(entry, copy_index, currency))
+      requests.push_back(mark_refused(*deposit, may_be_pending));
+  }
+  return requests;
 }
 
 }  // namespace
@@ -149,6 +156,13 @@ bool is_usable_id(std::string_view text) {
   return accounts.empty() &&
          (has_digits(text) ? text.find_first_not_of('0') != std::string_view::npos
                            : text.size() >= kMinRandomIdSize && !text.contains(' '));
+}
+
+wire::DepositRequest mark_refused(wire::DepositRequest deposit, bool may_be_pending) {
+  deposit.set_is_refused(true);
+  // The booked row may have another id, like that of another source.
+  if (may_be_pending) deposit.clear_source();
+  return deposit;
 }
 
 BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency) {
@@ -168,12 +182,16 @@ BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency
           result.rows.emplace_back(entry.number, describe_entry(entry),
                                    make_deposit(entry, copy_counts[entry.content], currency),
                                    std::max(entry.booking_date, entry.latest_booking_date));
+      const auto period = periods.find(entry.source);
       if (!row.deposit) {
-        row.refused_return = make_refused_return(entry, copy_counts[entry.content], currency);
+        const auto last_date =
+            period == periods.end() ? std::nullopt : std::optional(period->second.second);
+        row.refused_returns =
+            make_refused_returns(entry, last_date, copy_counts[entry.content], currency);
         continue;
       }
       ++copy_counts[entry.content];
-      if (const auto period = periods.find(entry.source); period != periods.end()) {
+      if (period != periods.end()) {
         row.deposit->set_first_listed_unix_day(get_unix_day(period->second.first));
         row.deposit->set_last_listed_unix_day(get_unix_day(period->second.second));
       }

@@ -31,9 +31,10 @@ struct Entry {
   bool has_unknown_amount = false;  // Only the sign of `amount` is right.
   std::string end_to_end_id{};
   std::string defect{};  // Why it must not be credited, or empty.
-  // Both are as in wire::DepositRequest.
+  // These three are as in wire::DepositRequest.
   std::string return_reason{};
   bool returns_debit = false;
+  bool is_return_of_credit = false;
 
   std::string source{};   // The format and bank account, within which ids are comparable.
   std::string content{};  // Equal in each export that lists this transfer unchanged.
@@ -50,8 +51,8 @@ struct BankRow {
   std::string description;               // Its date, amount and id.
   Result<wire::DepositRequest> deposit;  // Or why the row cannot be credited.
   std::optional<Date> booking_date{};    // Its latest possible reading.
-  // Of a refused row that shows a return, which the ledger must remember.
-  std::optional<wire::DepositRequest> refused_return{};
+  // Of a refused row that shows a return, which the ledger must remember under each of its amounts.
+  std::vector<wire::DepositRequest> refused_returns{};
 };
 
 // Accounts for every transfer of a file, and for every other line below a CSV file's header.
@@ -63,6 +64,9 @@ struct BankExport {
 
 // Returns whether `text` can be a bank's id. A payer's text or a placeholder such as NONREF cannot.
 bool is_usable_id(std::string_view text);
+
+// Returns `deposit` as a row that the ledger only remembers.
+wire::DepositRequest mark_refused(wire::DepositRequest deposit, bool may_be_pending);
 
 BankExport make_bank_export(std::vector<Entry> entries, const Currency& currency);
 

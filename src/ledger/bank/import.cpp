@@ -9,14 +9,19 @@ constexpr size_t kMaxBatchSize = 500;
 
 struct BatchEntry {
   size_t row_index = 0;
+  const wire::DepositRequest* request = nullptr;
   bool is_group_split = false;  // An earlier batch has rows of its account and amount.
 };
 using Batch = std::vector<BatchEntry>;
 
-// Returns null if the ledger needs nothing of `row`.
-const wire::DepositRequest* find_request(const BankRow& row) {
-  if (row.deposit) return &*row.deposit;
-  return row.refused_return ? &*row.refused_return : nullptr;
+std::vector<BatchEntry> list_requests(std::span<const BankRow> rows) {
+  std::vector<BatchEntry> entries;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].deposit) entries.emplace_back(index, &*rows[index].deposit);
+    for (const wire::DepositRequest& request : rows[index].refused_returns)
+      entries.emplace_back(index, &request);
+  }
+  return entries;
 }
 
 // The ledger compares the rows of one account and amount with each other, so they share a batch.
@@ -24,20 +29,18 @@ const wire::DepositRequest* find_request(const BankRow& row) {
 std::vector<Batch> split_into_batches(std::span<const BankRow> rows) {
   std::map<std::pair<std::string, int64_t>, size_t> group_indexes;
   std::vector<Batch> groups;
-  for (size_t index = 0; index < rows.size(); ++index) {
-    const wire::DepositRequest* const request = find_request(rows[index]);
-    if (request == nullptr) continue;
+  for (BatchEntry& entry : list_requests(rows)) {
     NamedAccounts accounts;
-    find_accounts(request->account(), accounts);
+    find_accounts(entry.request->account(), accounts);
     const auto [group, is_new] = group_indexes.try_emplace(
-        {accounts.empty() ? "" : accounts.begin()->first, request->amount()});
+        {accounts.empty() ? "" : accounts.begin()->first, entry.request->amount()});
     const bool is_full = !is_new && groups[group->second].size() == kMaxBatchSize;
-    const bool is_split = is_full || (!is_new && groups[group->second].back().is_group_split);
+    entry.is_group_split = is_full || (!is_new && groups[group->second].back().is_group_split);
     if (is_new || is_full) {
       group->second = groups.size();
       groups.emplace_back();
     }
-    groups[group->second].emplace_back(index, is_split);
+    groups[group->second].push_back(entry);
   }
   std::vector<Batch> batches;
   for (const Batch& group : groups) {
@@ -61,8 +64,8 @@ Result<std::vector<wire::DepositOutcome>> send_rows(std::span<const BankRow> row
   for (const Batch& batch : split_into_batches(rows)) {
     wire::ImportDepositsRequest request;
     request.set_is_dry_run(options.is_dry_run);
-    for (const auto& [index, is_group_split] : batch) {
-      wire::DepositRequest& deposit = *request.add_deposits() = *find_request(rows[index]);
+    for (const auto& [index, row_request, is_group_split] : batch) {
+      wire::DepositRequest& deposit = *request.add_deposits() = *row_request;
       deposit.set_is_repeated(options.is_repeated);
       if (deposit.is_refused()) continue;
       if (options.recorded_rows.numbers.contains(rows[index].number)) {
@@ -105,7 +108,7 @@ std::vector<BankRow> hold_future_rows(std::span<const BankRow> rows, Date today)
   for (BankRow& row : result) {
     if (!row.deposit || row.booking_date <= today) continue;
     if (!row.deposit->return_reason().empty())
-      row.refused_return.emplace(*row.deposit).set_is_refused(true);
+      row.refused_returns = {mark_refused(*row.deposit, /*may_be_pending=*/true)};
     row.deposit =
         make_error(ErrorCode::kCorruptData,
                    "it is dated after today, {}, so it is pending; import a later file or, if its "

@@ -154,7 +154,7 @@ StatementEntry read_transaction(xml_node node, const std::string& default_curren
     }
   }
   entry.is_booked = node.name() == std::string_view("STMTTRN");
-  entry.is_reversal = !get_text(node, "CORRECTFITID").empty();
+  entry.is_reversal = entry.is_return_of_credit = !get_text(node, "CORRECTFITID").empty();
   // NAME has at most 32 characters, and some banks continue it in MEMO.
   entry.add_text(get_text(node, "NAME") + " " + get_text(node, "MEMO"));
   for (const char* name : {"EXTDNAME", "REFNUM", "CHECKNUM"}) entry.add_text(get_text(node, name));

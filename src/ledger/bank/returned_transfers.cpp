@@ -112,7 +112,7 @@ class ReturnMatcher {
                                   credit.amount * kMaxAmountFactor);
     }
     if (credit.is_reversal) {
-      credit.returns_debit = true;
+      credit.returns_debit = !credit.is_return_of_credit;
       credit.return_reason = "it is marked as a return";
       return;
     }
@@ -139,7 +139,10 @@ class ReturnMatcher {
     }
     for (Entry* const credit : credits)
       credit->return_reason = fmt::format("the bank may take it back in row {}", debit.number);
-    if (debit.is_reversal && credits.empty()) debit.return_reason = "it is marked as a return";
+    if (debit.is_reversal) {
+      debit.is_return_of_credit = true;
+      debit.return_reason = "it is marked as a return";
+    }
     // Only an exact match with a payment code shows that the debit is no payout or refund, which
     // could bounce.
     const bool is_return =
@@ -185,7 +188,9 @@ void hold_returned_transfers(std::vector<Entry>& entries) {
   std::ranges::transform(entries, ordered.begin(), [](Entry& entry) { return &entry; });
   // Files list a day in either order, so its credits come before the debits that may return them.
   std::ranges::sort(ordered, {}, [](const Entry* entry) {
-    return std::tuple(entry->booking_date, entry->amount < 0 || entry->is_reversal, entry->number);
+    const bool may_be_pending = !entry->booking_date && !entry->defect.empty();
+    return std::tuple(may_be_pending, entry->booking_date, entry->amount < 0 || entry->is_reversal,
+                      entry->number);
   });
   ReturnMatcher matcher;
   for (Entry* const entry : ordered) {

@@ -25,7 +25,7 @@ inline std::vector<std::string> describe_rows(const Result<BankExport>& file) {
   if (!file) return {file.error().message};
   std::vector<std::string> lines;
   lines.reserve(file->rows.size());
-  for (const auto& [number, description, deposit, booking_date, refused_return] : file->rows) {
+  for (const auto& [number, description, deposit, booking_date, refused_returns] : file->rows) {
     if (deposit && !deposit->return_reason().empty()) {
       lines.push_back(deposit->return_reason());
       continue;
