@@ -30,8 +30,8 @@ constexpr uint64_t kDefaultMinFreeBytes = kGiB;
 constexpr uint64_t kMaxDefaultMinFreePercent = 5;
 constexpr Duration kIntentPollInterval = 1min;
 constexpr Duration kMemoryTrimInterval = 20s;
-// A stalled disk must not keep the node from stopping.
-constexpr Duration kFinalSaveTimeout = 3s;
+// A stalled disk must not keep the node from stopping, and a container is killed after 10 s.
+constexpr Duration kFinalSaveTimeout = 8s;
 
 using StopSignal = SharedResult<void>;
 
