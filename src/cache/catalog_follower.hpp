@@ -30,8 +30,8 @@ class CatalogFollower {
   Task<Result<LinkPath>> resolve_name(std::string text);
   // Returns the link of the listed upload that has replaced `link`, or else `link`.
   Link find_current_link(const Link& link) const;
-  // The same for the offline link of `pin`. If several uploads have had that, the pin's name
-  // decides.
+  // The same for the offline link of `pin`. If several uploads have had that, the pin's revision
+  // decides, or else its name.
   Link find_pinned_project(const PinRecord& pin) const;
 
  private:

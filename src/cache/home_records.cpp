@@ -46,7 +46,8 @@ Result<PinRecord> read_pin(const fs::path& home, const fs::path& path) {
                    .offline_link = offline_link,
                    .cache_directory = decode_directory(home, record.cache_directory()),
                    .size = record.size(),
-                   .is_complete = record.is_complete()};
+                   .is_complete = record.is_complete(),
+                   .revision = record.revision()};
 }
 
 }  // namespace
@@ -106,6 +107,7 @@ Result<> HomeRecords::write_pin(const PinRecord& pin) const {
   record.set_cache_directory(encode_directory(home_, pin.cache_directory));
   record.set_size(pin.size);
   record.set_is_complete(pin.is_complete);
+  record.set_revision(pin.revision);
   RETURN_IF_ERROR(ensure_directory(home_ / kPinDirectoryName));
   return write_file(get_pin_path(pin.id), prepend_checksum(record.SerializeAsString()),
                     Overwrite::kYes);

@@ -26,6 +26,7 @@ struct PinRecord {
   std::filesystem::path cache_directory;
   uint64_t size = 0;
   bool is_complete = false;
+  uint64_t revision = 0;  // The catalog's when it was pinned, or 0 if that is unknown.
 };
 
 // The result is absolute, and has no symbolic link and no final separator.

@@ -268,6 +268,7 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
   CO_RETURN_IF_ERROR(disk_);
   // Unlike resolve_text, it never gives an outdated version.
   CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(job_, catalog_, text));
+  const uint64_t revision = is_name(text) ? catalog_->get_index().get_last_revision() : 0;
   location.path = normalize_path(location.path);
   CO_ASSIGN_OR_RETURN(const Entry root, co_await reader_.open_entry({.link = location.link}));
   CO_ASSIGN_OR_RETURN(const Entry entry, co_await reader_.open_entry(location));
@@ -277,11 +278,12 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
                 .location = location,
                 .offline_link = location.link,
                 .cache_directory = (*disk_)->get_settings().directory,
-                .size = entry.get_totals().size};
+                .size = entry.get_totals().size,
+                .revision = revision};
   std::vector<PinRecord> replaced_pins;
   for (const PinRecord& other : co_await list_pins()) {
     if (other.location.path != location.path || is_link_pin(other) != is_link_pin(pin) ||
-        !is_same_upload(other.location.link, location.link))
+        !is_pin_of_upload(other, location.link))
       continue;
     if (other.location.link == location.link && other.cache_directory == pin.cache_directory) {
       pin.id = other.id;
@@ -336,7 +338,7 @@ Task<Result<std::vector<PinRecord>>> Workspace::unpin_path(std::string text) {
   if (matches.empty()) {
     CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_text(text));
     std::ranges::copy_if(pins, std::back_inserter(matches), [&](const PinRecord& pin) {
-      return is_same_upload(pin.location.link, location.link) &&
+      return is_pin_of_upload(pin, location.link) &&
              is_at_or_below(pin.location.path, normalize_path(location.path));
     });
   }
@@ -348,9 +350,11 @@ Task<Result<std::vector<PinRecord>>> Workspace::unpin_path(std::string text) {
   co_return matches;
 }
 
-bool Workspace::is_same_upload(const Link& left, const Link& right) const {
-  return left == right ||
-         (follower_ && follower_->find_current_link(left) == follower_->find_current_link(right));
+bool Workspace::is_pin_of_upload(const PinRecord& pin, const Link& link) const {
+  if (!follower_) return pin.location.link == link;
+  if (follower_->find_pinned_project(pin) == follower_->find_current_link(link)) return true;
+  return pin.location.link == link &&
+         (is_link_pin(pin) || catalog_->get_index().list_continuations(link.to_text()).size() <= 1);
 }
 
 Task<Result<>> Workspace::release_pins(std::vector<PinRecord> pins) {

@@ -56,7 +56,7 @@ class Workspace {
   Task<std::optional<LinkPath>> find_pinned_name(std::string text);
   Task<Result<LinkPath>> resolve_followed_name(FollowedName& name);
   std::string get_account() const;
-  bool is_same_upload(const Link& left, const Link& right) const;
+  bool is_pin_of_upload(const PinRecord& pin, const Link& link) const;
   // Without a network a project shows the version of any one of its pins, so all need the latest.
   Task<Result<>> advance_pins(Link link);
   Task<Result<>> try_advance_pins(Link link);

@@ -2,6 +2,7 @@
 
 #include "core/scope_exit.hpp"
 #include "core/units.hpp"
+#include "home/team_files.hpp"
 #include "rpc/team_rpc.hpp"
 #include "session/secret_status.hpp"
 #include "session/team_roster.hpp"
@@ -47,6 +48,16 @@ Task<Result<>> confirm_chunk_loss(Job& job, ChunkAddress address) {
   if (!is_missing_chunk(chunk.error().code)) co_return std::unexpected(chunk.error());
   // An outage may have begun during the fetch.
   co_return co_await client.check_group(address);
+}
+
+// Another process writes a team's roster to the home before the records that need it.
+Task<> adopt_home_roster(Job& job) {
+  Session& session = job.get_session();
+  if (session.get_team() == nullptr) co_return;
+  const Result<Team> team = co_await run_offloaded(
+      job.get_loop(), WorkKind::kBlockingIo,
+      std::bind_front(find_team, session.get_home(), session.get_team()->get_id().to_text()));
+  if (team && session.is_roster_intact(*team)) session.update_team(*team);
 }
 
 Task<Result<Semaphore::Permit>> acquire_permit(Semaphore& semaphore) {
@@ -168,7 +179,10 @@ Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_le
   const Result<> exchange = co_await exchange_records(
       job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
   if (on_exchange) on_exchange(exchange);
-  if (!exchange && !needs_ledger) CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
+  if (!exchange && !needs_ledger) {
+    CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
+    if (log_->has_new_records()) co_await adopt_home_roster(job);
+  }
   CO_RETURN_IF_ERROR(co_await update_index(job));
   CO_RETURN_IF_ERROR(add_missing_keys(job));
   if (exchange) {

@@ -47,16 +47,18 @@ Task<Result<>> keep_parent_object(TreeEditor& editor, PathNames path) {
   co_return {};
 }
 
-// Returns whether `change` gives its existing key the chunks that it has, and so removes nothing.
+// Returns whether `change` gives its existing key the bytes that it has, and so removes nothing.
 Task<Result<bool>> keeps_content(TreeEditor& editor, const ObjectChange& change) {
-  if (!change.object || change.object->content) co_return false;
+  if (!change.object) co_return false;
+  if (change.key.is_directory) co_return true;
   CO_ASSIGN_OR_RETURN(const EditedEntry* const present,
                       co_await editor.find_entry(change.key.names));
-  const Entry& object = change.object->entry;
-  co_return !present->is_directory() && !present->content &&
-      present->entry.height == object.height &&
-      std::ranges::equal(present->entry.spans, object.spans, is_same_slice, &Span::slice,
-                         &Span::slice);
+  const uint64_t size = present->compute_size();
+  if (size != change.object->compute_size()) co_return false;
+  if (size == 0 || present->content || change.object->content) co_return size == 0;
+  const Result<bool> is_same =
+      co_await has_same_content(editor.get_reader(), present->entry, change.object->entry);
+  co_return !is_same && is_unreadable_entry(is_same.error().code) ? Result<bool>(false) : is_same;
 }
 
 Task<Result<>> write_object(TreeEditor& editor, const ObjectChange& change) {

@@ -1,3 +1,4 @@
+#include "archive/same_content.hpp"
 #include "core/units.hpp"
 #include "core/utf8.hpp"
 #include "s3/operations.hpp"
@@ -184,6 +185,19 @@ Task<Outcome<>> confirm_repeated_object(Exchange& exchange, Failure refusal) {
   co_return co_await exchange.send_status(200, std::move(headers));
 }
 
+// The same for a request that has saved `object` while the first one was still running.
+Task<Outcome<>> confirm_saved_object(Exchange& exchange, Entry object, Failure refusal) {
+  BucketStore& store = exchange.state.store;
+  const Outcome<Entry> stored =
+      co_await store.open_object(exchange.request.bucket, exchange.request.key);
+  if (!stored || stored->metadata.attributes != object.metadata.attributes)
+    co_return std::unexpected(refusal);
+  CO_ASSIGN_OR_RETURN(const bool is_same,
+                      co_await has_same_content(store.get_reader(), *stored, object));
+  if (!is_same) co_return std::unexpected(refusal);
+  co_return co_await store.replicate_bucket(exchange.request.bucket);
+}
+
 Task<Outcome<>> check_exact_key(Exchange& exchange, std::string key) {
   BucketStore& store = exchange.state.store;
   CO_ASSIGN_OR_RETURN(Entry root, co_await store.open_bucket(exchange.request.bucket));
@@ -243,7 +257,13 @@ Task<Outcome<>> handle_put_object(Exchange& exchange) {
   CO_RETURN_IF_ERROR(co_await receive_content(exchange, body, change));
   std::vector<http::Header> headers = add_digests(body, attributes);
   change.object->entry.metadata = make_metadata(change.key, attributes, arrival_time_s);
-  CO_RETURN_IF_ERROR(co_await store.apply_change(exchange.request.bucket, std::move(change)));
+  const auto saved_object =
+      change.object->content ? std::nullopt : std::optional(change.object->entry);
+  Outcome<> outcome = co_await store.apply_change(exchange.request.bucket, std::move(change));
+  if (!outcome && may_be_repetition && saved_object &&
+      outcome.error().code.name == kAccessDenied.name)
+    outcome = co_await confirm_saved_object(exchange, *saved_object, outcome.error());
+  CO_RETURN_IF_ERROR(outcome);
   co_return co_await exchange.send_status(200, std::move(headers));
 }
 

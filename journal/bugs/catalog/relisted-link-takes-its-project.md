@@ -7,10 +7,15 @@ The same `rm` in both uploads gave one link, so that one of them left `ls`.
 
 **Cause:** An earlier link stood for its project, but it can become an upload of its own. A commit's root was unique only by its predecessor's link.
 
-**Fix:** `find_continuation` follows a link from the revision at which it was seen. The mount, the pages, a running `put --into` and a commit use that. A pin and `NAME@ID` have no revision, and choose by their name.
+**Fix:** `find_continuation` follows a link from the revision at which it was seen. The mount, the pages, a running `put --into` and a commit use that. `NAME@ID`, and a pin of 0.4.0, have no revision, and choose by their name.
 A commit's root also depends on how often its predecessor was replaced before.
 
 **Rejected:** A new root for a source that is listed again. A source would then have several links, and stored catalogs have such entries already.
+
+**Second fix:** A tester (a model) showed that a `rename`, or a `pin` or `unpin` of the other upload, still took the project's pin. A pin now records the revision (`test_pin_outlasts_commands_on_relisted_link`).
+
+**Remains:** A job's verdict follows the other upload, so an `rm` or `forget` there withdraws it, although the project has the files. A job records no revision. No fix was tried
+(`test_job_keeps_project_after_first_version_is_listed`, expected to fail).
 
 **Tests:** `test_mount_keeps_project_after_first_version_is_listed`, `test_removal_keeps_name_of_other_upload`, `test_removal_takes_clip_of_shown_project`,
 `test_removal_follows_project_whose_first_link_is_listed_again`, `test_pin_keeps_project_after_first_version_is_listed`, `EditTest.ProjectIsFollowedAfterItsFirstLinkIsListedAgain`.

@@ -6,6 +6,6 @@
 
 **Cause:** Each write of an existing key was recorded as a removal.
 
-**Fix:** A write that keeps the key's chunks is none, so `undo` does not revert its metadata either.
+**Fix:** A write that keeps the key's bytes is none, so `undo` does not revert its metadata either. The first fix required the same chunks, and so missed large and empty objects, as another tester (a model) showed.
 
-**Test:** `test_equal_object_keeps_job_verdict`.
+**Tests:** `test_equal_object_keeps_job_verdict`, `test_equal_large_object_keeps_job_verdict`.

@@ -8,4 +8,7 @@
 
 **Fix:** After a failed exchange it reads the home's records again, if their count has changed.
 
+**Regression, found by a tester (a model):** A team's records could need a later roster than the server had, which then failed all names. It now takes the home's roster with them
+(`test_mount_outlasts_roster_change_in_outage`).
+
 **Tests:** `test_servers_show_last_version_of_home_in_outage`, `EditTest.ListingInOutageHasRecordsOfOtherProcess`.
