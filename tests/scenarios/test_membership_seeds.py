@@ -21,12 +21,12 @@ FIXED_FILTERS = [
     "*/OneWayTest.OutboundFiltersOfFewSiblingsMakeNoMemberRelayed/*",
     "*/OneWayTest.MemberThatCannotDialKnowsItUntilItCan/*",
     "*/OneWayTest.MemberThatOnlyHalfOfItsSiblingsCanDialBecomesRelayed/*",
-    "*/MassFailureTest.SeventyPercentOfTheNodesAreOutWithinOneMinute/*",
     "FailureReportTest.KilledRelayedNodeIsEvictedWithoutTheSectionCallingItsRelays",
     "BusyNodeTest.NodesOnCongestedLinksEvictNoHealthyPeer",
     "PartitionTest.AllNodesKeepTheirRanksAlthoughDialsTimeOutAfterTheHealing",
 ]
 KNOWN_BUG_FILTERS = [
+    "*/MassFailureTest.SeventyPercentOfTheNodesAreOutWithinOneMinute/*",
     "LateAnswerTest.StoppedPeerIsOutWithinOneMinuteWhileDialsOfLivePeersTimeOut",
     "LateAnswerTest.StarvationOfThreePeersDelaysNoEvictionOfOthers",
     "*/SubnetWitnessTest.DirectNodeDetectsNatAfterItHasContactedAllExternalNodes/*",

@@ -94,3 +94,6 @@ These corrected several of the causes above: [congested links](congested-node-bl
 [overloaded cores](stalled-dials-evict-starved-nodes.md) and, in part, [late evictions](last-message-exempts-long-probe.md).
 
 `NodesThatStartTogetherAreExact*` (3 of 30 offsets) and `DirectNodeDetectsNatAfter*` (3 of 40) were traced again, and not changed. In both the node has no uncontacted witness, and keeps the documented bounds, which are longer than the tests' limits.
+
+`SeventyPercent*` had passed its 200 offsets, but with the new traces it fails on one, 7,400: a single node has three dead entries after 60 s. Its load level was normal, so the changed rules did not apply.
+**Not kept:** fewer hedges for reported peers. That passes this offset, but the median and the maximum of 75 other runs hardly changed (49 s; 53 against 54), so it may only have moved the failure.
