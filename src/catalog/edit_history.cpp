@@ -48,9 +48,10 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location) {
+Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
+                                      std::optional<wire::CatalogEntry> project) {
   const std::string link = location.link.to_text();
-  const auto project = index.find_link(link);
+  if (!project) project = index.find_link(link);
   if (!project) return location.path;
   // All of the content stays at or below this path.
   std::string path = normalize_unicode(join_path(split_path(location.path)));
@@ -80,14 +81,15 @@ Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) 
 }
 
 Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
-                                  LinkPath location) {
-  const Result<> result = check_not_removed(index, location);
-  if (result) co_return {};
-  CO_ASSIGN_OR_RETURN(const Link link,
-                      Link::from_text(index.find_link(location.link.to_text()).value().link()));
+                                  LinkPath location, std::optional<wire::CatalogEntry> project) {
+  if (!project) project = index.find_link(location.link.to_text());
+  const Result<std::string> path = find_present_path(index, location, project);
+  if (path) co_return {};
+  CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.value().link()));
   CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry(location));
   const Result<Entry> present = co_await reader.open_entry({link, location.path});
-  co_return present&& is_same_entry(earlier, *present) ? Result<>() : result;
+  if (present && is_same_entry(earlier, *present)) co_return {};
+  co_return std::unexpected(path.error());
 }
 
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path) {

@@ -21,14 +21,17 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
                                            const std::string& earliest_link = "");
 
 // Returns the path at or below which the project's present link has all of `location`. Fails as
-// check_not_removed does.
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location);
+// check_not_removed does. `project` is one of CatalogIndex::list_continuations, by default the
+// result of find_link.
+Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
+                                      std::optional<wire::CatalogEntry> project = {});
 // Fails with kNotFound if the project's present link may lack a part of `location`.
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
 // The same, but it also accepts a present link that has the very entry at that path. A removal of
 // several entries names only a directory above them all.
 Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
-                                  LinkPath location);
+                                  LinkPath location,
+                                  std::optional<wire::CatalogEntry> project = {});
 
 // A verdict on a directory does not cover a change at or below `path`, but its damage remains.
 void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path);

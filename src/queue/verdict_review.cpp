@@ -12,31 +12,39 @@ namespace {
 constexpr Duration kReviewInterval = 1min;
 constexpr Duration kRetryDuration = 5s;
 
-// Returns where the catalog has the files of `record` now. Ignores damage.
-Task<Result<QueuedJob::Review>> review_listing(Job& job, const CatalogIndex& index,
-                                               const QueuedJob& record) {
+// Returns where `project` has the files of `record` now. Ignores damage.
+Task<Result<QueuedJob::Review>> review_project(Job& job, const CatalogIndex& index,
+                                               const QueuedJob& record,
+                                               const wire::CatalogEntry& project) {
   QueuedJob::Review review;
-  const auto project = index.find_link(record.link());
-  if (!project) {
-    *review.mutable_withdrawal() =
-        encode_error({ErrorCode::kNotFound, "its upload is no longer in the catalog"});
-    co_return review;
-  }
-  CO_RETURN_IF_ERROR(index.check_decided(project->link()));
-  if (project->link() == record.review().project_link()) {
+  CO_RETURN_IF_ERROR(index.check_decided(project.link()));
+  if (project.link() == record.review().project_link()) {
     review = record.review();
     if (!is_removed(review)) review.clear_withdrawal();
   } else {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
     const LinkPath location{link, record.path()};
-    const Result<> listed = co_await check_still_listed(job.get_reader(), index, location);
+    const Result<> listed = co_await check_still_listed(job.get_reader(), index, location, project);
     if (!listed && listed.error().code != ErrorCode::kNotFound)
       co_return std::unexpected(listed.error());
     if (!listed) *review.mutable_withdrawal() = encode_error(listed.error());
-    review.set_project_link(project->link());
-    review.set_path(find_present_path(index, location).value_or(record.path()));
+    review.set_project_link(project.link());
+    review.set_path(find_present_path(index, location, project).value_or(record.path()));
   }
-  review.set_project_name(project->name());
+  review.set_project_name(project.name());
+  co_return review;
+}
+
+// Several uploads can have had the link of `record`. One that has its files suffices.
+Task<Result<QueuedJob::Review>> review_listing(Job& job, const CatalogIndex& index,
+                                               const QueuedJob& record) {
+  QueuedJob::Review review;
+  *review.mutable_withdrawal() =
+      encode_error({ErrorCode::kNotFound, "its upload is no longer in the catalog"});
+  for (const wire::CatalogEntry& project : index.list_continuations(record.link())) {
+    CO_ASSIGN_OR_RETURN(review, co_await review_project(job, index, record, project));
+    if (!is_removed(review)) break;
+  }
   co_return review;
 }
 

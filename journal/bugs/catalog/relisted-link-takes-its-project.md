@@ -14,8 +14,8 @@ A commit's root also depends on how often its predecessor was replaced before.
 
 **Second fix:** A tester (a model) showed that a `rename`, or a `pin` or `unpin` of the other upload, still took the project's pin. A pin now records the revision (`test_pin_outlasts_commands_on_relisted_link`).
 
-**Remains:** A job's verdict follows the other upload, so an `rm` or `forget` there withdraws it, although the project has the files. A job records no revision. No fix was tried
-(`test_job_keeps_project_after_first_version_is_listed`, expected to fail).
+**Third fix:** The same tester showed that an `rm` or `forget` in the other upload withdrew the verdict of the project's job. A job has no revision, so its review accepts any upload that has had its link and has its files
+(`test_job_keeps_project_after_first_version_is_listed`).
 
 **Tests:** `test_mount_keeps_project_after_first_version_is_listed`, `test_removal_keeps_name_of_other_upload`, `test_removal_takes_clip_of_shown_project`,
 `test_removal_follows_project_whose_first_link_is_listed_again`, `test_pin_keeps_project_after_first_version_is_listed`, `EditTest.ProjectIsFollowedAfterItsFirstLinkIsListedAgain`.

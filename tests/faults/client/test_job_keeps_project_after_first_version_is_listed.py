@@ -13,7 +13,6 @@ from harness.footage import write_clips
 from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize(
     "command", [("rm", "Original/A001.mov"), ("forget", "Original")], ids=["rm", "forget"]
 )
@@ -33,3 +32,7 @@ def test_job_keeps_project_after_first_version_is_listed(stack, directory, comma
     api.call_method("review-jobs")
     job = list_jobs(client)[job_id]
     assert_no_bug(not job["safe_to_erase"], f"Day03 has the clips; the job has {job['warnings']}")
+
+    client.run_command("rm", "Day03/A001.mov")
+    api.call_method("review-jobs")
+    assert not list_jobs(client)[job_id]["safe_to_erase"]
