@@ -50,6 +50,12 @@ bool may_contain_name(const fs::path& path, const std::string& name) {
   return static_cast<bool>(error);
 }
 
+// Returns whether the history `directory`, which fails with `error`, lacks text that it once had.
+bool has_lost_generation(const fs::path& directory, const Error& error) {
+  const Result<std::string> chain = read_document(directory / kChainFileName);
+  return error.code == ErrorCode::kCorruptData && chain && parse_chain(kChainFileName, *chain);
+}
+
 // Removes `prefix_names` from each path, and omits the items whose paths do not start with them.
 template <typename Item>
 void keep_inner_items(std::vector<Item>& items, const std::vector<std::string>& prefix_names) {
@@ -63,16 +69,36 @@ void keep_inner_items(std::vector<Item>& items, const std::vector<std::string>& 
   }
 }
 
-// Returns whether `reference` has the C4 id of a history of a directory above `prefix_names`.
-bool is_enclosing_history(const ListReference& reference,
-                          const std::vector<std::string>& prefix_names) {
-  const std::vector<std::string> names = split_path(normalize_listed_path(reference.path));
-  // The last two are kHistoryDirectoryName and the generation.
-  if (names.size() < 3 || names.size() - 2 >= prefix_names.size()) return false;
-  return reference.record.hashes.contains(HashFormat::kC4) &&
-         std::ranges::equal(std::span(names).first(names.size() - 2),
-                            std::span(prefix_names).first(names.size() - 2), {}, fold_case,
-                            fold_case);
+// Returns those of `references`, from the history of `root`, that lead to the history of a
+// directory above the tree at `prefix_names` and are not met there. Their paths become relative to
+// the tree.
+std::vector<ListReference> list_enclosing_references(std::vector<ListReference> references,
+                                                     const fs::path& root,
+                                                     const std::vector<std::string>& prefix_names) {
+  std::vector<ListReference> enclosing;
+  for (ListReference& reference : references) {
+    const std::vector<std::string> names = split_path(normalize_listed_path(reference.path));
+    // The last two are kHistoryDirectoryName and the generation.
+    if (names.size() < 3 || names.size() - 2 >= prefix_names.size()) continue;
+    const auto directory_names = std::span(prefix_names).first(names.size() - 2);
+    if (!std::ranges::equal(std::span(names).first(directory_names.size()), directory_names, {},
+                            fold_case, fold_case)) {
+      continue;
+    }
+    const std::string generation_path = join_path({names.end() - 2, names.end()});
+    const Result<std::string> text = read_document(
+        root / join_path({directory_names.begin(), directory_names.end()}) / generation_path);
+    if (text && std::ranges::all_of(reference.record.hashes, [&](const auto& hash) {
+          return matches_hash(hash.first, hash.second, compute_hash(hash.first, *text));
+        })) {
+      continue;
+    }
+    reference.path = generation_path;
+    for (size_t depth = directory_names.size(); depth < prefix_names.size(); ++depth)
+      reference.path.insert(0, "../");
+    enclosing.push_back(std::move(reference));
+  }
+  return enclosing;
 }
 
 // Returns nullopt for a list that does not concern the tree at `prefix_names` below its directory.
@@ -83,16 +109,15 @@ std::optional<Result<HashList>> read_inner_content(const fs::path& path,
   const bool is_history = path.filename() == kHistoryDirectoryName;
   Result<HashList> list =
       is_history ? read_history_content(path.parent_path(), known_ids) : read_list_content(path);
-  if (!list)
-    return may_contain_name(path, prefix_names.back()) ? std::optional(list) : std::nullopt;
-  for (const ListReference& reference : list->references) {
-    if (is_history && is_enclosing_history(reference, prefix_names)) {
-      return make_document_error(
-          path, fmt::format("names '{}', which is absent or was changed", reference.path));
-    }
+  if (!list) {
+    const bool may_name_tree = may_contain_name(path, prefix_names.back()) ||
+                               (is_history && has_lost_generation(path, list.error()));
+    return may_name_tree ? std::optional(list) : std::nullopt;
   }
+  auto enclosing = list_enclosing_references(list->references, path.parent_path(), prefix_names);
   keep_inner_items(list->files, prefix_names);
   keep_inner_items(list->references, prefix_names);
+  if (is_history) std::ranges::move(enclosing, std::back_inserter(list->references));
   if (list->files.empty() && list->references.empty()) return std::nullopt;
   return list;
 }

@@ -8,7 +8,8 @@ namespace larkspur::mhl {
 // A list or a history in a directory above a tree.
 struct OuterList {
   std::string path;  // Relative to the root of the tree, such as "../offload.mhl".
-  // Only the files and nested histories of the tree, with paths relative to its root.
+  // Only the files and nested histories of the tree, and the generations that are missing between
+  // it and the list. The paths are relative to its root.
   Result<HashList> content;
 };
 

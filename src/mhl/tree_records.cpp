@@ -150,7 +150,10 @@ void TreeRecords::add_references(const FileIndex& index, std::span<const OuterLi
   const auto add_all = [&](const std::string& prefix, std::span<const ListReference> references) {
     for (const auto& [path, record] : references) {
       const auto id = record.hashes.find(HashFormat::kC4);
-      if (id == record.hashes.end()) {
+      if (prefix.empty() && path.starts_with("../")) {
+        if (id == record.hashes.end() || !known_ids.contains(id->second))
+          unusable_lists_.emplace(path, "is absent or was changed, but a history refers to it");
+      } else if (id == record.hashes.end()) {
         add_record(index, prefix, path, record);
       } else if (known_ids.insert(id->second).second && is_expected(prefix + path, record)) {
         absent_files_.push_back({prefix + path, lists_.size() - 1});

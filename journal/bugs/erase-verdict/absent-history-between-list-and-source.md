@@ -8,4 +8,7 @@
 
 **Fix:** A reference to the history of a directory between the list and the source must be met too. Otherwise the result is `not_checked`.
 
-**Test:** `TreeRecordsTest.HistoryAboveTheTreeRequiresTheHistoryBetweenThem`.
+**Follow-up, from an independent tester (a model):** That fix refused a card that had moved into a subdirectory of its old path, because it knew only the generations above the source. It ignored a reference without a C4 id.
+And a history whose own generation was absent or empty counted as one that does not name the source, so a decayed clip was safe to erase. A history that lacks a generation of its chain now gives `not_checked` for everything below it.
+
+**Tests:** `test_outer_histories_match_verdict_of_card.py`, `TreeRecordsTest.HistoryAboveTheTreeRequiresTheHistoryBetweenThem`.
