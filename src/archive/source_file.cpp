@@ -67,6 +67,11 @@ bool names_denied_path(const Error& error) {
                                 std::make_error_code(std::errc::permission_denied).message());
 }
 
+bool names_only_io_errors(const Error& error) {
+  return error.message.contains("': " + std::make_error_code(std::errc::io_error).message()) &&
+         !names_denied_path(error);
+}
+
 Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<char> buffer) {
   if (file.read_range) {
     ASSIGN_OR_RETURN(const Payload bytes, file.read_range(offset, buffer.size()));

@@ -24,6 +24,21 @@ bool has_recorded_piece(const SourceRecord& record, const fs::path& path, size_t
   });
 }
 
+// Returns whether an entry of the card that can be examined differs from `record`. Blocks.
+bool has_changed_entry(const SourceRecord& record, std::shared_ptr<PathSelection> selection) {
+  std::unordered_set<uint64_t> fingerprints;
+  for (const SourceEntry& entry : record.entries) fingerprints.insert(entry.fingerprint);
+  SourceTraversal traversal(record.root, PathPatterns(record.excluded), std::move(selection),
+                            MetadataPolicy::kOmit, WalkMode::kListReadable, MountPointLog());
+  for (auto batch = traversal.read_batch(); batch && !batch->empty();
+       batch = traversal.read_batch()) {
+    for (const SourceEntry& entry : *batch) {
+      if (!fingerprints.contains(entry.fingerprint)) return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 SourceSnapshot CopiedSource::make_snapshot(PathPatterns excluded) {
@@ -290,11 +305,18 @@ Task<Result<bool>> CopiedSource::examine_card(EventLoop& loop, Home home, Progre
   const auto present = co_await SourceSnapshot::scan_tree(
       loop, record_.root, PathPatterns(record_.excluded), home.get_directory(), kMaxSourceDepth,
       MetadataPolicy::kOmit, selection);
-  // An unreadable entry is a change too.
+  // An entry that denies access is a change too.
   bool is_unchanged = present && present->get_entry_count() == record_.entries.size();
   for (size_t index = 0; is_unchanged && index < record_.entries.size(); ++index)
     is_unchanged = present->check_entry(index, record_.entries[index]).has_value();
   Result<bool> is_same = is_unchanged;
+  if (!present && names_only_io_errors(present.error())) {
+    auto compare = [self = shared_from_this(), selection] {
+      return has_changed_entry(self->record_, selection);
+    };
+    if (!co_await run_offloaded(loop, WorkKind::kBlockingIo, std::move(compare)))
+      is_same = std::unexpected(present.error());
+  }
   if (is_unchanged && !present->get_findings().has_change_times) {
     if (progress != nullptr) progress->start_phase("rereading", present->get_size());
     is_same = co_await has_same_content(loop, progress);

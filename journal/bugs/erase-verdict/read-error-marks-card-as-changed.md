@@ -8,4 +8,6 @@
 
 **Fix:** An I/O error leaves the card unchecked for that run, and marks nothing. The other files are still compared.
 
-**Test:** `test_read_error_marks_no_card_as_changed.py`.
+**Follow-up, from an independent tester (a model):** An I/O error in the scan still marked the card. It now does so only if an entry that can be examined differs, so a new clip beside a bad directory is still seen.
+
+**Tests:** `test_scan_error_marks_no_card_as_changed.py`, `test_read_error_marks_no_card_as_changed.py`.
