@@ -1,5 +1,6 @@
 #include "catalog/catalog_log.hpp"
 #include "sdk/offload_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -32,21 +33,26 @@ class EarlierLayoutTest : public OffloadTest {
     }
   }
 
-  // Saves the card and five uploads that are nearer to its later size, and then the grown card
-  // under another name.
-  uint64_t count_paid_chunks_among_others(const std::optional<std::string>& project_path) {
-    // The clips precede their upload on the simulated clock too.
+  void set_clip_times(Duration offset) {
+    const auto time = std::chrono::sys_seconds(
+        std::chrono::seconds(to_unix_seconds(laptop.host.loop.get_unix_time() + offset)));
     for (const fs::path& path : fs::directory_iterator(card / "CLIPS"))
-      fs::last_write_time(
-          path, std::chrono::file_clock::from_sys(std::chrono::sys_seconds(1'700'000'000s)));
+      fs::last_write_time(path, std::chrono::file_clock::from_sys(time));
+  }
+
+  // Saves the card and `other_count` uploads that are nearer to its later size, and then the grown
+  // card under another name.
+  uint64_t count_paid_chunks_among_others(int other_count,
+                                          const std::optional<std::string>& project_path = {}) {
     save_with_metadata(project_path);
     const fs::path shelf = drive.get_path() / "shelf";
     fs::rename(card, shelf);
-    for (int number = 0; number < 5; ++number) {
+    for (int number = 0; number < other_count; ++number) {
       write_clip(card / "other.mov", 60 + number, 3'080'000);
       save_with_metadata();
     }
     write_clip(shelf / "CLIPS/9.ari", 9, 50'000);
+    fs::last_write_time(shelf / "CLIPS/9.ari", fs::last_write_time(shelf / "CLIPS/5.ari"));
     return save_source({.paths = {shelf}}).upload->paid_chunk_count;
   }
 
@@ -125,11 +131,23 @@ TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryPaysOnlyForItsChange) {
 }
 
 TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize) {
-  EXPECT_EQ(count_paid_chunks_among_others({}), 4);
+  EXPECT_EQ(count_paid_chunks_among_others(5), 4);
 }
 
 TEST_F(EarlierLayoutTest, RenamedAndGrownCardOfAProjectIsFoundAmongManyOfItsSize) {
-  EXPECT_EQ(count_paid_chunks_among_others("Film/Day01"), 4);
+  set_clip_times(-1h);
+  EXPECT_EQ(count_paid_chunks_among_others(10, "Film/Day01"), 4);
+}
+
+TEST_F(EarlierLayoutTest, RenamedAndGrownCardWithLaterTimesIsFoundAmongManyOfItsSize) {
+  set_clip_times(100 * 24h);
+  EXPECT_EQ(count_paid_chunks_among_others(5), 4);
+}
+
+TEST_F(EarlierLayoutTest, SmallCardWithLaterTimesIsFoundAmongMoreThanItsPacks) {
+  set_clip_times(100 * 24h);
+  const uint64_t paid_count = count_paid_chunks_among_others(10);
+  EXPECT_KNOWN_BUG(paid_count == 4);
 }
 
 TEST_F(EarlierLayoutTest, CandidateWithAnInvalidManifestFailsNoUpload) {

@@ -161,7 +161,7 @@ Task<Result<std::vector<SourceEntry>>> list_sample_files(EventLoop& loop,
   }
 }
 
-// Finds the trees that have a file with the path, size and time of a sample. It reads only the
+// Finds the trees that have a file with the path and size of a sample. It reads only the
 // manifest blocks on those paths.
 class SampleSearch {
  public:
@@ -180,7 +180,8 @@ class SampleSearch {
     lookups_.spawn(search_tree(link, has_cards));
   }
 
-  // Those with the most samples are first, because a camera writes some equal files to each card.
+  // Those with the most equal sizes and times are first, because a camera writes some equal files
+  // to each card.
   Task<std::vector<Link>> wait_for_matches() {
     while (pending_count_ > 0) {
       if (!co_await lookup_ended_.wait_for(kSampleSearchIdleTimeout)) break;
@@ -201,10 +202,9 @@ class SampleSearch {
         has_cards = false;
         break;
       }
-      if (stored && stored->get_totals().size == sample.size &&
-          stored->metadata.modification_time == sample.metadata.modification_time) {
-        ++match_count;
-      }
+      if (!stored || stored->get_totals().size != sample.size) continue;
+      match_count +=
+          stored->metadata.modification_time == sample.metadata.modification_time ? 2 : 1;
     }
     if (match_count > 0) matches_.emplace(match_count, link);
     if (has_cards) {
@@ -225,8 +225,9 @@ class SampleSearch {
   TaskScope lookups_;
 };
 
-// Finds trees of any name and size. An upload that is older than all samples has none of them, so a
-// new card costs no fetch.
+// Finds trees of any name and size. An upload that is older than all samples has them only if
+// their times are wrong. Of those uploads it examines the nearest in size, and one for each pack
+// that a match would spare.
 Task<Result<std::vector<Link>>> find_sampled_trees(Job& job, const CatalogIndex& index,
                                                    const SourceSnapshot& source) {
   const auto uploads = list_legacy_uploads(index);
@@ -238,11 +239,20 @@ Task<Result<std::vector<Link>>> find_sampled_trees(Job& job, const CatalogIndex&
         std::min(min_unix_time_s, sample.metadata.modification_time.value_or(FileTime()).seconds);
   }
   SampleSearch search(job, std::move(samples), source.get_size() / (2 * kSampleCount));
+  const uint64_t total_size = source.get_size() + sum_metadata_sizes(source);
+  std::multimap<uint64_t, std::pair<Link, uint64_t>> older_uploads;  // By the difference in size.
   for (const auto& [text, upload] : uploads) {
     const auto link = Link::from_text(text);
-    if (link && upload.unix_time_s() + kMaxTimeZoneError / 1s >= min_unix_time_s)
+    if (!link) continue;
+    if (upload.unix_time_s() + kMaxTimeZoneError / 1s >= min_unix_time_s) {
       search.add_tree(*link, upload.size(), true);
+    } else {
+      older_uploads.insert({compute_distance(upload.size(), total_size), {*link, upload.size()}});
+    }
   }
+  const uint64_t max_count = kMaxCandidateCount + source.get_tail_size() / kMaxChunkSize;
+  for (const auto& [link, size] : older_uploads | std::views::values | std::views::take(max_count))
+    search.add_tree(link, size, true);
   co_return co_await search.wait_for_matches();
 }
 
