@@ -74,8 +74,8 @@ class Client {
   // Transfers of one rank start in call order as the link allows, so a caller keeps calls for
   // get_read_ahead_bytes() pending.
   //
-  // An error for `may_retry` has Error::is_answer if all nodes have answered that they lack the
-  // chunk.
+  // An error for `may_retry` has Error::is_answer if most of the nodes that were asked have
+  // answered that they lack the chunk.
   Task<Result<Payload>> fetch_chunk(ChunkAddress address, RetryFilter may_retry = {});
   // Transfers with a lower rank start first. A chunk has the lowest of its ranks, or 0 without any.
   // The caller may change the rank through the result, which removes it when destroyed and must

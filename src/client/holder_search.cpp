@@ -1,7 +1,6 @@
 #include "client/holder_search.hpp"
 
 #include "core/coverage_probe.hpp"
-#include "rpc/error_class.hpp"
 
 namespace larkspur::client {
 namespace {
@@ -115,9 +114,13 @@ Error HolderSearch::describe_failure() const {
   Error failure{count_busy_members() > 0 ? ErrorCode::kOverloaded : ErrorCode::kUnavailable,
                 fmt::format("none of the {} nearest nodes supplied chunk {}", errors_.size(),
                             address_.to_hex())};
-  failure.is_answer = !errors_.empty() && std::ranges::all_of(errors_, [](const auto& entry) {
-    return entry.second && classify_error(*entry.second) == ErrorClass::kRejected;
+  const size_t absence_count = std::ranges::count_if(errors_, [](const auto& entry) {
+    const std::optional<Error>& error = entry.second;
+    return error && error->is_answer &&
+           (error->code == ErrorCode::kNotFound || error->code == ErrorCode::kUnavailable ||
+            error->code == ErrorCode::kCorruptData);
   });
+  failure.is_answer = failure.code == ErrorCode::kUnavailable && 2 * absence_count > errors_.size();
   for (const RecordPtr& member : members_) {
     // After forget_requests, a member that has left its section is not asked again.
     const auto entry = errors_.find(member->id);

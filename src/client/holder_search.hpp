@@ -31,7 +31,8 @@ class HolderSearch {
   void record_error(const NodeId& id, Error error) { errors_[id] = std::move(error); }
   // Makes the nodes that were asked and have not failed, or were only busy, candidates again.
   void forget_requests();
-  // Sets Error::is_answer if each node that was asked has answered that it has no intact copy.
+  // Sets Error::is_answer if most of the nodes that were asked have answered that they lack the
+  // chunk.
   Error describe_failure() const;
 
  private:

@@ -102,7 +102,7 @@ class RetryPolicy {
   // started after the first timeout has had no success either.
   bool is_exhausted() const;
 
-  // Says that all nodes have lacked one chunk for `duration`. After a whole `retry_duration`, the
+  // Says that its holders have lacked one chunk for `duration`. After a whole `retry_duration`, the
   // job waits for no other such chunk, whatever succeeds in between.
   void record_absent_chunk(Duration duration);
   bool has_lost_chunk() const { return has_lost_chunk_; }

@@ -95,7 +95,7 @@ TEST_F(RetryPolicyTest, OtherSuccessesDoNotExtendTheTimeoutOfAFetch) {
   EXPECT_EQ(loop.get_time() - start_time, 1min + 20s);
 }
 
-// Without `is_answer`, a holder is silent.
+// Without `is_answer`, most holders are silent.
 Task<Result<Payload>> fail_fetch(EventLoop& loop, bool is_answer, RetryFilter may_retry) {
   const Error error{.code = ErrorCode::kUnavailable, .message = "absent", .is_answer = is_answer};
   const TimePoint end_time = loop.get_time() + 20s;
@@ -103,7 +103,7 @@ Task<Result<Payload>> fail_fetch(EventLoop& loop, bool is_answer, RetryFilter ma
   co_return std::unexpected(error);
 }
 
-TEST_F(RetryPolicyTest, OnlyTheFirstChunkThatAllNodesLackGetsATimeout) {
+TEST_F(RetryPolicyTest, OnlyTheFirstChunkThatItsHoldersLackGetsATimeout) {
   RetryPolicy policy(loop, random, 10min);
   const auto measure_fetch = [&](bool is_answer) {
     EXPECT_TRUE(loop.run_task(policy.run_fetch(

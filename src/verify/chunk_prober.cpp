@@ -100,6 +100,8 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge
   for (bool has_waited = false; !error_; has_waited = true) {
     const auto probe =
         co_await policy.run_with_retries([&] { return try_probe(address, challenge); });
+    const Duration duration = loop.get_time() - start_time;
+    if (probe && *probe && (*probe)->holders.empty()) policy.record_absent_chunk(duration);
     if (!probe) {
       error_ = probe.error();
       failed_address_ = address;
@@ -107,8 +109,6 @@ Task<> ChunkProber::run_probe(ChunkAddress address, std::optional<ChunkChallenge
       co_return;
     } else if (is_replicated(**probe) || loop.get_time() >= settle_deadline_ ||
                ((*probe)->holders.empty() && policy.has_lost_chunk())) {
-      const Duration duration = loop.get_time() - start_time;
-      if ((*probe)->holders.empty()) policy.record_absent_chunk(duration);
       if (has_waited && !is_replicated(**probe))
         policy.raise_failed_replication_wait(earlier_wait_ + duration);
       add_result(address, **probe);

@@ -46,3 +46,4 @@ def test_update_of_lost_cards_ends_in_time(stack, directory):
     assert_no_bug(
         duration_s > MAX_DURATION_S, f"status {process.returncode} after {duration_s:.0f} s"
     )
+    assert process.returncode == 0, production.network.read_stderr(process)
