@@ -4,6 +4,8 @@
 
 **A copy that was interrupted in its verification needs its card.** That release leaves the same record, and the same catalog entry, if a plain `put` has completed the card later. In that case the
 absent card is the next one, which has failed to mount, and resuming gave it [the earlier card's verdict](../erase-verdict/unmounted-card-gets-verdict-of-closed-record.md). So the refusal stays, and names the copy.
+A second reading found no other trace of that `put`: its lock file and its row are deleted, it overwrites the chunks' upload id, and the payment's label has no card.
+A limit on the record's age would not help, since the next card follows within minutes.
 
 **A cost that was dropped from `ls` stays too low.** The home keeps the id and the addresses of the unanswered batch, but neither its upload nor its time, and the changed source has none of those chunks.
 The ledger's label has a size that no listed upload has. The debit is right, and the statement shows it.
