@@ -8,7 +8,6 @@
 namespace larkspur::s3 {
 namespace {
 
-constexpr size_t kMaxKeySize = 1024;
 // Leaves room for the digest, the checksums and the id of a multipart upload.
 constexpr size_t kMaxHeaderSize = kMaxAttributeSize - 320;
 constexpr std::array<std::string_view, 6> kStoredHeaderNames = {
@@ -56,9 +55,6 @@ Task<Outcome<std::optional<Entry>>> find_decoded_child(ArchiveReader& reader,
 }  // namespace
 
 Outcome<ObjectKey> ObjectKey::from_text(std::string_view text) {
-  if (text.size() > kMaxKeySize)
-    return make_failure(kKeyTooLong, "the key has {} bytes, but the limit is {}", text.size(),
-                        kMaxKeySize);
   const bool is_directory = text.ends_with('/');
   std::vector<std::string> names =
       split_text(text.substr(0, text.size() - (is_directory ? 1 : 0)), '/');
@@ -88,7 +84,6 @@ Task<Outcome<Entry>> open_object(ArchiveReader& reader, Entry root, std::string 
   if (entry && is_object(*entry) &&
       path->is_directory == (entry->metadata.type == EntryType::kDirectory))
     co_return *std::move(entry);
-  if (key.size() > kMaxKeySize) co_return std::unexpected(path.error());
   co_return make_failure(kNoSuchKey, "the bucket has no key '{}'", key);
 }
 

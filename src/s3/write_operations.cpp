@@ -6,6 +6,8 @@
 namespace larkspur::s3 {
 namespace {
 
+// Of a new object. `put` can save longer paths, which must stay readable and deletable.
+constexpr size_t kMaxKeySize = 1024;
 constexpr uint64_t kMaxPutSize = 5 * kGiB;
 // A smaller object waits in memory for the next commit. A larger one has its own parity and
 // manifest.
@@ -214,7 +216,6 @@ Task<Outcome<>> check_exact_key(Exchange& exchange, std::string key) {
 // A key that is no path cannot exist, so its deletion succeeds.
 Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteCondition condition) {
   Outcome<ObjectKey> path = ObjectKey::from_text(key);
-  if (!path && path.error().code.name == kKeyTooLong.name) co_return std::unexpected(path.error());
   if (!path) co_return condition.check_object(nullptr);
   if (has_replacement_character(key)) CO_RETURN_IF_ERROR(co_await check_exact_key(exchange, key));
   co_return co_await exchange.state.store.apply_change(
@@ -226,6 +227,9 @@ Task<Outcome<>> delete_object(Exchange& exchange, std::string key, WriteConditio
 Task<Outcome<ObjectChange>> prepare_change(Exchange& exchange) {
   if (!is_utf8(exchange.request.key))
     co_return make_failure(kInvalidArgument, "the key is not UTF-8");
+  if (const size_t size = exchange.request.key.size(); size > kMaxKeySize)
+    co_return make_failure(kKeyTooLong, "the key has {} bytes, but the limit is {}", size,
+                           kMaxKeySize);
   ObjectChange change{.object = EditedEntry()};
   CO_ASSIGN_OR_RETURN(change.key, ObjectKey::from_text(exchange.request.key));
   CO_ASSIGN_OR_RETURN(change.condition, WriteCondition::from_request(exchange.request));

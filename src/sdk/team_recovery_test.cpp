@@ -328,7 +328,23 @@ TEST_F(TeamRecoveryTest, MemberWhoseThiefHasRotatedFirstRegainsTeam) {
   EXPECT_THAT(list_cards(writer), ElementsAre("Film/A001"));
 }
 
-// The previous test needs the same from such a kit.
+TEST_F(TeamRecoveryTest, OnlyOwnerWhoseThiefHasRotatedFirstRegainsTeam) {
+  const RecoveryKit own_kit = rotate_key(owner);
+  admit_member(colleague, wire::TEAM_ROLE_WRITER);
+  assign_new_key(owner, own_kit);
+  EXPECT_THAT(list_cards(owner), ElementsAre("Film/A001"));
+}
+
+TEST_F(TeamRecoveryTest, KitOfSecondRotationOpensTeam) {
+  rotate_key(writer);
+  list_files(owner);
+  rotate_key(writer);
+  writer.recover_home(world);
+  ASSERT_TRUE(is_success(put_card(writer, write_card("B001", 2))));
+  EXPECT_THAT(list_cards(colleague), ElementsAre("Film/A001", "Film/B001"));
+}
+
+// MemberWhoseThiefHasRotatedFirstRegainsTeam needs the same from such a kit.
 TEST_F(TeamRecoveryTest, EarlierKitOpensNoLaterRoster) {
   const Secret stolen_secret = rotate_key(writer).secret;
   const uint32_t generation = get_generation(get_known_team(owner).get_roster());

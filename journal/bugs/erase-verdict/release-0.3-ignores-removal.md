@@ -9,7 +9,8 @@
 **Fix:** The two releases read an amendment differently. To 0.3.0, a forgotten entry of the replaced link with the removal's revision ends the chain of links there; to 0.4.0 it lists nothing.
 Each removal adds this marker, and each command that reads the catalog adds a missing one, as after an `rm` of 0.4.0. The present release ignores markers, so that one whose removal is lost forgets no project.
 
-**Remains:** After an `rm` of 0.4.0, no changed program takes part until a later client runs a command.
+**Remains:** After an `rm` of 0.4.0, no changed program takes part until a later client runs a command. If the nodes are full by then, they refuse the marker, and `verify --all` of both earlier releases fails until they have space
+(`test_late_marker_fails_no_earlier_release`, expected to fail). They require each of the ledger's records on the nodes, so the only other choice is the wrong verdict.
 
 **Rejected:** A record that 0.3.0 refuses. Both releases accept the same versions, so one `rm` would lock every client of 0.4.0 out of the account. This was first taken for the only way.
 

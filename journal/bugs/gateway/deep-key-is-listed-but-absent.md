@@ -8,4 +8,6 @@
 
 **Fix:** They have the limit of a stored tree.
 
-**Test:** `test_deepest_key_is_read_and_deleted`.
+**Also:** Another tester (a model) found that a listed key of over 1,024 bytes was refused. That limit now applies only to writes.
+
+**Tests:** `test_deepest_key_is_read_and_deleted`, `test_longest_key_is_read_and_deleted`.

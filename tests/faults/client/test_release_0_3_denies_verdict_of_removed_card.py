@@ -16,8 +16,13 @@ from harness.programs import run_json_command
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("removing_release", ["current", "0.4.0"])
-def test_release_0_3_denies_verdict_of_removed_card(stack, directory, removing_release):
+@pytest.mark.parametrize(
+    ("removing_release", "other_project"),
+    [("current", "Trailer"), ("current", "Film"), ("0.4.0", "Film")],
+)
+def test_release_0_3_denies_verdict_of_removed_card(
+    stack, directory, removing_release, other_project
+):
     network = start_network(stack, directory, 5, **EARLIER_RANKING)
     client = network.create_client("client", BALANCE)
 
@@ -31,8 +36,7 @@ def test_release_0_3_denies_verdict_of_removed_card(stack, directory, removing_r
         run_release(variable, "init", "--recovery-key", kit).require_success()
     card, other_card = (write_clips(directory / name, "clip.mov") for name in ("A001", "A002"))
     link = client.run_command("put", card, "--into", "Film")["link"]
-    # In the second case, the removal replaces a later link than `link`.
-    other_project = "Trailer" if removing_release == "current" else "Film"
+    # With "Film", the removal replaces a later link than `link`.
     client.run_command("put", other_card, "--into", other_project)
     if not IS_CONTROL and removing_release == "current":
         client.run_command("rm", "Film/A001")
