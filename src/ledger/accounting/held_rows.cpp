@@ -11,6 +11,8 @@ namespace {
 
 // A transfer is sent and returned within this time.
 constexpr int64_t kMaxPayoutAgeDays = 90;
+// A pending row is booked within this time of its date, or of its file's last one.
+constexpr int64_t kMaxPendingDays = 31;
 // Fees and rates of exchange change the amount of a return by less than this factor.
 constexpr int64_t kMaxAmountFactor = 2;
 
@@ -38,21 +40,41 @@ Result<std::vector<HeldRow>> list_held_rows(Connection& connection, const std::s
   return held_rows;
 }
 
-bool may_precede_return(const wire::DepositRequest& row, const HeldRow& held) {
+// Returns whether a date of `row` is from `min_days` to `max_days` after one of `held`.
+bool is_dated_within(const wire::DepositRequest& row, const HeldRow& held, int64_t min_days,
+                     int64_t max_days) {
   if (row.unix_days().empty() || held.origin.unix_days().empty()) return true;
-  const int64_t age_days =
-      int64_t{std::ranges::max(held.origin.unix_days())} - std::ranges::min(row.unix_days());
-  return age_days >= 0 && age_days <= kMaxPayoutAgeDays;
+  return std::ranges::any_of(row.unix_days(), [&](int64_t day) {
+    return std::ranges::any_of(held.origin.unix_days(), [&](int64_t held_day) {
+      return min_days <= day - held_day && day - held_day <= max_days;
+    });
+  });
 }
 
 bool may_be_same_transfer(const wire::DepositRequest& row, const HeldRow& held) {
   if (row.alternative_reference() == held.row_hash) return true;
-  if (held.origin.is_return_of_credit()) return may_precede_return(row, held);
+  // Only a row that may have been pending is stored without its source.
+  if (held.origin.source() == 0 && is_dated_within(row, held, 0, kMaxPendingDays)) return true;
+  if (held.origin.is_return_of_credit()) return is_dated_within(row, held, -kMaxPayoutAgeDays, 0);
   const wire::RowOrigin origin = make_row_origin(row);
   const bool has_other_id = origin.source() == held.origin.source() &&
                             origin.reference_hash() != held.origin.reference_hash() &&
                             !row.may_change_reference();
   return !has_other_id && may_have_same_date(origin, {.reference = "", .origins = {held.origin}});
+}
+
+// Returns whether `row` is nearer to the date of `held` than each creditable row that it may be.
+bool is_nearest_row(const wire::DepositRequest& row, const HeldRow& held,
+                    std::span<const wire::DepositRequest> rows) {
+  int64_t distance_days = 0;
+  while (distance_days < kMaxPayoutAgeDays &&
+         !is_dated_within(row, held, -distance_days, distance_days))
+    ++distance_days;
+  // Of two rows of that very day, either may be the returned one.
+  return distance_days == 0 || std::ranges::none_of(rows, [&](const wire::DepositRequest& other) {
+           return other.return_reason().empty() && may_be_same_transfer(other, held) &&
+                  is_dated_within(other, held, -distance_days, distance_days);
+         });
 }
 
 // Returns why `row`, which has no payment code, may return a payout, or an empty string.
@@ -91,6 +113,7 @@ std::vector<HeldRow> find_unlisted_rows(std::vector<HeldRow> held_rows,
         // Only a return itself accounts for a return, and a bounce for no returned credit.
         return !other.origin.is_return_of_credit() &&
                (other.returns_debit || !row.returns_debit()) && may_be_same_transfer(row, other) &&
+               is_nearest_row(row, other, rows) &&
                std::ranges::count(rows, other.row_hash,
                                   &wire::DepositRequest::alternative_reference) == 0;
       });
