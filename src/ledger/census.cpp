@@ -305,9 +305,9 @@ Task<Result<wire::Census>> Census::run_census() {
            (nodes.contains(id) && nodes[id]->sequence >= record->sequence);
   });
   co_await visit_nodes(context_, registry_, sources, kConcurrency, inspect);
-  CO_RETURN_IF_ERROR(co_await context_.write_unlogged(accounting::record_observations,
-                                                      std::move(answers.observations),
-                                                      context_.get_unix_seconds()));
+  CO_RETURN_IF_ERROR(co_await context_.write_unlogged(
+      accounting::record_observations, std::move(answers.observations), context_.get_unix_seconds(),
+      start_unix_time_s_));
   if (answers.records.empty()) {
     snapshot_ = nullptr;
     CO_RETURN_IF_ERROR(search);

@@ -62,6 +62,7 @@ class Census {
                       const std::map<NodeId, uint64_t>& chunk_counts);
 
   const Context& context_;
+  const int64_t start_unix_time_s_ = context_.get_unix_seconds();
   NodeRegistry& registry_;
   NetworkFileExchange& network_files_;
   PeerCacheWriter write_peer_cache_;

@@ -137,6 +137,18 @@ TEST_F(HealthTest, OlderNodeCountsFromItsObservedFailure) {
   EXPECT_EQ(get_status().census().version_2_node_count(), 0);
 }
 
+TEST_F(HealthTest, OutageOfAllNodesExcludesDowntimeOfLedger) {
+  ledger.reset();
+  world.run_for(10min);
+  for (sim::NodeHost& host : hosts) host.kill_node();
+  const int64_t stop_unix_time_s = to_unix_seconds(ledger_host.loop.get_unix_time());
+  start_ledger();
+  world.run_for(2min);
+  EXPECT_EQ(get_summary(hosts[0].identity.id).outage_unix_time_s(), stop_unix_time_s);
+  change_database(accounting::mark_restored);
+  EXPECT_EQ(query_integer("SELECT MAX(outage_unix_time_s) FROM nodes"), 0);
+}
+
 TEST_F(HealthTest, OnlyItsPayerCanReportChunkAsSaved) {
   wire::PayRequest request = make_batch(1);
   ASSERT_THAT(call(payer, request), succeeds());

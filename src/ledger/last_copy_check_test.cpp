@@ -1,3 +1,4 @@
+#include "ledger/accounting/node_scan.hpp"
 #include "ledger/network_fixture.hpp"
 #include "rpc/inspection_rpc.hpp"
 
@@ -90,6 +91,32 @@ TEST_F(NetworkTest, AnUnreadableCopyDoesNotAllowRevocation) {
     disk.is_failing = true;
   }
   EXPECT_THAT(revoke_node(hosts[2].identity.id), fails_with(ErrorCode::kPermissionDenied));
+}
+
+TEST_F(NetworkTest, RevokedNodeCountsAsUnscannedBesideAbsentOnes) {
+  start_nodes(5);
+  get_status();
+  ledger.reset();
+  change_database(accounting::mark_restored);
+  const auto revoke_host = [&](size_t index) {
+    change_database(&sql::Connection::execute, "INSERT INTO sanctions VALUES ($1, $2, 0)",
+                    sql::Row{index, hosts[index].identity.id});
+  };
+  const auto is_covered = [&] {
+    bool result = false;
+    change_database([&](sql::Connection& connection) {
+      result = accounting::check_scan_coverage(connection, {}, 3).has_value();
+      return Result<>();
+    });
+    return result;
+  };
+  for (const size_t index : {0, 1})
+    change_database(accounting::mark_node_reconciled, hosts[index].identity.id, 1);
+  revoke_host(2);
+  EXPECT_FALSE(is_covered());
+  revoke_host(3);
+  revoke_host(4);
+  EXPECT_TRUE(is_covered());
 }
 
 TEST_F(NetworkTest, NoHolderIsRevokedWhileAllNodesAreDown) {

@@ -26,7 +26,8 @@ def run_test_shard(program, shard_count, shard_index):
         query_database(url, "SELECT pg_reload_conf()")
         command = [PROGRAM_DIRECTORY.parent / "test" / program, "--gtest_brief=1"]
         variables = {
-            "LARKSPUR_TEST_POSTGRESQL": url,
+            # Each test connects anew, and the default of 2 s is meant for a failover.
+            "LARKSPUR_TEST_POSTGRESQL": f"{url}&connect_timeout=60",
             "GTEST_TOTAL_SHARDS": str(shard_count),
             "GTEST_SHARD_INDEX": str(shard_index),
         }

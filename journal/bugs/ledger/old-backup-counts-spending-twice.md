@@ -11,3 +11,5 @@
 **Not repaired.** A sum that an earlier restore has raised stays, since finding it would read every team's journal at the upgrade. `team list` shows it as recovered, and an owner can raise the budget.
 
 **Test.** `test_old_backup_counts_member_spending_once`.
+
+**Regression.** The first version compared the counters with the payments alone, but they also have a team's transfers. So a transfer erased recovered spending, as another tester (a model) showed (`test_old_backup_keeps_spending_beside_transfer`).

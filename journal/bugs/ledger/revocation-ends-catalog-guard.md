@@ -15,3 +15,6 @@ The check for last copies also approved such a node, since it knew no payment fo
 **Not changed.** The guard also covers an account that is new or has no balance, since the restore may have lost its creation or deposit. Accepting the loss needs a balance, as does each upload that a name could refer to.
 
 **Test.** `test_revocation_of_one_receipt_holder_gives_no_older_project`.
+
+**Second fix.** Another tester revoked a holder before the restore. The scan's own count had the same mistake, so it counted as complete. Nodes that were revoked since the backup now count as missing there, while any other is.
+Such a restore can need `--ignore-absent-nodes` where it did not. Tests: `test_revocation_before_restore_gives_no_older_project`, `NetworkTest.RevokedNodeCountsAsUnscannedBesideAbsentOnes`.

@@ -210,17 +210,32 @@ Result<std::vector<PayoutFile>> read_payouts(const std::vector<fs::path>& paths,
 Result<> check_later_payouts(AdminClient& client, const std::vector<PayoutFile>& files,
                              const std::vector<fs::path>& paths,
                              const std::string& last_reference) {
-  const auto last = std::ranges::find(files, fold_case(last_reference), [](const PayoutFile& file) {
-    return fold_case(file.payout.reference());
-  });
-  if (last == files.end() && !last_reference.empty()) return {};
+  const auto fetch_recorded = [&](const std::string& reference) {
+    wire::ListPayoutItemsRequest request;
+    request.set_reference(reference);
+    return client.call(request);
+  };
+  int64_t last_number = 0;
+  // Release 0.1.0 has recorded references that differ only in case.
+  for (const PayoutFile& file : files) {
+    if (fold_case(file.payout.reference()) == fold_case(last_reference))
+      last_number = std::max(last_number, file.payout.number());
+  }
+  if (last_number == 0 && !last_reference.empty()) {
+    ASSIGN_OR_RETURN(const auto recorded, fetch_recorded(last_reference));
+    last_number = recorded.number();
+  }
   for (size_t index = 0; index < files.size(); ++index) {
     const wire::Payout& payout = files[index].payout;
-    if (last != files.end() && payout.number() <= last->payout.number()) continue;
-    wire::ListPayoutItemsRequest request;
-    request.set_reference(payout.reference());
-    ASSIGN_OR_RETURN(const auto recorded, client.call(request));
+    if (payout.number() <= last_number) continue;
+    ASSIGN_OR_RETURN(const auto recorded, fetch_recorded(payout.reference()));
     if (!recorded.items().empty()) continue;
+    if (last_number == 0 && !last_reference.empty()) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "payouts stay frozen: no file has payout '{}' of --last-payout; check "
+                        "that reference, and pass its CSV file",
+                        last_reference);
+    }
     return make_error(
         ErrorCode::kPermissionDenied,
         "payouts stay frozen: '{0}' has the later payout '{1}', which the database lacks. If "

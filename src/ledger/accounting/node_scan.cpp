@@ -43,11 +43,12 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
     FROM nodes)";
   ASSIGN_OR_RETURN(const auto rows, connection.query_rows(kQuery));
   ASSIGN_OR_RETURN(const RestoreState state, get_restore_state(connection));
-  ASSIGN_OR_RETURN(int64_t min_count,
+  ASSIGN_OR_RETURN(const int64_t min_count,
                    connection.query_integer(
                        "SELECT min_node_count FROM books WHERE restore_state = 'restored'"));
   int64_t expected_count = 0;
   int64_t scanned_count = 0;
+  int64_t revoked_count = 0;
   for (const sql::Row& row : rows) {
     const bool is_listed = listed_ids.contains(row[0].get_id<NodeId>());
     // `min_count` omits a departed node too, so its scan must not replace that of another node.
@@ -59,12 +60,14 @@ Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& lis
       ++expected_count;
     } else if (row[3].get_integer() != 0) {
       // A revoked node stays online in the ledger tables until the next census.
-      if (was_online) --min_count;
+      if (was_online) ++revoked_count;
     } else if (was_online || is_listed) {
       ++expected_count;
     }
   }
-  expected_count = std::max(expected_count, min_count);
+  expected_count = std::max(expected_count, min_count - revoked_count);
+  // A chunk may have been only on revoked nodes and on one that can return.
+  if (expected_count > scanned_count) expected_count += revoked_count;
   const int64_t missing_count = expected_count - scanned_count;
   if (scanned_count > 0 && (missing_count < receipt_count || 10 * missing_count <= expected_count))
     return {};

@@ -27,7 +27,8 @@ Result<> replace_scan_state(Connection& connection, NodeScanState old_state,
 
 // Fails with kUnavailable while a saved chunk is likely to have no scanned holder. It expects the
 // `listed_ids` and, in the state kRestored, the nodes that were online before and have not
-// departed. Fewer than `receipt_count` of them may be missing, or a tenth.
+// departed. Fewer than `receipt_count` of them may be missing, or a tenth. Revoked ones
+// count as missing only beside another.
 Result<> check_scan_coverage(Connection& connection, const std::set<NodeId>& listed_ids,
                              int64_t receipt_count);
 // In the state kRestored, marks the unscanned nodes that check_scan_coverage expects as kWaived.

@@ -110,13 +110,15 @@ Result<wire::ListNodesResponse> select_summaries(Connection& connection,
 }
 
 // The ledger itself may be cut off, so this records no failure, on which alerts and quorums depend.
-Result<> record_outage(Connection& connection) {
+Result<> record_outage(Connection& connection, int64_t start_unix_time_s) {
   return connection.execute(R"(
     UPDATE nodes SET outage_unix_time_s = (
       SELECT MAX(unix_time_s) FROM (
         SELECT observation_unix_time_s AS unix_time_s FROM log_state
-        UNION ALL SELECT last_seen_unix_time_s UNION ALL SELECT failure_unix_time_s) AS times)
-    WHERE outage_unix_time_s = 0 AND last_seen_unix_time_s > 0)");
+        UNION ALL SELECT last_seen_unix_time_s UNION ALL SELECT failure_unix_time_s
+        UNION ALL SELECT CASE failure_unix_time_s WHEN 0 THEN $1 ELSE 0 END) AS times)
+    WHERE outage_unix_time_s = 0 AND last_seen_unix_time_s > 0)",
+                            {start_unix_time_s});
 }
 
 }  // namespace
@@ -259,20 +261,19 @@ Result<> restart_observation(Connection& connection, int64_t unix_time_s) {
   return connection.execute("UPDATE log_state SET observation_unix_time_s = $1", {unix_time_s});
 }
 
-Result<> discard_observations(Connection& connection, int64_t unix_time_s) {
-  RETURN_IF_ERROR(restart_observation(connection, unix_time_s));
+Result<> discard_outages(Connection& connection) {
   return connection.execute(
       "UPDATE nodes SET outage_unix_time_s = 0 WHERE outage_unix_time_s <> 0");
 }
 
 Result<> record_observations(Connection& connection, std::span<const NodeObservation> observations,
-                             int64_t unix_time_s) {
+                             int64_t unix_time_s, int64_t start_unix_time_s) {
   std::vector<sql::Row> rows;
   for (const auto& [id, state, version, is_syncing] : observations)
     rows.push_back({id, state, version, unix_time_s, is_syncing});
   RETURN_IF_ERROR(
       connection.execute("UPDATE nodes SET state = 'offline' WHERE state <> 'offline'"));
-  if (rows.empty()) return record_outage(connection);
+  if (rows.empty()) return record_outage(connection, start_unix_time_s);
   // Several times the interval of the census at 30,000 nodes.
   constexpr Duration kMaxCensusGap = 6h;
   ASSIGN_OR_RETURN(const int64_t previous_time,

@@ -59,8 +59,9 @@ struct NodeObservation {
 
 // Records `observations`, and every other node as offline. Those have also failed, unless
 // `observations` is empty: the ledger itself may then be disconnected.
+// A new outage begins no earlier than `start_unix_time_s`, the start of the process.
 Result<> record_observations(Connection& connection, std::span<const NodeObservation> observations,
-                             int64_t unix_time_s);
+                             int64_t unix_time_s, int64_t start_unix_time_s);
 // Clears the node's failure time if it `has_answered`, and otherwise sets it unless it has one.
 Result<> record_probe(Connection& connection, const NodeId& id, bool has_answered,
                       int64_t unix_time_s);
@@ -87,8 +88,8 @@ Result<int64_t> get_last_census_time(Connection& connection);
 // An absent node may have run while this database had no census. Unless its `absent` event is
 // open, its summary then dates the absence from `unix_time_s`.
 Result<> restart_observation(Connection& connection, int64_t unix_time_s);
-// The same for a database that has missed censuses, which may have ended an outage.
-Result<> discard_observations(Connection& connection, int64_t unix_time_s);
+// For a database that has missed censuses, which may have ended an outage.
+Result<> discard_outages(Connection& connection);
 
 Result<int64_t> count_nodes(Connection& connection);
 Result<wire::NodeSummary> get_node_summary(Connection& connection, const NodeId& id);

@@ -262,7 +262,8 @@ Result<> Outbox::append_entry(const LogEntry& entry) {
 
 Result<> Outbox::append_entries(std::span<const LogEntry> entries) {
   // This copy has missed the censuses of that time too.
-  RETURN_IF_ERROR(discard_observations(connection_, unix_time_s_));
+  RETURN_IF_ERROR(restart_observation(connection_, unix_time_s_));
+  RETURN_IF_ERROR(discard_outages(connection_));
   for (size_t index = 0; index < entries.size();) {
     ASSIGN_OR_RETURN(const auto sequence, decode_leading_changes(entries.subspan(index)));
     // The first entry may follow a gap or a forced set.

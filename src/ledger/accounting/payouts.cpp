@@ -253,6 +253,8 @@ Result<wire::ListPayoutItemsResponse> list_payout_items(
       const auto rows,
       connection.query_rows(kQuery, {request.reference(), request.after_account(), kPageSize}));
   wire::ListPayoutItemsResponse response;
+  ASSIGN_OR_RETURN(const auto payout, find_payout(connection, request.reference()));
+  if (payout) response.set_number(payout->number());
   for (const sql::Row& row : rows) {
     const std::string& account = row[0].get_text();
     ASSIGN_OR_RETURN(const int64_t spent_earnings,

@@ -5,6 +5,7 @@
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/invitations.hpp"
+#include "ledger/accounting/nodes.hpp"
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 #include "ledger/accounting/team_access.hpp"
@@ -133,6 +134,7 @@ Result<> mark_restored(Connection& connection) {
         connection.execute("UPDATE nodes SET is_reconciled = 0 WHERE is_reconciled <> 0"));
   if (version > 2)
     RETURN_IF_ERROR(connection.execute("UPDATE books SET restore_count = restore_count + 1"));
+  if (version > 6) RETURN_IF_ERROR(discard_outages(connection));
   return connection.execute("UPDATE books SET restore_state = 'restored'");
 }
 

@@ -134,7 +134,9 @@ Result<> offset_missing_spending(Connection& connection) {
       SELECT account AS team_account,
              (SELECT COALESCE(SUM(amount), 0) FROM journal WHERE kind = 'payment'
                 AND substr(debit_account, 1, 8) = substr(account, 1, 8)
-                AND debit_account || '' = account) -
+                AND debit_account || '' = account) +
+             (SELECT COALESCE(SUM(amount), 0) FROM account_transfers CROSS JOIN journal
+              WHERE account_transfers.account = team_counters.account AND id = journal_id) -
              (SELECT COALESCE(SUM(spent_amount), 0) FROM team_members WHERE team = account) AS amount
       FROM team_counters) AS unattributed
     WHERE account = team_account AND amount < recovered_amount)");

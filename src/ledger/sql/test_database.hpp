@@ -15,9 +15,16 @@ inline std::string create_test_database() {
   const char* const server_url = std::getenv("LARKSPUR_TEST_POSTGRESQL");
   if (server_url == nullptr) return "sqlite::memory:";
   const std::string name = "test_" + encode_hex(SystemRandom().generate_bytes(8));
-  const auto connection = connect_to_postgresql(server_url);
-  check_invariant(connection && (*connection)->execute("CREATE DATABASE " + name),
-                  "the test server creates a database");
+  const auto create_database = [&]() -> Result<> {
+    ASSIGN_OR_RETURN(const auto connection, connect_to_postgresql(server_url));
+    // It copies hundreds of files, which can exceed kStatementTimeout on a busy disk.
+    RETURN_IF_ERROR(connection->extend_timeout(5min));
+    return connection->execute("CREATE DATABASE " + name);
+  };
+  const Result<> result = create_database();
+  if (!result)
+    abort_on_bug("the test server creates a database: " + result.error().message,
+                 std::source_location::current());
   return fmt::format("{}&dbname={}", server_url, name);
 }
 
