@@ -13,3 +13,5 @@
 **Test.** `test_old_backup_counts_member_spending_once`.
 
 **Regression.** The first version compared the counters with the payments alone, but they also have a team's transfers. So a transfer erased recovered spending, as another tester (a model) showed (`test_old_backup_keeps_spending_beside_transfer`).
+
+**Open.** `reconcile` drops the rest below 0, so a node that returns later adds its payments again. No fix was tried; `test_late_scan_counts_member_spending_once.py` is expected to fail.
