@@ -116,11 +116,16 @@ constexpr std::string_view kVersion6 = R"(
   END;
 )";
 
+constexpr std::string_view kVersion7 = R"(
+  CREATE TABLE blocked_findings (
+    id INTEGER, address_prefix INTEGER, PRIMARY KEY (id, address_prefix)) WITHOUT ROWID;
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
   RETURN_IF_ERROR(database.apply_migrations(
-      {kVersion1, kVersion2, kVersion3, kVersion4, kVersion5, kVersion6}));
+      {kVersion1, kVersion2, kVersion3, kVersion4, kVersion5, kVersion6, kVersion7}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

@@ -121,6 +121,34 @@ TEST_F(DamageTest, EarlierReleaseReportsDamageThatOnlyAFullVerificationClears) {
   EXPECT_TRUE(has_verdict(review_job(id)));
 }
 
+TEST_F(DamageTest, FindingsOutlastTheAbsenceOfTheirManifest) {
+  const int64_t id = save_card(card, {1}, "Film");
+  const std::string link = read_job(save_card(drive.get_path() / "B001", {2}, "Film")).link();
+  const Slice root = Link::from_text(link).value().record;
+  const auto review_without_root = [&] {
+    std::map<const sim::NodeHost*,
+             std::remove_cvref_t<decltype(cluster.nodes.front().get_replicas())>>
+        replicas;
+    for (const sim::NodeHost& node : cluster.nodes) replicas[&node] = node.get_replicas();
+    lose_chunk(root.chunk.address);
+    lose_chunk(root.mirror->address);
+    laptop.open_account();
+    EXPECT_FALSE(has_verdict(review_job(id)));
+    for (const sim::NodeHost& node : cluster.nodes) node.get_replicas() = replicas.at(&node);
+  };
+  lose_chunk(*list_data("Film/A001").begin());
+  crash_daemon();
+  verify_upload(desktop, "Film");
+  review_without_root();
+  verify_upload(laptop, "Film/B001");
+  EXPECT_TRUE(is_damaged(review_job(id)));
+
+  ASSERT_TRUE(is_success(run_job(desktop, &Account::repair_upload, "Film").result));
+  world.run_for(10s);
+  review_without_root();
+  EXPECT_TRUE(has_verdict(review_job(id)));
+}
+
 TEST_F(DamageTest, KnownDamageWithdrawsAVerdictWithoutTheNetwork) {
   const int64_t id = save_card(card, {1}, "Film");
   lose_chunk(*list_data("Film").begin());
@@ -244,12 +272,15 @@ TEST_P(DamageModelTest, VerdictsFollowTheChunks) {
     std::vector<QueuedJob> jobs = store->list_jobs(100).value();
     ASSERT_TRUE(is_success(world.run_task(review_verdicts(*laptop.account, *store, jobs))));
     for (const QueuedJob& job : jobs) {
-      if (job_data.contains(job.id()) && !is_removed(job.review()))
-        check_verdict(job_data.at(job.id()), !has_verdict(job), fmt::format("job {}", job.id()));
+      if (!job_data.contains(job.id()) || is_removed(job.review())) continue;
+      EXPECT_NE(has_verdict(job), is_damaged(job)) << job.id();
+      check_verdict(job_data.at(job.id()), is_damaged(job), fmt::format("job {}", job.id()));
     }
-    for (const wire::CatalogEntry& upload : list_uploads(laptop).uploads)
+    for (const wire::CatalogEntry& upload : list_uploads(laptop).uploads) {
+      EXPECT_NE(upload.verdict().result(), "not_checked");
       check_verdict(list_data(upload.link()), upload.verdict().result() == "damaged",
                     upload.name());
+    }
   }
   EXPECT_GT(damaged_count, 0);
 }

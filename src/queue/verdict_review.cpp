@@ -48,7 +48,8 @@ Task<Result<QueuedJob::Review>> review_listing(Job& job, const CatalogIndex& ind
   co_return review;
 }
 
-// The job's link has exactly its files, but their name depends on the blocks of the present link.
+// The job's link has exactly its files, but their name depends on the directories of the present
+// link.
 Task<Result<bool>> needs_damaged_chunk(DamageSearch& search, const QueuedJob& record,
                                        const QueuedJob::Review& review) {
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(record.link()));
@@ -58,6 +59,11 @@ Task<Result<bool>> needs_damaged_chunk(DamageSearch& search, const QueuedJob& re
     present = {*project, review.path()};
   CO_ASSIGN_OR_RETURN(const bool has_damaged_parent, co_await search.has_damaged_parent(present));
   if (has_damaged_parent) co_return true;
+  if (present.link != link) {
+    CO_ASSIGN_OR_RETURN(const bool has_damaged_directory,
+                        co_await search.has_damaged_directory(present));
+    if (has_damaged_directory) co_return true;
+  }
   const Result<DamagedPaths> paths = co_await search.search_entry(location);
   if (!paths && is_missing_chunk(paths.error().code) && present.link != link) {
     CO_ASSIGN_OR_RETURN(const DamagedPaths present_paths, co_await search.search_entry(present));

@@ -88,8 +88,7 @@ Task<Result<>> repair_location(Job& job, Catalog* catalog, const LinkPath& locat
 // Repairs what leads to `upload`: its catalog record on the nodes, and its earlier links.
 Task<Result<>> repair_references(Job& job, Catalog& catalog, const wire::CatalogEntry& upload,
                                  const Link& link) {
-  CO_ASSIGN_OR_RETURN(const SliceMap missing,
-                      co_await probe_earlier_links(job, catalog.get_index(), upload));
+  CO_ASSIGN_OR_RETURN(const SliceMap missing, co_await probe_earlier_links(job, catalog, upload));
   CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, missing));
   // Only a probe clears the home's record of their damage.
   if (!restored.empty()) CO_RETURN_IF_ERROR(co_await find_missing_chunks(job, restored, {}));

@@ -60,9 +60,8 @@ class CatalogVerifier {
   }
 
   Task<Result<>> verify_earlier_links(const wire::CatalogEntry& upload) {
-    CO_ASSIGN_OR_RETURN(
-        const SliceMap missing,
-        co_await probe_earlier_links(job_, catalog_.get_index(), upload, options_.sample_size));
+    CO_ASSIGN_OR_RETURN(const SliceMap missing,
+                        co_await probe_earlier_links(job_, catalog_, upload, options_.sample_size));
     if (missing.empty()) co_return {};
     co_return make_error(
         ErrorCode::kUnavailable,

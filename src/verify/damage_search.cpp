@@ -33,7 +33,7 @@ DamageSearch::DamageSearch(Job& job, AddressPrefixes chunks)
     : job_(job), chunks_(std::move(chunks)), chunks_digest_(hash_prefixes(chunks_)) {}
 
 ArchiveReader DamageSearch::create_reader() {
-  return {job_.get_loop(), job_,
+  return {job_.get_loop(), source_,
           [this](const Slice& block) { has_damaged_block_ |= is_damaged(block); }};
 }
 
@@ -75,7 +75,7 @@ Task<Result<DamagedPaths>> DamageSearch::run_cached(std::string key,
 
 Task<Result<DamagedPaths>> DamageSearch::search_entry(LinkPath location) {
   return run_cached("entry " + location.link.to_text() + "/" + location.path,
-                    visit_location(location));
+                    visit_location(location, Scope::kAll));
 }
 
 Task<Result<bool>> DamageSearch::has_damaged_parent(LinkPath location) {
@@ -83,6 +83,14 @@ Task<Result<bool>> DamageSearch::has_damaged_parent(LinkPath location) {
       const DamagedPaths paths,
       co_await run_cached("parents " + location.link.to_text() + "/" + location.path,
                           visit_parents(location)));
+  co_return !paths.empty();
+}
+
+Task<Result<bool>> DamageSearch::has_damaged_directory(LinkPath location) {
+  CO_ASSIGN_OR_RETURN(
+      const DamagedPaths paths,
+      co_await run_cached("directories " + location.link.to_text() + "/" + location.path,
+                          visit_location(location, Scope::kDirectories)));
   co_return !paths.empty();
 }
 
@@ -102,21 +110,26 @@ Task<Result<DamagedPaths>> DamageSearch::visit_parents(LinkPath location) {
   co_return {};
 }
 
-Task<Result<DamagedPaths>> DamageSearch::visit_location(LinkPath location) {
+Task<Result<DamagedPaths>> DamageSearch::visit_location(LinkPath location, Scope scope) {
   CO_ASSIGN_OR_RETURN(const Entry entry, co_await reader_.open_entry(std::move(location)));
-  co_return co_await visit_entry(entry, 0);
+  co_return co_await visit_entry(entry, 0, scope);
 }
 
-Task<Result<DamagedPaths>> DamageSearch::visit_entry(const Entry& entry, size_t depth) {
+Task<Result<DamagedPaths>> DamageSearch::visit_entry(const Entry& entry, size_t depth,
+                                                     Scope scope) {
+  if (scope == Scope::kDirectories && entry.metadata.type != EntryType::kDirectory) co_return {};
   if (std::ranges::any_of(entry.spans, [&](const Span& span) { return is_damaged(span.slice); }))
     co_return DamagedPaths{""};
   if (entry.metadata.type == EntryType::kDirectory)
-    co_return co_await run_cached(serialize_spans(entry), visit_directory(entry, depth));
+    co_return co_await run_cached(
+        (scope == Scope::kAll ? "" : "directory ") + serialize_spans(entry),
+        visit_directory(entry, depth, scope));
   if (entry.get_totals().size < kMinCachedFileSize) co_return co_await visit_file(entry);
   co_return co_await run_cached(serialize_spans(entry), visit_file(entry));
 }
 
-Task<Result<DamagedPaths>> DamageSearch::visit_directory(const Entry& directory, size_t depth) {
+Task<Result<DamagedPaths>> DamageSearch::visit_directory(const Entry& directory, size_t depth,
+                                                         Scope scope) {
   if (depth > kMaxTreeDepth)
     co_return make_error(ErrorCode::kCorruptData, "the tree has over {} levels", kMaxTreeDepth);
   DamagedPaths paths;
@@ -128,7 +141,8 @@ Task<Result<DamagedPaths>> DamageSearch::visit_directory(const Entry& directory,
     if (!*child) co_return paths;
     const Entry& entry = **child;
     if (is_damaged(entry.record)) co_return DamagedPaths{""};
-    CO_ASSIGN_OR_RETURN(const DamagedPaths child_paths, co_await visit_entry(entry, depth + 1));
+    CO_ASSIGN_OR_RETURN(const DamagedPaths child_paths,
+                        co_await visit_entry(entry, depth + 1, scope));
     for (const std::string& path : child_paths)
       paths.insert(entry.metadata.name + (path.empty() ? "" : "/") + path);
   }

@@ -2,6 +2,7 @@
 
 #include "archive/link.hpp"
 #include "verify/damaged_chunks.hpp"
+#include "verify/manifest_source.hpp"
 
 namespace larkspur {
 
@@ -22,13 +23,17 @@ class DamageSearch {
   Task<Result<bool>> has_damaged_parent(LinkPath location);
   // Considers both.
   Task<Result<DamagedPaths>> search_location(LinkPath location);
+  // Returns whether a block of a directory at or below `location` is damaged.
+  Task<Result<bool>> has_damaged_directory(LinkPath location);
 
  private:
+  enum class Scope { kAll, kDirectories };
+
   Task<Result<DamagedPaths>> run_cached(std::string key, Task<Result<DamagedPaths>> search);
   Task<Result<DamagedPaths>> visit_parents(LinkPath location);
-  Task<Result<DamagedPaths>> visit_location(LinkPath location);
-  Task<Result<DamagedPaths>> visit_entry(const Entry& entry, size_t depth);
-  Task<Result<DamagedPaths>> visit_directory(const Entry& directory, size_t depth);
+  Task<Result<DamagedPaths>> visit_location(LinkPath location, Scope scope);
+  Task<Result<DamagedPaths>> visit_entry(const Entry& entry, size_t depth, Scope scope);
+  Task<Result<DamagedPaths>> visit_directory(const Entry& directory, size_t depth, Scope scope);
   Task<Result<DamagedPaths>> visit_file(const Entry& file);
   Task<Result<bool>> has_damaged_parity(Slice stripe_block);
   bool is_damaged(const ChunkAddress& address) const;
@@ -36,6 +41,7 @@ class DamageSearch {
   ArchiveReader create_reader();
 
   Job& job_;
+  ManifestSource source_{job_};
   AddressPrefixes chunks_;
   Digest chunks_digest_;
   bool has_damaged_block_ = false;  // A reader has requested one since it was last reset.

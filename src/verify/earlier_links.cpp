@@ -1,7 +1,7 @@
 #include "verify/earlier_links.hpp"
 
 #include "core/units.hpp"
-#include "verify/tree_probe.hpp"
+#include "verify/verdict_log.hpp"
 
 namespace larkspur {
 namespace {
@@ -23,9 +23,10 @@ Task<Result<bool>> can_rebuild(Job& job, Slice slice, const std::set<ChunkAddres
 
 }  // namespace
 
-Task<Result<SliceMap>> probe_earlier_links(Job& job, const CatalogIndex& index,
+Task<Result<SliceMap>> probe_earlier_links(Job& job, Catalog& catalog,
                                            const wire::CatalogEntry& upload,
                                            std::optional<uint64_t> sample_size) {
+  const CatalogIndex& index = catalog.get_index();
   std::vector<Link> earlier_links;
   for (const wire::CatalogEntry& entry : index.list_uploads(UploadState::kReplaced)) {
     if (const auto successor = index.find_link(entry.link());
@@ -41,6 +42,7 @@ Task<Result<SliceMap>> probe_earlier_links(Job& job, const CatalogIndex& index,
   for (const auto& [key, slice] : slices) addresses.insert(key.second);
   CO_ASSIGN_OR_RETURN(const std::set<ChunkAddress> missing,
                       co_await find_missing_chunks(job, std::move(addresses), sample_size));
+  co_await publish_other_damage(job, catalog, upload.link(), missing);
   std::erase_if(slices, [&](const auto& item) { return !missing.contains(item.first.second); });
   std::set<ChunkAddress> lost = missing;
   for (auto item = slices.begin(); item != slices.end();) {

@@ -11,6 +11,15 @@ namespace larkspur {
 // verdicts that an earlier release has stored only in the home. After an error some are missing.
 Task<Result<>> import_findings(Job& job, const CatalogIndex& index);
 
+// Returns `link`, and its predecessors before `revision` that an edit has replaced. Together they
+// have each file of the project under each of its paths.
+std::vector<std::string> list_edited_links(const CatalogIndex& index, std::string link,
+                                           uint64_t revision = UINT64_MAX);
+
+// Returns whether the upload of `location` has a finding of damage that no finding of `location` as
+// intact has followed. Another home may derive more damage from it than its finder knows.
+bool has_uncleared_finding(const CatalogIndex& index, const LinkPath& location);
+
 // import_findings, and then read_damaged_chunks.
 Task<Result<AddressPrefixes>> load_damaged_chunks(Job& job, const CatalogIndex& index);
 

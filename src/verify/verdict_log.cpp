@@ -138,6 +138,15 @@ void attach_finding(const wire::Verdict& finding, wire::Verdict& verdict) {
   verdict.clear_observed_revision();
 }
 
+// A finding needs a verdict that carries it.
+wire::Verdict& ensure_verdict(wire::CatalogEntry& entry, int64_t unix_time_s) {
+  if (!entry.has_verdict()) {
+    entry.mutable_verdict()->set_result("not_checked");
+    entry.mutable_verdict()->set_unix_time_s(unix_time_s);
+  }
+  return *entry.mutable_verdict();
+}
+
 Task<Result<DamagedPaths>> search_with_timeout(Job& job, AddressPrefixes chunks,
                                                LinkPath location) {
   DamageSearch search(job, std::move(chunks));
@@ -225,11 +234,7 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
     if (has_changed)
       return make_error(ErrorCode::kBusy, "another command has just changed '{}'", entry.name());
     if (!is_kept) *entry.mutable_verdict() = verdict;
-    if (!entry.has_verdict()) {
-      *entry.mutable_verdict() = verdict;
-      entry.mutable_verdict()->set_result("not_checked");
-    }
-    attach_finding(finding, *entry.mutable_verdict());
+    attach_finding(finding, ensure_verdict(entry, verdict.unix_time_s()));
     return {};
   };
   const Result<> result = co_await catalog.modify_upload(job, upload->link(), set_verdict);
@@ -237,6 +242,54 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
   if (result || !has_changed) co_return result;
   CO_RETURN_IF_ERROR(co_await import_findings(job, index));
   co_return co_await write_verdict(job, catalog, verification, finding);
+}
+
+// Attributes the home's `chunks` to the finding `id`, so that it does not import that again.
+Result<> assign_finding(int64_t id, int64_t unix_time_s, const AddressPrefixes& chunks,
+                        sqlite::Database& database) {
+  RETURN_IF_ERROR(database.execute("REPLACE INTO findings VALUES (?, NULL, ?)", {id, unix_time_s}));
+  for (const uint64_t prefix : chunks) {
+    RETURN_IF_ERROR(database.execute(
+        "UPDATE damaged_chunks SET finding_id = ? WHERE address_prefix = ?", {id, prefix}));
+  }
+  return {};
+}
+
+Task<Result<>> write_other_damage(Job& job, Catalog& catalog, const std::string& present_link,
+                                  const std::set<ChunkAddress>& addresses) {
+  CO_ASSIGN_OR_RETURN(const AddressPrefixes known, co_await read_damaged_chunks(job));
+  AddressPrefixes chunks;
+  for (const ChunkAddress& address : addresses) {
+    if (std::ranges::binary_search(known, address.get_prefix()))
+      chunks.push_back(address.get_prefix());
+  }
+  std::ranges::sort(chunks);
+  DamageSearch search(job, chunks);
+  // A file that several edits have kept in its place needs one finding.
+  std::set<DamagedPaths> published_paths{{}};
+  for (const std::string& link : list_edited_links(catalog.get_index(), present_link)) {
+    CO_ASSIGN_OR_RETURN(const LinkPath root, LinkPath::from_text(link));
+    // The directories of an earlier link are not those of the files that the project still has.
+    DamagedPaths paths = (co_await search.search_entry(root)).value_or(DamagedPaths());
+    if (link != present_link) paths.erase("");
+    if (!published_paths.insert(paths).second) continue;
+    wire::Verdict finding;
+    finding.set_finding_id(generate_finding_id(job));
+    finding.set_link(link);
+    finding.mutable_damaged_paths()->Assign(paths.begin(), paths.end());
+    const int64_t unix_time_s = to_unix_seconds(job.get_loop().get_unix_time());
+    job.get_state().submit_mutation(
+        std::bind_front(assign_finding, finding.finding_id(), unix_time_s, chunks));
+    const auto add_finding = [&](wire::CatalogEntry& entry) -> Result<> {
+      attach_finding(finding, ensure_verdict(entry, unix_time_s));
+      return {};
+    };
+    CO_RETURN_IF_ERROR(catalog.check_current());
+    CO_RETURN_IF_ERROR(
+        co_await run_with_timeout(job.get_loop(), kVerdictRecordTimeout,
+                                  catalog.modify_upload(job, present_link, add_finding)));
+  }
+  co_return {};
 }
 
 // `is_resolved` tells how far a cancelled call has come.
@@ -307,8 +360,9 @@ Task<> record_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder
     job.log_warning("the home cannot store which chunks are damaged: {}", stored.error().message);
   const auto upload = catalog.get_index().find_link(verification.location.link.to_text());
   if (!upload) co_return;
-  const wire::Verdict finding = co_await describe_finding(job, recorder, verification,
-                                                          upload->verdict().result() == "damaged");
+  const bool was_damaged = upload->verdict().result() == "damaged" ||
+                           has_uncleared_finding(catalog.get_index(), verification.location);
+  const wire::Verdict finding = co_await describe_finding(job, recorder, verification, was_damaged);
   const Result<> outcome = co_await run_with_timeout(
       job.get_loop(), kVerdictRecordTimeout, write_verdict(job, catalog, verification, finding));
   if (!outcome)
@@ -320,6 +374,8 @@ Task<> record_probe_verdict(Job& job, Catalog& catalog, const DamageRecorder& re
                             LinkPath location, int64_t observed_revision,
                             const Result<TreeProbe>& probe) {
   if (!probe && recorder.list_missing_chunks().empty()) co_return;
+  if (probe)
+    co_await publish_other_damage(job, catalog, location.link.to_text(), probe->missing_siblings);
   const bool is_complete = probe && probe->chunks.checked_count == probe->chunks.chunk_count;
   co_await record_verdict(job, catalog, recorder,
                           {.location = std::move(location),
@@ -327,6 +383,15 @@ Task<> record_probe_verdict(Job& job, Catalog& catalog, const DamageRecorder& re
                            .observed_revision = observed_revision,
                            .is_complete = is_complete,
                            .is_sampled = !is_complete});
+}
+
+Task<> publish_other_damage(Job& job, Catalog& catalog, std::string link,
+                            std::set<ChunkAddress> addresses) {
+  const auto upload = catalog.get_index().find_link(link);
+  if (addresses.empty() || !upload) co_return;
+  const Result<> result = co_await write_other_damage(job, catalog, upload->link(), addresses);
+  if (!result)
+    job.log_warning("other computers will not learn of this damage: {}", result.error().message);
 }
 
 Task<Result<>> resolve_verdicts(Job& job, const CatalogIndex& index,

@@ -39,6 +39,11 @@ Task<> record_probe_verdict(Job& job, Catalog& catalog, const DamageRecorder& re
                             LinkPath location, int64_t observed_revision,
                             const Result<TreeProbe>& probe);
 
+// Tells the other homes which of `addresses` are damaged, if they belong to other files or to
+// earlier links of the upload of `link` than were verified. The upload keeps its verdict.
+Task<> publish_other_damage(Job& job, Catalog& catalog, std::string link,
+                            std::set<ChunkAddress> addresses);
+
 // Gives each of `uploads` the later of its verdict and this home's. An upload is "damaged" exactly
 // if it needs a damaged chunk; while that is unknown, a good verdict is "not_checked".
 Task<Result<>> resolve_verdicts(Job& job, const CatalogIndex& index,

@@ -15,7 +15,9 @@ def list_verdicts(client):
     return {job_id: job["safe_to_erase"] for job_id, job in list_jobs(client).items()}
 
 
-@pytest.mark.parametrize("archive_name", ["state-5-queue-2.tar.xz", "state-6-queue-2.tar.xz"])
+@pytest.mark.parametrize(
+    "archive_name", [f"state-{version}-queue-2.tar.xz" for version in (5, 6, 7)]
+)
 def test_archived_home_keeps_its_queue_and_its_damage(archive_name, tmp_path):
     with extract_network(f"homes/{archive_name}", tmp_path) as network:
         client, expected = Client(network.directory / "client"), network.read_expected()

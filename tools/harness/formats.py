@@ -47,6 +47,12 @@ def list_full_chunks(home: Path) -> list[bytes]:
     return [address for (address,) in execute_sql(home / "state.sqlite", query, MIB)]
 
 
+def list_root_addresses(link: str) -> list[bytes]:
+    """Returns the addresses of the root's chunk and of its mirror."""
+    value = base64.urlsafe_b64decode(link.removeprefix("lark2"))
+    return [value[:32], value[71:103]]
+
+
 def corrupt_all_copies(directory: Path, addresses: list[bytes]) -> None:
     """Damages each record of `addresses` in the segments below `directory`."""
     payloads = []

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "session/job.hpp"
+
+namespace larkspur {
+
+// Fetches as its Job does, but fails as soon as a probe shows that a chunk has no holder. The
+// retries of a read outlast the time that `ls` has for known damage.
+class ManifestSource final : public ChunkSource {
+ public:
+  explicit ManifestSource(Job& job) : job_(job) {}
+
+  Task<Result<Payload>> fetch_chunk(ChunkAddress address) override;
+  Task<Result<>> restore_chunk(ChunkAddress address, Payload chunk) override {
+    return job_.restore_chunk(address, std::move(chunk));
+  }
+
+ private:
+  Task<Result<Payload>> wait_for_loss(ChunkAddress address);
+
+  Job& job_;
+};
+
+}  // namespace larkspur
