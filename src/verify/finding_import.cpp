@@ -107,8 +107,8 @@ Task<Result<ChunkList>> list_path_chunks(Job& job, const std::string& link_text,
   if (!list && is_invalid_path(list.error().code)) co_return ChunkList();
   if (!list || !list->manifest_error) co_return list;
   for (const ChunkAddress& address : list->unfetched_addresses) {
-    CO_ASSIGN_OR_RETURN(const ChunkProbe probe, co_await job.get_client().probe_chunk(address));
-    if (!probe.holders.empty()) co_return std::unexpected(*list->manifest_error);
+    CO_ASSIGN_OR_RETURN(const bool is_lost, co_await is_chunk_lost(job, address));
+    if (!is_lost) co_return std::unexpected(*list->manifest_error);
     resolved.blocking.insert(address.get_prefix());
   }
   co_return list;

@@ -4,6 +4,10 @@
 
 namespace larkspur {
 
+// Returns whether each node that should hold the chunk answers that it has none. It does not retry
+// the fetch.
+Task<Result<bool>> is_chunk_lost(Job& job, ChunkAddress address);
+
 // Fetches as its Job does, but fails as soon as a probe shows that a chunk has no holder. The
 // retries of a read outlast the time that `ls` has for known damage.
 class ManifestSource final : public ChunkSource {
