@@ -171,7 +171,8 @@ Task<Result<Json>> check_card(ApiContext& context, const ApiArguments& arguments
   CO_RETURN_IF_ERROR(co_await context.store.call_offloaded(context.loop, &QueueStore::modify_job,
                                                            id, [is_same](QueuedJob& stored) {
                                                              stored.set_has_other_card(!is_same);
-                                                             stored.clear_has_other_instance();
+                                                             if (is_same)
+                                                               stored.clear_has_other_instance();
                                                            }));
   if (!is_same) {
     co_return make_error(ErrorCode::kSourceChanged,

@@ -303,6 +303,13 @@ Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
   if (!record_.options().copy_directories().empty())
     has_scanned_other_instance_ = co_await is_other_instance(*outcome.source.snapshot);
   if (has_verified_copy(record_)) co_return {};
+  // After a crash, the next run resumes from the copy and scans no card.
+  if (has_scanned_other_instance_) {
+    record_.set_has_other_instance(true);
+    CO_RETURN_IF_ERROR(co_await context_.store.call_offloaded(
+        loop, &QueueStore::modify_job, record_.id(),
+        [](QueuedJob& stored) { stored.set_has_other_instance(true); }));
+  }
   co_return co_await run_offloaded(loop, WorkKind::kBlockingIo,
                                    std::bind_front(check_samples, record_));
 }
@@ -352,7 +359,11 @@ Task<> JobRun::examine_copies() {
   if (!has_verified_copy(record_)) co_return;
   auto examine = [record = record_, copied = copied_source_] {
     // Another drive could have another card's copy at the same path.
-    if (copied && check_copy_drives(record)) copied->examine_copies();
+    if (copied && check_copy_drives(record)) {
+      copied->examine_copies();
+    } else if (copied) {
+      copied->find_unplugged_copies();
+    }
     std::vector<LocalCopy> copies;
     for (int index = 0; index < record.copies_size(); ++index) {
       LocalCopy& copy = copies.emplace_back(record.copies(index).path());

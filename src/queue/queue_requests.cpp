@@ -72,7 +72,9 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
     job.set_fingerprint(identity.fingerprint);
     CO_ASSIGN_OR_RETURN(*job.mutable_sample_digest(), co_await sample_each_file(loop, snapshot));
   }
-  if (!options.is_update() && options.should_verify()) {
+  // An update also takes later files, which have other change times.
+  if (options.should_verify() &&
+      !(options.is_update() && snapshot.get_findings().has_change_times)) {
     CO_ASSIGN_OR_RETURN(*job.mutable_instance_id(), co_await identify_instance(loop, snapshot));
   }
   // `path` may be a symbolic link with a name of its own.

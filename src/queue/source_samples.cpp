@@ -1,5 +1,7 @@
 #include "queue/source_samples.hpp"
 
+#include <fmt/format.h>
+
 #include <map>
 
 #include "core/async.hpp"
@@ -20,6 +22,17 @@ Result<std::string> hash_prefix(const std::string& path, uint64_t size) {
   std::string bytes(size, '\0');
   ASSIGN_OR_RETURN(const size_t read_size, file.read_at(0, bytes));
   return compute_sha256({std::string_view(bytes).substr(0, read_size)}).to_bytes();
+}
+
+// Covers the drive of `root`, and each that is mounted below it.
+std::string join_insertion_ids(const std::filesystem::path& root) {
+  std::set<std::string> ids{platform::get_insertion_id(root)};
+  for (const std::filesystem::path& path : platform::list_mount_points()) {
+    if (std::ranges::mismatch(root, path).in1 == root.end())
+      ids.insert(platform::get_insertion_id(path));
+  }
+  ids.erase("");
+  return fmt::to_string(fmt::join(ids, ","));
 }
 
 // By the mount point below the source, and by size.
@@ -87,7 +100,7 @@ Task<Result<std::string>> identify_instance(EventLoop& loop, const SourceSnapsho
   if (!source.get_findings().has_change_times) {
     co_return co_await run_offloaded(
         loop, WorkKind::kBlockingIo,
-        std::bind_front(platform::get_insertion_id, source.get_resolved_root()));
+        std::bind_front(join_insertion_ids, source.get_resolved_root()));
   }
   uint64_t hash = 0;
   for (SourceWalker walker(loop, source);;) {

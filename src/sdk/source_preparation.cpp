@@ -114,7 +114,10 @@ class SourceOpener {
     source_.stream = options_.stream;
     source_.command_line = options_.command_line;
     if (item_.argument == "-") co_return {};
-    root_ = co_await resolve_offloaded(job_.get_loop(), item_.argument);
+    root_ = item_.argument;
+    // A queued job has a resolved path, and a copied one must not wait for a source that hangs.
+    if (!is_queued_job() || !options_.expected_identity)
+      root_ = co_await resolve_offloaded(job_.get_loop(), root_);
 
     CopiedSources cards;
     bool is_record_current = false;

@@ -17,3 +17,9 @@ That thread still closes the descriptors of a copy. A hang there was not reprodu
 **Regression:** An independent tester (a model) found that a copied job then waited for its hung source, which it does not need. Its start no longer asks that drive.
 
 **Tests:** `test_hung_share_stalls_no_other_job.py`, `test_copied_job_needs_no_hung_source.py`.
+
+**Regression of the follow-up, from an independent tester (a model):** A job called the copy on an unplugged drive damaged, because it looked for unplugged drives only while all were present.
+Test: `test_unplugged_copy_is_not_reported_as_damaged.py`.
+
+**Found by one failure of `test_copied_job_needs_no_hung_source.py` under load:** A copied job still resolved the path of its source, which passed only while the kernel had cached that lookup.
+A job's path is resolved when it is added, so a run no longer does. The test has a second case that waits for the cache to expire.

@@ -16,3 +16,7 @@ If it differs, the card is saved, but the job is not safe to erase until the pag
 **Open:** Windows, macOS and shares have no such number, so their drives without change times still rest on the samples.
 
 **Tests:** `test_job_gives_no_verdict_for_clone.py`, whose case `share` is expected to fail, and `test_cards_that_differ_outside_samples_get_two_jobs.py`.
+
+**Follow-up, from an independent tester (a model):** An update, a card that is mounted below the source, and a crash just after a short copy escaped the check. The id now covers each mounted drive and an update without change times,
+and a mismatch is stored before the copy starts. An update on a drive with change times stays open (`[ext4_update]`), since its files may change.
+Tests: `test_job_gives_no_verdict_for_clone_in_update_or_below_source.py`, `test_killed_job_remembers_clone.py`.

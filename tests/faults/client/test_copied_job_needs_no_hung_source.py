@@ -3,6 +3,7 @@
 The daemon restarts after the copy. In the control, the share answers.
 """
 
+import time
 from contextlib import nullcontext
 
 import pytest
@@ -15,7 +16,9 @@ from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-def test_copied_job_needs_no_hung_source(stack, directory):
+# The kernel caches the lookup of a path for 1 s.
+@pytest.mark.parametrize("delay_s", [0, 2])
+def test_copied_job_needs_no_hung_source(stack, directory, delay_s):
     client = start_devnet(stack, directory).client
     share = stack.enter_context(mount_drive(directory / "share"))
     write_camera_card(share.backing_directory / "files/A001", "a.mov", 20 * 2**20)
@@ -24,6 +27,7 @@ def test_copied_job_needs_no_hung_source(stack, directory):
     with run_client_daemon(client, "--bwlimit", "100K"):
         wait_until(lambda: list_jobs(client)[job_id]["is_copied"], 60, "the card is copied")
     with nullcontext() if IS_CONTROL else share.suspend_requests():
+        time.sleep(delay_s)
         stack.enter_context(run_client_daemon(client))
         job = wait_for_job(client, job_id, ("saved",), 60)
     assert_no_bug(job["state"] != "saved", describe_job(job))
