@@ -52,6 +52,8 @@ def test_restore_recovers_payments_nodes_and_payouts(network, create_database, t
     client = network.create_client("client", BALANCE)
     network.run_command("backup", tmp_path / "backup")
     assert network.run_command("check", "--offline")["is_balanced"]
+    # The payout changes this file once the ledger has reached the nodes.
+    network_text = network.network_file.read_text()
 
     network.add_nodes(NODE_COUNT)
     late_client = network.create_client("late", BALANCE)
@@ -62,7 +64,6 @@ def test_restore_recovers_payments_nodes_and_payouts(network, create_database, t
     export = shutil.copy(payout["file"], tmp_path)
 
     network.stop_ledgers()
-    network_text = network.network_file.read_text()
     shutil.rmtree(network.ledger_directory)
     network.run_command("restore", tmp_path / "backup", "--database", create_database())
     assert network.network_file.read_text() == network_text
