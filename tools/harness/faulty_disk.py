@@ -110,3 +110,13 @@ def start_image_server(
     stack.callback(server.join)
     stack.callback(server.terminate)
     wait_until(mount_point.is_mount, 30, "the image is served")
+
+
+def list_blocked_files(pid: int) -> list[str]:
+    """Returns the paths of the open files for which a thread waits on a frozen disk."""
+    paths = []
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        if "percpu_rwsem" in (task / "wchan").read_text():
+            descriptor = int((task / "syscall").read_text().split()[1], 16)
+            paths.append(os.path.realpath(f"/proc/{pid}/fd/{descriptor}"))
+    return paths

@@ -7,11 +7,9 @@
   corrupt. In the control that chunk is intact.
 """
 
-import os
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 import pytest
 
@@ -24,22 +22,12 @@ from harness.fault_test import (
     log_message,
     require_condition,
 )
-from harness.faulty_disk import mount_small_disk
+from harness.faulty_disk import list_blocked_files, mount_small_disk
 from harness.footage import MIB
 from harness.store_faults import erase_stores
 
 WITHDRAWAL_TIMEOUT_S = 70
 FILE_SIZE = 300_000
-
-
-def list_blocked_files(node):
-    """Returns the paths of the open files for which a thread of `node` waits in the kernel."""
-    paths = []
-    for task in Path(f"/proc/{node.pid}/task").iterdir():
-        if "percpu_rwsem" in (task / "wchan").read_text():
-            descriptor = int((task / "syscall").read_text().split()[1], 16)
-            paths.append(os.path.realpath(f"/proc/{node.pid}/fd/{descriptor}"))
-    return paths
 
 
 def freeze_at_write(mount_point, node, suffix, upload):
@@ -49,7 +37,7 @@ def freeze_at_write(mount_point, node, suffix, upload):
         attempt_count += 1
         subprocess.run(["fsfreeze", "--freeze", mount_point], check=True)
         time.sleep(0.1)
-        if any(path.endswith(suffix) for path in list_blocked_files(node)):
+        if any(path.endswith(suffix) for path in list_blocked_files(node.pid)):
             return log_message(f"freeze {attempt_count} has blocked a write to *{suffix}")
         subprocess.run(["fsfreeze", "--unfreeze", mount_point], check=True)
     require_condition(False, f"a freeze blocks a write to *{suffix}")

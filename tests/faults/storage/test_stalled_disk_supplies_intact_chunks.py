@@ -12,7 +12,7 @@ import pytest
 from harness.cluster import Cluster
 from harness.cluster_node import corrupt_chunks
 from harness.fault_test import IS_CONTROL, assert_no_bug
-from harness.faulty_disk import mount_small_disk
+from harness.faulty_disk import list_blocked_files, mount_small_disk
 from harness.footage import MIB
 from harness.store_faults import erase_stores, try_list_chunks
 
@@ -39,6 +39,8 @@ def test_stalled_disk_supplies_intact_chunks(directory, stack):
     if not IS_CONTROL:
         subprocess.run(["fsfreeze", "--freeze", mount_point], check=True)
         time.sleep(WITHDRAWAL_TIMEOUT_S)
+        if any("index.sqlite" in path for path in list_blocked_files(node.pid)):
+            pytest.xfail("the stall has hit the index: test_stalled_disk_serves_reads[index_write]")
     erase_stores(other_nodes)
     for other_node in other_nodes:
         other_node.start_process()
