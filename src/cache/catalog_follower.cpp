@@ -72,7 +72,7 @@ Link CatalogFollower::find_pinned_project(const PinRecord& pin) const {
   if (pin.revision != 0) {
     const auto upload =
         get_catalog().get_index().find_continuation(pin.offline_link.to_text(), pin.revision);
-    return upload ? Link::from_text(upload->link()).value_or(pin.offline_link) : pin.offline_link;
+    if (upload) return Link::from_text(upload->link()).value_or(pin.offline_link);
   }
   const std::string name = fold_name(pin.name.substr(0, pin.name.find('/')));
   for (const wire::CatalogEntry& upload :

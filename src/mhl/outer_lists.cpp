@@ -34,26 +34,10 @@ Result<HashList> read_list_content(const fs::path& path) {
   return parse_hash_list(path, text);
 }
 
-// Returns false only if the list, or each file of the history, is readable 8-bit text that lacks
-// `name`.
+// Returns false only if the list is readable 8-bit text that lacks `name`.
 bool may_contain_name(const fs::path& path, const std::string& name) {
-  if (path.filename() != kHistoryDirectoryName) {
-    const Result<std::string> text = read_document(path);
-    return !text || text->contains(name) || text->contains('\0');
-  }
-  std::error_code error;
-  for (fs::directory_iterator item(path, error); !error && item != end(item);
-       item.increment(error)) {
-    if (has_list_name(item->path().filename().string()) && may_contain_name(item->path(), name))
-      return true;
-  }
-  return static_cast<bool>(error);
-}
-
-// Returns whether the history `directory`, which fails with `error`, lacks text that it once had.
-bool has_lost_generation(const fs::path& directory, const Error& error) {
-  const Result<std::string> chain = read_document(directory / kChainFileName);
-  return error.code == ErrorCode::kCorruptData && chain && parse_chain(kChainFileName, *chain);
+  const Result<std::string> text = read_document(path);
+  return !text || text->contains(name) || text->contains('\0');
 }
 
 // Removes `prefix_names` from each path, and omits the items whose paths do not start with them.
@@ -67,6 +51,23 @@ void keep_inner_items(std::vector<Item>& items, const std::vector<std::string>& 
     names.erase(names.begin(), rest);
     items.emplace_back(std::move(item)).path = join_path(names);
   }
+}
+
+// Returns false only if the unusable history `directory` merely lacks its chain file, and each
+// generation is well-formed and names nothing in the tree at `prefix_names`.
+bool may_name_tree(const fs::path& directory, const std::vector<std::string>& prefix_names) {
+  if (!is_absent(directory / kChainFileName)) return true;
+  std::error_code error;
+  for (fs::directory_iterator item(directory, error); !error && item != end(item);
+       item.increment(error)) {
+    if (!has_list_name(item->path().filename().string())) continue;
+    Result<HashList> list = read_list_content(item->path());
+    if (!list || may_contain_name(item->path(), prefix_names.back())) return true;
+    keep_inner_items(list->files, prefix_names);
+    keep_inner_items(list->references, prefix_names);
+    if (!list->files.empty() || !list->references.empty()) return true;
+  }
+  return static_cast<bool>(error);
 }
 
 // Returns those of `references`, from the history of `root`, that lead to the history of a
@@ -110,9 +111,9 @@ std::optional<Result<HashList>> read_inner_content(const fs::path& path,
   Result<HashList> list =
       is_history ? read_history_content(path.parent_path(), known_ids) : read_list_content(path);
   if (!list) {
-    const bool may_name_tree = may_contain_name(path, prefix_names.back()) ||
-                               (is_history && has_lost_generation(path, list.error()));
-    return may_name_tree ? std::optional(list) : std::nullopt;
+    const bool is_relevant = is_history ? may_name_tree(path, prefix_names)
+                                        : may_contain_name(path, prefix_names.back());
+    return is_relevant ? std::optional(list) : std::nullopt;
   }
   auto enclosing = list_enclosing_references(list->references, path.parent_path(), prefix_names);
   keep_inner_items(list->files, prefix_names);

@@ -71,9 +71,20 @@ Task<Result<bool>> needs_damaged_chunk(DamageSearch& search, const QueuedJob& re
   }
   CO_RETURN_IF_ERROR(paths);
   const auto& hashes = record.verified_path_hashes();
-  co_return std::ranges::any_of(*paths, [&](const std::string& path) {
+  const auto is_verified = [&](const std::string& path) {
     return hashes.empty() || std::ranges::binary_search(hashes, hash_stored_path(path));
-  });
+  };
+  if (std::ranges::any_of(*paths, is_verified)) co_return true;
+  if (present.link == link) co_return false;
+  // A later write may have stored an equal file in other chunks.
+  CO_ASSIGN_OR_RETURN(const DamagedPaths present_paths, co_await search.search_entry(present));
+  for (const std::string& path : present_paths) {
+    if (!is_verified(path)) continue;
+    const Result<DamagedPaths> own_entry =
+        co_await search.search_entry({link, join_path(split_path(location.path + "/" + path))});
+    if (own_entry || own_entry.error().code != ErrorCode::kNotFound) co_return true;
+  }
+  co_return false;
 }
 
 // `completeness` fails if `search` may lack a damaged chunk.

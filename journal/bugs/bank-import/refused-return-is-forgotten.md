@@ -6,7 +6,7 @@
 
 **Cause.** The ledger remembered only the rows that were otherwise creditable. A row with any other reason for its refusal never reached it.
 
-**Fix.** Each refused row that shows a return is sent with `is_refused`. The ledger remembers it, and matches it with no deposit. A pending bounce is paired without using up its debit, since the file may list it again as booked.
+**Fix.** Each refused row that shows a return is sent with `is_refused`. The ledger remembers it, and matches it with no deposit. A pending row is paired without using up a debit, since the file may list it again as booked.
 
 **The first fix was wrong in part,** as the next tester showed:
 
@@ -17,11 +17,12 @@
 | A return was forgotten beside a smaller credit, with a fee, or as a correction | Each is remembered, also under its original amount |
 | Found by a third tester: an earlier returned attempt accounted for a held credit, although another row had its date | Only the nearest row does |
 | Likewise: a credit was booked after the date under which its pending return was stored | A row that may be pending also covers the next 31 days |
+| Found by a fourth: a pending credit was never paired with its unmarked return | The rows are paired twice, with and without the refused credits |
 
 **Cost.** Two fields of `DepositRequest`, and one of the stored origin. A new transfer with a return's account and amount, on its day or in the 90 before it, within 6 days of a bounce, or up to 31 after a pending or corrected row, can need `--new-rows`.
 Rows that earlier imports have refused are remembered once their file is imported again.
 
 **Also.** Of over 500 equal rows, `--recorded-rows all` let a second batch match the deposits of the first. It now applies to the first batch only, and the other rows stay held back.
 
-**Tests.** `test_returned_credit_stays_held_beside_earlier_return.py`, `test_other_return_releases_no_held_row.py`, `test_pending_bounce_stays_held_back.py`, `test_earlier_import_of_return_holds_its_credit.py`,
+**Tests.** `test_pending_credit_stays_held_after_unmarked_return.py`, `test_returned_credit_stays_held_beside_earlier_return.py`, `test_other_return_releases_no_held_row.py`, `test_pending_bounce_stays_held_back.py`, `test_earlier_import_of_return_holds_its_credit.py`,
 `test_refused_return_stays_held_back.py`, `test_equal_rows_beyond_batch_are_distinct_deposits.py`.

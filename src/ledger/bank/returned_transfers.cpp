@@ -97,12 +97,8 @@ class ReturnMatcher {
  public:
   void add_credit(Entry& credit) {
     const EntryKeys keys(credit);
-    // A pending row may be listed again as booked, so it leaves its debit open.
-    const bool is_booked = credit.defect.empty();
-    std::vector<Entry*> debits = is_booked
-                                     ? debits_.take_latest(keys.ids, {credit.amount})
-                                     : debits_.find_first(keys.ids, credit.amount, credit.amount);
-    if (debits.empty() && is_booked)
+    std::vector<Entry*> debits = debits_.take_latest(keys.ids, {credit.amount});
+    if (debits.empty())
       debits =
           debits_.take_latest(credit.is_reversal ? keys.accounts : keys.texts, {credit.amount});
     // These may be deposits, so the debit can still bounce.
@@ -117,7 +113,6 @@ class ReturnMatcher {
       return;
     }
     if (debits.empty()) {
-      if (!is_booked) return;
       credits_.add_transfer(credit, keys);
       ++credit_counts_[credit.amount];
       return;
@@ -181,9 +176,7 @@ class ReturnMatcher {
   std::map<Decimal, size_t> credit_counts_;  // By amount.
 };
 
-}  // namespace
-
-void hold_returned_transfers(std::vector<Entry>& entries) {
+void match_returns(std::vector<Entry>& entries, bool includes_defective_credits) {
   std::vector<Entry*> ordered(entries.size());
   std::ranges::transform(entries, ordered.begin(), [](Entry& entry) { return &entry; });
   // Files list a day in either order, so its credits come before the debits that may return them.
@@ -194,8 +187,21 @@ void hold_returned_transfers(std::vector<Entry>& entries) {
   });
   ReturnMatcher matcher;
   for (Entry* const entry : ordered) {
-    if (entry->amount > 0) matcher.add_credit(*entry);
+    if (entry->amount > 0 && (includes_defective_credits || entry->defect.empty()))
+      matcher.add_credit(*entry);
     if (entry->amount < 0) matcher.add_debit(*entry);
+  }
+}
+
+}  // namespace
+
+void hold_returned_transfers(std::vector<Entry>& entries) {
+  // A pending row may be listed again as booked, so it must take no debit from a booked one.
+  std::vector<Entry> all_matched = entries;
+  match_returns(all_matched, /*includes_defective_credits=*/true);
+  match_returns(entries, /*includes_defective_credits=*/false);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!entries[index].defect.empty()) entries[index] = std::move(all_matched[index]);
   }
 }
 
