@@ -134,6 +134,11 @@ TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryIsFoundAmongManyOfItsSize) {
   EXPECT_EQ(count_paid_chunks_among_others(5), 4);
 }
 
+TEST_F(EarlierLayoutTest, RenamedAndGrownDirectoryIsFoundByItsTimes) {
+  set_clip_times(-1h);
+  EXPECT_EQ(count_paid_chunks_among_others(10), 4);
+}
+
 TEST_F(EarlierLayoutTest, RenamedAndGrownCardOfAProjectIsFoundAmongManyOfItsSize) {
   set_clip_times(-1h);
   EXPECT_EQ(count_paid_chunks_among_others(10, "Film/Day01"), 4);

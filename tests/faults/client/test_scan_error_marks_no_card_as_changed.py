@@ -57,6 +57,7 @@ def test_scan_error_marks_no_card_as_changed(stack, directory, operation, has_ne
     log_message(describe_outcome(first), first.output.get("error"))
     (backing_directory / FAULT_NAME).unlink()
     if first.output.get("safe_to_erase"):
+        assert_no_bug(has_new_clip, "the card is safe to erase without its new clip")
         return
     (mount_point / "A001").rename(mount_point / "removed")
 
