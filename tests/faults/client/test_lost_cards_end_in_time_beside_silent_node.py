@@ -47,6 +47,6 @@ def test_lost_cards_end_in_time_beside_silent_node(stack, directory):
     for line in network.read_stderr(process).decode().splitlines():
         log_message(line[:150])
     assert_no_bug(
-        duration_s > MAX_DURATION_S or process.returncode != 0,
+        duration_s > MAX_DURATION_S or process.returncode != 75,
         f"status {process.returncode} after {duration_s:.0f} s",
     )
