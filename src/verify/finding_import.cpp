@@ -208,10 +208,10 @@ Result<std::map<int64_t, FindingState>> read_finding_states(sqlite::Database& da
   return states;
 }
 
-// Returns whether it may have changed the damaged chunks.
+// Returns whether the set of damaged chunks has changed.
 Task<Result<bool>> import_pending_findings(Job& job, const std::vector<Finding>& findings) {
   CO_ASSIGN_OR_RETURN(auto states, co_await job.get_state().run_query(read_finding_states));
-  bool has_changed = false;
+  CO_ASSIGN_OR_RETURN(const AddressPrefixes initial_chunks, co_await read_damaged_chunks(job));
   // The later intact paths also concern the chunks that an unblocked finding adds.
   bool repeats_intact_paths = false;
   for (const Finding& finding : findings) {
@@ -228,12 +228,12 @@ Task<Result<bool>> import_pending_findings(Job& job, const std::vector<Finding>&
       // Its damaged paths must not be imported again.
       resolved.blocking.clear();
     }
-    has_changed |= !resolved.intact.empty() || !resolved.damaged.empty();
     const SharedResult<void> commit = job.get_state().submit_mutation(
         std::bind_front(commit_finding, finding, state, std::move(resolved)));
     CO_RETURN_IF_ERROR(co_await commit.wait_for_result());
   }
-  co_return has_changed;
+  CO_ASSIGN_OR_RETURN(const AddressPrefixes chunks, co_await read_damaged_chunks(job));
+  co_return chunks != initial_chunks;
 }
 
 }  // namespace

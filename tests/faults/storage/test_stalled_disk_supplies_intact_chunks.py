@@ -11,13 +11,25 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.cluster_node import corrupt_chunks
-from harness.fault_test import IS_CONTROL, assert_no_bug
+from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.faulty_disk import list_blocked_files, mount_small_disk
 from harness.footage import MIB
 from harness.store_faults import erase_stores, try_list_chunks
 
 WITHDRAWAL_TIMEOUT_S = 70
 REPAIR_TIMEOUT_S = 600
+
+
+def freeze_outside_index(mount_point, node):
+    """A stall in the index is the bug of `test_stalled_disk_serves_reads[index_write]`."""
+    for _ in range(3):
+        subprocess.run(["fsfreeze", "--freeze", mount_point], check=True)
+        time.sleep(WITHDRAWAL_TIMEOUT_S)
+        if not any("index.sqlite" in path for path in list_blocked_files(node.pid)):
+            return
+        subprocess.run(["fsfreeze", "--unfreeze", mount_point], check=True)
+        time.sleep(1)
+    require_condition(False, "a freeze blocks no write of the index")
 
 
 @pytest.mark.slow
@@ -37,10 +49,7 @@ def test_stalled_disk_supplies_intact_chunks(directory, stack):
     time.sleep(25)
     corrupt_chunks(node, MIB)
     if not IS_CONTROL:
-        subprocess.run(["fsfreeze", "--freeze", mount_point], check=True)
-        time.sleep(WITHDRAWAL_TIMEOUT_S)
-        if any("index.sqlite" in path for path in list_blocked_files(node.pid)):
-            pytest.xfail("the stall has hit the index: test_stalled_disk_serves_reads[index_write]")
+        freeze_outside_index(mount_point, node)
     erase_stores(other_nodes)
     for other_node in other_nodes:
         other_node.start_process()
