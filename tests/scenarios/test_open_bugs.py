@@ -20,6 +20,7 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 SIMULATION_TIMEOUT_S = 4 * 3600
 
 KNOWN_FAILED_CHECKS = {
+    "churn-storm": {"P5.sent_bytes"},
     "overload --set parameters.relayed_nodes='off'": {"P5.endings", "P5.goodput"},
     "overload-churn": {"P5.goodput", "liveness.active"},
     "saturated-cores": {"liveness.active"},
