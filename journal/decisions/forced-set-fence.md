@@ -1,5 +1,7 @@
 # Fencing the replicas that a force has dropped
 
+Superseded in part: [deposits, imports and the sample of nodes](../bugs/ledger/nodes-absent-at-force-confirm-a-payout.md).
+
 ## Problem
 
 `replica force` installs a set without the old majority. If that majority returned before the ledger had reached it, it confirmed any

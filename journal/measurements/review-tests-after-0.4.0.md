@@ -10,10 +10,18 @@ Independent testers (models) read each batch's changes of existing tests, withou
 | `test_prepaid_chunks_leave_no_negative_balance_after_restore` | Its set-up raced with a running `put` | as strict |
 | `run_json_command` | It feeds a file, as `put -` refuses a bare pipe | was weaker; a test with a short pipe restores it |
 | `test_reader_follows_project_of_team_until_removal` | It required a stale listing | was weaker; restored |
-| `DelegationTest.TheCoordinatorSendsTheCopies*` | It [failed on other seeds](../bugs/membership/four-tests-depend-on-their-seed.md) of 0.4.0 too | was weaker; it now bounds the abandoned forwards, which nobody has reviewed |
+| `DelegationTest.TheCoordinatorSendsTheCopies*` | It [failed on other seeds](../bugs/membership/four-tests-depend-on-their-seed.md) of 0.4.0 too | was weaker; it now bounds the abandoned forwards, and its sum stays exact. The old test failed on 6 of 25 seeds of 0.4.0 |
 | `Repair.AJoinerReportsItsBacklog*`, `LeaveVerdict.IsWithdrawnWithinOneSweep*` | The same | as strict; single estimates are bounded again |
 | `synchronized-start` without relays | The same. It has 90 nodes instead of 30 to 45 | the old test was wrong, and this is as strict |
 | The log's model | New faults, and losses that count as restores | was weaker. It again judges every answer, by the restores of the term that confirmed it. Under severe faults on links of over 100 ms, recovery has 40 s more: seed 9952 needs over 60 s |
 | `TwoCopiesTest`, `NetworkTest.ANodeThatDoesNotAnswerIsRevoked` | An empty disk counts as a restore; a census adds its timeout | were partly weaker. A restore now needs empty disks and one restart that are a majority, and a second test revokes during a census, within 20 s |
 | `PublishedFileTest.NewRankingRefusesOlderPrograms*` | The refusal moved to `publish`, where `test_publish_keeps_time_of_new_ranking` requires it | was weaker; that test now has the old input too |
 | `test_copy_of_lost_object_fails` | It also accepts a closed connection as a failure | not reviewed |
+| `test_restore_recovers_payments_nodes_and_payouts` | A payout now publishes a network file | as strict |
+| The PostgreSQL tests' `connect_timeout` | [Their set-up timed out](../bugs/testing/test-database-is-not-created.md) on busy cores | looser for every connection, but no test there concerns that timeout |
+| `test_stalled_disk_supplies_intact_chunks`, which is new | It repeats a freeze that has hit the index | could lose its trigger between two freezes; it now requires that the corrupt chunks remain |
+| `test_truncated_stream_is_not_saved_silently` | It passes `--size` | a warning could excuse a truncated upload; it no longer does |
+| Four seeds of the simulator left `test_open_bugs.py` | They pass | only `make sim-campaign` runs them now |
+
+One reviewer (a model) then read every hunk with a removed line in the tests that 0.4.0 had, at `f740bff9`. Apart from the rows above, each is as strict or follows an intended change.
+It did not read hunks with only additions, and of the tests that are new since 0.4.0 only a sample.

@@ -27,13 +27,21 @@ class BoundedOffloader {
       Function function;
     };
     Semaphore::Permit permit = co_await slots_->acquire();
+    last_start_time_ = loop_.get_time();
     co_return co_await run_offloaded(loop_, WorkKind::kBlockingIo,
                                      Work{slots_, std::move(permit), std::move(function)});
+  }
+
+  // Whether every slot has been occupied by the same function for at least `duration`.
+  bool is_stalled(Duration duration) const {
+    return slots_->get_used_count() == slots_->get_capacity() &&
+           loop_.get_time() - last_start_time_ >= duration;
   }
 
  private:
   EventLoop& loop_;
   std::shared_ptr<Semaphore> slots_;
+  TimePoint last_start_time_;
 };
 
 }  // namespace larkspur::storage

@@ -68,11 +68,14 @@ Task<Result<T>> SegmentStore::read_record(ChunkAddress address, Method read) {
   Result<T> result = co_await readers_.run(
       [store = store_, address, read] { return store->read_record(address, read); });
   if (result || result.error().code != ErrorCode::kCorruptData) co_return result;
-  result = co_await run_with_timeout(loop_, kDiscardTimeout,
-                                     writer_.run([store = store_, address, read] {
-                                       return store->read_or_discard(address, read);
-                                     }));
-  if (result || result.error().code != ErrorCode::kTimeout) co_return result;
+  // A timeout for each corrupt chunk would delay the repair of the intact ones from this node.
+  if (!writer_.is_stalled(kDiscardTimeout)) {
+    result = co_await run_with_timeout(loop_, kDiscardTimeout,
+                                       writer_.run([store = store_, address, read] {
+                                         return store->read_or_discard(address, read);
+                                       }));
+    if (result || result.error().code != ErrorCode::kTimeout) co_return result;
+  }
   co_return make_error(ErrorCode::kIoError, "chunk {} is unreadable, and the disk does not write",
                        address.to_hex());
 }

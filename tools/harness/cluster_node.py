@@ -108,6 +108,17 @@ def corrupt_chunks(node: ClusterNode, size: int) -> None:
                     file.write(bytes(BLOCK_SIZE))
 
 
+def count_corrupt_chunks(node: ClusterNode, size: int) -> int:
+    """Counts the records that `corrupt_chunks` has changed and the node has not discarded."""
+    count = 0
+    for path in node.data_directory.glob("chunks/*.segment"):
+        with path.open("rb") as file:
+            while header := file.read(BLOCK_SIZE):
+                if header.startswith(b"LKCH") and int.from_bytes(header[24:28]) == size:
+                    count += file.read(BLOCK_SIZE) == bytes(BLOCK_SIZE)
+    return count
+
+
 def get_read_bytes(node: ClusterNode) -> int:
     return int(Path(f"/proc/{node.pid}/io").read_text().split()[1])
 

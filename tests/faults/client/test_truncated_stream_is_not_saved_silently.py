@@ -25,12 +25,10 @@ def test_truncated_stream_is_not_saved_silently(stack, directory):
         return
     client.run_command("get", json.loads(process.stdout)["link"], directory / "copy")
     size = (directory / "copy").stat().st_size
-    has_warning = "warning" in process.stderr.lower()
     print(client.run_command("ls"))
     assert_no_bug(
-        size != 6 * MIB and not has_warning,
-        f"producer status {producer.returncode}, put status 0, warning: {has_warning}; "
-        f"{size} of {6 * MIB} bytes are saved",
+        size != 6 * MIB,
+        f"producer status {producer.returncode}, put status 0; {size} of {6 * MIB} bytes are saved",
     )
 
 

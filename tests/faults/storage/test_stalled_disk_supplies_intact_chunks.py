@@ -10,8 +10,8 @@ import time
 import pytest
 
 from harness.cluster import Cluster
-from harness.cluster_node import corrupt_chunks
-from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
+from harness.cluster_node import corrupt_chunks, count_corrupt_chunks
+from harness.fault_test import IS_CONTROL, assert_no_bug, log_message, require_condition
 from harness.faulty_disk import list_blocked_files, mount_small_disk
 from harness.footage import MIB
 from harness.store_faults import erase_stores, try_list_chunks
@@ -49,7 +49,11 @@ def test_stalled_disk_supplies_intact_chunks(directory, stack):
     time.sleep(25)
     corrupt_chunks(node, MIB)
     if not IS_CONTROL:
+        corrupt_count = count_corrupt_chunks(node, MIB)
         freeze_outside_index(mount_point, node)
+        require_condition(
+            count_corrupt_chunks(node, MIB) == corrupt_count >= 40, "the corrupt chunks remain"
+        )
     erase_stores(other_nodes)
     for other_node in other_nodes:
         other_node.start_process()
@@ -59,8 +63,9 @@ def test_stalled_disk_supplies_intact_chunks(directory, stack):
     while any(missing_counts) and time.monotonic() - start_time < REPAIR_TIMEOUT_S:
         time.sleep(5)
         missing_counts = [len(intact_addresses - try_list_chunks(other)) for other in other_nodes]
+    log_message(f"the repair has run for {time.monotonic() - start_time:.0f} s")
     assert_no_bug(
         any(missing_counts),
         f"after {time.monotonic() - start_time:.0f} s, the other nodes lack {missing_counts} "
-        f"of {len(intact_addresses)} intact chunks",
+        f"of {len(intact_addresses)} intact chunks; blocked: {list_blocked_files(node.pid)}",
     )
