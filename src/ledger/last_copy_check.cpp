@@ -45,17 +45,16 @@ AddressRange get_possible_range(const NodeSnapshot& others, const NodeId& id, in
   return AddressRange::from_prefix(id.get_prefix(), depth);
 }
 
-// Fails if the node may have chunks whose payments a restore has lost.
-Result<> check_payments_known(sql::Connection& connection, const NodeId& id,
-                              int64_t receipt_count) {
-  ASSIGN_OR_RETURN(const int64_t recovery_unix_time_s,
-                   accounting::find_incomplete_recovery(connection, receipt_count));
-  if (recovery_unix_time_s == 0) return {};
+// Fails if the node may have chunks whose payments a restore has lost. The scans of other nodes
+// exclude nothing, since they do not find the very chunks that only this node has.
+Result<> check_payments_known(sql::Connection& connection, const NodeId& id) {
+  ASSIGN_OR_RETURN(const int64_t backup_unix_time_s, accounting::get_backup_time(connection));
+  if (backup_unix_time_s == 0) return {};
   ASSIGN_OR_RETURN(const auto unscanned_ids, accounting::list_unscanned_nodes(connection));
   if (!unscanned_ids.contains(id)) return {};
-  return make_error(ErrorCode::kUnderReplicated,
-                    "it has been absent since the restore, like many others, and may have the only "
-                    "copy of a chunk that the ledger does not know");
+  return make_error(ErrorCode::kUnavailable,
+                    "it was absent in the last scan after a restore, and may have the only copy of "
+                    "a chunk that the ledger does not know");
 }
 
 // Fails unless `others` have each chunk of `range` that may have been sent.
@@ -97,10 +96,12 @@ Task<Result<int64_t>> LastCopyCheck::check_node(NodeId id) {
   const Result<> result = *check_->result;
   check_.reset();
   if (result) co_return revocation_count;
+  const bool awaits_repair = result.error().code == ErrorCode::kUnderReplicated;
   co_return make_error(ErrorCode::kPermissionDenied,
                        "node {} was not revoked, because nobody reads from a revoked node: {}; "
-                       "repeat this once repair has made other copies, or use --force",
-                       id.to_hex(), result.error().message);
+                       "repeat this once {}, or use --force",
+                       id.to_hex(), result.error().message,
+                       awaits_repair ? "repair has made other copies" : "the node runs");
 }
 
 Task<Result<>> LastCopyCheck::run_check(NodeId id) {
@@ -130,8 +131,7 @@ Task<Result<>> LastCopyCheck::run_check(NodeId id) {
                            missing->to_hex());
     }
   }
-  CO_RETURN_IF_ERROR(co_await context_.read_database(check_payments_known, id,
-                                                     context_.get_parameters().get_majority()));
+  CO_RETURN_IF_ERROR(co_await context_.read_database(check_payments_known, id));
   co_return co_await check_paid_chunks(
       context_, others, get_possible_range(*others, id, context_.get_parameters().section_depth));
 }

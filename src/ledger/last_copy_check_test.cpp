@@ -119,6 +119,23 @@ TEST_F(NetworkTest, RevokedNodeCountsAsUnscannedBesideAbsentOnes) {
   EXPECT_TRUE(is_covered());
 }
 
+TEST_F(NetworkTest, UnscannedNodeIsNotRevokedAfterRestore) {
+  start_nodes(5);
+  get_status();
+  hosts[4].kill_node();
+  ledger.reset();
+  change_database(accounting::mark_restored);
+  start_ledger();
+  world.run_for(5min);
+  EXPECT_THAT(revoke_node(hosts[4].identity.id), fails_with(ErrorCode::kPermissionDenied));
+
+  hosts[4].start_node();
+  world.run_for(15min);
+  hosts[4].kill_node();
+  world.run_for(15min);
+  EXPECT_THAT(revoke_node(hosts[4].identity.id), succeeds());
+}
+
 TEST_F(NetworkTest, NoHolderIsRevokedWhileAllNodesAreDown) {
   start_nodes(3);
   upload_file("clip", 1);

@@ -64,7 +64,9 @@ TEST_F(NetworkTest, RestoreRecoversPaymentsAndRevocations) {
   EXPECT_EQ(recovery.recovered_payment_count(), 600);
   EXPECT_EQ(get_balance(user.account_key.public_key), balance);
   EXPECT_EQ(call(administrator, wire::RecoverPaymentsRequest()).value().recovered_amount(), 0);
-  EXPECT_EQ(revoke_node(nodes[0].id).value().sequence(), 2);
+  // No scan has reached this node.
+  EXPECT_THAT(revoke_node(nodes[0].id), fails_with(ErrorCode::kPermissionDenied));
+  EXPECT_EQ(revoke_node(hosts[7].identity.id).value().sequence(), 2);
 
   const auto& [address, replica] = *hosts.front().host.disk.content.replicas.begin();
   wire::PayRequest request = make_batch(0);

@@ -19,4 +19,6 @@ The check for last copies also approved such a node, since it knew no payment fo
 **Second fix.** Another tester revoked a holder before the restore. The scan's own count had the same mistake, so it counted as complete. Nodes that were revoked since the backup now count as missing there, while any other is.
 Such a restore can need `--ignore-absent-nodes` where it did not. Tests: `test_revocation_before_restore_gives_no_older_project`, `NetworkTest.RevokedNodeCountsAsUnscannedBesideAbsentOnes`.
 
-**Open.** With fewer than three absent nodes, or at most a tenth, the check for last copies still approves an unscanned one. No fix was tried; `test_revocation_after_restore_keeps_two_holders.py` is expected to fail.
+**Third fix.** With fewer than three absent nodes, or at most a tenth, the check for last copies still approved an unscanned one, as a further tester (a model) showed. It had borrowed the guard's threshold, which assumes that
+a chunk keeps three holders. The check exists for the chunks that do not. It now refuses every node that does not list its chunks, and that the last scan after a restore has missed.
+So a node that was lost before a restore, or one that counts as a restore, needs `--force`. Tests: `test_revocation_after_restore_keeps_two_holders.py`, `NetworkTest.UnscannedNodeIsNotRevokedAfterRestore`.

@@ -19,7 +19,6 @@ ERASED_INDEX = 2
 HOLDER_INDEXES = (3, 4)
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_revocation_after_restore_keeps_two_holders(stack, directory):
     network = start_network(stack, directory, 5, standby_count=0)
