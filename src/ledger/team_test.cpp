@@ -1,3 +1,4 @@
+#include "ledger/accounting/node_scan.hpp"
 #include "ledger/accounting/teams.hpp"
 #include "ledger/ledger_fixture.hpp"
 #include "rpc/catalog_rpc.hpp"
@@ -85,6 +86,32 @@ TEST_F(TeamServiceTest, BatchIsSplitByLabelAndLimitedByBudget) {
   for (const auto& item : statement.items())
     amounts[item.label() + item.reference()] = item.amount();
   EXPECT_EQ(amounts, (decltype(amounts){{"", -600}, {"funding", 10'000}, {"label", -300}}));
+}
+
+TEST_F(TeamServiceTest, SpendingOffsetLastsUntilNextRestore) {
+  const AccountId account{team_key.public_key};
+  const auto recover_spending = [&] {
+    int64_t spent_amount = 0;
+    change_database([&](sql::Connection& connection) -> Result<> {
+      RETURN_IF_ERROR(accounting::add_recovered_spending(connection, account, {300}));
+      ASSIGN_OR_RETURN(const auto spending,
+                       accounting::get_spending(connection, account, AccountId{writer}));
+      spent_amount = spending.amount();
+      return {};
+    });
+    return spent_amount;
+  };
+  // The state after the replay of a log in which two payments have expired.
+  change_database(&sql::Connection::execute,
+                  "UPDATE team_members SET spent_amount = 600 WHERE member = $1",
+                  sql::Row{AccountId{writer}.to_text()});
+  change_database(accounting::mark_restored);
+  change_database(accounting::offset_missing_spending);
+  change_database(accounting::mark_payments_recovered, 1, 1);
+  change_database(accounting::finish_restore, wire::FinishRestoreRequest(), 1);
+  EXPECT_EQ(recover_spending(), 600);
+  change_database(accounting::mark_restored);
+  EXPECT_EQ(recover_spending(), 900);
 }
 
 TEST_F(TeamServiceTest, OutdatedRosterChangesNothing) {

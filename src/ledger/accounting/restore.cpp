@@ -120,6 +120,7 @@ Result<> mark_restored(Connection& connection) {
         "UPDATE books SET backup_unix_time_s = COALESCE((SELECT unix_time_s FROM journal "
         "WHERE id = last_journal_id), 1)"));
     if (version > 2) RETURN_IF_ERROR(record_backup_values(connection));
+    if (version >= kLogFormatVersion) RETURN_IF_ERROR(clear_spending_offsets(connection));
   } else if (version > 2) {
     // Their earnings since then followed the payouts of that restore, but precede all later ones.
     RETURN_IF_ERROR(connection.execute(R"(
@@ -232,7 +233,6 @@ Result<wire::FinishRestoreResponse> finish_restore(Connection& connection,
   RETURN_IF_ERROR(
       connection.execute("UPDATE books SET restore_state = 'none', min_payout_number = 0"));
   RETURN_IF_ERROR(resume_invitations(connection));
-  RETURN_IF_ERROR(clear_spending_offsets(connection));
   RETURN_IF_ERROR(recompute_spent_earnings(connection));
   ASSIGN_OR_RETURN(const int64_t overdrawn_count, write_off_overdrafts(connection, unix_time_s));
   response.set_overdrawn_account_count(overdrawn_count);

@@ -161,8 +161,8 @@ Result<bool> rebuild_balances(Connection& connection) {
                        "UPDATE log_state SET has_diverged = 0 WHERE has_diverged = 1 RETURNING 1"));
   const bool is_incomplete = stored_count != logged_count || has_diverged != 0;
   if (is_incomplete) {
-    RETURN_IF_ERROR(offset_missing_spending(connection));
     RETURN_IF_ERROR(mark_restored(connection));
+    RETURN_IF_ERROR(offset_missing_spending(connection));
     RETURN_IF_ERROR(connection.execute(
         "UPDATE books SET backup_unix_time_s = $1 WHERE backup_unix_time_s > $1", {gap_time}));
     // A payment in the gap can have any time if the clock has been far behind.

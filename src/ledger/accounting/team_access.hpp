@@ -73,7 +73,8 @@ Result<> add_recovered_spending(Connection& connection, const AccountId& payer, 
 // After a gap in the log, the replayed counters include payments that the journal lacks. This
 // subtracts them from the recovered amount, even below 0, so that their recovery counts them once.
 Result<> offset_missing_spending(Connection& connection);
-// Ends that for the payments that no node has supplied.
+// Ends that for the payments that no node has supplied. An absent node can supply them until the
+// next restore, whose scan starts at a later time.
 Result<> clear_spending_offsets(Connection& connection);
 
 }  // namespace larkspur::accounting

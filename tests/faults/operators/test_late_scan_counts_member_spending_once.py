@@ -22,7 +22,6 @@ HOLDER_INDEXES = (2, 3, 4)
 DEPOSIT_COUNT = 40
 
 
-@pytest.mark.known_bug
 @pytest.mark.slow
 def test_late_scan_counts_member_spending_once(stack, directory):
     (clock_file := directory / "clock-offset").write_text("+0\n")

@@ -12,11 +12,30 @@ from unittest import mock
 
 from harness.administration import restore_in_place
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome, require_condition
+from harness.programs import wait_until
 from harness.team_network import TEAM, TEAM_NAME, Production
 
 BUDGET = 2000
 # Each new entry makes a replica remove a few expired ones.
 DEPOSIT_COUNT = 40
+CHUNK_COUNT = 20
+
+
+def run_failing_upload(network, writer, exit_path):
+    """Pays for chunks and stores them, but adds no record to the catalog."""
+    script = f'head -c {CHUNK_COUNT}M /dev/urandom; until [ -e "$0" ]; do sleep 0.1; done; exit 1'
+    source = ("--stdin-from-command", "--", "sh", "-c", script, exit_path)
+    process = writer.start_command("put", *TEAM, "--name", "take.mov", *source)
+
+    def are_chunks_stored():
+        paid = {row[0].hex() for row in network.query_database("SELECT address FROM payments")}
+        stored = set().union(*map(network.list_chunks, range(len(network.nodes))))
+        return len(paid) == CHUNK_COUNT and paid <= stored
+
+    # The payment of a chunk that reaches no node cannot be recovered.
+    wait_until(are_chunks_stored, 120, "the paid chunks are stored")
+    exit_path.touch()
+    process.communicate(timeout=120)
 
 
 def test_old_backup_keeps_spending_beside_transfer(stack, directory):
@@ -36,9 +55,7 @@ def test_old_backup_keeps_spending_beside_transfer(stack, directory):
         arguments = (production.owner.get_account(), 10 * BUDGET, "--reference", "refund", *TEAM)
         production.owner.run_command("wallet", "transfer", *arguments)
     backup = network.create_backup()
-    # This upload pays, but adds no record to the catalog.
-    command = ("sh", "-c", "head -c 20M /dev/urandom; sleep 8; exit 1")
-    writer.try_command("put", *TEAM, "--name", "take.mov", "--stdin-from-command", "--", *command)
+    run_failing_upload(network, writer, directory / "exit")
 
     network.stop_ledgers()
     network.stop_nodes()
