@@ -53,6 +53,10 @@ bool is_dated_within(const wire::DepositRequest& row, const HeldRow& held, int64
 
 bool may_be_same_transfer(const wire::DepositRequest& row, const HeldRow& held) {
   if (row.alternative_reference() == held.row_hash) return true;
+  if (const int64_t import_day = held.origin.import_unix_day(); import_day != 0) {
+    return row.unix_days().empty() ||
+           std::ranges::min(row.unix_days()) <= import_day + kMaxPendingDays;
+  }
   // Only a row that may have been pending is stored without its source.
   if (held.origin.source() == 0 && is_dated_within(row, held, 0, kMaxPendingDays)) return true;
   if (held.origin.is_return_of_credit()) return is_dated_within(row, held, -kMaxPayoutAgeDays, 0);
@@ -71,10 +75,11 @@ bool is_nearest_row(const wire::DepositRequest& row, const HeldRow& held,
          !is_dated_within(row, held, -distance_days, distance_days))
     ++distance_days;
   // Of two rows of that very day, either may be the returned one.
-  return distance_days == 0 || std::ranges::none_of(rows, [&](const wire::DepositRequest& other) {
-           return other.return_reason().empty() && may_be_same_transfer(other, held) &&
-                  is_dated_within(other, held, -distance_days, distance_days);
-         });
+  if (distance_days == 0 && !held.origin.unix_days().empty()) return true;
+  return std::ranges::none_of(rows, [&](const wire::DepositRequest& other) {
+    return other.return_reason().empty() && may_be_same_transfer(other, held) &&
+           is_dated_within(other, held, -distance_days, distance_days);
+  });
 }
 
 // Returns why `row`, which has no payment code, may return a payout, or an empty string.
@@ -129,10 +134,28 @@ std::vector<HeldRow> find_unlisted_rows(std::vector<HeldRow> held_rows,
   return held_rows;
 }
 
+Result<> store_held_row(Connection& connection, const std::string& account,
+                        const wire::DepositRequest& row, int32_t unix_day) {
+  wire::RowOrigin origin = make_row_origin(row);
+  origin.set_is_return_of_credit(row.is_return_of_credit());
+  if (row.is_refused() && row.source() == 0 && row.unix_days().empty()) {
+    origin.set_import_unix_day(unix_day);
+    // Without a date, a later transfer can have the same hash.
+    RETURN_IF_ERROR(connection.execute(
+        "DELETE FROM held_rows WHERE account = $1 AND amount = $2 AND row_hash = $3",
+        {account, row.amount(), row.alternative_reference()}));
+  }
+  return connection.execute(
+      "INSERT INTO held_rows VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
+      {account, row.amount(), row.alternative_reference(), encode_hex(origin.SerializeAsString()),
+       row.returns_debit()});
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> assess_returns(Connection& connection, const std::string& account,
-                                                std::span<const wire::DepositRequest> rows) {
+                                                std::span<const wire::DepositRequest> rows,
+                                                int32_t unix_day) {
   ASSIGN_OR_RETURN(auto held_rows, list_held_rows(connection, account, rows.front().amount()));
   const std::vector<HeldRow> unlisted_rows = find_unlisted_rows(std::move(held_rows), rows);
   std::vector<std::string> reasons;
@@ -142,12 +165,7 @@ Result<std::vector<std::string>> assess_returns(Connection& connection, const st
       return held.covers_all_rows || may_be_same_transfer(row, held);
     };
     if (!reason.empty()) {
-      wire::RowOrigin origin = make_row_origin(row);
-      origin.set_is_return_of_credit(row.is_return_of_credit());
-      RETURN_IF_ERROR(connection.execute(
-          "INSERT INTO held_rows VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-          {account, row.amount(), row.alternative_reference(),
-           encode_hex(origin.SerializeAsString()), row.returns_debit()}));
+      RETURN_IF_ERROR(store_held_row(connection, account, row, unix_day));
     } else if (std::ranges::any_of(unlisted_rows, covers_row)) {
       reason = "another file has shown that it may be taken back, or return an outgoing transfer";
     } else if (!has_payment_code_prefix(row.account())) {

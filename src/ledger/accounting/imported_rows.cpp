@@ -187,16 +187,17 @@ Result<wire::ImportDepositsResponse> import_rows(Connection& connection,
       group.outcomes.push_back(&outcome);
     }
   }
+  const auto unix_day = static_cast<int32_t>(unix_time_s / (24h / 1s));
   for (auto& [key, group] : groups) {
     std::vector<wire::DepositRequest> all_rows = group.rows;
     std::ranges::copy(group.refused_rows, std::back_inserter(all_rows));
-    ASSIGN_OR_RETURN(const auto return_reasons, assess_returns(connection, key.first, all_rows));
+    ASSIGN_OR_RETURN(const auto return_reasons,
+                     assess_returns(connection, key.first, all_rows, unix_day));
     if (group.rows.empty()) continue;
     for (wire::DepositRequest& row : group.rows) row.set_account(key.first);
     ASSIGN_OR_RETURN(auto transfers,
                      list_known_transfers(connection, key.first, key.second, group.rows));
-    const std::vector<RowMatch> matches =
-        match_rows(group.rows, transfers, unix_time_s / (24h / 1s));
+    const std::vector<RowMatch> matches = match_rows(group.rows, transfers, unix_day);
     for (size_t index = 0; index < matches.size(); ++index) {
       ASSIGN_OR_RETURN(*group.outcomes[index],
                        convert_refusal(apply_match_unless_returned(

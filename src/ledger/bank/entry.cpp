@@ -134,7 +134,10 @@ std::vector<wire::DepositRequest> make_refused_returns(Entry entry, std::optiona
   if (entry.is_return_of_credit)
     amounts.insert(entry.other_amounts.begin(), entry.other_amounts.end());
   if (entry.dates.empty() && last_date) entry.dates = {*last_date};
-  const bool may_be_pending = !std::exchange(entry.defect, "").empty();
+  const bool is_unidentified = entry.dates.empty() && entry.id.empty();
+  // A request needs a reference. That of a row which may be pending is never compared.
+  if (is_unidentified) entry.id = "unidentified";
+  const bool may_be_pending = !std::exchange(entry.defect, "").empty() || is_unidentified;
   entry.is_reversal = false;
   std::vector<wire::DepositRequest> requests;
   for (const Decimal amount : amounts) {

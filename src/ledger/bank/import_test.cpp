@@ -340,6 +340,26 @@ TEST(CsvImportTest, IdOfAnotherAmountIsAmbiguousOnlyNearItsDate) {
             "NHNR");
 }
 
+TEST(StatementImportTest, UndatedPendingReturnHoldsCreditsUpTo31DaysAfterImport) {
+  TestLedger ledger;
+  const auto import_entries = [&](const std::vector<CamtEntry>& entries) {
+    const std::string text =
+        std::regex_replace(format_camt(entries), std::regex("<BookgDt><Dt></Dt></BookgDt>"), "");
+    return ledger.import_file(parse_statement_file(insert_code(text), kEuro).value());
+  };
+  EXPECT_EQ(import_entries({{.id = "", .status = "PDNG", .date = ""},
+                            {.id = "", .direction = "DBIT", .status = "PDNG", .date = ""}}),
+            "HH");
+  EXPECT_EQ(import_entries({{.id = "A1", .date = "2026-06-01"}}), "H");
+  // Another returned credit does not account for the pending one.
+  EXPECT_EQ(import_entries({{.id = "A2", .date = "2027-01-02"},
+                            {.id = "A3", .direction = "DBIT", .date = "2027-01-03"},
+                            {.id = "A4", .date = "2027-01-20"}}),
+            "HHH");
+  EXPECT_EQ(import_entries({{.id = "A5", .date = "2027-02-11"}}), "H");
+  EXPECT_EQ(import_entries({{.id = "A6", .date = "2027-02-12"}}), "N");
+}
+
 TEST(StatementImportTest, StatementThatAFileHasTwiceIsCreditedOnce) {
   for (const std::string id : {"", "//A1"}) {
     const std::string text = insert_code(format_mt940(":61:270104C5,NTRF@" + id, "5,"));

@@ -21,7 +21,6 @@ def format_pending_entry(entry):
     return re.sub(r"<(BookgDt|AcctSvcrRef)>.*?</\1>", "", entry).replace(">BOOK<", ">PDNG<")
 
 
-@pytest.mark.known_bug
 @pytest.mark.parametrize("marker", ["", "<RtrInf/>"], ids=["unmarked", "marked"])
 def test_undated_pending_credit_stays_held(stack, directory, marker):
     network = stack.enter_context(create_ledger_network(directory, currency="EUR"))
