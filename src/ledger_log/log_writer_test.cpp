@@ -337,6 +337,48 @@ TEST_F(LogWriterTest, RestartOfTheOnlyReplicaCountsAsForced) {
   EXPECT_TRUE(has_forced_entry());
 }
 
+TEST_F(LogWriterTest, MarkersOfTwoCopiesStartNoSecondHistory) {
+  commit_entry();
+  replicas[2].kill_replica();
+  get_outbox(other_host) = get_outbox(host);
+  cut_links(other_host, {0, 1, 2});
+  auto second = start_writer(other_host);
+  first = nullptr;
+  first = start_writer(host);
+  const Term term = commit_entry().term;
+  world.run_for(1s);
+  // The second process adopts the term of the snapshot. Each process reaches one other replica.
+  get_outbox(other_host) = get_outbox(host);
+  world.run_for(1min);
+  ASSERT_EQ(second->writer.get_status().term, term);
+  const auto connect_restarted_replica = [&](const sim::Host& writer_host) {
+    const std::set<std::pair<size_t, size_t>> pairs = {
+        std::minmax(host.index, replicas[0].host.index),
+        std::minmax(other_host.index, replicas[1].host.index),
+        std::minmax(writer_host.index, replicas[2].host.index)};
+    world.get_network().set_partition([pairs](const sim::Host& source, const sim::Host& target) {
+      return !pairs.contains(std::minmax(source.index, target.index));
+    });
+  };
+  const Index marker_index = get_outbox(host).find_last_entry(kMaxIndex)->index + 1;
+  connect_restarted_replica(host);
+  replicas[2].start_replica();
+  ASSERT_TRUE(world.run_until([&] { return get_outbox(host).get_entries().contains(marker_index); },
+                              1min, 1ms));
+  connect_restarted_replica(other_host);
+  world.run_for(1min);
+  for (sim::LogReplica& replica : replicas)
+    ASSERT_TRUE(replica.get_log().get_entries().contains(marker_index));
+
+  second = nullptr;
+  first = nullptr;
+  cut_links(host, {});
+  first = start_writer(host);
+  commit_entry();
+  EXPECT_FALSE(has_forced_entry());
+  expect_equal_logs();
+}
+
 TEST_F(LogWriterTest, UndecidableHistoriesCountAsForced) {
   commit_entry();
   world.run_for(1s);

@@ -172,13 +172,13 @@ Task<> TermReplicator::repair_replica(Replica replica, Index index) {
 Task<Result<>> TermReplicator::append_marker(PublicKey key) {
   const uint64_t incarnation = tracker_.get_incarnation(key);
   Control control = control_;
-  control.nonce = context_.random();
+  // A marker depends only on the incarnation and on the preceding entry. Two copies of the database
+  // in one term then write the same one, and a restart alone starts no second history.
+  control.nonce = incarnation;
   control.is_forced = false;
-  const auto append = [control, codec = context_.codec, unix_time_s = context_.get_unix_seconds()](
-                          LogTable& table) -> Result<LogEntry> {
+  const auto append = [control, codec = context_.codec](LogTable& table) -> Result<LogEntry> {
     ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
-    LogEntry entry =
-        codec.seal_control(last, last.term, std::max(unix_time_s, last.unix_time_s), control);
+    LogEntry entry = codec.seal_control(last, last.term, last.unix_time_s, control);
     RETURN_IF_ERROR(table.append_entry(entry));
     return entry;
   };

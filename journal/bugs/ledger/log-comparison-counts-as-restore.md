@@ -13,5 +13,4 @@ and the replica seemed to have the history of another one.
 
 **A later failure.** The campaign after this fix had one failure in 8,789 seeds. Its log was deleted before it was read. A second run found it: [seed 8053](refilled-replicas-outvote-confirmed-history.md).
 
-**Open.** After [a change of the comparison](slow-comparison-delays-recovery.md) had shifted all traces, seed 4730 counts as a restore where the model allows none. All balances were right up to that step. A database had gone back under a running process, and had written a second history in its term. One of the three voters had restarted, so the election could not decide, which [counts as a restore](../../../docs/design/ledger-log.md#terms).
-The model's bound lacks that case, and was left unchanged: `test_accounts_model_has_no_needless_restore` is expected to fail.
+**Another one.** Seed 4730 had [a different cause](markers-start-second-history.md).
