@@ -143,7 +143,13 @@ Result<RowChanges> take_captured_changes(Connection& connection, const Schema& s
                   "RETURNING table_name, content, sign",
                   connection.get_transaction_id_expression()),
       {}, [&](const Row& row) {
-        for (const auto content : std::views::split(row[1].get_text(), ';'))
+        // A copy can have rows of both SQLite and PostgreSQL, whose hexadecimal digits differ in
+        // case.
+        std::string contents = row[1].get_text();
+        for (char& digit : contents) {
+          if (digit >= 'A' && digit <= 'F') digit += 'a' - 'A';
+        }
+        for (const auto content : std::views::split(contents, ';'))
           signs[{row[0].get_text(), {content.begin(), content.end()}}] += row[2].get_integer();
         return Result<>();
       }));
