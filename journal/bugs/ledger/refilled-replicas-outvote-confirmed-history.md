@@ -14,6 +14,7 @@ The election saw two histories with two holders each, could exclude neither, and
 **What no election can decide.** A tester (a model) read the mirror case: three replicas confirm a history, two of them are erased and refilled with it, and the other two have an unconfirmed one. The majority of holders was right there, and the new rule is wrong.
 But all disks are then as if those two and an erased one had confirmed the second history. So the term counts as a restore, and `FiveReplicasTest.RefilledReplicasKeepHistoryThatTheyConfirmed` is expected to fail.
 The new rule needs the fewest lost copies to explain its choice: one there, against two.
+Comparing the admitted holders first would pass both tests, but only moves the loss: the same five disks result if the two restarted replicas and an erased one have confirmed the other history, and the running replica has missed it.
 
 **Cost.** That case.
 

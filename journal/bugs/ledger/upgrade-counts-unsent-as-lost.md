@@ -22,3 +22,6 @@ marking all its payments would put billions of rows into one entry of the log.
 
 **Failed attempt.** A client of 0.2.0 sends a tag with each payment, so the conversion was changed to mark only payments without one. With the real programs, all 7 lost chunks were still undetermined:
 that ledger stores a tag only for the rare other variants. Nothing else in its rows dates the first conversion. Both cases are expected failures: `test_upgrade_keeps_losses_of_release_0_2`, and `test_upgrade_counts_no_unsent_chunk_as_lost[by_0_2_and_0_3]`.
+
+**Why the database cannot decide.** One upload each under 0.1.0 and 0.2.0, both then served by 0.2.0, left dumps with the same kinds of rows: 0.2.0 creates a database by the same migrations that convert one. So an unsent chunk of 0.1.0
+and a confirmed, lost chunk of 0.2.0 look alike, and any rule misreports one of them. A `network.json` of format 2 that was never published does show that 0.2.0 created the network. That is not used, since the first `publish` removes the evidence.
