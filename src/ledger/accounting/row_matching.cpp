@@ -26,6 +26,13 @@ uint64_t hash_reference(std::string_view reference) {
 
 bool is_dated(const RowOrigin& origin) { return !origin.unix_days().empty(); }
 
+// Returns whether the dates are those of one booking, and no alternative readings of one cell.
+bool has_certain_date(const RowOrigin& origin) {
+  if (!is_dated(origin)) return false;
+  const auto [first_day, last_day] = std::ranges::minmax(origin.unix_days());
+  return int64_t{last_day} - first_day <= kMaxBookingDelayDays;
+}
+
 // A row without a date can be of any day.
 bool are_dates_within(const RowOrigin& left, const RowOrigin& right, int64_t day_count) {
   return !is_dated(left) || !is_dated(right) ||
@@ -79,8 +86,7 @@ bool may_be_same_row(const RowOrigin& row, const wire::DepositRequest& request,
 // For a row with a reference of `transfer`. A standing order can have one reference for ever, so
 // the dates must agree too.
 bool confirms_reference(const RowOrigin& row, const KnownTransfer& transfer) {
-  if (transfer.row_hashes.empty()) return true;
-  if (row.may_repeat_reference()) return false;
+  if (!is_dated(row) || (row.may_repeat_reference() && !transfer.row_hashes.empty())) return false;
   if (std::ranges::none_of(transfer.origins, is_dated)) {
     return std::ranges::all_of(row.unix_days(), [&](int64_t day) {
       return day <= transfer.entry_unix_day + kMaxTimeZoneOffsetDays;
@@ -89,9 +95,9 @@ bool confirms_reference(const RowOrigin& row, const KnownTransfer& transfer) {
   return std::ranges::any_of(transfer.origins, [&](const RowOrigin& earlier) {
     // 01/02 and 02/01 may mean the same two days, but one source means different ones.
     if (earlier.source() == row.source() && earlier.unix_days_size() == row.unix_days_size()) {
-      return is_dated(row) && earlier.unix_days(0) == row.unix_days(0);
+      return earlier.unix_days(0) == row.unix_days(0);
     }
-    return is_dated(earlier) && are_dates_within(row, earlier, 0);
+    return has_certain_date(row) && has_certain_date(earlier) && are_dates_within(row, earlier, 0);
   });
 }
 

@@ -18,7 +18,8 @@ void classify_values(ColumnStatistics& column, const Currency& currency) {
     NamedAccounts accounts;
     find_accounts(value, accounts);
     if (!accounts.empty()) column.account_count += count;
-    if (is_date(value) && !may_be_sort_code(value)) column.date_count += count;
+    if (is_date(value))
+      (may_be_sort_code(value) ? column.ambiguous_date_count : column.date_count) += count;
     auto money = parse_money(value);
     if (money && money->decimal_place_count > 0) {
       column.decimal_separators.insert(money->decimal_separator);

@@ -11,6 +11,7 @@ struct ColumnStatistics {
   size_t row_count = 0;
   size_t filled_count = 0;
   size_t date_count = 0;
+  size_t ambiguous_date_count = 0;  // Such as "20-11-27", which can be a British sort code.
   size_t money_count = 0;
   size_t ambiguous_money_count = 0;  // Such as "1.500".
   size_t own_currency_count = 0;     // The network's currency, alone or with an amount.
@@ -18,6 +19,7 @@ struct ColumnStatistics {
   std::set<std::string> decimal_separators;  // Those that unambiguous amounts show.
 
   bool holds_dates() const { return 2 * date_count > filled_count; }
+  bool may_hold_dates() const { return 2 * (date_count + ambiguous_date_count) > filled_count; }
   bool holds_money() const { return 2 * money_count > filled_count; }
 };
 

@@ -319,6 +319,28 @@ TEST(CsvExportTest, OnlyTheDateColumnDatesARow) {
   EXPECT_THAT(get_days(",1/8/2027,,@,5.00\n,1/13/2027,,@,5.00\n"), ElementsAre(kExpectedDay));
 }
 
+TEST(CsvExportTest, DateInFormOfSortCodeNeedsNameOrOption) {
+  EXPECT_THAT(read_rows("Date,text,amount\n15-01-27,@,5.00\n"),
+              ElementsAre(HasSubstr("2 2027-01-15-")));
+  const std::string text = "Booked,id,text,amount\n15-01-27,A1,@,5.00\n";
+  EXPECT_THAT(read_rows(text), ElementsAre(HasSubstr("has dates or sort codes")));
+  EXPECT_THAT(read_rows(text, {.date_column = "Booked"}), ElementsAre("2 A1 500"));
+  EXPECT_THAT(read_rows(text, {.ignored_columns = {"Booked"}}), ElementsAre("2 A1 500"));
+}
+
+TEST(CsvExportTest, StatedDateOrderAppliesToEachSeparator) {
+  for (const auto& [date, order] : {std::pair("27/01/05", "year-first"),
+                                    {"27.01.05", "year-first"},
+                                    {"27-Jan-05", "year-first"},
+                                    {"01.05.27", "month-first"}}) {
+    const std::string text = insert_code(fmt::format("Date,text,amount\n{},@,5.00\n", date));
+    std::vector<CsvProfile> profiles;
+    ASSERT_TRUE(confirm_profile(profiles, text, {.date_order = order}));
+    EXPECT_EQ(read_csv(profiles, text).value().rows.at(0).booking_date, make_date(2027, 1, 5))
+        << date;
+  }
+}
+
 TEST(CsvExportTest, AccountsForEveryRow) {
   std::vector<CsvProfile> profiles;
   const std::string sample = "date,id,text,amount\n2027-01-02,A1,rent,-5.00\n";

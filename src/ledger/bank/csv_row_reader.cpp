@@ -8,14 +8,20 @@
 namespace larkspur::bank {
 namespace {
 
+std::optional<Date> parse_cell_date(std::string_view cell, DateOrder order,
+                                    const CsvProfile& profile) {
+  return parse_date(cell, order, parse_date_order(profile.date_order) == order);
+}
+
 // Returns the orders that make the most cells of column `index` a date.
-std::vector<DateOrder> find_date_orders(const CsvTable& table, size_t index) {
+std::vector<DateOrder> find_date_orders(const CsvTable& table, const CsvProfile& profile,
+                                        size_t index) {
   std::set<std::string> cells;
   for (const CsvRow& row : table.rows) cells.insert(row.get_cell(index));
   std::map<ptrdiff_t, std::vector<DateOrder>> orders;  // By the number of dates.
   for (const DateOrder order : kDateOrders) {
     const auto is_valid = [&](const std::string& cell) {
-      return parse_date(cell, order).has_value();
+      return parse_cell_date(cell, order, profile).has_value();
     };
     orders[std::ranges::count_if(cells, is_valid)].push_back(order);
   }
@@ -37,7 +43,7 @@ std::optional<size_t> find_booking_index(const CsvTable& table, const CsvProfile
 // custom of the currency's country.
 DateOrder choose_date_order(const CsvTable& table, const CsvProfile& profile, size_t index,
                             const Currency& currency) {
-  const std::vector<DateOrder> orders = find_date_orders(table, index);
+  const std::vector<DateOrder> orders = find_date_orders(table, profile, index);
   const DateOrder stated =
       parse_date_order(profile.date_order)
           .value_or(currency.code == "USD" ? DateOrder::kMonthFirst : DateOrder::kDayFirst);
@@ -94,10 +100,10 @@ CsvRowReader::CsvRowReader(const CsvTable& table, const CsvProfile& profile,
                                           fmt::join(profile.date_indexes, " "))})
                   .to_hex()) {
   if (!profile.date_indexes.empty())
-    date_orders_ = find_date_orders(table, profile.date_indexes[0]);
+    date_orders_ = find_date_orders(table, profile, profile.date_indexes[0]);
   if (booking_index_) booking_order_ = choose_date_order(table, profile, *booking_index_, currency);
   if (booking_index_ && profile.date_order.empty())
-    undecided_orders_ = find_date_orders(table, *booking_index_);
+    undecided_orders_ = find_date_orders(table, profile, *booking_index_);
 }
 
 bool CsvRowReader::is_transfer(const CsvRow& row) const {
@@ -121,7 +127,7 @@ std::optional<Money> CsvRowReader::read_amount(const CsvRow& row) const {
 std::vector<Date> CsvRowReader::read_dates(const CsvRow& row) const {
   std::vector<Date> dates;
   for (const DateOrder order : date_orders_) {
-    const auto date = parse_date(row.get_cell(profile_.date_indexes[0]), order);
+    const auto date = parse_cell_date(row.get_cell(profile_.date_indexes[0]), order, profile_);
     if (date) dates.push_back(*date);
   }
   return dates;
@@ -160,7 +166,7 @@ Entry CsvRowReader::read_entry(const CsvRow& row) const {
               // The key of a reference omits spaces, so different cells can join to one key.
               .may_repeat_id = profile_.reference_indexes.size() > 1};
   if (booking_index_)
-    entry.booking_date = parse_date(row.get_cell(*booking_index_), booking_order_);
+    entry.booking_date = parse_cell_date(row.get_cell(*booking_index_), booking_order_, profile_);
   for (const DateOrder order : undecided_orders_) {
     entry.latest_booking_date =
         std::max(entry.latest_booking_date, parse_date(row.get_cell(*booking_index_), order));

@@ -31,7 +31,7 @@ std::regex make_date_pattern(const std::string& date) {
   return std::regex(date + R"((?:z|[-+t, ]+\d\d?[:.]\d\d.*)?)");
 }
 
-std::optional<Date> parse_numeric_date(const std::string& text, DateOrder order) {
+std::optional<Date> parse_numeric_date(const std::string& text, DateOrder order, bool is_stated) {
   static const std::regex kPattern =
       make_date_pattern(R"((\d\d?)([-./]) ?(\d\d?)\2 ?(\d{4}|\d\d)\.?)");
   std::smatch match;
@@ -39,9 +39,10 @@ std::optional<Date> parse_numeric_date(const std::string& text, DateOrder order)
   const int first = std::stoi(match[1]);
   const int second = std::stoi(match[3]);
   const int third = std::stoi(match[4]);
-  if (order == DateOrder::kDayFirst || match[2] == ".") return make_date(third, second, first);
+  if (order == DateOrder::kDayFirst || (match[2] == "." && !is_stated))
+    return make_date(third, second, first);
   if (order == DateOrder::kMonthFirst) return make_date(third, first, second);
-  return match[2] == "-" ? make_date(first, second, third) : std::nullopt;
+  return match[2] == "-" || is_stated ? make_date(first, second, third) : std::nullopt;
 }
 
 }  // namespace
@@ -53,7 +54,7 @@ std::optional<Date> make_date(int year, int month, int day) {
   return date.ok() ? std::optional<Date>(date) : std::nullopt;
 }
 
-std::optional<Date> parse_date(std::string_view text, DateOrder order) {
+std::optional<Date> parse_date(std::string_view text, DateOrder order, bool is_stated) {
   static const std::regex kYearFirst =
       make_date_pattern(R"((\d{4})[-./:] ?(\d\d?)[-./:] ?(\d\d?)\.?)");
   static const std::regex kCompact = make_date_pattern(R"((\d{4})(\d\d)(\d\d))");
@@ -67,12 +68,14 @@ std::optional<Date> parse_date(std::string_view text, DateOrder order) {
     return make_date(std::stoi(match[1]), std::stoi(match[2]), std::stoi(match[3]));
   }
   if (std::regex_match(clean, match, kDayAndName)) {
+    if (is_stated && order == DateOrder::kYearFirst && match.length(3) == 2)
+      return make_date(std::stoi(match[1]), find_name(kMonths, match.str(2)), std::stoi(match[3]));
     return make_date(std::stoi(match[3]), find_name(kMonths, match.str(2)), std::stoi(match[1]));
   }
   if (std::regex_match(clean, match, kNameAndDay)) {
     return make_date(std::stoi(match[3]), find_name(kMonths, match.str(1)), std::stoi(match[2]));
   }
-  return parse_numeric_date(clean, order);
+  return parse_numeric_date(clean, order, is_stated);
 }
 
 std::optional<DateOrder> parse_date_order(std::string_view name) {

@@ -23,8 +23,11 @@ std::optional<DateOrder> parse_date_order(std::string_view name);
 std::optional<Date> make_date(int year, int month, int day);
 
 // Parses "2027-01-08", "20270108", "8.1.27", "01/08/2027", "8 Jan 2027" or "Jan 8, 2027", and
-// ignores a time after it. `order` applies only where `text` does not show its own.
-std::optional<Date> parse_date(std::string_view text, DateOrder order = DateOrder::kDayFirst);
+// ignores a time after it. `order` applies only where `text` does not show its own. Unless it
+// `is_stated` by a profile, it also yields to custom: periods mean day-first, and only hyphens
+// allow year-first.
+std::optional<Date> parse_date(std::string_view text, DateOrder order = DateOrder::kDayFirst,
+                               bool is_stated = false);
 
 // Returns whether `text` is a date in any order.
 bool is_date(std::string_view text);

@@ -329,7 +329,10 @@ std::string import_csv_rows(const std::vector<std::string>& rows) {
 }
 
 TEST(CsvImportTest, OnlyUniqueIdAndSameDateIdentifyAChangedRow) {
-  EXPECT_EQ(import_csv_rows({"2027-01-04,A1,@,5.00", "1/4/2027,A1,Film @,5"}), "NR");
+  EXPECT_EQ(import_csv_rows({"2027-01-04,A1,@,5.00", "1/4/2027,A1,Film @,5"}), "NH");
+  EXPECT_EQ(import_csv_rows({"2027-01-14,A1,@,5.00", "1/14/2027,A1,Film @,5"}), "NR");
+  // The profile has no date column, since the format is unknown.
+  EXPECT_EQ(import_csv_rows({"4 janv.,A1,@,5.00\n", "4 mars,A1,@,5.00\n"}), "NH");
   EXPECT_EQ(import_csv_rows({"2027-01-04,1,@,5.00", "2027-01-04,1,Film @,5.00"}), "NH");
   EXPECT_EQ(import_csv_rows({"02/01/2027,A1,@,5.00", "01/02/2027,A1,@,5.00"}), "NH");
 }
@@ -358,6 +361,40 @@ TEST(StatementImportTest, UndatedPendingReturnHoldsCreditsUpTo31DaysAfterImport)
             "HHH");
   EXPECT_EQ(import_entries({{.id = "A5", .date = "2027-02-11"}}), "H");
   EXPECT_EQ(import_entries({{.id = "A6", .date = "2027-02-12"}}), "N");
+}
+
+TEST(StatementImportTest, SharedEndToEndIdHidesNoReturn) {
+  const auto format_details = [](const std::string& text) {
+    return fmt::format(
+        "<TxDtls><Refs><EndToEndId>2027-01</EndToEndId></Refs><RmtInf><Ustrd>{}</Ustrd></RmtInf>"
+        "</TxDtls>",
+        text);
+  };
+  const auto is_row_held = [](const std::vector<CamtEntry>& entries, size_t number) {
+    const BankExport file = parse_statement_file(insert_code(format_camt(entries)), kEuro).value();
+    return !std::ranges::find(file.rows, number, &BankRow::number)
+                ->deposit->return_reason()
+                .empty();
+  };
+  const CamtEntry other_credit{.id = "A2",
+                               .date = "2027-01-05",
+                               .details = format_details(format_payment_code(AccountId{{{2}}}))};
+  for (const char* text : {"@", "Return"}) {
+    const CamtEntry debit{
+        .id = "A3", .direction = "DBIT", .date = "2027-01-06", .details = format_details(text)};
+    EXPECT_TRUE(is_row_held({{.details = format_details("@")}, other_credit, debit}, 1)) << text;
+  }
+  // Only the other payer's credit has the return's id.
+  EXPECT_TRUE(is_row_held(
+      {{},
+       other_credit,
+       {.id = "A3", .direction = "DBIT", .date = "2027-01-06", .details = format_details("@")}},
+      1));
+  // A refund bounces after the other payer's credit.
+  EXPECT_TRUE(is_row_held({{.direction = "DBIT", .details = format_details("@")},
+                           other_credit,
+                           {.id = "A3", .date = "2027-01-06"}},
+                          3));
 }
 
 TEST(StatementImportTest, StatementThatAFileHasTwiceIsCreditedOnce) {

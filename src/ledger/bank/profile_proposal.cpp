@@ -15,6 +15,9 @@ constexpr auto kAmountColumns =
 constexpr auto kReferenceColumns =
     std::to_array<std::string_view>({"transaction id", "bank reference", "transaction reference",
                                      "id", "reference", "referenz", "référence"});
+constexpr auto kDateColumnWords =
+    std::to_array<std::string_view>({"date", "day", "datum", "buchungstag", "fecha", "data"});
+constexpr auto kSortCodeColumnWords = std::to_array<std::string_view>({"sort", "sortcode"});
 constexpr auto kStatusColumnWords = std::to_array<std::string_view>({"status", "state", "pending"});
 constexpr auto kTypeColumnWords =
     std::to_array<std::string_view>({"type", "direction", "debit", "dr", "info"});
@@ -312,11 +315,22 @@ class ProfileBuilder {
     // A single reference column has an id, which may only look like a date.
     if (profile_.reference_indexes.size() > 1)
       std::ranges::copy(profile_.reference_indexes, std::back_inserter(indexes));
+    std::optional<size_t> ambiguous_index;
     for (const size_t index : indexes) {
-      if (!statistics_.columns[index].holds_dates()) continue;
-      profile_.date_indexes = {index};
-      return;
+      const ColumnStatistics& column = statistics_.columns[index];
+      if (!column.may_hold_dates()) continue;
+      if (column.holds_dates() || has_word(profile_.columns[index], kDateColumnWords)) {
+        profile_.date_indexes = {index};
+        return;
+      }
+      if (!ambiguous_index && !has_word(profile_.columns[index], kSortCodeColumnWords))
+        ambiguous_index = index;
     }
+    if (!ambiguous_index) return;
+    profile_.date_indexes = {*ambiguous_index};
+    open_questions_.push_back(
+        fmt::format("Column {} has dates or sort codes: pass --date-column or --ignore-column.",
+                    quote_column(*ambiguous_index)));
   }
 
   // A spreadsheet saves 50.00 as 50, so a whole number alone does not say what it counts.

@@ -27,10 +27,12 @@ struct EntryKeys {
     for (const auto& [digits, text] : entry.accounts) {
       accounts.push_back("account " + digits);
       texts.push_back("text " + text);
+      for (const std::string& id : ids) account_ids.push_back(accounts.back() + " " + id);
     }
   }
 
   Keys ids;
+  Keys account_ids;  // Each payer chooses its end-to-end ids, so two accounts can share one.
   Keys accounts;
   Keys texts;  // A payout names an account, and a deposit usually its payment code.
 };
@@ -40,7 +42,7 @@ class OpenTransfers {
  public:
   void add_transfer(Entry& entry, const EntryKeys& keys) {
     const Decimal amount = std::max(entry.amount, -entry.amount);
-    for (const Keys& list : {keys.ids, keys.accounts, keys.texts, Keys{""}}) {
+    for (const Keys& list : {keys.ids, keys.account_ids, keys.accounts, keys.texts, Keys{""}}) {
       for (const std::string& key : list) entries_.emplace(Key(key, amount), &entry);
     }
   }
@@ -97,11 +99,13 @@ class ReturnMatcher {
  public:
   void add_credit(Entry& credit) {
     const EntryKeys keys(credit);
-    std::vector<Entry*> debits = debits_.take_latest(keys.ids, {credit.amount});
+    std::vector<Entry*> debits =
+        debits_.take_latest(keys.accounts.empty() ? keys.ids : keys.account_ids, {credit.amount});
     if (debits.empty())
       debits =
           debits_.take_latest(credit.is_reversal ? keys.accounts : keys.texts, {credit.amount});
     // These may be deposits, so the debit can still bounce.
+    if (debits.empty()) debits = debits_.find_first(keys.ids, credit.amount, credit.amount);
     if (debits.empty()) debits = debits_.find_first(keys.accounts, credit.amount, credit.amount);
     if (debits.empty()) {
       debits = debits_.find_first(keys.texts, credit.amount - credit.amount / kMaxGainDivisor,
@@ -155,10 +159,28 @@ class ReturnMatcher {
     if (debit.accounts.size() > 1) return credits_.take_all(keys.accounts, 0, amount);
     std::vector<Decimal> amounts = debit.other_amounts;
     amounts.push_back(amount);
-    std::vector<Entry*> credits = credits_.take_latest(keys.ids, amounts);
-    if (credits.empty())
-      credits = credits_.take_all(keys.ids, amount / kMaxAmountFactor, amount * kMaxAmountFactor);
-    if (credits.empty()) credits = credits_.take_latest(keys.accounts, amounts);
+    const Decimal min_amount = amount / kMaxAmountFactor;
+    const Decimal max_amount = amount * kMaxAmountFactor;
+    std::vector<Entry*> credits = credits_.take_latest(keys.account_ids, amounts);
+    if (credits.empty()) credits = credits_.take_all(keys.account_ids, min_amount, max_amount);
+    if (!credits.empty()) return credits;
+    // An id alone does not tell several payers apart, and excludes no credit of the named account.
+    for (const Decimal candidate : amounts) {
+      std::ranges::copy(credits_.take_all(keys.ids, candidate, candidate),
+                        std::back_inserter(credits));
+    }
+    if (credits.empty()) credits = credits_.take_all(keys.ids, min_amount, max_amount);
+    if (credits.empty() || !debit.accounts.empty()) {
+      std::ranges::copy(take_credits_without_id(debit, keys, std::move(amounts)),
+                        std::back_inserter(credits));
+    }
+    return credits;
+  }
+
+  std::vector<Entry*> take_credits_without_id(const Entry& debit, const EntryKeys& keys,
+                                              std::vector<Decimal> amounts) {
+    const Decimal amount = -debit.amount;
+    std::vector<Entry*> credits = credits_.take_latest(keys.accounts, amounts);
     if (!credits.empty()) return credits;
     // An unmarked debit below a credit is a refund of a part.
     if (!debit.is_reversal)

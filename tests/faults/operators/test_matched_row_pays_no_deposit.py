@@ -4,6 +4,8 @@ The restored backup was made during an earlier restore, after a manual deposit. 
 deposit's row is not imported.
 """
 
+import datetime
+
 import pytest
 
 from harness.administration import restore_in_place
@@ -27,7 +29,8 @@ def test_matched_row_pays_no_deposit(stack, directory):
     network.run_command("reconcile", "--no-payouts")
 
     if not IS_CONTROL:
-        (export := directory / "export.csv").write_text(f"id,text,amount\nbank-1,{account},50.00\n")
+        export = directory / "export.csv"
+        export.write_text(f"date,id,text,amount\n{datetime.date.today()},bank-1,{account},50.00\n")
         save_profile(network, export)
         network.run_command("deposit", "--csv", export)
     restore_in_place(network, directory / "second-backup")
