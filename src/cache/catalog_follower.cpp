@@ -68,19 +68,23 @@ Link CatalogFollower::find_current_link(const Link& link) const {
   return upload ? Link::from_text(upload->link()).value_or(link) : link;
 }
 
-Link CatalogFollower::find_pinned_project(const PinRecord& pin) const {
-  if (pin.revision != 0) {
-    const auto upload =
-        get_catalog().get_index().find_continuation(pin.offline_link.to_text(), pin.revision);
-    if (upload) return Link::from_text(upload->link()).value_or(pin.offline_link);
-  }
+std::optional<Link> CatalogFollower::find_pinned_project(const PinRecord& pin) const {
+  const CatalogIndex& index = get_catalog().get_index();
+  const std::string link = pin.offline_link.to_text();
   const std::string name = fold_name(pin.name.substr(0, pin.name.find('/')));
-  for (const wire::CatalogEntry& upload :
-       get_catalog().get_index().list_continuations(pin.offline_link.to_text())) {
-    if (fold_name(upload.name()) == name)
-      return Link::from_text(upload.link()).value_or(pin.offline_link);
+  auto project = pin.revision == 0 ? std::nullopt : index.find_continuation(link, pin.revision);
+  for (const wire::CatalogEntry& upload : index.list_continuations(link)) {
+    if (!project && fold_name(upload.name()) == name) project = upload;
   }
-  return find_current_link(pin.offline_link);
+  if (!project && pin.revision == 0) {
+    // A pin of release 0.4.0 has no revision, and its project may have been renamed or forgotten.
+    const auto first = index.get_first_entries().find(link);
+    if (first == index.get_first_entries().end() || fold_name(first->second.name()) != name)
+      return find_current_link(pin.offline_link);
+    project = index.find_continuation(link, first->second.revision());
+  }
+  if (project) return Link::from_text(project->link()).value_or(pin.offline_link);
+  return index.find_link(link) ? std::nullopt : std::optional(pin.offline_link);
 }
 
 Task<CatalogFollower::Poll> CatalogFollower::run_poll() {

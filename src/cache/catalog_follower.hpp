@@ -31,8 +31,9 @@ class CatalogFollower {
   // Returns the link of the listed upload that has replaced `link`, or else `link`.
   Link find_current_link(const Link& link) const;
   // The same for the offline link of `pin`. If several uploads have had that, the pin's revision
-  // decides, or else its name.
-  Link find_pinned_project(const PinRecord& pin) const;
+  // decides, or else its name. Returns nullopt if the pin's project is forgotten, and that link
+  // leads to another upload.
+  std::optional<Link> find_pinned_project(const PinRecord& pin) const;
 
  private:
   struct Poll {

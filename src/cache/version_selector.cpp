@@ -68,7 +68,7 @@ Task<> VersionSelector::advance_pins() {
   while (true) {
     Duration delay = kAdvanceInterval;
     for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
-      const Link link = follower_.find_pinned_project(pin);
+      const Link link = follower_.find_pinned_project(pin).value_or(pin.offline_link);
       if (link == pin.offline_link) continue;
       // After a failure, the pin still has its earlier version.
       if (!co_await pinner_->advance_pin(pin, link)) delay = kRetryDelay;

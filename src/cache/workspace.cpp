@@ -197,7 +197,7 @@ Task<std::optional<LinkPath>> Workspace::find_pinned_name(std::string text) {
     if (!pin.is_complete || pin.account != get_account() || name.empty() ||
         !is_at_or_below(pin.name, name))
       continue;
-    const Link link = follower_->find_pinned_project(pin);
+    const Link link = follower_->find_pinned_project(pin).value_or(pin.offline_link);
     if (const auto location = LinkPath::from_text(link.to_text() + text.substr(name.size())))
       co_return *location;
   }
@@ -352,9 +352,15 @@ Task<Result<std::vector<PinRecord>>> Workspace::unpin_path(std::string text) {
 
 bool Workspace::is_pin_of_upload(const PinRecord& pin, const Link& link) const {
   if (!follower_) return pin.location.link == link;
-  if (follower_->find_pinned_project(pin) == follower_->find_current_link(link)) return true;
-  return pin.location.link == link &&
-         (is_link_pin(pin) || catalog_->get_index().list_continuations(link.to_text()).size() <= 1);
+  const Link current_link = follower_->find_current_link(link);
+  if (follower_->find_pinned_project(pin) == current_link) return true;
+  if (pin.location.link != link) return false;
+  if (is_link_pin(pin)) return true;
+  // The catalog may lack `offline_link`, or list no upload for it.
+  PinRecord initial_pin = pin;
+  initial_pin.offline_link = link;
+  return catalog_->get_index().list_continuations(link.to_text()).size() <= 1 &&
+         follower_->find_pinned_project(initial_pin) == current_link;
 }
 
 Task<Result<>> Workspace::release_pins(std::vector<PinRecord> pins) {
