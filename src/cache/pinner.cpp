@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cache/equal_files.hpp"
 #include "core/async.hpp"
 #include "core/file.hpp"
 #include "core/hash.hpp"
@@ -49,6 +50,11 @@ Task<Result<>> visit_pieces(ArchiveReader& reader, const Entry& file, const Slic
 // The chunk may extend beyond the slice.
 uint64_t get_min_chunk_size(const Slice& slice) { return uint64_t{slice.offset} + slice.length; }
 
+void add_chunk_slice(std::map<ChunkAddress, Slice>& slices, const Slice& slice) {
+  Slice& kept = slices.try_emplace(slice.chunk.address, slice).first->second;
+  if (get_min_chunk_size(slice) > get_min_chunk_size(kept)) kept = slice;
+}
+
 Task<> record_failure(Task<Result<>> task, Result<>& first_failure,
                       std::function<void()> on_success) {
   const Result<> result = co_await task;
@@ -79,12 +85,14 @@ Task<Result<>> Pinner::advance_pin(PinRecord pin, Link link) {
   const Link earlier_link = std::exchange(pin.offline_link, link);
   CO_ASSIGN_OR_RETURN(ChunkSlices directories,
                       co_await list_slices({.link = link}, Extent::kDirectories));
-  // A file that gets parity, or is saved again, keeps its pieces but has other index blocks.
+  // A file that gets parity, or is saved again, has other index blocks.
   Result<ChunkSlices> index_blocks =
       co_await list_slices({link, pin.location.path}, Extent::kIndexBlocks);
   if (index_blocks) directories.merge(*index_blocks);
   if (!index_blocks && index_blocks.error().code != ErrorCode::kNotFound)
     co_return std::unexpected(index_blocks.error());
+  CO_ASSIGN_OR_RETURN(ChunkSlices rewritten, co_await list_rewritten_slices(pin.location, link));
+  directories.merge(rewritten);
   CO_RETURN_IF_ERROR(
       co_await pin_chunks(get_directory_list_name(pin), directories, [](uint64_t) {}));
   co_return co_await disk_calls_.run_call(
@@ -113,10 +121,7 @@ Task<std::vector<PinRecord>> Pinner::list_complete_pins() {
 
 Task<Result<Pinner::ChunkSlices>> Pinner::list_slices(LinkPath location, Extent extent) {
   ChunkSlices slices;
-  const SliceObserver add_slice = [&](const Slice& slice) {
-    Slice& kept = slices.try_emplace(slice.chunk.address, slice).first->second;
-    if (get_min_chunk_size(slice) > get_min_chunk_size(kept)) kept = slice;
-  };
+  const SliceObserver add_slice = std::bind_front(add_chunk_slice, std::ref(slices));
   const SliceObserver add_piece = [&](const Slice& slice) {
     if (extent == Extent::kFiles) add_slice(slice);
   };
@@ -129,6 +134,21 @@ Task<Result<Pinner::ChunkSlices>> Pinner::list_slices(LinkPath location, Extent 
     if (extent == Extent::kDirectories || item->entry.metadata.type != EntryType::kFile) continue;
     CO_RETURN_IF_ERROR(co_await visit_pieces(reader, item->entry, add_piece));
   }
+}
+
+Task<Result<Pinner::ChunkSlices>> Pinner::list_rewritten_slices(LinkPath pinned, Link link) {
+  ArchiveReader search_reader(loop_, source_);
+  CO_ASSIGN_OR_RETURN(const auto files, co_await list_equal_files(search_reader, pinned, link));
+  CO_ASSIGN_OR_RETURN(const ChunkSlices pinned_slices,
+                      co_await list_slices(pinned, Extent::kFiles));
+  ChunkSlices slices;
+  const SliceObserver add_slice = [&](const Slice& slice) {
+    if (!pinned_slices.contains(slice.chunk.address)) add_chunk_slice(slices, slice);
+  };
+  ArchiveReader reader(loop_, source_, add_slice);
+  for (const Entry& file : files)
+    CO_RETURN_IF_ERROR(co_await visit_pieces(reader, file, add_slice));
+  co_return slices;
 }
 
 Task<Result<>> Pinner::check_room(const ChunkSlices& files, const ChunkSlices& directories) {

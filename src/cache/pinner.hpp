@@ -9,7 +9,8 @@ namespace larkspur::cache {
 
 // Keeps in a DiskCache all that a read of a path needs without the network. A pin has two lists:
 // the chunks of its files, and the directories of its whole upload. The second one advances with
-// the project, so that the pinned files stay reachable by name, even after a move.
+// the project, so that the pinned files stay reachable by name, even after a move. It also has
+// the new chunks of a pinned file that was saved again.
 class Pinner {
  public:
   // `source` reads through `disk`.
@@ -32,6 +33,8 @@ class Pinner {
   enum class Extent { kDirectories, kIndexBlocks, kFiles };
 
   Task<Result<ChunkSlices>> list_slices(LinkPath location, Extent extent);
+  // Returns the further chunks in which `link` has the content of the files of `pinned`.
+  Task<Result<ChunkSlices>> list_rewritten_slices(LinkPath pinned, Link link);
   Task<Result<>> check_room(const ChunkSlices& files, const ChunkSlices& directories);
   Task<Result<>> pin_chunks(std::string list_name, const ChunkSlices& slices,
                             ProgressCallback on_progress);
