@@ -9,6 +9,7 @@
 #include "ledger/accounting/payments.hpp"
 #include "rpc/team_rpc.hpp"
 #include "sdk/changed_client_fixture.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -384,6 +385,31 @@ TEST_F(TeamForgeryTest, ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline) {
   cluster.start_nodes();
   world.run_for(20min);
   EXPECT_EQ(request_attestation(sequence, {address}), true);
+}
+
+// The 13 nearer nodes are online throughout, so the three last in rank cannot have the chunk.
+TEST_F(TeamForgeryTest, WithheldChunkIsAttestedWhileDistantNodesAreOffline) {
+  cluster.add_nodes(8);
+  world.run_for(20min);
+  const ChunkAddress address = compute_chunk_address("withheld");
+  add_reported_payment(address);
+  ASSERT_TRUE(is_success(put_card(colleague, write_card("A002", 2))));
+  const auto sequence = static_cast<int64_t>(fetch_entry(owner.get_team()).revision());
+  std::vector<RecordPtr> records;
+  records.reserve(cluster.nodes.size());
+  for (sim::NodeHost& node : cluster.nodes)
+    records.push_back(node.get_node()->get_membership().get_own_record());
+  records = rank_nodes(records, address.get_prefix(), records.size(),
+                       world.get_config().parameters.failure_domain);
+  ASSERT_EQ(records.size(), 16);
+  for (sim::NodeHost& node : cluster.nodes) {
+    if (std::ranges::count(records | std::views::drop(13), node.identity.id, &NodeRecord::id) > 0)
+      node.kill_node();
+  }
+  world.run_for(20min);
+  const auto is_attested = request_attestation(sequence, {address});
+  ASSERT_TRUE(is_success(is_attested));
+  EXPECT_KNOWN_BUG(*is_attested);
 }
 
 TEST_F(TeamForgeryTest, UpdateAddsParityThatWriterHasOmitted) {

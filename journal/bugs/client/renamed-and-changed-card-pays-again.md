@@ -18,6 +18,8 @@ The lookups run concurrently, and end once none has finished for 5 s, which is a
 An independent tester (a model) showed that this missed a camera whose clock is ahead, and a copy without times. So older trees are examined too, the nearest in size first: four, and one for each pack of the source.
 
 **Open:** Beyond those, such a card pays for its packs again. It cannot be told from a new card, which would then fetch more manifests than it has packs to spare.
+The catalog has only an upload's name, size, counts and time, and each may have changed, so a complete search reads a manifest chunk of every old upload. Every new card with system metadata would pay that: up to 1 MiB for each old upload,
+to spare one card its packs once. A higher bound would pass the test and keep the bug. A complete fix needs a lasting index of the old trees in the home, which was not built.
 
 **Also:** Undoing the failed attempt had made a candidate with an invalid manifest fail an unrelated `put` again, as an independent tester (a model) saw by reading. So did one of an unknown version.
 

@@ -11,6 +11,8 @@ Each removal adds this marker, and each command that reads the catalog adds a mi
 
 **Remains:** After an `rm` of 0.4.0, no changed program takes part until a later client runs a command. If the nodes are full by then, they refuse the marker, and `verify --all` of both earlier releases fails until they have space
 (`test_late_marker_fails_no_earlier_release`, expected to fail). They require each of the ledger's records on the nodes, so the only other choice is the wrong verdict.
+A run with both releases on full nodes showed that: without the marker, 0.3.0's `verify --source` of the removed card succeeded; with it, that failed, and `verify --all` of 0.4.0 exited with 75. So the marker cannot wait for space,
+and a node that stored it would break its `min_free_space`.
 
 **Rejected:** A record that 0.3.0 refuses. Both releases accept the same versions, so one `rm` would lock every client of 0.4.0 out of the account. This was first taken for the only way.
 

@@ -24,4 +24,6 @@ of them is sent again, `BatchSpool` writes the same set as a tree of its own, an
 **Regression, found by a tester (a model):** The replay paid for all unpaid objects of a commit that `--max-total` had refused, and could use up the next run's limit. Dry runs now cut the batch to its paid
 part, and a batch expires after a day (`test_repeated_object_pays_for_no_refused_commit.py`).
 
-**Remains:** A batch with at most 3 MiB in packs is not kept, since its replay would cost as much.
+**Remains:** A batch with at most 3 MiB in packs is not kept, since its replay would cost as much (`BatchSpoolTest.SmallInterruptedCommitIsNotPaidAgain`, expected to fail).
+A lower bound would add the replay's manifest to each repetition that arrives in the same group, which has the same packs anyway. A replay that keeps its manifest in memory would fix it, but was not built:
+a sink cannot tell manifest chunks from the last data and parity chunks, and one of those that stayed in memory would be lost.

@@ -23,5 +23,8 @@ look for the chunks that its own comparison has read before it appends the recor
 a segment with unknown chunks is unreadable, and neither is a denial (`UnlistedCopiesOfUnseenManifestAreNotAttestedAsAbsent`; the fault test with a writer of 0.4.0 depends on the census's timing, and passed in its one run without the fix). Where writer and nodes are all of 0.4.0, no changed program takes part.
 A ledger that looks for the team's latest payments at each append was rejected: one journal entry has minutes of them, and it cannot tell which are the manifest.
 
+**Open:** Those three nodes may be far from the chunk (`WithheldChunkIsAttestedWhileDistantNodesAreOffline`, expected to fail). Ignoring them by rank is the design that detached an honest version: a distant node signs
+if the nearer ones are offline, catching up or without the band, and the ledger records none of that between censuses. A fix needs the receipts' signers in each append, from a writer who is not trusted. None was built.
+
 **Tests:** `TeamForgeryTest.VersionThatLedgerHasSeenIsNotDetached`, `ChunkIsNotAttestedWhileItsPossibleHoldersAreOffline`, `WithheldManifestIsDecidedAfterRestartOfLedger`,
 `ManifestThatIsPaidAndReportedButWithheldIsDecidedAfterRestart`.
