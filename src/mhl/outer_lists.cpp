@@ -1,6 +1,7 @@
 #include "mhl/outer_lists.hpp"
 
 #include <algorithm>
+#include <charconv>
 #include <set>
 
 #include "archive/link.hpp"
@@ -53,23 +54,6 @@ void keep_inner_items(std::vector<Item>& items, const std::vector<std::string>& 
   }
 }
 
-// Returns false only if the unusable history `directory` merely lacks its chain file, and each
-// generation is well-formed and names nothing in the tree at `prefix_names`.
-bool may_name_tree(const fs::path& directory, const std::vector<std::string>& prefix_names) {
-  if (!is_absent(directory / kChainFileName)) return true;
-  std::error_code error;
-  for (fs::directory_iterator item(directory, error); !error && item != end(item);
-       item.increment(error)) {
-    if (!has_list_name(item->path().filename().string())) continue;
-    Result<HashList> list = read_list_content(item->path());
-    if (!list || may_contain_name(item->path(), prefix_names.back())) return true;
-    keep_inner_items(list->files, prefix_names);
-    keep_inner_items(list->references, prefix_names);
-    if (!list->files.empty() || !list->references.empty()) return true;
-  }
-  return static_cast<bool>(error);
-}
-
 // Returns those of `references`, from the history of `root`, that lead to the history of a
 // directory above the tree at `prefix_names` and are not met there. Their paths become relative to
 // the tree.
@@ -102,8 +86,35 @@ std::vector<ListReference> list_enclosing_references(std::vector<ListReference> 
   return enclosing;
 }
 
+// Returns false only if the unusable history `directory` merely lacks its chain file: its
+// generations are numbered from 1 without a gap, and each is well-formed and names nothing in the
+// tree at `prefix_names`, nor an unmet history above that tree.
+bool may_name_tree(const fs::path& directory, const std::vector<std::string>& prefix_names) {
+  if (!is_absent(directory / kChainFileName)) return true;
+  std::set<uint64_t> sequences;
+  std::error_code error;
+  for (fs::directory_iterator item(directory, error); !error && item != end(item);
+       item.increment(error)) {
+    const std::string name = item->path().filename().string();
+    if (!has_list_name(name)) continue;
+    uint64_t sequence = 0;
+    std::from_chars(name.data(), name.data() + name.size(), sequence);
+    sequences.insert(sequence);
+    Result<HashList> list = read_list_content(item->path());
+    if (sequence == 0 || !list || may_contain_name(item->path(), prefix_names.back()) ||
+        !list_enclosing_references(list->references, directory.parent_path(), prefix_names)
+             .empty()) {
+      return true;
+    }
+    keep_inner_items(list->files, prefix_names);
+    keep_inner_items(list->references, prefix_names);
+    if (!list->files.empty() || !list->references.empty()) return true;
+  }
+  return error || (!sequences.empty() && *sequences.rbegin() != sequences.size());
+}
+
 // Returns nullopt for a list that does not concern the tree at `prefix_names` below its directory.
-// A malformed one would otherwise deny the verdict of each directory beside it.
+// The lost part of a malformed list may have named any tree.
 std::optional<Result<HashList>> read_inner_content(const fs::path& path,
                                                    const std::vector<std::string>& prefix_names,
                                                    std::set<std::string>& known_ids) {
@@ -111,9 +122,8 @@ std::optional<Result<HashList>> read_inner_content(const fs::path& path,
   Result<HashList> list =
       is_history ? read_history_content(path.parent_path(), known_ids) : read_list_content(path);
   if (!list) {
-    const bool is_relevant = is_history ? may_name_tree(path, prefix_names)
-                                        : may_contain_name(path, prefix_names.back());
-    return is_relevant ? std::optional(list) : std::nullopt;
+    if (is_history && !may_name_tree(path, prefix_names)) return std::nullopt;
+    return list;
   }
   auto enclosing = list_enclosing_references(list->references, path.parent_path(), prefix_names);
   keep_inner_items(list->files, prefix_names);

@@ -254,11 +254,25 @@ TEST_F(TreeRecordsTest, HistoryAboveTheTreeRequiresTheHistoryBetweenThem) {
   EXPECT_EQ(check_path(card.parent_path() / "B001/a.mov"), kPassed);
 }
 
-TEST_F(TreeRecordsTest, MalformedListAboveTheTreeCountsIfItNamesTheTree) {
+TEST_F(TreeRecordsTest, MalformedListAboveTheTreeCountsUnlessItIsExcluded) {
   write_text("a.mov", "abc");
-  write_text("../day.mhl", "<hashlist><hash><file>B001/a");
+  for (const char* text : {"<hashlist><hash><file>A001/a", "<hashlist><hash><file>B001/a", ""}) {
+    write_text("../day.mhl", text);
+    EXPECT_EQ(check_tree(), kNotChecked) << text;
+    EXPECT_EQ(check_tree({"day.mhl"}), kPassed) << text;
+  }
+}
+
+TEST_F(TreeRecordsTest, HistoryWithoutChainAboveTheTreeCountsIfItLacksAGeneration) {
+  write_text("a.mov", "abc");
+  write_text("../ascmhl/0002_day.mhl", "<hashlist/>");
+  EXPECT_EQ(check_tree(), kNotChecked);
+  write_text("../ascmhl/0001_day.mhl", "<hashlist/>");
   EXPECT_EQ(check_tree(), kPassed);
-  write_text("../day.mhl", "<hashlist><hash><file>A001/a");
+  write_text("../ascmhl/0003_day.mhl",
+             "<hashlist><references><hashlistreference><path>A001/ascmhl/0001.mhl</path>"
+             "</hashlistreference></references></hashlist>");
+  root /= "a.mov";
   EXPECT_EQ(check_tree(), kNotChecked);
 }
 

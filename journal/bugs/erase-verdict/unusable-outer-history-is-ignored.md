@@ -9,3 +9,8 @@
 **Cost.** A damaged history on a drive denies the verdict of all below it, until it is repaired or excluded. A truncated standalone list that lacks the source's name is still ignored, as it has nothing to compare.
 
 **Test.** `test_unusable_outer_history_denies_verdict.py`.
+
+**Follow-up, from an independent tester (a model).** A history without its chain could also lack a generation, and a truncated list could spell the name in another way.
+The lost part of a list may have named anything, so each malformed list above the source now gives `not_checked`; that replaces the exception above, at the cost of `--exclude` for a stray file.
+A history without its chain counts if its numbers have a gap, or if it refers to an absent history above the source. The loss of both the chain and the last generation leaves no trace.
+Tests: `test_damaged_outer_list_denies_verdict.py`, `TreeRecordsTest.MalformedListAbove*`, `HistoryWithoutChainAbove*`.

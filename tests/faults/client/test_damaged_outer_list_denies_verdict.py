@@ -36,7 +36,6 @@ def write_generation(path, listed_path, file):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 @pytest.mark.parametrize("damage", NAMES)
 def test_damaged_outer_list_denies_verdict(stack, directory, damage):
     client = start_devnet(stack, directory).client
