@@ -3,6 +3,12 @@
 namespace larkspur {
 namespace {
 
+constexpr std::string_view kUnreadablePrefix = "cannot read '";
+
+bool names_system_error(const Error& error, std::errc code) {
+  return error.message.contains("': " + std::make_error_code(code).message());
+}
+
 Result<File> open_source_file(const SourceEntry& entry, FileAccess access) {
   auto handle = platform::open_file(entry.path, access);
   if (handle) return File(*std::move(handle), entry.path);
@@ -59,17 +65,20 @@ std::unexpected<Error> make_changed_error(const SourceEntry& entry) {
 }
 
 std::unexpected<Error> make_unreadable_error(const std::string& path, std::error_code error) {
-  return make_error(ErrorCode::kSourceUnreadable, "cannot read '{}': {}", path, error.message());
+  return make_error(ErrorCode::kSourceUnreadable, "{}{}': {}", kUnreadablePrefix, path,
+                    error.message());
 }
 
 bool names_denied_path(const Error& error) {
-  return error.message.contains("': " +
-                                std::make_error_code(std::errc::permission_denied).message());
+  return names_system_error(error, std::errc::permission_denied);
 }
 
 bool names_only_io_errors(const Error& error) {
-  return error.message.contains("': " + std::make_error_code(std::errc::io_error).message()) &&
-         !names_denied_path(error);
+  if (!error.message.starts_with(kUnreadablePrefix) || names_denied_path(error)) return false;
+  if (names_system_error(error, std::errc::io_error)) return true;
+  return !names_system_error(error, std::errc::operation_not_permitted) &&
+         !names_system_error(error, std::errc::no_such_file_or_directory) &&
+         !names_system_error(error, std::errc::not_a_directory);
 }
 
 Result<> read_source_range(const SourceEntry& file, uint64_t offset, std::span<char> buffer) {

@@ -33,7 +33,8 @@ std::unexpected<Error> make_changed_error(const SourceEntry& entry);
 std::unexpected<Error> make_unreadable_error(const std::string& path, std::error_code error);
 // Returns whether `error` includes one of make_unreadable_error for a lack of permission.
 bool names_denied_path(const Error& error);
-// The same for EIO, and no denied path.
+// The same for a failure of the drive, such as EIO or ESTALE, and no denied path. A path that is
+// absent or not permitted is no such failure.
 bool names_only_io_errors(const Error& error);
 
 // Fills `buffer` from `offset` of `file`, and checks that the file is unchanged.

@@ -10,4 +10,6 @@
 
 **Follow-up, from an independent tester (a model):** An I/O error in the scan still marked the card. It now does so only if an entry that can be examined differs, so a new clip beside a bad directory is still seen.
 
-**Tests:** `test_scan_error_marks_no_card_as_changed.py`, `test_read_error_marks_no_card_as_changed.py`.
+**Second follow-up:** That held only for EIO. Now each system error counts so, except for a path that is denied or absent.
+
+**Tests:** `test_other_scan_error_marks_no_card_as_changed.py`, `test_scan_error_marks_no_card_as_changed.py`, `test_read_error_marks_no_card_as_changed.py`.

@@ -30,7 +30,6 @@ class FailingOperations(DriveOperations):
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 @pytest.mark.parametrize("error_name", ["ESTALE", "EUCLEAN"])
 def test_other_scan_error_marks_no_card_as_changed(stack, directory, error_name):
     client = start_devnet(stack, directory).client
