@@ -121,11 +121,18 @@ constexpr std::string_view kVersion7 = R"(
     id INTEGER, address_prefix INTEGER, PRIMARY KEY (id, address_prefix)) WITHOUT ROWID;
 )";
 
+constexpr std::string_view kVersion8 = R"(
+  CREATE TABLE pending_findings (
+    id INTEGER PRIMARY KEY, link TEXT NOT NULL, path BLOB, address_prefixes BLOB NOT NULL);
+  CREATE TABLE finding_attributions (
+    id INTEGER PRIMARY KEY, claimed_count INTEGER NOT NULL, is_finished INTEGER NOT NULL);
+)";
+
 Result<sqlite::Database> open_database(const std::filesystem::path& path,
                                        const StateDatabase::Validator& validate) {
   ASSIGN_OR_RETURN(auto database, sqlite::Database::open(path, {.busy_timeout = 60s}));
   RETURN_IF_ERROR(database.apply_migrations(
-      {kVersion1, kVersion2, kVersion3, kVersion4, kVersion5, kVersion6, kVersion7}));
+      {kVersion1, kVersion2, kVersion3, kVersion4, kVersion5, kVersion6, kVersion7, kVersion8}));
   if (validate) RETURN_IF_ERROR(validate(database));
   return database;
 }

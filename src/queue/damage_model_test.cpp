@@ -68,6 +68,10 @@ class DamageTest : public UploadQueueTest {
     return std::ranges::find(uploads, name, &wire::CatalogEntry::name)->verdict().result();
   }
 
+  static uint64_t get_last_revision(Computer& computer) {
+    return computer.account->get_catalog().get_index().get_last_revision();
+  }
+
   // Writes the verdict as release 0.4.0 does.
   void write_earlier_verdict(const std::string& link, const std::string& result, int64_t time_s) {
     const auto job = desktop.account->create_job();
@@ -156,6 +160,110 @@ TEST_F(DamageTest, KnownDamageWithdrawsAVerdictWithoutTheNetwork) {
   laptop.host.is_online = false;
   EXPECT_FALSE(has_verdict(review_job(id)));
   EXPECT_EQ(get_listed_verdict(laptop, "Film"), "damaged");
+}
+
+TEST_F(DamageTest, FindingWhoseRecordFailsIsPublishedOnceByALaterCommand) {
+  const int64_t id = save_card(card, {1}, "Film");
+  const int64_t intact_id = save_card(drive.get_path() / "B001", {2}, "Film");
+  lose_chunk(*list_data("Film/A001").begin());
+  desktop.transports.faults.drops_appends = true;
+  verify_upload(desktop, "Film");
+  EXPECT_EQ(get_listed_verdict(desktop, "Film"), "damaged");
+  EXPECT_TRUE(has_verdict(review_job(id)));
+
+  desktop.transports.faults.drops_appends = false;
+  desktop.open_account();
+  list_uploads(desktop);
+  EXPECT_TRUE(is_damaged(review_job(id)));
+  EXPECT_TRUE(has_verdict(review_job(intact_id)));
+  const uint64_t revision = get_last_revision(desktop);
+  list_uploads(desktop);
+  EXPECT_EQ(get_last_revision(desktop), revision);
+
+  ASSERT_TRUE(is_success(run_job(laptop, &Account::repair_upload, "Film").result));
+  EXPECT_NE(get_listed_verdict(desktop, "Film"), "damaged");
+}
+
+TEST_F(DamageTest, PendingFindingOmitsRepairedChunks) {
+  const int64_t id = save_card(card, {1}, "Film");
+  lose_chunk(*list_data("Film").begin());
+  desktop.transports.faults.drops_appends = true;
+  verify_upload(desktop, "Film");
+  ASSERT_TRUE(is_success(run_job(desktop, &Account::repair_upload, "Film").result));
+  desktop.transports.faults.drops_appends = false;
+  list_uploads(desktop);
+  EXPECT_TRUE(has_verdict(review_job(id)));
+}
+
+// "Trailer" has the card A001, which was removed from "Film".
+class RemovedCardTest : public DamageTest {
+ protected:
+  void SetUp() override {
+    DamageTest::SetUp();
+    save_card(card, {1}, "Film");
+    present_id = save_card(drive.get_path() / "B001", {2}, "Film");
+    earlier_link = read_job(present_id).link();
+    shared_id = save_card(card, {1}, "Trailer");
+    removed_chunk = *list_data("Trailer").begin();
+    run_job(desktop, &Account::remove_entry, "Film/A001").value();
+  }
+
+  void verify_all_uploads() {
+    run_job(desktop, &Account::verify_all_uploads, ProbeOptions(), UploadObserver<TreeProbe>())
+        .value();
+  }
+  void repair_all_uploads() {
+    run_job(desktop, &Account::repair_all_uploads, false, UploadObserver<UploadRepair>())
+        .result.value();
+    world.run_for(10s);
+  }
+
+  int64_t present_id = 0;
+  int64_t shared_id = 0;
+  std::string earlier_link;
+  ChunkAddress removed_chunk;
+};
+
+TEST_F(RemovedCardTest, RepairReportsNoDamageThatItHasRemoved) {
+  lose_chunk(removed_chunk);
+  repair_all_uploads();
+  EXPECT_TRUE(has_verdict(review_job(shared_id)));
+}
+
+TEST_F(RemovedCardTest, RepairClearsReportedDamageOnce) {
+  lose_chunk(removed_chunk);
+  verify_upload(desktop, earlier_link);
+  EXPECT_TRUE(is_damaged(review_job(shared_id)));
+  repair_all_uploads();
+  EXPECT_TRUE(has_verdict(review_job(shared_id)));
+  const uint64_t revision = get_last_revision(desktop);
+  verify_all_uploads();
+  EXPECT_EQ(get_last_revision(desktop), revision);
+}
+
+TEST_F(RemovedCardTest, DamageIsPublishedDespiteALostRootCopyAndAFailedRecord) {
+  run_job(desktop, &Account::forget_upload, "Trailer").value();
+  lose_chunk(removed_chunk);
+  lose_chunk(Link::from_text(earlier_link).value().record.mirror->address);
+  desktop.transports.faults.drops_appends = true;
+  verify_all_uploads();
+  desktop.transports.faults.drops_appends = false;
+  list_uploads(desktop);
+  EXPECT_TRUE(has_verdict(review_job(present_id)));
+  run_job(desktop, &Account::undo_edit, "Film").value();
+  EXPECT_EQ(get_listed_verdict(laptop, "Film"), "damaged");
+}
+
+TEST_F(RemovedCardTest, EarlierReleaseDamagesItOnlyIfItLacksAChunk) {
+  const std::string link = run_job(desktop, &Account::resolve_location, "Film")->link.to_text();
+  write_earlier_verdict(link, "damaged", 1);
+  write_earlier_verdict(link, "intact", 2);
+  EXPECT_TRUE(has_verdict(review_job(shared_id)));
+  lose_chunk(removed_chunk);
+  write_earlier_verdict(link, "damaged", 3);
+  write_earlier_verdict(link, "intact", 4);
+  EXPECT_TRUE(is_damaged(review_job(shared_id)));
+  EXPECT_TRUE(has_verdict(review_job(present_id)));
 }
 
 // The oracle is the true state of the chunks, and which of them the verifications have covered.

@@ -4,12 +4,15 @@
 #include "home/team_files.hpp"
 #include "verify/damage_search.hpp"
 #include "verify/erase_verdict.hpp"
+#include "verify/finding_attribution.hpp"
+#include "verify/finding_export.hpp"
 #include "verify/finding_import.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr Duration kReviewInterval = 1min;
+constexpr Duration kAttributionTimeout = 20s;
 constexpr Duration kRetryDuration = 5s;
 
 // Returns where `project` has the files of `record` now. Ignores damage.
@@ -116,6 +119,7 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   Result<> synchronized = co_await catalog.synchronize(*job);
   if (synchronized) synchronized = catalog.check_current();
   const Result<> imported = co_await import_findings(*job, catalog.get_index());
+  if (synchronized) co_await attribute_findings(*job, catalog.get_index(), kAttributionTimeout);
   CO_ASSIGN_OR_RETURN(const int64_t damage_sequence,
                       co_await job->get_state().run_query(query_damage_sequence));
   CO_ASSIGN_OR_RETURN(AddressPrefixes chunks, co_await read_damaged_chunks(*job));
@@ -139,6 +143,7 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
         job->get_loop(), &QueueStore::modify_job, record.id(),
         [review](QueuedJob& stored) { *stored.mutable_review() = review; }));
   }
+  if (synchronized) co_await publish_pending_findings(*job, catalog);
   co_return result;
 }
 

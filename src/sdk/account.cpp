@@ -126,14 +126,23 @@ uint64_t Account::get_sent_bytes() const {
 Result<Account*> Account::open_team(const std::string& team) {
   if (team.empty()) return this;
   ASSIGN_OR_RETURN(const Team found, find_team(get_home(), team));
-  if (!teams_.contains(found.get_id())) {
+  return open_other_account(found.get_id(), found.get_id().to_text());
+}
+
+Result<Account*> Account::open_own_account() {
+  if (options_.team.empty()) return this;
+  return open_other_account(session_->get_own_secrets().secret.derive_account_id(), "");
+}
+
+Result<Account*> Account::open_other_account(const AccountId& id, std::string team) {
+  if (!teams_.contains(id)) {
     AccountOptions options = options_;
-    options.team = found.get_id().to_text();
+    options.team = std::move(team);
     ASSIGN_OR_RETURN(auto account,
                      open(session_->get_environment(), transports_, std::move(options)));
-    teams_.emplace(found.get_id(), std::move(account));
+    teams_.emplace(id, std::move(account));
   }
-  return teams_.at(found.get_id()).get();
+  return teams_.at(id).get();
 }
 
 bool Account::is_secret_outdated() const {

@@ -68,6 +68,8 @@ class Account {
   // Returns the Account of one of the home's teams, which is closed and destroyed with this one. An
   // empty `team` gives this one. Blocks.
   Result<Account*> open_team(const std::string& team);
+  // The same for the home's own account, which is this one unless AccountOptions::team is set.
+  Result<Account*> open_own_account();
 
   // Saves the sources one after another. The failure of one does not stop the others.
   Task<PutOutcome> put_sources(Job& job, PutOptions options);
@@ -118,6 +120,7 @@ class Account {
   Account(TransportFactory& transports, AccountOptions options,
           std::unique_ptr<WorkCountingLoop> loop, std::unique_ptr<Session> session);
 
+  Result<Account*> open_other_account(const AccountId& id, std::string team);
   // Runs `operation` on a second Account, with the secret that the home has now.
   Task<Result<>> run_with_current_secret(Job& job,
                                          std::function<Task<Result<>>(Account&, Job&)> operation);

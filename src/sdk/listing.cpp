@@ -3,6 +3,7 @@
 #include "catalog/location.hpp"
 #include "sdk/account.hpp"
 #include "upload/pending_card.hpp"
+#include "verify/finding_export.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -63,6 +64,7 @@ Task<Result<bool>> forget_unfinished(Job& job, UploadFilter is_selected) {
 Task<Result<UploadListing>> Account::list_uploads(Job& job, UploadState state) {
   UploadListing listing;
   CO_ASSIGN_OR_RETURN(listing.status, co_await get_catalog().synchronize_for_listing(job));
+  if (listing.status.is_synchronized) co_await publish_pending_findings(job, get_catalog());
   if (state == UploadState::kListed) {
     CO_ASSIGN_OR_RETURN(listing.unfinished, co_await list_unfinished_uploads(job.get_state()));
     erase_repeated_cards(listing.unfinished);

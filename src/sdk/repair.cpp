@@ -4,8 +4,10 @@
 #include "catalog/location.hpp"
 #include "core/units.hpp"
 #include "sdk/account.hpp"
+#include "sdk/verdict_target.hpp"
 #include "upload/source_upload.hpp"
 #include "verify/earlier_links.hpp"
+#include "verify/finding_export.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -57,16 +59,15 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
   co_return {};
 }
 
-Task<Result<>> repair_location(Job& job, Catalog* catalog, const LinkPath& location,
-                               UploadRepair& repair) {
+Task<Result<>> repair_location(Account& account, Job& job, Catalog* catalog,
+                               const LinkPath& location, UploadRepair& repair) {
   repair.link = location.link;
-  const auto revision = co_await synchronize_for_verification(job, catalog);
-  ChunkProber prober(job);
+  const VerdictTarget target = co_await find_verdict_target(account, job, location.link);
+  ChunkProber prober(job, {}, {}, target.job);
   Result<TreeProbe> probed =
       co_await restore_chunks(job, prober, location, repair.restored_chunk_count);
-  if (revision)
-    co_await record_probe_verdict(job, *catalog, prober.get_recorder(), location, *revision,
-                                  probed);
+  co_await record_probe_verdict(*target.job, target.catalog, prober.get_recorder(), location,
+                                target.revision, probed);
   CO_ASSIGN_OR_RETURN(repair.probe, std::move(probed));
   const TreeProbe& probe = *repair.probe;
   if (probe.chunks.is_damaged()) {
@@ -85,29 +86,40 @@ Task<Result<>> repair_location(Job& job, Catalog* catalog, const LinkPath& locat
   co_return co_await add_parity(job, catalog, location, repair);
 }
 
+// Returns the number of restored chunks.
+Task<Result<size_t>> restore_and_probe(Job& job, const SliceMap& slices) {
+  CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, slices));
+  // Only a probe clears the home's record of their damage.
+  CO_RETURN_IF_ERROR(co_await find_missing_chunks(job, restored, {}));
+  co_return restored.size();
+}
+
 // Repairs what leads to `upload`: its catalog record on the nodes, and its earlier links.
 Task<Result<>> repair_references(Job& job, Catalog& catalog, const wire::CatalogEntry& upload,
                                  const Link& link) {
-  CO_ASSIGN_OR_RETURN(const SliceMap missing, co_await probe_earlier_links(job, catalog, upload));
-  CO_ASSIGN_OR_RETURN(const auto restored, co_await restore_slices(job.get_loop(), job, missing));
-  // Only a probe clears the home's record of their damage.
-  if (!restored.empty()) CO_RETURN_IF_ERROR(co_await find_missing_chunks(job, restored, {}));
+  CO_ASSIGN_OR_RETURN(const EarlierDamage damage,
+                      co_await probe_earlier_links(job, catalog.get_index(), upload));
+  const SliceMap& missing = damage.slices;
+  const Result<size_t> restored_count = co_await restore_and_probe(job, missing);
+  co_await publish_other_damage(job, catalog, upload.link(), damage.addresses);
+  CO_RETURN_IF_ERROR(restored_count);
   CO_RETURN_IF_ERROR(catalog.get_index().check_decided(link.to_text()));
   CO_RETURN_IF_ERROR(co_await catalog.replicate_link(job, link));
-  if (restored.size() == missing.size()) co_return {};
+  if (*restored_count == missing.size()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "{} of its earlier links cannot be rebuilt now",
-                       format_count(missing.size() - restored.size(), "chunk"));
+                       format_count(missing.size() - *restored_count, "chunk"));
 }
 
-Task<Result<>> repair_argument(Job& job, Catalog* catalog, std::string upload,
+Task<Result<>> repair_argument(Account& account, Job& job, Catalog* catalog, std::string upload,
                                UploadRepair& repair) {
   CO_ASSIGN_OR_RETURN(const LinkPath location,
                       co_await resolve_location(job, catalog, std::move(upload)));
-  co_return co_await repair_location(job, catalog, location, repair);
+  co_return co_await repair_location(account, job, catalog, location, repair);
 }
 
-Task<Result<>> repair_catalog(Job& job, Catalog& catalog, bool accepts_lost_records,
+Task<Result<>> repair_catalog(Account& account, Job& job, bool accepts_lost_records,
                               UploadObserver<UploadRepair> observer, CatalogRepair& outcome) {
+  Catalog& catalog = account.get_catalog();
   CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
   if (accepts_lost_records) {
     CO_ASSIGN_OR_RETURN(outcome.lost_record_count, co_await catalog.accept_lost_records(job));
@@ -122,12 +134,13 @@ Task<Result<>> repair_catalog(Job& job, Catalog& catalog, bool accepts_lost_reco
     CO_ASSIGN_OR_RETURN(const LinkPath location, LinkPath::from_text(uploads[index].link()));
     UploadRepair repair;
     Result<>& result = repair.result;
-    result = co_await repair_location(job, &catalog, location, repair);
+    result = co_await repair_location(account, job, &catalog, location, repair);
     if (result || result.error().code != ErrorCode::kNetworkUnreachable) {
       // Parity gives an upload a new link.
       const wire::CatalogEntry upload =
           catalog.get_index().find_link(uploads[index].link()).value_or(uploads[index]);
       const Result<> references = co_await repair_references(job, catalog, upload, location.link);
+      if (result) co_await publish_earlier_repairs(job, catalog, upload);
       if (result) result = references;
     }
     observer.on_upload(names[index], repair);
@@ -149,8 +162,8 @@ Task<Result<>> repair_catalog(Job& job, Catalog& catalog, bool accepts_lost_reco
 
 Task<UploadRepair> Account::repair_upload(Job& job, std::string upload) {
   UploadRepair repair;
-  repair.result =
-      co_await job.run_cancellable(repair_argument(job, catalog_.get(), std::move(upload), repair));
+  repair.result = co_await job.run_cancellable(
+      repair_argument(*this, job, catalog_.get(), std::move(upload), repair));
   co_return repair;
 }
 
@@ -158,7 +171,7 @@ Task<CatalogRepair> Account::repair_all_uploads(Job& job, bool accepts_lost_reco
                                                 UploadObserver<UploadRepair> observer) {
   CatalogRepair outcome;
   outcome.result = co_await job.run_cancellable(
-      repair_catalog(job, get_catalog(), accepts_lost_records, std::move(observer), outcome));
+      repair_catalog(*this, job, accepts_lost_records, std::move(observer), outcome));
   co_return outcome;
 }
 

@@ -3,8 +3,10 @@
 #include "catalog/location.hpp"
 #include "core/units.hpp"
 #include "sdk/account.hpp"
+#include "sdk/verdict_target.hpp"
 #include "upload/card_check.hpp"
 #include "verify/earlier_links.hpp"
+#include "verify/finding_export.hpp"
 #include "verify/secret_search.hpp"
 #include "verify/verdict_log.hpp"
 #include "verify/verification_report.hpp"
@@ -60,8 +62,12 @@ class CatalogVerifier {
   }
 
   Task<Result<>> verify_earlier_links(const wire::CatalogEntry& upload) {
-    CO_ASSIGN_OR_RETURN(const SliceMap missing,
-                        co_await probe_earlier_links(job_, catalog_, upload, options_.sample_size));
+    CO_ASSIGN_OR_RETURN(
+        const EarlierDamage damage,
+        co_await probe_earlier_links(job_, catalog_.get_index(), upload, options_.sample_size));
+    co_await publish_other_damage(job_, catalog_, upload.link(), damage.addresses);
+    if (!options_.sample_size) co_await publish_earlier_repairs(job_, catalog_, upload);
+    const SliceMap& missing = damage.slices;
     if (missing.empty()) co_return {};
     co_return make_error(
         ErrorCode::kUnavailable,
@@ -80,7 +86,7 @@ class CatalogVerifier {
     const Result<> result = probed ? probed->check_complete() : std::unexpected(probed.error());
     {
       const Semaphore::Permit permit = co_await verdict_lock_.acquire();
-      co_await record_probe_verdict(job_, catalog_, prober.get_recorder(), location,
+      co_await record_probe_verdict(job_, &catalog_, prober.get_recorder(), location,
                                     observed_revision_, probed);
     }
     if (!probed && probed.error().code == ErrorCode::kNetworkUnreachable) co_return result;
@@ -147,13 +153,12 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
   CO_RETURN_IF_ERROR(report.check_path());
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_location(job, std::move(upload)));
   observer.on_resolved();
-  const auto revision = co_await synchronize_for_verification(job, catalog_.get());
-  ChunkProber prober(job, observer.on_probed);
+  const VerdictTarget target = co_await find_verdict_target(*this, job, location.link);
+  ChunkProber prober(job, observer.on_probed, {}, target.job);
   Result<TreeProbe> probed = co_await probe_tree(
       job, prober, location, {.sample_size = options.sample_size, .probes_siblings = true});
-  if (revision)
-    co_await record_probe_verdict(job, *catalog_, prober.get_recorder(), location, *revision,
-                                  probed);
+  co_await record_probe_verdict(*target.job, target.catalog, prober.get_recorder(), location,
+                                target.revision, probed);
   CO_RETURN_IF_ERROR(probed);
   const auto probe = std::make_shared<TreeProbe>(*std::move(probed));
   Result<> result;

@@ -23,8 +23,10 @@ size_t count_ranked_holders(const ChunkProbe& probe) {
   });
 }
 
-ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_duration)
+ChunkProber::ChunkProber(Job& job, ProbeCallback on_probed, Duration settle_duration,
+                         Job* recording_job)
     : job_(job),
+      recorder_(recording_job != nullptr ? *recording_job : job),
       on_probed_(std::move(on_probed)),
       earlier_wait_(job.get_retry_policy().get_failed_replication_wait()),
       settle_deadline_(job.get_loop().get_time() + settle_duration - earlier_wait_),

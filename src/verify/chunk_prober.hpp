@@ -31,8 +31,10 @@ class ChunkProber {
  public:
   // `on_probed` gets the final result of each chunk. A chunk that is not on its whole
   // group is probed again until `settle_duration` has passed since this call, less the time for
-  // which the job's earlier probes have waited without success.
-  explicit ChunkProber(Job& job, ProbeCallback on_probed = {}, Duration settle_duration = {});
+  // which the job's earlier probes have waited without success. The account of `recording_job`, by
+  // default `job`, stores the damage.
+  explicit ChunkProber(Job& job, ProbeCallback on_probed = {}, Duration settle_duration = {},
+                       Job* recording_job = nullptr);
 
   // Returns once the probe is started. Without `chunk`, the probe has to fetch it.
   Task<> start_probe(ChunkAddress address, std::optional<Payload> chunk);
@@ -67,7 +69,7 @@ class ChunkProber {
   void add_result(const ChunkAddress& address, const ChunkProbe& probe);
 
   Job& job_;
-  DamageRecorder recorder_{job_};
+  DamageRecorder recorder_;
   ProbeCallback on_probed_;
   Duration earlier_wait_;  // RetryPolicy::get_failed_replication_wait at the start of the round.
   TimePoint settle_deadline_;

@@ -27,6 +27,11 @@ std::string serialize_spans(const Entry& entry) {
   return bytes;
 }
 
+void add_child_paths(DamagedPaths& paths, const Entry& child, const DamagedPaths& child_paths) {
+  for (const std::string& path : child_paths)
+    paths.insert(child.metadata.name + (path.empty() ? "" : "/") + path);
+}
+
 }  // namespace
 
 DamageSearch::DamageSearch(Job& job, AddressPrefixes chunks)
@@ -143,8 +148,41 @@ Task<Result<DamagedPaths>> DamageSearch::visit_directory(const Entry& directory,
     if (is_damaged(entry.record)) co_return DamagedPaths{""};
     CO_ASSIGN_OR_RETURN(const DamagedPaths child_paths,
                         co_await visit_entry(entry, depth + 1, scope));
-    for (const std::string& path : child_paths)
-      paths.insert(entry.metadata.name + (path.empty() ? "" : "/") + path);
+    add_child_paths(paths, entry, child_paths);
+  }
+}
+
+Task<Result<DamagedPaths>> DamageSearch::search_replaced_link(Link link, Link later_link) {
+  const LinkPath root{link, ""};
+  const Result<Entry> entry = co_await reader_.open_entry(root);
+  if (entry) co_return co_await visit_replaced_entry(*entry, 0, {later_link, ""});
+  if (is_missing_chunk(entry.error().code) && is_damaged(link.record)) co_return {};
+  co_return std::unexpected(entry.error());
+}
+
+Task<Result<DamagedPaths>> DamageSearch::visit_replaced_entry(const Entry& entry, size_t depth,
+                                                              LinkPath later) {
+  Result<DamagedPaths> paths = co_await visit_entry(entry, depth, Scope::kAll);
+  if (!paths && is_missing_chunk(paths.error().code)) paths = DamagedPaths{""};
+  if (!paths || paths->empty() || entry.metadata.type != EntryType::kDirectory) co_return paths;
+  const Result<Entry> later_entry = co_await reader_.open_entry(later);
+  if (!later_entry && later_entry.error().code != ErrorCode::kNotFound)
+    co_return std::unexpected(later_entry.error());
+  if (!later_entry || later_entry->metadata.type != EntryType::kDirectory ||
+      serialize_spans(*later_entry) == serialize_spans(entry) || depth >= kMaxTreeDepth) {
+    co_return paths;
+  }
+  paths->clear();
+  for (DirectoryCursor cursor(reader_, entry);;) {
+    has_damaged_block_ = false;
+    const auto child = co_await cursor.read_next();
+    if (!child && has_damaged_block_ && is_missing_chunk(child.error().code)) continue;
+    CO_RETURN_IF_ERROR(child);
+    if (!*child) co_return paths;
+    const LinkPath later_child{later.link, later.path + "/" + (*child)->metadata.name};
+    CO_ASSIGN_OR_RETURN(const DamagedPaths child_paths,
+                        co_await visit_replaced_entry(**child, depth + 1, later_child));
+    add_child_paths(*paths, **child, child_paths);
   }
 }
 

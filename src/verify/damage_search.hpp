@@ -25,6 +25,10 @@ class DamageSearch {
   Task<Result<DamagedPaths>> search_location(LinkPath location);
   // Returns whether a block of a directory at or below `location` is damaged.
   Task<Result<bool>> has_damaged_directory(LinkPath location);
+  // search_entry for the root of `link`, which an edit has replaced. A directory that `later_link`
+  // has in another version stands for no file, so its entries are searched as far as they can be
+  // read. Any other unreadable entry counts as damaged.
+  Task<Result<DamagedPaths>> search_replaced_link(Link link, Link later_link);
 
  private:
   enum class Scope { kAll, kDirectories };
@@ -34,6 +38,7 @@ class DamageSearch {
   Task<Result<DamagedPaths>> visit_location(LinkPath location, Scope scope);
   Task<Result<DamagedPaths>> visit_entry(const Entry& entry, size_t depth, Scope scope);
   Task<Result<DamagedPaths>> visit_directory(const Entry& directory, size_t depth, Scope scope);
+  Task<Result<DamagedPaths>> visit_replaced_entry(const Entry& entry, size_t depth, LinkPath later);
   Task<Result<DamagedPaths>> visit_file(const Entry& file);
   Task<Result<bool>> has_damaged_parity(Slice stripe_block);
   bool is_damaged(const ChunkAddress& address) const;

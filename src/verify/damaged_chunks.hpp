@@ -32,6 +32,7 @@ class DamageRecorder {
   void add_result(const ChunkAddress& address, bool has_holder);
   Task<Result<>> wait_for_commit() const;
 
+  Job& get_job() const { return job_; }
   // Is 0 until a chunk was missing.
   int64_t get_finding_id() const { return finding_id_; }
   AddressPrefixes list_missing_chunks() const { return {missing_.begin(), missing_.end()}; }

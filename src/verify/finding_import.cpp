@@ -12,19 +12,6 @@ constexpr int kMaxPassCount = 5;
 // Of a finding that no other home can have observed.
 constexpr int64_t kUnpublishedRevision = std::numeric_limits<int64_t>::max();
 
-// What one verification has found about the paths of `link`.
-struct Finding {
-  int64_t id = 0;
-  int64_t revision = 0;
-  int64_t unix_time_s = 0;
-  std::string link;
-  std::vector<std::string> damaged_paths{};
-  std::vector<std::string> intact_paths{};
-  // `intact_paths` clear only the findings up to this revision.
-  int64_t observed_revision = 0;
-  std::vector<std::string> damaged_links{};  // Those to which `damaged_paths` may belong.
-};
-
 // `link` is that of the entry with `verdict`. The verdict "safe_to_erase" of an earlier release
 // clears nothing, because that of an update names files that it has not probed.
 Finding decode_finding(const CatalogIndex& index, const std::string& link, uint64_t revision,
@@ -250,10 +237,13 @@ std::vector<std::string> list_edited_links(const CatalogIndex& index, std::strin
   return links;
 }
 
+Task<Result<std::vector<Finding>>> read_findings(Job& job, const CatalogIndex& index) {
+  CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_stored_verdicts(job.get_state()));
+  co_return list_findings(index, verdicts);
+}
+
 Task<Result<>> import_findings(Job& job, const CatalogIndex& index) {
-  StateDatabase& state = job.get_state();
-  CO_ASSIGN_OR_RETURN(const LocalVerdicts local_verdicts, co_await read_stored_verdicts(state));
-  const std::vector<Finding> findings = list_findings(index, local_verdicts);
+  CO_ASSIGN_OR_RETURN(const std::vector<Finding> findings, co_await read_findings(job, index));
   if (findings.empty()) co_return {};
   // A finding can unblock an earlier one.
   for (int pass = 0; pass < kMaxPassCount; ++pass) {
@@ -277,11 +267,6 @@ bool has_uncleared_finding(const CatalogIndex& index, const LinkPath& location) 
     if (!finding.damaged_paths.empty()) is_uncleared = true;
   }
   return is_uncleared;
-}
-
-Task<Result<AddressPrefixes>> load_damaged_chunks(Job& job, const CatalogIndex& index) {
-  CO_RETURN_IF_ERROR(co_await import_findings(job, index));
-  co_return co_await read_damaged_chunks(job);
 }
 
 }  // namespace larkspur

@@ -55,9 +55,10 @@ std::vector<ChunkAddress> select_sample(Job& job, const auto& addresses,
 }  // namespace
 
 Task<Result<std::set<ChunkAddress>>> find_missing_chunks(Job& job, std::set<ChunkAddress> addresses,
-                                                         std::optional<uint64_t> sample_size) {
+                                                         std::optional<uint64_t> sample_size,
+                                                         Job* recording_job) {
   if (addresses.empty()) co_return addresses;
-  ChunkProber prober(job);
+  ChunkProber prober(job, {}, {}, recording_job);
   prober.set_collects_inconclusive(true);
   for (const ChunkAddress& address : select_sample(job, addresses, sample_size))
     co_await prober.start_probe(address, {});
@@ -130,7 +131,8 @@ Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath locat
   if (options.probes_siblings) {
     CO_ASSIGN_OR_RETURN(
         probe.missing_siblings,
-        co_await find_missing_chunks(job, std::move(list.sibling_addresses), options.sample_size));
+        co_await find_missing_chunks(job, std::move(list.sibling_addresses), options.sample_size,
+                                     &prober.get_recorder().get_job()));
     probe.chunks.under_replicated_count += probe.missing_siblings.size();
   }
   if (!has_dropped_files || !probe.chunks.is_damaged()) co_return probe;

@@ -31,9 +31,11 @@ struct TreeProbeOptions {
   bool probes_siblings = false;
 };
 
-// Returns those of `addresses`, or of a uniform sample, of which no node proves possession.
+// Returns those of `addresses`, or of a uniform sample, of which no node proves possession. For
+// `recording_job`, see ChunkProber.
 Task<Result<std::set<ChunkAddress>>> find_missing_chunks(Job& job, std::set<ChunkAddress> addresses,
-                                                         std::optional<uint64_t> sample_size);
+                                                         std::optional<uint64_t> sample_size,
+                                                         Job* recording_job = nullptr);
 
 // Probes those chunks of `location` that `prober` has not seen yet.
 Task<Result<TreeProbe>> probe_tree(Job& job, ChunkProber& prober, LinkPath location,

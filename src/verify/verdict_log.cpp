@@ -8,6 +8,8 @@
 #include "core/unicode.hpp"
 #include "protocol/signing.hpp"
 #include "verify/damage_search.hpp"
+#include "verify/finding_attribution.hpp"
+#include "verify/finding_export.hpp"
 #include "verify/finding_import.hpp"
 
 namespace larkspur {
@@ -15,12 +17,9 @@ namespace {
 
 // A verdict is part of a catalog record, whose size is limited.
 constexpr size_t kMaxPathSize = 512;
-// A team's members drop a verdict of over 600 bytes, which include its time.
-constexpr size_t kMaxVerdictSize = 580;
-// A verdict does not depend on its own record, so a silent ledger must not delay it for long.
-constexpr Duration kVerdictRecordTimeout = 10s;
 // A search that it cancels resumes in the next call.
 constexpr Duration kSearchTimeout = 5s;
+constexpr Duration kAttributionTimeout = 2s;
 
 bool is_good(const wire::Verdict& verdict) {
   return verdict.result() == "intact" || verdict.result() == "safe_to_erase";
@@ -28,10 +27,6 @@ bool is_good(const wire::Verdict& verdict) {
 
 bool is_bad(const wire::Verdict& verdict) {
   return verdict.result() == "damaged" || verdict.result() == "not_safe_to_erase";
-}
-
-std::string append_path(const std::string& directory, const std::string& path) {
-  return join_path(split_path(directory + "/" + path));
 }
 
 // Also true if the path now leads to another copy of a card, or to none.
@@ -97,54 +92,6 @@ Task<Result<wire::Verdict>> find_verdict(Job& job, const CatalogIndex& index,
   CO_ASSIGN_OR_RETURN(const LocalVerdicts verdicts, co_await read_local_verdicts(job, index));
   apply_local_verdict(verdicts, upload);
   co_return upload.verdict();
-}
-
-// Replaces the deepest paths by their parents.
-DamagedPaths shorten_paths(const DamagedPaths& paths) {
-  size_t max_depth = 0;
-  for (const std::string& path : paths) max_depth = std::max(max_depth, split_path(path).size());
-  DamagedPaths shortened;
-  for (const std::string& path : paths) {
-    std::vector<std::string> names = split_path(path);
-    names.resize(std::min(names.size(), max_depth - 1));
-    shortened.insert(join_path(names));
-  }
-  return shortened;
-}
-
-// Copies `finding` into `verdict`. As far as the size of a record requires, it names directories
-// instead of their damaged files, and omits intact paths.
-void attach_finding(const wire::Verdict& finding, wire::Verdict& verdict) {
-  verdict.set_finding_id(finding.finding_id());
-  verdict.set_link(finding.link());
-  verdict.set_observed_revision(finding.observed_revision());
-  verdict.clear_intact_paths();
-  const auto is_too_large = [&] { return verdict.ByteSizeLong() > kMaxVerdictSize; };
-  for (DamagedPaths paths(finding.damaged_paths().begin(), finding.damaged_paths().end());;
-       paths = shorten_paths(paths)) {
-    verdict.mutable_damaged_paths()->Assign(paths.begin(), paths.end());
-    if (is_too_large() && verdict.result() == "damaged") verdict.clear_path();
-    if (!is_too_large() || paths.empty() || paths.rbegin()->empty()) break;
-  }
-  for (const std::string& path : finding.intact_paths()) {
-    verdict.add_intact_paths(path);
-    if (is_too_large()) verdict.mutable_intact_paths()->RemoveLast();
-  }
-  if (verdict.result() == "damaged" || !verdict.damaged_paths().empty() ||
-      !verdict.intact_paths().empty()) {
-    return;
-  }
-  verdict.clear_link();
-  verdict.clear_observed_revision();
-}
-
-// A finding needs a verdict that carries it.
-wire::Verdict& ensure_verdict(wire::CatalogEntry& entry, int64_t unix_time_s) {
-  if (!entry.has_verdict()) {
-    entry.mutable_verdict()->set_result("not_checked");
-    entry.mutable_verdict()->set_unix_time_s(unix_time_s);
-  }
-  return *entry.mutable_verdict();
 }
 
 Task<Result<DamagedPaths>> search_with_timeout(Job& job, AddressPrefixes chunks,
@@ -244,59 +191,13 @@ Task<Result<>> write_verdict(Job& job, Catalog& catalog, const VerificationResul
   co_return co_await write_verdict(job, catalog, verification, finding);
 }
 
-// Attributes the home's `chunks` to the finding `id`, so that it does not import that again.
-Result<> assign_finding(int64_t id, int64_t unix_time_s, const AddressPrefixes& chunks,
-                        sqlite::Database& database) {
-  RETURN_IF_ERROR(database.execute("REPLACE INTO findings VALUES (?, NULL, ?)", {id, unix_time_s}));
-  for (const uint64_t prefix : chunks) {
-    RETURN_IF_ERROR(database.execute(
-        "UPDATE damaged_chunks SET finding_id = ? WHERE address_prefix = ?", {id, prefix}));
-  }
-  return {};
-}
-
-Task<Result<>> write_other_damage(Job& job, Catalog& catalog, const std::string& present_link,
-                                  const std::set<ChunkAddress>& addresses) {
-  CO_ASSIGN_OR_RETURN(const AddressPrefixes known, co_await read_damaged_chunks(job));
-  AddressPrefixes chunks;
-  for (const ChunkAddress& address : addresses) {
-    if (std::ranges::binary_search(known, address.get_prefix()))
-      chunks.push_back(address.get_prefix());
-  }
-  std::ranges::sort(chunks);
-  DamageSearch search(job, chunks);
-  // A file that several edits have kept in its place needs one finding.
-  std::set<DamagedPaths> published_paths{{}};
-  for (const std::string& link : list_edited_links(catalog.get_index(), present_link)) {
-    CO_ASSIGN_OR_RETURN(const LinkPath root, LinkPath::from_text(link));
-    // The directories of an earlier link are not those of the files that the project still has.
-    DamagedPaths paths = (co_await search.search_entry(root)).value_or(DamagedPaths());
-    if (link != present_link) paths.erase("");
-    if (!published_paths.insert(paths).second) continue;
-    wire::Verdict finding;
-    finding.set_finding_id(generate_finding_id(job));
-    finding.set_link(link);
-    finding.mutable_damaged_paths()->Assign(paths.begin(), paths.end());
-    const int64_t unix_time_s = to_unix_seconds(job.get_loop().get_unix_time());
-    job.get_state().submit_mutation(
-        std::bind_front(assign_finding, finding.finding_id(), unix_time_s, chunks));
-    const auto add_finding = [&](wire::CatalogEntry& entry) -> Result<> {
-      attach_finding(finding, ensure_verdict(entry, unix_time_s));
-      return {};
-    };
-    CO_RETURN_IF_ERROR(catalog.check_current());
-    CO_RETURN_IF_ERROR(
-        co_await run_with_timeout(job.get_loop(), kVerdictRecordTimeout,
-                                  catalog.modify_upload(job, present_link, add_finding)));
-  }
-  co_return {};
-}
-
 // `is_resolved` tells how far a cancelled call has come.
 Task<Result<>> resolve_damage(Job& job, const CatalogIndex& index,
                               std::span<wire::CatalogEntry> uploads,
                               std::vector<bool>& is_resolved) {
-  CO_ASSIGN_OR_RETURN(AddressPrefixes chunks, co_await load_damaged_chunks(job, index));
+  CO_RETURN_IF_ERROR(co_await import_findings(job, index));
+  co_await attribute_findings(job, index, kAttributionTimeout);
+  CO_ASSIGN_OR_RETURN(AddressPrefixes chunks, co_await read_damaged_chunks(job));
   CO_ASSIGN_OR_RETURN(const int64_t unix_time_s, co_await read_damage_unix_time(job));
   DamageSearch search(job, std::move(chunks));
   for (size_t upload_index = 0; upload_index < uploads.size(); ++upload_index) {
@@ -336,8 +237,8 @@ Task<Result<LocalVerdicts>> read_stored_verdicts(StateDatabase& state) {
   });
 }
 
-Task<int64_t> prepare_verification(Job& job, const Catalog& catalog,
-                                   std::optional<Duration> timeout) {
+Task<int64_t> prepare_verification(Job& job, Catalog& catalog, std::optional<Duration> timeout) {
+  co_await publish_pending_findings(job, catalog);
   const auto revision = static_cast<int64_t>(catalog.get_index().get_last_revision());
   Task<Result<>> import = import_findings(job, catalog.get_index());
   // A finding that is not imported now stays in force, which is safe.
@@ -346,10 +247,9 @@ Task<int64_t> prepare_verification(Job& job, const Catalog& catalog,
   co_return revision;
 }
 
-Task<std::optional<int64_t>> synchronize_for_verification(Job& job, Catalog* catalog) {
-  if (catalog == nullptr) co_return std::nullopt;
-  const Result<CatalogStatus> status = co_await catalog->synchronize_for_listing(job);
-  if (status) co_return co_await prepare_verification(job, *catalog);
+Task<std::optional<int64_t>> synchronize_for_verification(Job& job, Catalog& catalog) {
+  const Result<CatalogStatus> status = co_await catalog.synchronize_for_listing(job);
+  if (status) co_return co_await prepare_verification(job, catalog);
   job.log_warning("`ls` will not show this verdict: {}", status.error().message);
   co_return std::nullopt;
 }
@@ -359,39 +259,32 @@ Task<> record_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder
   if (const Result<> stored = co_await recorder.wait_for_commit(); !stored)
     job.log_warning("the home cannot store which chunks are damaged: {}", stored.error().message);
   const auto upload = catalog.get_index().find_link(verification.location.link.to_text());
-  if (!upload) co_return;
+  if (!upload) co_return co_await defer_finding(job, recorder, verification.location);
   const bool was_damaged = upload->verdict().result() == "damaged" ||
                            has_uncleared_finding(catalog.get_index(), verification.location);
   const wire::Verdict finding = co_await describe_finding(job, recorder, verification, was_damaged);
   const Result<> outcome = co_await run_with_timeout(
       job.get_loop(), kVerdictRecordTimeout, write_verdict(job, catalog, verification, finding));
-  if (!outcome)
-    job.log_warning("`ls` on other computers will not show this verdict: {}",
-                    outcome.error().message);
+  if (outcome) co_return;
+  job.log_warning("`ls` on other computers will not show this verdict: {}",
+                  outcome.error().message);
+  co_await defer_finding(job, recorder, verification.location);
 }
 
-Task<> record_probe_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder,
-                            LinkPath location, int64_t observed_revision,
+Task<> record_probe_verdict(Job& job, Catalog* catalog, const DamageRecorder& recorder,
+                            LinkPath location, std::optional<int64_t> observed_revision,
                             const Result<TreeProbe>& probe) {
-  if (!probe && recorder.list_missing_chunks().empty()) co_return;
+  if (catalog == nullptr || (!probe && recorder.list_missing_chunks().empty())) co_return;
+  if (!observed_revision) co_return co_await defer_finding(job, recorder, std::move(location));
   if (probe)
-    co_await publish_other_damage(job, catalog, location.link.to_text(), probe->missing_siblings);
+    co_await publish_other_damage(job, *catalog, location.link.to_text(), probe->missing_siblings);
   const bool is_complete = probe && probe->chunks.checked_count == probe->chunks.chunk_count;
-  co_await record_verdict(job, catalog, recorder,
+  co_await record_verdict(job, *catalog, recorder,
                           {.location = std::move(location),
                            .result = std::string(probe ? probe->chunks.get_result() : "damaged"),
-                           .observed_revision = observed_revision,
+                           .observed_revision = *observed_revision,
                            .is_complete = is_complete,
                            .is_sampled = !is_complete});
-}
-
-Task<> publish_other_damage(Job& job, Catalog& catalog, std::string link,
-                            std::set<ChunkAddress> addresses) {
-  const auto upload = catalog.get_index().find_link(link);
-  if (addresses.empty() || !upload) co_return;
-  const Result<> result = co_await write_other_damage(job, catalog, upload->link(), addresses);
-  if (!result)
-    job.log_warning("other computers will not learn of this damage: {}", result.error().message);
 }
 
 Task<Result<>> resolve_verdicts(Job& job, const CatalogIndex& index,

@@ -23,11 +23,12 @@ struct VerificationResult {
 };
 
 // Precedes the probes of a verification, so that they clear the damage that other homes have found.
-// Returns the catalog's revision. Without `timeout` it waits as any read does.
-Task<int64_t> prepare_verification(Job& job, const Catalog& catalog,
+// Publishes the pending findings, and returns the catalog's revision. Without `timeout` it waits as
+// any read does.
+Task<int64_t> prepare_verification(Job& job, Catalog& catalog,
                                    std::optional<Duration> timeout = {});
-// Synchronizes the catalog first. Returns nullopt if `catalog` is null or cannot be read.
-Task<std::optional<int64_t>> synchronize_for_verification(Job& job, Catalog* catalog);
+// Synchronizes the catalog first. Returns nullopt if it cannot be read.
+Task<std::optional<int64_t>> synchronize_for_verification(Job& job, Catalog& catalog);
 
 // Sets the verdict of the upload of the location, if it is listed. A good result counts only if
 // that part has not grown since its link, and no other part is known to be damaged. Tells the other
@@ -35,14 +36,10 @@ Task<std::optional<int64_t>> synchronize_for_verification(Job& job, Catalog* cat
 Task<> record_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder,
                       VerificationResult verification);
 // For a verification without a source. `probe` may have failed after it has found damage.
-Task<> record_probe_verdict(Job& job, Catalog& catalog, const DamageRecorder& recorder,
-                            LinkPath location, int64_t observed_revision,
+// `observed_revision` is the result of synchronize_for_verification.
+Task<> record_probe_verdict(Job& job, Catalog* catalog, const DamageRecorder& recorder,
+                            LinkPath location, std::optional<int64_t> observed_revision,
                             const Result<TreeProbe>& probe);
-
-// Tells the other homes which of `addresses` are damaged, if they belong to other files or to
-// earlier links of the upload of `link` than were verified. The upload keeps its verdict.
-Task<> publish_other_damage(Job& job, Catalog& catalog, std::string link,
-                            std::set<ChunkAddress> addresses);
 
 // Gives each of `uploads` the later of its verdict and this home's. An upload is "damaged" exactly
 // if it needs a damaged chunk; while that is unknown, a good verdict is "not_checked".

@@ -16,7 +16,7 @@ def list_verdicts(client):
 
 
 @pytest.mark.parametrize(
-    "archive_name", [f"state-{version}-queue-2.tar.xz" for version in (5, 6, 7)]
+    "archive_name", [f"state-{version}-queue-2.tar.xz" for version in (5, 6, 7, 8)]
 )
 def test_archived_home_keeps_its_queue_and_its_damage(archive_name, tmp_path):
     with extract_network(f"homes/{archive_name}", tmp_path) as network:

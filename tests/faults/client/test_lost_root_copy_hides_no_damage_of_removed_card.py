@@ -22,7 +22,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_lost_root_copy_hides_no_damage_of_removed_card(stack, directory):
     client = start_devnet(stack, directory).client
     other = Client(directory / "other")

@@ -20,7 +20,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_release_0_4_repair_clears_damage_of_removed_card(stack, directory):
     client = start_devnet(stack, directory).client
     other = (Client if IS_CONTROL else EarlierClient)(directory / "other")

@@ -20,7 +20,6 @@ from harness.upload_queue import DaemonApi, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_repair_of_removed_card_damages_no_other_project(stack, directory):
     client = start_devnet(stack, directory).client
     other = Client(directory / "other")

@@ -1,0 +1,15 @@
+# Damage whose catalog record failed never reached other homes
+
+**Found by:** a review of the findings of damage (a model).
+
+**Symptom:** `verify` found a lost chunk and warned that its record had failed. The card's job stayed SAFE TO ERASE in its own home for good.
+
+**Cause:** A finding had one attempt.
+
+**Fix:** It is stored as pending, and the next `ls`, verification or review publishes the chunks that are still damaged. Each attempt has the same id, so a lost answer repeats no finding.
+
+**Rejected:** Publishing each finding that lacks a record. That includes the one of a running `repair`, which could then not clear it. So the damage of an interrupted command still stays in its home.
+
+**Cost:** Version 8 of `state.sqlite`. While a finding is pending and the ledger takes no record, those commands wait 10 s more.
+
+**Tests:** `DamageTest.FindingWhoseRecordFails*`, `PendingFindingOmitsRepairedChunks`.
