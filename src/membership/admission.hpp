@@ -57,7 +57,7 @@ class Admission {
   Task<Result<>> probe_with_hedge(RecordPtr record);
   void record_failed_admission(const NodeRecord& record);
   // Records a failed dial that load does not explain. Returns whether a detour is now permitted,
-  // because the candidate has an open connection and so seems to run.
+  // because the candidate has a sign of life.
   bool prepare_detour(const RecordPtr& record, const Error& error);
   void record_dial(const NodeRecord& record, Duration duration, const Result<>& result);
   void remove_candidate(const RecordPtr& dialled_record);

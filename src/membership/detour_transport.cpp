@@ -45,7 +45,7 @@ bool DetourTransport::permit_detour(const RecordPtr& candidate) {
 }
 
 bool DetourTransport::may_be_running(const NodeRecord& target) const {
-  return view_.find_peer(target.id) || is_connected(target.key) ||
+  return view_.find_peer(target.id) || view_.has_sign_of_life(target) ||
          view_.undialable_peers.has_lasting_failure(target);
 }
 

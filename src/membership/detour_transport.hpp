@@ -21,7 +21,7 @@ class DetourTransport final : public ForwardingTransport {
                                 CallOptions options) override;
 
   // Lets the probes of a node take a detour, unless this one has found that it cannot dial most. If
-  // it is no peer, it must have an open connection, or its dials must have failed for longer than a
+  // it is no peer, it must have a sign of life, or its dials must have failed for longer than a
   // dead node is listed. Returns whether the permission is new.
   bool permit_detour(const RecordPtr& candidate);
   bool has_detour(const PublicKey& key) const {

@@ -201,8 +201,18 @@ bool LocalView::may_be_late(const Error& error) const {
          (error.code == ErrorCode::kTimeout && health.is_overload_shared());
 }
 
+// Each sibling lists a dead node until its own eviction, so those lists do not count afterwards.
+bool LocalView::has_sign_of_life(const NodeRecord& record) const {
+  if (context.transport.is_connected(record.key)) return true;
+  if (evicted_peers.contains(record.id)) return evicted_peers.is_returning(record.id, get_time());
+  return pending_siblings_.is_pending(record.id, get_time());
+}
+
 void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {
-  if (may_be_late(error)) return;
+  // A failed dial-back and unreachable relays both end as a timeout, and refute no sign of life.
+  const bool is_undecided =
+      record.is_relayed() && error.code == ErrorCode::kTimeout && has_sign_of_life(record);
+  if (may_be_late(error) || is_undecided) return;
   pending_siblings_.remove_sibling(record);
   activations_.remove_sibling(record);
 }

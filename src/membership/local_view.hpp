@@ -89,7 +89,10 @@ class LocalView {
   void record_activation(const RecordPtr& sender, BandMask mask);
   // Returns whether a call to a running and dialable node can fail with `error`.
   bool may_be_late(const Error& error) const;
-  // Ends the rank of a pending sibling, unless lateness can explain `error`.
+  // Returns whether a node that the table lacks has an open connection, or takes a rank because
+  // other nodes have reached it. A failure of this node's own dial does not refute that.
+  bool has_sign_of_life(const NodeRecord& record) const;
+  // Ends the rank of a pending sibling, unless a running one can cause `error`.
   void record_failed_dial(const NodeRecord& record, const Error& error);
   void admit_peer(const dht::VerifiedPeer& peer);
   bool was_admitted_recently(uint64_t id_prefix) const { return admissions_.contains(id_prefix); }

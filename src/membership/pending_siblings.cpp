@@ -29,10 +29,15 @@ void PendingSiblings::remove_sibling(const NodeRecord& record) {
     entries_.erase(found);
 }
 
+bool PendingSiblings::is_pending(const NodeId& id, TimePoint now) const {
+  const auto found = entries_.find(id);
+  return found != entries_.end() && found->second.is_pending && now < found->second.expiry_time;
+}
+
 std::vector<RecordPtr> PendingSiblings::list_siblings(TimePoint now) const {
   std::vector<RecordPtr> records;
   for (const Entry& entry : std::views::values(entries_)) {
-    if (entry.is_pending && now < entry.expiry_time) records.push_back(entry.record);
+    if (is_pending(entry.record->id, now)) records.push_back(entry.record);
   }
   return records;
 }

@@ -22,6 +22,7 @@ class PendingSiblings {
   // Forgets the sibling, unless a newer record of it is known.
   void remove_sibling(const NodeRecord& record);
 
+  bool is_pending(const NodeId& id, TimePoint now) const;
   std::vector<RecordPtr> list_siblings(TimePoint now) const;
 
  private:

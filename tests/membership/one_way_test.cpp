@@ -53,6 +53,38 @@ class OneWayTest : public testing::TestWithParam<uint64_t> {
     EXPECT_TRUE(world.run_until([&] { return !is_relayed(member); }, 2min, 1s));
   }
 
+  // Restarts a member that, like its last 4 siblings, can dial every node but the other side.
+  void expect_no_wrong_rank_after_restart() {
+    Member& member = network.members[5];
+    const auto is_separated = [&member, first_index = network.members.size() - 4](
+                                  const sim::Host& first, const sim::Host& second) {
+      return &first == &member.host && second.index >= first_index;
+    };
+    member.running.reset();
+    world.get_network().set_dial_filter([=](const sim::Host& source, const sim::Host& target) {
+      return is_separated(source, target) || is_separated(target, source);
+    });
+    network.start_member(member);
+    ASSERT_TRUE(world.run_until([&] { return member.get_router().has_complete_view(); }, 1min, 1s));
+    EXPECT_FALSE(world.run_until([&] { return has_wrong_rank(member); }, 5min, 1s));
+    EXPECT_EQ(member.get_router().list_peers().size(), network.members.size() - 1);
+  }
+
+  // Returns whether `member` would sign for an address outside its true groups.
+  bool has_wrong_rank(const Member& member) {
+    const Router& router = member.get_router();
+    const std::vector<RecordPtr> true_records = network.list_true_records();
+    const auto has_member = [&](const std::vector<NodeId>& ids) {
+      return std::ranges::count(ids, member.identity.id) > 0;
+    };
+    return std::ranges::any_of(std::views::iota(Position{0}, Position{128}), [&](Position index) {
+      const Position target = index << 57;
+      return has_member(list_ids(router.rank_nearest(target, 5, PositionSet::kActive))) &&
+             !router.may_be_outranked(target) &&
+             !has_member(network.rank_truly(true_records, target, 5));
+    });
+  }
+
   RouterNetwork network{{.seed = GetParam()}};
   sim::World& world = network.world;
 };
@@ -152,6 +184,31 @@ TEST_P(OneWayTest, JoinerAndFewSiblingsAdmitEachOtherAlthoughHandshakesStallBoth
   };
   EXPECT_TRUE(world.run_until(are_tables_complete, 3min, 1s));
   EXPECT_FALSE(world.run_until([&] { return !are_tables_complete(); }, 10min, 1s));
+}
+
+TEST_P(OneWayTest, RestartedMemberTakesNoRankOfSiblingsThatOnlyItCannotDial) {
+  expect_no_wrong_rank_after_restart();
+}
+
+TEST_P(OneWayTest, RestartedMemberTakesNoRankOfRelayedSiblingsThatCannotDialIt) {
+  for (int count = 0; count < 4; ++count) network.start_new_member(sim::Firewall::kDrop);
+  ASSERT_TRUE(network.wait_until_converged(2min));
+  expect_no_wrong_rank_after_restart();
+}
+
+TEST_P(OneWayTest, RestartedMemberTakesNoRankOfRelayedSiblingsWhoseDialsItRefuses) {
+  for (int count = 0; count < 4; ++count) network.start_new_member(sim::Firewall::kDrop);
+  ASSERT_TRUE(network.wait_until_converged(2min));
+  const std::string key = network.members[5].get_router().get_own_record()->key.to_bytes();
+  for (const Member& sibling : network.members | std::views::drop(kNodeCount)) {
+    sibling.running->interceptor = [key](const IncomingRequest& request) {
+      const bool is_refused = request.method == Rpc<wire::DialBackRequest>::kMethod &&
+                              request.body.contains(key);
+      const Error error{.code = ErrorCode::kUnavailable};
+      return is_refused ? std::optional(answer_with(std::unexpected(error))) : std::nullopt;
+    };
+  }
+  expect_no_wrong_rank_after_restart();
 }
 
 TEST_P(OneWayTest, SiblingsWithoutAnOpenConnectionTakeADetourUntilTheirDialsSucceed) {

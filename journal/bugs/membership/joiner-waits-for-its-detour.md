@@ -11,6 +11,6 @@ That now counts too, if the peer's kernel has not acknowledged the bytes.
 
 **Not kept.** Counting every unanswered request: a node that ignores some siblings then got more pings than `NodeThatSomeTablesLack*` allows, on half of the seeds.
 
-**Cost.** A node that stops right after its call makes each callee ask up to 6 siblings to dial it. Where neither side can call the other, the detour still starts only after a minute.
+**Cost.** A node that stops right after its call makes each callee ask up to 6 siblings to dial it. Where neither side could call the other, the detour still started only after a minute, which [made wrong nodes sign](unreached-sibling-loses-its-rank.md).
 
 **Tests.** `OneWayTest.JoinerThatFewSiblingsCannotDial*` and `JoinerAndFewSiblingsAdmitEachOther*`, on 400 seeds each; `test_stalled_path_takes_detour.py`.
