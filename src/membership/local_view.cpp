@@ -209,10 +209,8 @@ bool LocalView::has_sign_of_life(const NodeRecord& record) const {
 }
 
 void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {
-  // A failed dial-back and unreachable relays both end as a timeout, and refute no sign of life.
-  const bool is_undecided =
-      record.is_relayed() && error.code == ErrorCode::kTimeout && has_sign_of_life(record);
-  if (may_be_late(error) || is_undecided) return;
+  // A failed dial-back and unreachable relays both end as a timeout, and refute no report.
+  if (may_be_late(error) || (record.is_relayed() && error.code == ErrorCode::kTimeout)) return;
   pending_siblings_.remove_sibling(record);
   activations_.remove_sibling(record);
 }

@@ -211,6 +211,26 @@ TEST_P(OneWayTest, RestartedMemberTakesNoRankOfRelayedSiblingsWhoseDialsItRefuse
   expect_no_wrong_rank_after_restart();
 }
 
+TEST_P(OneWayTest, MemberTakesNoRankOfAnEvictedSiblingWhoseRelaysOnlyItCannotReach) {
+  const Member& sibling = network.start_new_member(sim::Firewall::kDrop);
+  ASSERT_TRUE(network.wait_until_converged(2min));
+  const Member& member = network.start_new_member();
+  ASSERT_TRUE(network.wait_until_converged(2min));
+  const auto is_separated = [&](const sim::Host& first, const sim::Host& second) {
+    const RecordPtr record = sibling.get_router().get_own_record();
+    const auto is_second = [&](const RelayAddress& relay) {
+      return relay.endpoint.address == second.address;
+    };
+    return &first == &member.host &&
+           (&second == &sibling.host || std::ranges::any_of(record->route.relays, is_second));
+  };
+  world.get_network().set_partition([=](const sim::Host& source, const sim::Host& target) {
+    return is_separated(source, target) || is_separated(target, source);
+  });
+  world.run_for(3min);
+  EXPECT_FALSE(world.run_until([&] { return has_wrong_rank(member); }, 10min, 1s));
+}
+
 TEST_P(OneWayTest, SiblingsWithoutAnOpenConnectionTakeADetourUntilTheirDialsSucceed) {
   const Member& member = network.members.back();
   world.run_for(5min);

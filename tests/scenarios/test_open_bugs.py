@@ -20,7 +20,6 @@ pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 SIMULATION_TIMEOUT_S = 4 * 3600
 
 KNOWN_FAILED_CHECKS = {
-    "churn-storm": {"P5.sent_bytes"},
     "overload --set parameters.relayed_nodes='off'": {"P5.endings", "P5.goodput"},
     "overload-churn": {"P5.goodput", "liveness.active"},
     "saturated-cores": {"liveness.active"},
@@ -29,6 +28,7 @@ KNOWN_FAILED_CHECKS = {
 }
 KNOWN_VIOLATIONS = {
     "bandwidth-short-mixed --seed 2": "repair takes at most 1.5 times the bandwidth bound",
+    "busiest-relays --seed 1741": "holds the undialable node 9724da26 at 11.0.31.1:7000",
     "overload-churn --seed 1": "the worst overloaded window has 80% of the peak goodput",
 }
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model), core. A routing fault separated a client and 3 of 17 nodes from 4 others, while the rest reached all. The 3 then restarted, or the 4 joined.
 
-**Symptom.** For 60 to 140 s, `put` saved 1 to 8 of 200 chunks with fewer than 3 receipts of their true group, in 6 of 6 runs.
+**Symptom.** For 60 to 140 s, `put` saved 1 to 8 of 100 to 200 chunks with fewer than 3 receipts of their true group, in 5 of 5 runs.
 
 **Cause.** A node took the failure of its own dial as the death of a sibling that its peers listed, and ended that sibling's rank. The detour, which would have shown otherwise, started only after a minute of failures, to spare dead nodes the extra dials.
 
