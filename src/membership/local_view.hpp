@@ -89,8 +89,8 @@ class LocalView {
   void record_activation(const RecordPtr& sender, BandMask mask);
   // Returns whether a call to a running and dialable node can fail with `error`.
   bool may_be_late(const Error& error) const;
-  // Returns whether a node that the table lacks has an open connection, or takes a rank because
-  // other nodes have reached it. A failure of this node's own dial does not refute that.
+  // Returns whether a node that the table lacks has an open connection, or is pending and was never
+  // evicted. A failure of this node's own dial does not refute that.
   bool has_sign_of_life(const NodeRecord& record) const;
   // Ends the rank of a pending sibling, unless a running one can cause `error`.
   void record_failed_dial(const NodeRecord& record, const Error& error);

@@ -160,7 +160,8 @@ Task<> SelfCheck::use_newcomer_as_witness(RecordPtr candidate) {
 }
 
 void SelfCheck::record_caller(const NodeRecord& caller) {
-  if (is_newcomer(caller) &&
+  // A ping that has taken a detour shows no open port.
+  if (is_newcomer(caller) && view_.context.transport.is_connected(caller.key) &&
       !witnessed_addresses_.contains(boost::hash_value(caller.endpoint.address.bytes)))
     state_.clear_blocked_newcomers();
 }

@@ -6,10 +6,13 @@
 
 **Cause.** A node took the failure of its own dial as the death of a sibling that its peers listed, and ended that sibling's rank. The detour, which would have shown otherwise, started only after a minute of failures, to spare dead nodes the extra dials.
 
-**Fix.** A pending or returning sibling gets its detour at once, and keeps its rank until that has failed too. A sibling that this node has evicted does not, since every peer lists a dead node for a few more seconds.
+**Fix.** A pending sibling gets its detour at once, and keeps its rank until that has failed too. A sibling that this node has evicted does not, since every peer lists a dead node for a few more seconds.
 
 **Elsewhere.** A relayed sibling has no detour, and lost its rank when its dial-back was refused. It now keeps the rank until all its relays deny it, or the rank expires.
 My first version looked for the target's error, `kUnavailable`, which the relayed call never passes on: it reports a timeout.
+
+**Two regressions of the first version,** which existing tests caught. It counted a returning peer too, so one sibling's replay gave a dead node its rank for 24 s instead of 12.
+And a newcomer's ping through its detour counted as proof of an open port, so newcomers no longer revealed a stateful NAT.
 
 **Cost.** A node that joins while its peers still list a dead one asks up to 6 siblings to dial that one, and its view is complete up to 12 s later. A dead relayed node can keep its rank there for a minute, so that a few groups have one signer less.
 
