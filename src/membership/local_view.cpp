@@ -204,7 +204,8 @@ bool LocalView::may_be_late(const Error& error) const {
 // Each sibling lists a dead node until its own eviction, so those lists do not count afterwards.
 bool LocalView::has_sign_of_life(const NodeRecord& record) const {
   return context.transport.is_connected(record.key) ||
-         (pending_siblings_.is_pending(record.id, get_time()) && !evicted_peers.contains(record.id));
+         (pending_siblings_.is_pending(record.id, get_time()) &&
+          !evicted_peers.contains(record.id));
 }
 
 void LocalView::record_failed_dial(const NodeRecord& record, const Error& error) {

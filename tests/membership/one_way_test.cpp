@@ -202,8 +202,8 @@ TEST_P(OneWayTest, RestartedMemberTakesNoRankOfRelayedSiblingsWhoseDialsItRefuse
   const std::string key = network.members[5].get_router().get_own_record()->key.to_bytes();
   for (const Member& sibling : network.members | std::views::drop(kNodeCount)) {
     sibling.running->interceptor = [key](const IncomingRequest& request) {
-      const bool is_refused = request.method == Rpc<wire::DialBackRequest>::kMethod &&
-                              request.body.contains(key);
+      const bool is_refused =
+          request.method == Rpc<wire::DialBackRequest>::kMethod && request.body.contains(key);
       const Error error{.code = ErrorCode::kUnavailable};
       return is_refused ? std::optional(answer_with(std::unexpected(error))) : std::nullopt;
     };

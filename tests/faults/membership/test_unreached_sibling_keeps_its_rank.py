@@ -76,9 +76,11 @@ def test_unreached_sibling_keeps_its_rank(directory, trigger):
             log_message(f"put ends with {describe_outcome(outcome)}")
             continue
         statuses = [node.get_status() for node in cluster.nodes]
-        require_condition(
-            all(status["state"] == "active" for status in statuses), "all nodes stay active"
-        )
+        # A node that a third of its sample cannot dial becomes relayed, and catches up again.
+        if any(status["state"] != "active" for status in statuses):
+            log_message("a node has left its groups during the upload")
+            cluster.wait_until_active()
+            continue
         chunks = client.run_command("receipts", outcome.output["link"])["chunks"]
         groups = cluster.map_members(chunk["address"] for chunk in chunks)
         for chunk in chunks:
@@ -88,6 +90,7 @@ def test_unreached_sibling_keeps_its_rank(directory, trigger):
                 misplaced.append(f"signers {sorted(signer_indexes)}, group {group}")
         chunk_count += len(chunks)
         log_message(len(misplaced), "misplaced; peers", [item["peer_count"] for item in statuses])
+    require_condition(chunk_count, "an upload succeeds while all nodes are active")
     assert_no_bug(
         misplaced,
         f"{len(misplaced)} of {chunk_count} saved chunks lack 3 receipts of their close group: "
