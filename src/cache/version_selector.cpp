@@ -8,6 +8,24 @@ constexpr Duration kProbeLifetime = 10s;
 constexpr Duration kAdvanceInterval = 1s;
 constexpr Duration kRetryDelay = 10s;
 
+// A version before a pin's `location` lacks its files, and one after its `offline_link` may have
+// them in other chunks. So this returns the oldest `offline_link` that precedes no `location`.
+std::optional<Link> find_common_version(const CatalogIndex& index,
+                                        const std::vector<PinRecord>& pins) {
+  const auto find_revision = [&](const Link& link) {
+    const auto first = index.get_first_entries().find(link.to_text());
+    return first == index.get_first_entries().end() ? 0 : first->second.revision();
+  };
+  std::map<uint64_t, Link> versions;  // By revision.
+  uint64_t min_revision = 0;
+  for (const PinRecord& pin : pins) {
+    versions.emplace(find_revision(pin.offline_link), pin.offline_link);
+    min_revision = std::max(min_revision, find_revision(pin.location.link));
+  }
+  if (versions.empty()) return std::nullopt;
+  return versions.lower_bound(std::min(min_revision, versions.rbegin()->first))->second;
+}
+
 }  // namespace
 
 void VersionSelector::start_advancing() {
@@ -24,17 +42,19 @@ Task<Link> VersionSelector::select_version(Link current_link) {
 }
 
 Task<std::optional<Link>> VersionSelector::find_pinned_version(Link current_link) {
-  std::optional<Link> newest_link;
-  uint64_t newest_revision = 0;
+  std::vector<PinRecord> own_pins;
+  std::vector<PinRecord> other_pins;  // Their versions are also versions of this upload.
   for (const PinRecord& pin : co_await pinner_->list_complete_pins()) {
-    if (pin.offline_link == current_link) co_return current_link;
-    if (follower_.find_pinned_project(pin) != current_link) continue;
-    const auto entry = follower_.get_catalog().get_index().find_entry(pin.offline_link.to_text());
-    if (!entry || entry->revision() < newest_revision) continue;
-    newest_link = pin.offline_link;
-    newest_revision = entry->revision();
+    const std::optional<Link> project = follower_.find_pinned_project(pin);
+    if (project == current_link) {
+      own_pins.push_back(pin);
+    } else if (pin.offline_link == current_link ||
+               (!project && follower_.find_current_link(pin.offline_link) == current_link)) {
+      other_pins.push_back(pin);
+    }
   }
-  co_return newest_link;
+  co_return find_common_version(follower_.get_catalog().get_index(),
+                                own_pins.empty() ? other_pins : own_pins);
 }
 
 Task<bool> VersionSelector::is_root_readable(Link link) {

@@ -15,8 +15,8 @@ class VersionSelector {
                   std::shared_ptr<Pinner> pinner)
       : loop_(loop), network_(network), follower_(follower), pinner_(std::move(pinner)) {}
 
-  // Returns `current_link`, unless neither the ledger nor its root can be reached: then the newest
-  // pinned version. It waits for seconds at most. It calls start_advancing.
+  // Returns `current_link`, unless neither the ledger nor its root can be reached: then the
+  // version in which all its pins play. It waits for seconds at most. It calls start_advancing.
   Task<Link> select_version(Link current_link);
   // From now on, the pins follow the catalog in the background.
   void start_advancing();

@@ -280,6 +280,8 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
                 .cache_directory = (*disk_)->get_settings().directory,
                 .size = entry.get_totals().size,
                 .revision = revision};
+  // Without a network, no version would have both this pin and one that cannot advance.
+  CO_RETURN_IF_ERROR(co_await advance_pins(follower_->find_current_link(location.link)));
   std::vector<PinRecord> replaced_pins;
   for (const PinRecord& other : co_await list_pins()) {
     if (other.location.path != location.path || is_link_pin(other) != is_link_pin(pin) ||

@@ -9,6 +9,9 @@
 **Fix:** An advance also pins the new chunks of each file in the project that has the size and the full pieces of a pinned one, or, below 1 MiB, its size and path. If it cannot fetch or fit them, the pin stays at its version.
 A pin that was advanced without them gets them with the project's next version, or when it is repeated.
 
+**Second fix:** A tester (a model) showed that another pin of the project then moved the offline version past a pin that could not advance. The oldest version that has all pins' files is now shown,
+and `pin` advances the others before it adds one (`test_second_pin_hides_no_pinned_version`).
+
 **Rejected:** Pinning everything below the path again, which would fetch added and replaced files of any size in the background.
 
 **Cost:** Each advance reads the pin's manifest from the cache, and the index blocks of other files with the size of a pinned one. A rewritten file's tail is pinned twice until the pin is repeated.
