@@ -5,6 +5,7 @@
 #include "archive/link.hpp"
 #include "archive/system_files.hpp"
 #include "core/unicode.hpp"
+#include "platform/share.hpp"
 
 namespace larkspur {
 namespace {
@@ -41,7 +42,11 @@ bool is_excluded(const PathPatterns& excluded, const std::string& path, bool is_
 }
 
 void count_files(const fs::path& path, FollowLink follow_link, Omission& omission,
-                 uint64_t& visited_count) {
+                 uint64_t& visited_count, const std::set<fs::path>& uncounted_paths = {}) {
+  if (uncounted_paths.contains(path)) {
+    omission.is_lower_bound = true;
+    return;
+  }
   const auto status = platform::get_status(path, follow_link);
   if (status && status->type == FileType::kRegular) {
     ++omission.file_count;
@@ -58,7 +63,7 @@ void count_files(const fs::path& path, FollowLink follow_link, Omission& omissio
   }
   visited_count += names->size();
   for (const std::string& name : *names)
-    count_files(path / name, FollowLink::kNo, omission, visited_count);
+    count_files(path / name, FollowLink::kNo, omission, visited_count, uncounted_paths);
 }
 
 // Counts the files at and below `entry` that the system may not have written.
@@ -80,6 +85,20 @@ Omission count_unrecognized_files(const SourceEntry& entry, EntryType type) {
 }
 
 }  // namespace
+
+std::set<fs::path> list_excluded_shares(const fs::path& resolved_root,
+                                        const PathPatterns& excluded) {
+  std::set<fs::path> paths;
+  if (excluded.is_empty()) return paths;
+  for (const fs::path& path : platform::list_share_mount_points()) {
+    const fs::path relative = path.lexically_relative(resolved_root);
+    if (!relative.empty() && *relative.begin() != ".." &&
+        is_excluded(excluded, relative.generic_string(), true)) {
+      paths.insert(relative);
+    }
+  }
+  return paths;
+}
 
 Result<std::vector<SourceEntry>> SourceTraversal::read_batch() {
   if (!canonical_root_) RETURN_IF_ERROR(visit_root());
@@ -123,6 +142,11 @@ void SourceTraversal::find_mount_levels() {
     if (relative.empty() || *relative.begin() == "..") continue;
     mount_points_.add_path(path);
     if (relative == ".") continue;
+    const auto contains_parent = [directory =
+                                      root_ / relative.parent_path()](const fs::path& share) {
+      return std::ranges::mismatch(share, directory).in1 == share.end();
+    };
+    if (std::ranges::any_of(excluded_shares_, contains_parent)) continue;
     // The walk cannot enter a parent that cannot be examined either.
     if (const auto parent = platform::get_status(path.parent_path(), FollowLink::kNo)) {
       mount_levels_.emplace(std::distance(relative.begin(), relative.end()),
@@ -140,6 +164,8 @@ Result<> SourceTraversal::visit_root() {
   const SystemResult<fs::path> resolved = platform::resolve_path(root_);
   if (!resolved) return make_unreadable_error(root_.string(), resolved.error());
   canonical_root_ = *resolved;
+  for (const fs::path& path : list_excluded_shares(*resolved, excluded_))
+    excluded_shares_.insert(root_ / path);
   if (mode_ == WalkMode::kInspect) find_mount_levels();
   const std::string name = platform::get_entry_name(*resolved);
   return visit_entry({.path = root_.string(),
@@ -151,6 +177,10 @@ Result<> SourceTraversal::visit_entry(SourceEntry entry) {
     return make_error(ErrorCode::kSourceUnreadable,
                       "'{}' exceeds the limit of {} directory levels or {} entries", entry.path,
                       kMaxSourceDepth, kMaxEntryCount);
+  }
+  if (!excluded_shares_.empty() && excluded_shares_.contains(entry.path)) {
+    add_omission(entry, OmissionReason::kExcluded);
+    return {};
   }
   const bool is_root = entry.depth == 0;
   const auto status =
@@ -361,7 +391,7 @@ void SourceTraversal::add_omission(const SourceEntry& entry, OmissionReason reas
   Omission omission{entry.relative_path, reason, entry.metadata.link_target};
   count_files(entry.path,
               reason == OmissionReason::kExternalLink ? FollowLink::kYes : FollowLink::kNo,
-              omission, omitted_entry_count_);
+              omission, omitted_entry_count_, excluded_shares_);
   (reason == OmissionReason::kSystemMetadata ? findings_.system_metadata : findings_.omissions)
       .push_back(omission);
 }

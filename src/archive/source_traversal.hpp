@@ -48,6 +48,11 @@ struct SourceFindings {
   }
 };
 
+// Returns the mount points of the shares that `excluded` matches, relative to `resolved_root`. No
+// walk accesses them, because a share can hang.
+std::set<std::filesystem::path> list_excluded_shares(const std::filesystem::path& resolved_root,
+                                                     const PathPatterns& excluded);
+
 // Lists a tree, each directory before its entries and those in byte order of their names. Only the
 // root is resolved if it is a symbolic link. Blocks.
 class SourceTraversal {
@@ -112,6 +117,7 @@ class SourceTraversal {
   WalkMode mode_;
   MountPointLog mount_points_;
   std::optional<std::filesystem::path> canonical_root_;
+  std::set<std::filesystem::path> excluded_shares_;  // Each starts with `root_`.
   uint64_t entry_count_ = 0;
   std::vector<Directory> stack_;
   std::vector<SourceEntry> batch_;

@@ -247,10 +247,15 @@ bool CopiedSource::has_renamed_clip() const {
     if (entry.size >= kPieceSize) clip_indexes[{entry.size, time.seconds}] = index;
   }
   std::multimap<uint64_t, fs::path> largest_files;
+  const auto shares = list_excluded_shares(record_.root, PathPatterns(record_.excluded));
   std::error_code error;
   for (fs::recursive_directory_iterator item(record_.root,
                                              fs::directory_options::skip_permission_denied, error);
        !error && item != fs::recursive_directory_iterator(); item.increment(error)) {
+    if (shares.contains(item->path().lexically_relative(record_.root))) {
+      item.disable_recursion_pending();
+      continue;
+    }
     const auto status = platform::get_status(item->path(), platform::FollowLink::kNo);
     if (!status) continue;
     const auto clip = clip_indexes.find({status->size, status->modification_time.seconds});

@@ -1,5 +1,6 @@
 #include "mount_table.hpp"
 
+#include <linux/magic.h>
 #include <mntent.h>
 #include <sys/sysmacros.h>
 
@@ -13,6 +14,7 @@
 #include "platform/directory.hpp"
 #include "platform/mount_configuration.hpp"
 #include "platform/process.hpp"
+#include "platform/share.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -116,6 +118,29 @@ bool has_mount_point_attributes(const std::filesystem::path& path) {
          (directory.stx_uid == 0 && parent.stx_uid != 0);
 }
 
+std::optional<std::string> read_disk_sequence(const Mount& mount) {
+  if (!mount.source.is_absolute()) return std::nullopt;
+  std::error_code error;
+  const std::filesystem::path device =
+      "/sys/class/block" / std::filesystem::canonical(mount.source, error).filename();
+  // A partition has the sequence number of its disk.
+  for (const char* name : {"diskseq", "../diskseq"}) {
+    if (std::string sequence; std::ifstream(device / name) >> sequence) return sequence;
+  }
+  return std::nullopt;
+}
+
+// Unlike Mount::id, it is not reused until the system restarts. It needs Linux 6.8.
+std::optional<uint64_t> get_unique_mount_id(const FileHandle& file) {
+  constexpr unsigned kUniqueMountIdMask = 0x4000;  // STATX_MNT_ID_UNIQUE, which older headers lack.
+  struct statx status{};
+  if (statx(get_descriptor(file), "", AT_EMPTY_PATH, kUniqueMountIdMask, &status) != 0 ||
+      (status.stx_mask & kUniqueMountIdMask) == 0) {
+    return std::nullopt;
+  }
+  return status.stx_mnt_id;
+}
+
 }  // namespace
 
 std::optional<Mount> find_mount(const FileHandle& file) {
@@ -172,20 +197,31 @@ std::vector<std::filesystem::path> list_mount_points() {
   return paths;
 }
 
+std::set<std::filesystem::path> list_share_mount_points() {
+  // A FUSE driver of a local drive has the type fuseblk.
+  static const std::set<std::string> kTypes = {"9p",     "afs", "autofs", "ceph", "cifs",    "fuse",
+                                               "lustre", "nfs", "nfs4",   "smb3", "virtiofs"};
+  std::set<std::filesystem::path> paths;
+  // A later mount hides an earlier one on its path.
+  for (const Mount& mount : read_mounts()) {
+    paths.erase(mount.mount_point);
+    if (kTypes.contains(mount.type.substr(0, mount.type.find('.'))))
+      paths.insert(mount.mount_point);
+  }
+  return paths;
+}
+
 // The f_fsid of FAT and exFAT is only the number of the reader's device.
 std::string get_insertion_id(const std::filesystem::path& path) {
   const auto file = open_file(path, FileAccess::kReadRegular);
   const std::optional<Mount> mount = file ? find_mount(*file) : std::nullopt;
-  if (!mount || !mount->source.is_absolute()) return "";
-  std::error_code error;
-  const std::filesystem::path device =
-      "/sys/class/block" / std::filesystem::canonical(mount->source, error).filename();
-  // A partition has the sequence number of its disk.
-  for (const char* name : {"diskseq", "../diskseq"}) {
-    if (std::string sequence; std::ifstream(device / name) >> sequence)
-      return get_system_id() + " " + sequence;
-  }
-  return "";
+  if (!mount) return "";
+  if (const auto sequence = read_disk_sequence(*mount)) return get_system_id() + " " + *sequence;
+  // These have no medium that could be exchanged.
+  if (has_type(describe_file_system(*file), {TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC}))
+    return "";
+  const std::optional<uint64_t> mount_id = get_unique_mount_id(*file);
+  return mount_id ? get_system_id() + " mount " + std::to_string(*mount_id) : "";
 }
 
 std::string get_volume_id(const std::filesystem::path& path) {

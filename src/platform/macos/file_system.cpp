@@ -9,6 +9,7 @@
 
 #include "platform/directory.hpp"
 #include "platform/mount_configuration.hpp"
+#include "platform/share.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -22,6 +23,13 @@ struct statfs describe_file_system(const FileHandle& file) {
 
 bool is_fuse(const struct statfs& status) {
   return std::string_view(status.f_fstypename).contains("fuse");
+}
+
+std::vector<struct statfs> read_mounts() {
+  std::vector<struct statfs> mounts(std::max(getfsstat(nullptr, 0, MNT_NOWAIT), 0));
+  const auto size = static_cast<int>(mounts.size() * sizeof(struct statfs));
+  mounts.resize(std::max(getfsstat(mounts.data(), size, MNT_NOWAIT), 0));
+  return mounts;
 }
 
 }  // namespace
@@ -90,11 +98,16 @@ bool is_designated_mount_point(const std::filesystem::path& resolved_path) {
 }
 
 std::vector<std::filesystem::path> list_mount_points() {
-  std::vector<struct statfs> mounts(std::max(getfsstat(nullptr, 0, MNT_NOWAIT), 0));
-  const auto size = static_cast<int>(mounts.size() * sizeof(struct statfs));
-  mounts.resize(std::max(getfsstat(mounts.data(), size, MNT_NOWAIT), 0));
   std::vector<std::filesystem::path> paths;
-  for (const struct statfs& status : mounts) paths.emplace_back(status.f_mntonname);
+  for (const struct statfs& status : read_mounts()) paths.emplace_back(status.f_mntonname);
+  return paths;
+}
+
+std::set<std::filesystem::path> list_share_mount_points() {
+  std::set<std::filesystem::path> paths;
+  for (const struct statfs& status : read_mounts()) {
+    if ((status.f_flags & MNT_LOCAL) == 0) paths.emplace(status.f_mntonname);
+  }
   return paths;
 }
 

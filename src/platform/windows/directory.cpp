@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "platform/mount_configuration.hpp"
+#include "platform/share.hpp"
 #include "system_call.hpp"
 
 namespace larkspur::platform {
@@ -192,6 +193,9 @@ std::vector<std::filesystem::path> list_mount_points() {
   FindVolumeClose(search);
   return paths;
 }
+
+// Only a symbolic link leads from a directory to a share.
+std::set<std::filesystem::path> list_share_mount_points() { return {}; }
 
 FileSystemTraits get_file_system_traits(const FileHandle& directory) {
   FileSystemTraits traits{.name_rules = NameRules::kWindows};
