@@ -166,6 +166,18 @@ Task<Result<>> Catalog::poll_ledger(Job& job, ExchangeObserver on_exchange) {
   co_return {};
 }
 
+Task<Result<>> Catalog::load_home_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  if (log_) {
+    CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
+  } else {
+    CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
+  }
+  co_await adopt_home_roster(job);
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  co_return add_missing_keys(job);
+}
+
 Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger,
                                                          ExchangeObserver on_exchange) {
   if (!log_) {

@@ -26,7 +26,7 @@ class Catalog {
   using ExchangeObserver = std::function<void(const Result<>&)>;
   using Modifier = std::function<Result<>(wire::CatalogEntry&)>;
 
-  // It is empty until one of the next three calls has succeeded, which all others require.
+  // It is empty until one of the next four calls has succeeded, which all others require.
   Catalog(EventLoop& loop, const RecoveryKit& secrets);
 
   // Both also store on the nodes the records that an interrupted command or an earlier release did
@@ -39,6 +39,8 @@ class Catalog {
   // The same for a server, which stores nothing on the nodes. `on_exchange` gets the result of the
   // exchange with the ledger, before the new records are validated.
   Task<Result<>> poll_ledger(Job& job, ExchangeObserver on_exchange);
+  // Reads the home's copy, and does not ask the ledger. The caller only shows the result.
+  Task<Result<>> load_home_records(Job& job);
 
   const CatalogIndex& get_index() const { return index_; }
   // Fails if the index may lack an upload.
