@@ -49,11 +49,13 @@ std::string delay_variable_expansion(const std::string& command) {
   return std::regex_replace(command, std::regex("%(LARKSPUR_[^%]*)%", std::regex::icase), "!$1!");
 }
 
-Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command) {
+Task<> run_completion_hook(EventLoop& loop, QueueStore& store, std::string command,
+                           std::function<Task<>(QueuedJob&)> confirm_verdict) {
   while (true) {
     const auto jobs = co_await store.call_offloaded(loop, &QueueStore::list_unannounced_jobs);
-    for (const QueuedJob& job : jobs.value_or(std::vector<QueuedJob>())) {
+    for (QueuedJob& job : jobs.value_or(std::vector<QueuedJob>())) {
       if (job.state() == QueuedJob::CANCELLED) co_await discard_partial_copies(loop, job);
+      if (!command.empty() && has_verdict(job)) co_await confirm_verdict(job);
       const Result<> result =
           command.empty() ? Result<>() : co_await run_command(loop, command, job);
       if (!result) spdlog::warn("--on-complete for job {}: {}", job.id(), result.error().message);

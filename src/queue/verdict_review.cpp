@@ -1,7 +1,6 @@
 #include "queue/verdict_review.hpp"
 
 #include "catalog/edit_history.hpp"
-#include "home/team_files.hpp"
 #include "verify/damage_search.hpp"
 #include "verify/erase_verdict.hpp"
 #include "verify/finding_attribution.hpp"
@@ -14,6 +13,8 @@ namespace {
 constexpr Duration kReviewInterval = 1min;
 constexpr Duration kAttributionTimeout = 20s;
 constexpr Duration kRetryDuration = 5s;
+constexpr Duration kPollTimeout = 10s;
+constexpr Duration kListingTimeout = 30s;
 
 // Returns where `project` has the files of `record` now. Ignores damage.
 Task<Result<QueuedJob::Review>> review_project(Job& job, const CatalogIndex& index,
@@ -90,6 +91,11 @@ Task<Result<bool>> needs_damaged_chunk(DamageSearch& search, const QueuedJob& re
   co_return false;
 }
 
+Error describe_unresolved_damage(const Error& cause) {
+  return {ErrorCode::kNotChecked,
+          "a verification has found damage, which may concern this card: " + cause.message};
+}
+
 // `completeness` fails if `search` may lack a damaged chunk.
 Task<Result<>> review_damage(DamageSearch& search, Result<> completeness, const QueuedJob& record,
                              QueuedJob::Review& review) {
@@ -103,20 +109,34 @@ Task<Result<>> review_damage(DamageSearch& search, Result<> completeness, const 
          "a verification has found a part of it damaged; save the card again, and verify that "
          "upload"});
   } else if (!result) {
-    *review.mutable_withdrawal() = encode_error(
-        {ErrorCode::kNotChecked, "a verification has found damage, which may concern this card: " +
-                                     result.error().message});
+    *review.mutable_withdrawal() = encode_error(describe_unresolved_damage(result.error()));
   }
   co_return result;
 }
 
-// The damage that the home knows withdraws a verdict also while the ledger does not answer.
+// Keeps an earlier withdrawal.
+void withdraw_unchecked_verdict(QueuedJob::Review& review, const Error& reason) {
+  if (!review.has_withdrawal())
+    *review.mutable_withdrawal() = encode_error({ErrorCode::kNotChecked, reason.message});
+}
+
+// A verdict outlasts an outage of the ledger, but not a refusal, which hides each later removal.
+Result<> check_catalog_access(const Result<>& exchange) {
+  if (exchange || exchange.error().code != ErrorCode::kPermissionDenied) return {};
+  return make_error(ErrorCode::kPermissionDenied, "the catalog cannot be read any more: {}",
+                    exchange.error().message);
+}
+
+// The removals and the damage that the home knows withdraw a verdict also while the ledger does not
+// answer.
 Task<Result<>> review_account(Account& own_account, QueueStore& store, std::string team,
                               std::span<QueuedJob> records) {
   CO_ASSIGN_OR_RETURN(Account* const account, own_account.open_team(team));
   const auto job = account->create_job({.retry_duration = kRetryDuration});
   Catalog& catalog = account->get_catalog();
   Result<> synchronized = co_await catalog.synchronize(*job);
+  const Result<> access = check_catalog_access(synchronized);
+  if (!synchronized) std::ignore = co_await catalog.load_home_records(*job);
   if (synchronized) synchronized = catalog.check_current();
   const Result<> imported = co_await import_findings(*job, catalog.get_index());
   if (synchronized) co_await attribute_findings(*job, catalog.get_index(), kAttributionTimeout);
@@ -128,7 +148,8 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   for (QueuedJob& record : records) {
     if (!record.is_safe_to_erase() || record.options().team() != team) continue;
     Result<QueuedJob::Review> listing = record.review();
-    if (synchronized) listing = co_await review_listing(*job, catalog.get_index(), record);
+    if (synchronized || (has_verdict(record) && catalog.get_index().find_entry(record.link())))
+      listing = co_await review_listing(*job, catalog.get_index(), record);
     if (!listing) result = std::unexpected(listing.error());
     QueuedJob::Review review = listing.value_or(record.review());
     // Without the catalog, other homes' findings may be missing, so no verdict returns.
@@ -137,6 +158,8 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
       review.set_damage_sequence(damage_sequence);
       if (result) result = reviewed;
     }
+    if (!listing) withdraw_unchecked_verdict(review, listing.error());
+    if (!access) withdraw_unchecked_verdict(review, access.error());
     if (review.SerializeAsString() == record.review().SerializeAsString()) continue;
     *record.mutable_review() = review;
     CO_RETURN_IF_ERROR(co_await store.call_offloaded(
@@ -147,36 +170,76 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   co_return result;
 }
 
-// An absent database has no damage, nor has one that no present program has opened.
-Result<int64_t> read_damage_sequence(const Home& home, const std::string& team) {
-  std::filesystem::path path = home.get_state_path();
-  if (!team.empty()) {
-    ASSIGN_OR_RETURN(const AccountId id, AccountId::from_text(team));
-    path = get_team_state_path(home, id);
+// Withdraws the verdict of `record` if `index` has lost its files, or if the home's damage up to
+// `damage_sequence` is later than its review.
+Task<Result<>> withdraw_if_outdated(Job& job, const CatalogIndex& index, int64_t damage_sequence,
+                                    QueuedJob& record) {
+  // A home whose database was replaced knows no link until it reads the ledger's catalog.
+  if (index.find_entry(record.link())) {
+    CO_ASSIGN_OR_RETURN(const auto listing, co_await review_listing(job, index, record));
+    if (is_removed(listing)) {
+      *record.mutable_review() = listing;
+      co_return {};
+    }
   }
-  if (is_absent(path)) return 0;
-  ASSIGN_OR_RETURN(auto state, sqlite::Database::open(path));
-  ASSIGN_OR_RETURN(
-      const auto table_count,
-      state.query_integer("SELECT count(*) FROM sqlite_schema WHERE name = 'damaged_chunks'"));
-  return table_count == 0 ? 0 : query_damage_sequence(state);
+  if (damage_sequence <= record.review().damage_sequence()) co_return {};
+  co_return make_error(ErrorCode::kNotChecked,
+                       "a verification has found damage since, and the daemon has not checked yet "
+                       "whether it concerns this card");
+}
+
+// Brings the catalog and the known damage of `account` up to date, and returns the damage sequence.
+Task<Result<int64_t>> load_account_state(Account& account, Job& job, CatalogSource source) {
+  Catalog& catalog = account.get_catalog();
+  if (source == CatalogSource::kLedger) {
+    // This job does not wait through an outage.
+    const auto poll_job = account.create_job();
+    const Result<> polled = co_await run_with_timeout(
+        job.get_loop(), kPollTimeout, catalog.poll_ledger(*poll_job, [](const Result<>&) {}));
+    CO_RETURN_IF_ERROR(check_catalog_access(polled));
+  }
+  CO_RETURN_IF_ERROR(co_await catalog.load_home_records(job));
+  if (const Result<> imported = co_await import_findings(job, catalog.get_index()); !imported)
+    co_return std::unexpected(describe_unresolved_damage(imported.error()));
+  co_return co_await job.get_state().run_query(query_damage_sequence);
+}
+
+Task<> withdraw_in_account(Account& account, CatalogSource source,
+                           std::vector<QueuedJob*> records) {
+  const auto job = account.create_job({.retry_duration = kRetryDuration});
+  EventLoop& loop = job->get_loop();
+  const Result<int64_t> sequence =
+      co_await run_with_timeout(loop, kListingTimeout, load_account_state(account, *job, source));
+  for (QueuedJob* record : records) {
+    Result<> result;
+    if (sequence) {
+      result = co_await withdraw_if_outdated(*job, account.get_catalog().get_index(), *sequence,
+                                             *record);
+    } else {
+      result = std::unexpected(sequence.error());
+    }
+    if (!result) withdraw_unchecked_verdict(*record->mutable_review(), result.error());
+  }
 }
 
 }  // namespace
 
-void withdraw_outdated_verdicts(const Home& home, std::span<QueuedJob> jobs) {
-  std::map<std::string, Result<int64_t>> sequences;  // By team.
+void withdraw_unchecked_verdict(QueuedJob& job, const Error& reason) {
+  if (has_verdict(job)) withdraw_unchecked_verdict(*job.mutable_review(), reason);
+}
+
+Task<> withdraw_outdated_verdicts(Account& own_account, CatalogSource source,
+                                  std::span<QueuedJob> jobs) {
+  std::map<std::string, std::vector<QueuedJob*>> records_by_team;
   for (QueuedJob& job : jobs) {
-    if (!has_verdict(job)) continue;
-    const std::string& team = job.options().team();
-    if (!sequences.contains(team)) sequences.emplace(team, read_damage_sequence(home, team));
-    const Result<int64_t>& sequence = sequences.at(team);
-    if (sequence && *sequence <= job.review().damage_sequence()) continue;
-    *job.mutable_review()->mutable_withdrawal() = encode_error(
-        {ErrorCode::kNotChecked,
-         sequence ? "a verification has found damage since, and the daemon has not checked yet "
-                    "whether it concerns this card"
-                  : sequence.error().message});
+    if (has_verdict(job)) records_by_team[job.options().team()].push_back(&job);
+  }
+  for (const auto& [team, records] : records_by_team) {
+    if (const Result<Account*> account = own_account.open_team(team)) {
+      co_await withdraw_in_account(**account, source, records);
+    } else {
+      for (QueuedJob* record : records) withdraw_unchecked_verdict(*record, account.error());
+    }
   }
 }
 
@@ -191,6 +254,15 @@ Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<Qu
     if (result) result = reviewed;
   }
   co_return result;
+}
+
+Task<> confirm_verdict(Account& account, QueueStore& store, QueuedJob& job) {
+  QueuedJob checked = job;
+  co_await withdraw_outdated_verdicts(account, CatalogSource::kLedger, std::span(&checked, 1));
+  if (has_verdict(checked)) co_return;
+  // New damage may not concern this job.
+  std::ignore = co_await review_verdicts(account, store, std::span(&job, 1));
+  co_await withdraw_outdated_verdicts(account, CatalogSource::kHome, std::span(&job, 1));
 }
 
 Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store) {

@@ -11,9 +11,17 @@ namespace larkspur {
 // first error that has left one unchecked.
 Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<QueuedJob> jobs);
 
-// Withdraws in `jobs` each verdict whose review precedes damage that the home knows. It needs no
-// daemon and no network, and blocks.
-void withdraw_outdated_verdicts(const Home& home, std::span<QueuedJob> jobs);
+// With kLedger, the home's copy of the catalog is used only if the ledger does not answer.
+enum class CatalogSource { kHome, kLedger };
+
+// Withdraws in `jobs` each verdict whose review precedes a removal of its files or any damage, or
+// that cannot be checked for those. It needs the nodes only after such an event.
+Task<> withdraw_outdated_verdicts(Account& account, CatalogSource source,
+                                  std::span<QueuedJob> jobs);
+void withdraw_unchecked_verdict(QueuedJob& job, const Error& reason);
+
+// Withdraws the verdict of `job` unless it still holds, and reviews it only if that is needed.
+Task<> confirm_verdict(Account& account, QueueStore& store, QueuedJob& job);
 
 // Reviews the jobs that `queue list` shows, until it is cancelled.
 Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store);

@@ -21,7 +21,14 @@ def list_verdicts(client):
 def test_archived_home_keeps_its_queue_and_its_damage(archive_name, tmp_path):
     with extract_network(f"homes/{archive_name}", tmp_path) as network:
         client, expected = Client(network.directory / "client"), network.read_expected()
-        assert list_jobs(client) == expected["jobs"]
+        jobs = list_jobs(client)
+        if archive_name.startswith("state-5"):
+            # Only the nodes can tell which chunks the finding of that release concerns.
+            for job_id in ("3", "4"):
+                assert not jobs[job_id]["safe_to_erase"]
+                assert jobs[job_id]["warnings"].pop().startswith("the verdict is withdrawn")
+                jobs[job_id]["safe_to_erase"] = True
+        assert jobs == expected["jobs"]
         assert client.run_command("watch", "list")["watches"] == expected["watches"]
         network.start_processes()
         entries = client.run_command("ls")["entries"]

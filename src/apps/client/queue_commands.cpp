@@ -124,11 +124,31 @@ Result<CommandOutput> add_jobs(const QueueContext& context) {
   return output;
 }
 
+Result<> check_verdicts(const QueueContext& context, std::span<QueuedJob> jobs) {
+  if (std::ranges::none_of(jobs, has_verdict)) return {};
+  AsioLoop loop;
+  SystemRandom random;
+  AccountOptions options = context.options.account;
+  options.team.clear();
+  ASSIGN_OR_RETURN(const auto transports, SocketTransports::open(loop, context.options.sockets));
+  ASSIGN_OR_RETURN(const auto account,
+                   Account::open({loop, random, get_ed25519_scheme()}, *transports, options));
+  // Each minute, a daemon copies to the home the catalogs of the jobs that are listed by default.
+  const CatalogSource source = context.has_daemon && !context.arguments.lists_all
+                                   ? CatalogSource::kHome
+                                   : CatalogSource::kLedger;
+  loop.run_task(withdraw_outdated_verdicts(*account, source, jobs));
+  loop.run_task(account->close());
+  return {};
+}
+
 Result<CommandOutput> list_jobs(const QueueContext& context) {
   ASSIGN_OR_RETURN(auto jobs, context.store.list_jobs(context.arguments.lists_all
                                                           ? std::numeric_limits<int64_t>::max()
                                                           : kListedEndedJobCount));
-  withdraw_outdated_verdicts(context.home, jobs);
+  if (const Result<> checked = check_verdicts(context, jobs); !checked) {
+    for (QueuedJob& job : jobs) withdraw_unchecked_verdict(job, checked.error());
+  }
   CommandOutput output{.json = {{"jobs", Json::array()}}, .text = jobs.empty() ? "No jobs.\n" : ""};
   for (QueuedJob& job : jobs) {
     if (!context.has_daemon && job.state() == QueuedJob::RUNNING) job.set_state(QueuedJob::QUEUED);

@@ -42,7 +42,7 @@ export function describeVerdict(job) {
   const skipped = job.skipped_count ? ` ${formatCount(job.skipped_count, "skipped path")} NOT included.` : "";
   if (job.is_damaged) return ["DAMAGED", "bad", "The network may lack a part of this card. Do not erase it."];
   if (job.is_removed) return ["REMOVED", "bad", "The project no longer has all of this card. Do not erase it."];
-  if (job.is_withdrawn) return ["NOT CHECKED", "", "Known damage may concern this card. Do not erase it yet."];
+  if (job.is_withdrawn) return ["NOT CHECKED", "", "Known damage or a removal may concern this card. Do not erase it yet."];
   if (job.has_verdict) {
     const files = `${formatCount(job.file_count, "file")} that the card had at ${formatTime(job.read_unix_time_s)}`;
     const confirmation = job.is_update ? "a new job" : `“${CHECK_LABEL}”`;
