@@ -2,6 +2,7 @@
 
 #include "archive/writer.hpp"
 #include "queue/copy_drives.hpp"
+#include "queue/source_instance.hpp"
 #include "queue/source_samples.hpp"
 #include "upload/job_charges.hpp"
 #include "upload/source_identity.hpp"
@@ -193,12 +194,7 @@ Task<Result<>> JobRun::save_source() {
   CO_ASSIGN_OR_RETURN(earlier_paid_amount_, co_await read_charge());
   PutOptions options = decode_put_options(record_.options());
   options.paths = {record_.source()};
-  options.on_copy_started = [this] {
-    record_.set_is_copied(false);
-    for (QueuedJob::Copy& copy : *record_.mutable_copies()) copy.set_is_verified(false);
-    copied_source_.reset();
-    record_.set_has_other_instance(has_scanned_other_instance_);
-  };
+  options.on_copy_started = std::bind_front(&JobRun::record_copy_start, this);
   options.on_copied = std::bind_front(&JobRun::record_copies, this);
   options.acquire_upload_turn = std::bind_front(&JobRun::acquire_turn, this);
   if (record_.watch_id() == 0) co_return co_await save_card(std::move(options));
@@ -214,8 +210,10 @@ Task<PutOutcome> JobRun::put_source(PutOptions options) {
   if (outcome.sources.empty()) co_return outcome;
   const SourceOutcome& item = outcome.sources.front();
   // The card may have been exchanged while the run awaited its turn.
-  if (item.is_finished && !item.copied_source)
-    record_.set_has_other_instance(co_await is_other_instance(*item.source.snapshot));
+  if (item.is_finished && !item.copied_source &&
+      co_await is_other_instance(job_->get_loop(), *item.source.snapshot, record_)) {
+    record_.set_has_other_instance(true);
+  }
   record_outcome(item);
   co_return outcome;
 }
@@ -300,23 +298,25 @@ Task<Result<>> JobRun::select_card(PutOptions& options) {
 Task<Result<>> JobRun::check_scanned_card(const SourceOutcome& outcome) {
   EventLoop& loop = job_->get_loop();
   CO_RETURN_IF_ERROR(co_await check_sample_digest(loop, *outcome.source.snapshot, record_));
-  if (!record_.options().copy_directories().empty())
-    has_scanned_other_instance_ = co_await is_other_instance(*outcome.source.snapshot);
   if (has_verified_copy(record_)) co_return {};
-  // After a crash, the next run resumes from the copy and scans no card.
-  if (has_scanned_other_instance_) {
+  co_return co_await run_offloaded(loop, WorkKind::kBlockingIo,
+                                   std::bind_front(check_samples, record_));
+}
+
+// After a crash, the next run may resume from this copy and scan no card. So has_other_instance is
+// durable before the copy starts.
+Task<Result<>> JobRun::record_copy_start(const SourceSnapshot& source) {
+  EventLoop& loop = job_->get_loop();
+  if (co_await is_other_instance(loop, source, record_)) {
     record_.set_has_other_instance(true);
     CO_RETURN_IF_ERROR(co_await context_.store.call_offloaded(
         loop, &QueueStore::modify_job, record_.id(),
         [](QueuedJob& stored) { stored.set_has_other_instance(true); }));
   }
-  co_return co_await run_offloaded(loop, WorkKind::kBlockingIo,
-                                   std::bind_front(check_samples, record_));
-}
-
-Task<bool> JobRun::is_other_instance(const SourceSnapshot& source) {
-  if (record_.instance_id().empty()) co_return false;
-  co_return co_await identify_instance(job_->get_loop(), source) != record_.instance_id();
+  record_.set_is_copied(false);
+  for (QueuedJob::Copy& copy : *record_.mutable_copies()) copy.set_is_verified(false);
+  copied_source_.reset();
+  co_return {};
 }
 
 // A run retries for minutes before it fails, and the user should learn the cause sooner.

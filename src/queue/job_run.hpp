@@ -10,7 +10,7 @@ namespace larkspur {
 // Runs an operation of a Job, and may add to its progress and its error; see run_with_diagnosis.
 using JobDecorator = std::function<Task<Result<>>(Job&, Task<Result<>>)>;
 
-// One attempt at a queued job. It starts at once, and writes nothing about the job to the store.
+// One attempt at a queued job. It starts at once, and writes only has_other_instance to the store.
 class JobRun {
  public:
   enum class Stage {
@@ -52,7 +52,7 @@ class JobRun {
   // Makes `options` accept only the card that the user has queued.
   Task<Result<>> select_card(PutOptions& options);
   Task<Result<>> check_scanned_card(const SourceOutcome& outcome);
-  Task<bool> is_other_instance(const SourceSnapshot& source);
+  Task<Result<>> record_copy_start(const SourceSnapshot& source);
   Task<PutOutcome> put_source(PutOptions options);
   Task<Result<>> save_card(PutOptions options);
   Task<Result<>> save_watched_files(PutOptions options);
@@ -78,7 +78,6 @@ class JobRun {
   TimePoint turn_time_{};
   Stage stage_ = Stage::kPreparing;
   bool is_device_absent_ = false;
-  bool has_scanned_other_instance_ = false;
   Result<Account*> account_ = context_.account.open_team(record_.options().team());
   std::unique_ptr<Job> job_ = account_.value_or(&context_.account)->create_job(make_job_options());
   DriveMonitor drive_monitor_{*job_, record_};

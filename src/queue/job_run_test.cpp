@@ -246,6 +246,54 @@ TEST_F(JobRunTest, CardCheckGivesNoAnswerForAnUpdate) {
   EXPECT_FALSE(world.run_task(is_same_card(*laptop.account->create_job(), read_job(id))));
 }
 
+TEST_F(JobRunTest, VerdictOfARemovedCardIsWithdrawnBeforeItsReview) {
+  for (const int index : {1, 2})
+    add_job(write_card(fmt::format("A00{}", index), index), make_options());
+  world.run_for(1min);
+  ASSERT_TRUE(is_success(run_job(laptop, &Account::remove_entry, "Film/A001")));
+  crash_daemon();
+  std::vector<QueuedJob> jobs = store->list_jobs(2).value();
+  ASSERT_TRUE(std::ranges::all_of(jobs, has_verdict));
+  world.run_task(withdraw_outdated_verdicts(*laptop.account, CatalogSource::kHome, jobs));
+  EXPECT_TRUE(is_removed(jobs.at(0).review()));
+  EXPECT_TRUE(has_verdict(jobs.at(1)));
+}
+
+TEST_F(JobRunTest, UpdateKeepsItsVerdictAfterAdditionsButNotForAClone) {
+  crash_daemon();
+  wire::UploadOptions options = make_options();
+  options.set_is_update(true);
+  const fs::path grown = write_card("B001", 2);
+  const int64_t grown_id = add_job(grown, options);
+  write_clip(grown / "later.mov", 3);
+  const int64_t cloned_id = add_job(write_card("A001", 1), options);
+  if (read_job(cloned_id).file_fingerprints().empty()) GTEST_SKIP() << "needs change times";
+  fs::rename(card, drive.get_path() / "original");
+  fs::copy(drive.get_path() / "original", card, fs::copy_options::recursive);
+  start_queue();
+  world.run_for(2min);
+  EXPECT_TRUE(is_source_safe_to_erase(read_job(grown_id)));
+  EXPECT_TRUE(has_verdict(read_job(cloned_id)));
+  EXPECT_FALSE(is_source_safe_to_erase(read_job(cloned_id)));
+}
+
+TEST_F(JobRunTest, StoresAnotherInstanceBeforeItCompletesADamagedCopy) {
+  const int64_t id = add_copied_job(make_options({ssd, drive.get_path() / "RAID"}));
+  crash_daemon();
+  ASSERT_GT(fs::remove_all(ssd / "A001/CLIPS"), 0);
+  ASSERT_TRUE(store->modify_job(id, [](QueuedJob& job) { job.set_instance_id("another"); }));
+  const QueuedJob earlier_report = read_job(id);
+  // No UploadQueue stores the reports of this run.
+  const JobRun::Context context{*laptop.account, *store,
+                                [](Job&, Task<Result<>> run) { return run; }, [] {}};
+  JobFunds funds;
+  const JobRun run(context, earlier_report, funds);
+  ASSERT_TRUE(world.run_until([&] { return !is_absent(ssd / "A001/CLIPS"); }, 1min));
+  EXPECT_TRUE(read_job(id).has_other_instance());
+  ASSERT_TRUE(store->exchange_reports({earlier_report}));
+  EXPECT_TRUE(read_job(id).has_other_instance());
+}
+
 TEST_F(JobRunTest, ListHasFailedJobsAndThoseThatEndedLast) {
   for (int id = 1; id <= 4; ++id) {
     QueuedJob job;
@@ -264,10 +312,11 @@ TEST_F(JobRunTest, ListHasFailedJobsAndThoseThatEndedLast) {
 TEST_F(JobRunTest, HookEndsWithAllItsProcessesAfterItsTimeout) {
   const fs::path lock_path = drive.get_path() / "lock";
   const fs::path marker_path = drive.get_path() / "started";
-  tasks.spawn(
-      run_completion_hook(loop, *store,
-                          fmt::format("trap : TERM; flock {} sh -c 'touch {}; sleep 600'; true",
-                                      lock_path.string(), marker_path.string())));
+  tasks.spawn(run_completion_hook(
+      loop, *store,
+      fmt::format("trap : TERM; flock {} sh -c 'touch {}; sleep 600'; true", lock_path.string(),
+                  marker_path.string()),
+      std::bind_front(confirm_verdict, std::ref(*laptop.account), std::ref(*store))));
   ASSERT_TRUE(store->control_job(add_job(write_card("A001", 1)), JobCommand::kCancel, 0));
   world.run_for(1min);
   const auto wait_until = [](const auto& condition) {

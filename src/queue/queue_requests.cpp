@@ -2,6 +2,7 @@
 
 #include "home/team_files.hpp"
 #include "queue/copy_drives.hpp"
+#include "queue/source_instance.hpp"
 #include "queue/source_samples.hpp"
 #include "upload/card_check.hpp"
 #include "verify/secret_search.hpp"
@@ -72,17 +73,14 @@ Task<Result<QueuedJob>> prepare_job(EventLoop& loop, Home home, std::string path
     job.set_fingerprint(identity.fingerprint);
     CO_ASSIGN_OR_RETURN(*job.mutable_sample_digest(), co_await sample_each_file(loop, snapshot));
   }
-  // An update also takes later files, which have other change times.
-  if (options.should_verify() &&
-      !(options.is_update() && snapshot.get_findings().has_change_times)) {
-    CO_ASSIGN_OR_RETURN(*job.mutable_instance_id(), co_await identify_instance(loop, snapshot));
-  }
   // `path` may be a symbolic link with a name of its own.
   if (options.name().empty() &&
       snapshot.get_name() != platform::get_entry_name(snapshot.get_resolved_root())) {
     options.set_name(snapshot.get_name());
   }
   *job.mutable_options() = std::move(options);
+  if (job.options().should_verify())
+    CO_RETURN_IF_ERROR(co_await record_instance(loop, snapshot, job));
   CO_RETURN_IF_ERROR(co_await add_samples(loop, snapshot, job));
   job = co_await run_offloaded(loop, WorkKind::kBlockingIo,
                                std::bind_front(add_copy_drives, home, job));

@@ -101,6 +101,8 @@ std::string format_charge_key(const QueuedJob& job) {
 
 QueuedJob merge_report(const QueuedJob& stored, QueuedJob reported) {
   reported.set_paid_amount(std::max(stored.paid_amount(), reported.paid_amount()));
+  // The report may be older than the write of JobRun::record_copy_start.
+  if (stored.has_other_instance()) reported.set_has_other_instance(true);
   *reported.mutable_options() = stored.options();
   *reported.mutable_copy_drives() = stored.copy_drives();
   if (is_runnable(stored.state()) || reported.state() == QueuedJob::SAVED) return reported;

@@ -1,7 +1,5 @@
 #include "queue/source_samples.hpp"
 
-#include <fmt/format.h>
-
 #include <map>
 
 #include "core/async.hpp"
@@ -22,17 +20,6 @@ Result<std::string> hash_prefix(const std::string& path, uint64_t size) {
   std::string bytes(size, '\0');
   ASSIGN_OR_RETURN(const size_t read_size, file.read_at(0, bytes));
   return compute_sha256({std::string_view(bytes).substr(0, read_size)}).to_bytes();
-}
-
-// Covers the drive of `root`, and each that is mounted below it.
-std::string join_insertion_ids(const std::filesystem::path& root) {
-  std::set<std::string> ids{platform::get_insertion_id(root)};
-  for (const std::filesystem::path& path : platform::list_mount_points()) {
-    if (std::ranges::mismatch(root, path).in1 == root.end())
-      ids.insert(platform::get_insertion_id(path));
-  }
-  ids.erase("");
-  return fmt::to_string(fmt::join(ids, ","));
 }
 
 // By the mount point below the source, and by size.
@@ -94,21 +81,6 @@ Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, Queued
                     format_local_time(clip.metadata.modification_time->seconds));
   }
   co_return co_await sample_drives(loop, drives, job);
-}
-
-Task<Result<std::string>> identify_instance(EventLoop& loop, const SourceSnapshot& source) {
-  if (!source.get_findings().has_change_times) {
-    co_return co_await run_offloaded(
-        loop, WorkKind::kBlockingIo,
-        std::bind_front(join_insertion_ids, source.get_resolved_root()));
-  }
-  uint64_t hash = 0;
-  for (SourceWalker walker(loop, source);;) {
-    CO_ASSIGN_OR_RETURN(const auto entry, co_await walker.read_next());
-    if (!entry) co_return fmt::format("{:016x}", hash);
-    // System metadata changes the times of directories.
-    if (entry->metadata.type == EntryType::kFile) hash += entry->fingerprint;
-  }
 }
 
 Task<Result<>> check_sample_digest(EventLoop& loop, const SourceSnapshot& source, QueuedJob job) {

@@ -10,11 +10,6 @@ namespace larkspur {
 // its drives.
 Task<Result<>> add_samples(EventLoop& loop, const SourceSnapshot& source, QueuedJob& job);
 
-// Returns an id that tells a card from its edited clone, which no sample does, or "" if the system
-// has none. It covers the files' change times, or else the insertion of the medium, so the same
-// card can get another id.
-Task<Result<std::string>> identify_instance(EventLoop& loop, const SourceSnapshot& source);
-
 // These two block. A sample covers the first `size` bytes.
 Result<QueuedJob::FileSample> take_sample(const std::string& path, uint64_t size);
 bool matches_sample(const QueuedJob::FileSample& sample);

@@ -38,8 +38,8 @@ struct PutOptions {
   // Awaited once the card is scanned and identified, so the later steps read the card that it has
   // examined. Its error counts as an absent card. It does not run on a resume from the copies.
   std::function<Task<Result<>>(const SourceOutcome&)> on_scanned{};
-  // Runs before the card is read for the copies.
-  std::function<void()> on_copy_started{};
+  // Awaited before the scanned card is read for the copies. After its error no copy is made.
+  std::function<Task<Result<>>(const SourceSnapshot&)> on_copy_started{};
   // Runs once the card is no longer needed, before any use of the network, and also on a resume.
   std::function<void(const SourceOutcome&)> on_copied{};
   // Awaited before the first use of the network. Its result is released once the last source is

@@ -114,22 +114,19 @@ class SourceOpener {
     source_.stream = options_.stream;
     source_.command_line = options_.command_line;
     if (item_.argument == "-") co_return {};
-    root_ = item_.argument;
-    // A queued job has a resolved path, and a copied one must not wait for a source that hangs.
-    if (!is_queued_job() || !options_.expected_identity)
-      root_ = co_await resolve_offloaded(job_.get_loop(), root_);
 
     CopiedSources cards;
     bool is_record_current = false;
     const bool knows_card =
         options_.expected_identity && !options_.expected_identity->fingerprint.empty();
     if (knows_card) {
-      CO_ASSIGN_OR_RETURN(cards, co_await find_copies());
+      CO_ASSIGN_OR_RETURN(cards, co_await find_expected_copies());
       is_record_current = !cards.empty() && !open_store(job_, options_, cards[0]->get_record().root)
                                                  .is_marked_changed(cards[0]->get_record());
       if (is_record_current && !needs_card(list_copies(options_, *cards[0])))
         co_return co_await resume_from_copies(cards[0]);
     }
+    root_ = co_await resolve_offloaded(job_.get_loop(), item_.argument);
     const Result<> result = co_await scan_tree();
     // The card supplies the bytes of its record while the drive of its copy is away.
     if (result && is_record_current) {
@@ -170,8 +167,8 @@ class SourceOpener {
                            "'{}' must be copied again, but the drive of a copy is absent",
                            source_.path);
     }
-    if (options_.on_copy_started) options_.on_copy_started();
     const SourceSnapshot& snapshot = *source_.snapshot;
+    if (options_.on_copy_started) CO_RETURN_IF_ERROR(co_await options_.on_copy_started(snapshot));
     CopyOptions copy_options{{},
                              source_.name,
                              options_.is_update,
@@ -325,6 +322,18 @@ class SourceOpener {
     co_return cards;
   }
 
+  // A copied job must not wait for a source that hangs. Its path was resolved when it was added, so
+  // the record has another one only if a symbolic link has since replaced a directory.
+  Task<Result<CopiedSources>> find_expected_copies() {
+    if (is_queued_job()) {
+      root_ = item_.argument;
+      CO_ASSIGN_OR_RETURN(CopiedSources cards, co_await find_copies());
+      if (!cards.empty()) co_return cards;
+    }
+    root_ = co_await resolve_offloaded(job_.get_loop(), item_.argument);
+    co_return co_await find_copies();
+  }
+
   Task<Result<>> take_snapshot(MetadataPolicy policy) {
     CO_ASSIGN_OR_RETURN(SourceSnapshot snapshot,
                         co_await scan_source_tree(job_, item_.argument, options_.excluded, policy,
@@ -410,7 +419,7 @@ class SourceOpener {
   const PutOptions& options_;
   SourceOutcome& item_;
   Source& source_;
-  fs::path root_;  // The resolved argument, from open_source on.
+  fs::path root_;  // The resolved argument; but see find_expected_copies.
 };
 
 }  // namespace

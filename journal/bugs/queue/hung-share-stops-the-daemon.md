@@ -23,3 +23,6 @@ Test: `test_unplugged_copy_is_not_reported_as_damaged.py`.
 
 **Found by one failure of `test_copied_job_needs_no_hung_source.py` under load:** A copied job still resolved the path of its source, which passed only while the kernel had cached that lookup.
 A job's path is resolved when it is added, so a run no longer does. The test has a second case that waits for the cache to expire.
+
+**Regression of that, from an independent tester (a model):** If a symbolic link had replaced a parent of the source, the copy's record had the resolved path, and the job looked under the other one.
+A run that finds no record now resolves the path, and looks again. Test: `test_copied_job_needs_no_source_behind_symbolic_link.py`.

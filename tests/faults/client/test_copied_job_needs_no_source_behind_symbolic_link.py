@@ -14,7 +14,6 @@ from harness.upload_queue import add_job, list_jobs, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_copied_job_needs_no_source_behind_symbolic_link(stack, directory):
     client = start_devnet(stack, directory).client
     card = write_camera_card(directory / "media/CARD", "a.mov", 20 * MIB)

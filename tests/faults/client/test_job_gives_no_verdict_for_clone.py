@@ -4,6 +4,7 @@ They differ only between the samples of one take. In the control, the card stays
 """
 
 import os
+import re
 import subprocess
 import time
 
@@ -16,9 +17,12 @@ from harness.footage import MIB, write_random_file
 from harness.fuse_drive import mount_drive
 from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
 
+KERNEL_VERSION = tuple(int(number) for number in re.findall(r"\d+", os.uname().release)[:2])
+requires_unique_mount_id = pytest.mark.skipif(KERNEL_VERSION < (6, 8), reason="needs Linux 6.8")
+
 
 def create_card(stack, directory, drive):
-    if drive == "share":
+    if drive.startswith("share"):
         return stack.enter_context(mount_drive(directory)).mount_point
     return stack.enter_context(mount_image(directory, drive.partition("_")[0])).mount_point
 
@@ -30,7 +34,9 @@ def create_card(stack, directory, drive):
         "exfat",
         "exfat_copied",
         "ext4",
-        *(pytest.param(drive, marks=pytest.mark.known_bug) for drive in ("share", "ext4_update")),
+        "ext4_update",
+        pytest.param("share", marks=requires_unique_mount_id),
+        pytest.param("share_server", marks=pytest.mark.known_bug),
     ],
 )
 def test_job_gives_no_verdict_for_clone(stack, directory, drive):
@@ -48,7 +54,11 @@ def test_job_gives_no_verdict_for_clone(stack, directory, drive):
     options += ["--update"] if drive == "ext4_update" else []
     mount_volume(cards[0] / "TAKES", reader)
     job_id = add_job(client, reader, *options)
-    if not IS_CONTROL:
+    if not IS_CONTROL and drive == "share_server":
+        # The server's reader gets the clone, and the share stays mounted.
+        takes = [directory / name / "backing/files/TAKES/take.wav" for name in "AB"]
+        takes[1].replace(takes[0])
+    elif not IS_CONTROL:
         unmount_volume(reader)
         mount_volume(cards[1] / "TAKES", reader)
 

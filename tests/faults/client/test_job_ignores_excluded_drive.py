@@ -21,7 +21,6 @@ from harness.upload_queue import add_job, run_client_daemon
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_job_ignores_excluded_drive(stack, directory):
     client = start_devnet(stack, directory).client
     card = stack.enter_context(mount_image(directory / "card", "exfat"))

@@ -29,7 +29,6 @@ from harness.upload_queue import add_job, list_jobs, run_client_daemon, wait_for
 
 
 @pytest.mark.slow
-@pytest.mark.known_bug
 def test_killed_job_remembers_clone_of_second_copy(stack, directory):
     client = start_devnet(stack, directory).client
     reader, unix_time_s = directory / "CARD", int(time.time()) - 3600
