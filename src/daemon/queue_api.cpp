@@ -26,16 +26,16 @@ Json format_page_job(const QueuedJob& job) {
   set_name_member(
       item, "present_path",
       is_listed ? join_path(split_path(review.project_name() + "/" + review.path())) : "");
-  item.update(
-      {{"has_verdict", has_verdict(job)},
-       {"is_damaged", is_damaged(job)},
-       {"is_withdrawn", review.has_withdrawal()},
-       {"is_removed", is_removed(review)},
-       {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
-       {"omissions", job.omissions()},
-       {"card_id", job.fingerprint().empty() || job.has_other_instance()
-                       ? Json()
-                       : Json(job.volume_id() + " " + job.fingerprint() + job.sample_digest())}});
+  item.update({{"has_verdict", has_verdict(job)},
+               {"is_damaged", is_damaged(job)},
+               {"is_withdrawn", review.has_withdrawal()},
+               {"is_removed", is_removed(review)},
+               {"has_exclusions", job.skipped_count() > 0 && !job.options().excluded().empty()},
+               {"omissions", job.omissions()},
+               {"card_id", job.fingerprint().empty() || job.has_other_instance()
+                               ? Json()
+                               : Json(job.volume_id() + " " + job.fingerprint() +
+                                      job.sample_digest() + job.instance_id())}});
   return item;
 }
 
