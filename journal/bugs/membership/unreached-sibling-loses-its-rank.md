@@ -15,5 +15,6 @@ My first version looked for the target's error, `kUnavailable`, which the relaye
 And a newcomer's ping through its detour counted as proof of an open port, so newcomers no longer revealed a stateful NAT.
 
 **Cost.** A node that joins while its peers still list a dead one asks up to 6 siblings to dial that one, and its view is complete up to 12 s later. A dead relayed node can keep its rank there for a minute, so that a few groups have one signer less.
+A tester measured uploads right after deaths, once each under load: 41 s against 31 s in 0.4.0, and 25 s against 14 s with dead relayed nodes. Its 14 runs with refused and dropped dials had no wrong signer.
 
 **Tests.** `OneWayTest.RestartedMemberTakesNoRankOf*`, on 64 seeds; the case with dropped dial-backs passed before the fix too. `test_unreached_sibling_keeps_its_rank.py`.

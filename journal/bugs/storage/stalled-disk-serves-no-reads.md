@@ -10,7 +10,7 @@ Eight reads could be running, so hung reads also blocked all writes.
 **A gap in that fix.** The next tester showed that a read of a corrupt chunk then waited for the stalled writer. With 40 such chunks, repair spent its transfers on timeouts, and left half of 50 intact last copies.
 The repetition now fails after 5 s, as a read error, which deletes nothing and is no denial.
 A third tester's one full run of its test repaired nothing. The cause is not traced; a stall in the index would give that, and the test now repeats such a freeze.
-A reviewer (a model) noted that the thaw between two freezes could let the node discard the corrupt chunks. The test now requires that they remain.
+A reviewer (a model) noted that the thaw between two freezes could let the node discard the corrupt chunks. A check that they remain then failed in one of four runs, so each freeze now follows a new corruption.
 
 **A second gap.** Each corrupt read waited its own 5 s, and a node asks an unproven source for one chunk at a time. So 40 corrupt chunks cost 200 s in each round of repair, which took from 6 to over 10 minutes:
 one run of the test ended with 1 of 50 chunks missing. Now a corrupt read fails at once if the writer has been in one operation for 5 s.

@@ -20,15 +20,23 @@ WITHDRAWAL_TIMEOUT_S = 70
 REPAIR_TIMEOUT_S = 600
 
 
-def freeze_outside_index(mount_point, node):
+def corrupt_and_freeze(cluster, mount_point, node):
     """A stall in the index is the bug of `test_stalled_disk_serves_reads[index_write]`."""
     for _ in range(3):
+        # After a thaw, the node may replace the corrupt chunks.
+        cluster.wait_until_active()
+        cluster.wait_for_copies(6)
+        time.sleep(25)
+        corrupt_chunks(node, MIB)
+        if IS_CONTROL:
+            return
         subprocess.run(["fsfreeze", "--freeze", mount_point], check=True)
         time.sleep(WITHDRAWAL_TIMEOUT_S)
         if not any("index.sqlite" in path for path in list_blocked_files(node.pid)):
+            require_condition(count_corrupt_chunks(node, MIB) >= 40, "the corrupt chunks remain")
             return
+        log_message("the freeze has blocked a write of the index")
         subprocess.run(["fsfreeze", "--unfreeze", mount_point], check=True)
-        time.sleep(1)
     require_condition(False, "a freeze blocks no write of the index")
 
 
@@ -45,15 +53,7 @@ def test_stalled_disk_supplies_intact_chunks(directory, stack):
     cluster.wait_for_copies(6)
     intact_addresses = try_list_chunks(node)
     cluster.upload_file(40 * MIB)
-    cluster.wait_for_copies(6)
-    time.sleep(25)
-    corrupt_chunks(node, MIB)
-    if not IS_CONTROL:
-        corrupt_count = count_corrupt_chunks(node, MIB)
-        freeze_outside_index(mount_point, node)
-        require_condition(
-            count_corrupt_chunks(node, MIB) == corrupt_count >= 40, "the corrupt chunks remain"
-        )
+    corrupt_and_freeze(cluster, mount_point, node)
     erase_stores(other_nodes)
     for other_node in other_nodes:
         other_node.start_process()
