@@ -203,9 +203,11 @@ class RemovedCardTest : public DamageTest {
     save_card(card, {1}, "Film");
     present_id = save_card(drive.get_path() / "B001", {2}, "Film");
     earlier_link = read_job(present_id).link();
+    // "Film" is then the older upload, which a repair takes first.
+    run_job(desktop, &Account::remove_entry, "Film/A001").value();
+    world.run_for(10s);
     shared_id = save_card(card, {1}, "Trailer");
     removed_chunk = *list_data("Trailer").begin();
-    run_job(desktop, &Account::remove_entry, "Film/A001").value();
   }
 
   void verify_all_uploads() {
