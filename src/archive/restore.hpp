@@ -17,7 +17,8 @@ struct RestoreOptions {
   // The name of the directories that on_files_restored creates or changes.
   std::string added_name{};
   PathPatterns included;
-  // The small files that may exist with other content, if `is_extension` holds for that.
+  // The small files that may exist with other content, if `is_extension` holds for that. One that
+  // the stored file extends is replaced.
   PathPatterns kept;
   std::function<bool(std::string_view existing, std::string_view stored)> is_extension{};
   // See StagingRequest.

@@ -9,4 +9,7 @@
 **Fix:** The existing chain must equal the upload's, or name each of its generations with the same hash.
 
 **Tests:** `tests/faults/client/test_update_detects_damaged_mhl_chain.py`,
-`test_update_refuses_chain_that_lacks_a_generation_of_the_upload`.
+`test_update_extends_chain_unless_it_has_diverged`.
+
+**Follow-up, from an independent tester (a model), cards:** `get --update` then failed for good once the upload's history had grown. It now replaces a chain whose generations the upload's chain all names.
+The test above had expected that refusal; it now requires the replacement, and the refusal of a chain that has diverged. Test: `test_update_fetches_extended_chain.py`.
