@@ -12,6 +12,31 @@ bool have_overlap(std::string_view left, std::string_view right) {
   return is_within_path(left, right) || is_within_path(right, left);
 }
 
+// Returns the path at or below which all content of `stored_path` is after `entries`, which are a
+// result of list_edits. A directory can have two names that differ only in their Unicode form, so
+// a move concerns only the stored name. A removal may have a typed one.
+Result<std::string> apply_edits(const std::string& stored_path,
+                                const std::vector<wire::CatalogEntry>& entries,
+                                const std::string& project_name) {
+  std::string path = join_path(split_path(stored_path));
+  for (const wire::CatalogEntry& entry : entries | std::views::reverse) {
+    const wire::CatalogEdit& edit = entry.edit();
+    if (edit.kind() == wire::CatalogEdit::KIND_RESTORATION) continue;
+    if (edit.kind() != wire::CatalogEdit::KIND_MOVE) {
+      if (!have_overlap(normalize_unicode(path), normalize_unicode(edit.path()))) continue;
+      return make_error(ErrorCode::kNotFound,
+                        "files in '{}/{}' have been removed since this link; `larkspur undo` or "
+                        "`larkspur put` of the source lists them again",
+                        project_name, edit.path());
+    }
+    if (!have_overlap(path, edit.path())) continue;
+    path = is_within_path(path, edit.path())
+               ? edit.new_path() + path.substr(find_common_path(path, edit.path()).size())
+               : find_common_path(path, edit.new_path());
+  }
+  return path;
+}
+
 }  // namespace
 
 bool has_numbered_entry(const wire::CatalogEdit& edit) {
@@ -48,43 +73,39 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
   return edits;
 }
 
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
-                                      std::optional<wire::CatalogEntry> project) {
+Task<Result<std::string>> find_present_path(ArchiveReader& reader, const CatalogIndex& index,
+                                            LinkPath location,
+                                            std::optional<wire::CatalogEntry> project) {
   const std::string link = location.link.to_text();
   if (!project) project = index.find_link(link);
-  if (!project) return location.path;
-  // All of the content stays at or below this path.
-  std::string path = normalize_unicode(join_path(split_path(location.path)));
+  if (!project) co_return location.path;
   const std::vector<wire::CatalogEntry> entries = list_edits(index, project->link(), link);
-  for (const wire::CatalogEntry& entry : entries | std::views::reverse) {
-    wire::CatalogEdit edit = entry.edit();
-    edit.set_path(normalize_unicode(edit.path()));
-    edit.set_new_path(normalize_unicode(edit.new_path()));
-    if (edit.kind() == wire::CatalogEdit::KIND_RESTORATION || !have_overlap(path, edit.path()))
-      continue;
-    if (edit.kind() != wire::CatalogEdit::KIND_MOVE) {
-      return make_error(ErrorCode::kNotFound,
-                        "files in '{}/{}' have been removed since this link; `larkspur undo` or "
-                        "`larkspur put` of the source lists them again",
-                        project->name(), edit.path());
-    }
-    path = is_within_path(path, edit.path())
-               ? edit.new_path() + path.substr(find_common_path(path, edit.path()).size())
-               : find_common_path(path, edit.new_path());
+  const auto moves_unicode_name = [](const wire::CatalogEntry& entry) {
+    return entry.edit().kind() == wire::CatalogEdit::KIND_MOVE && !is_ascii(entry.edit().path());
+  };
+  if (!is_ascii(location.path) && std::ranges::any_of(entries, moves_unicode_name)) {
+    CO_ASSIGN_OR_RETURN(const auto names,
+                        co_await resolve_stored_names(reader, location.link, location.path));
+    location.path = join_path(names);
   }
-  return path;
+  co_return apply_edits(location.path, entries, project->name());
 }
 
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location) {
-  RETURN_IF_ERROR(find_present_path(index, location));
+  const std::string link = location.link.to_text();
+  const auto project = index.find_link(link);
+  if (!project) return {};
+  RETURN_IF_ERROR(
+      apply_edits(location.path, list_edits(index, project->link(), link), project->name()));
   return {};
 }
 
 Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
                                   LinkPath location, std::optional<wire::CatalogEntry> project) {
   if (!project) project = index.find_link(location.link.to_text());
-  const Result<std::string> path = find_present_path(index, location, project);
+  const Result<std::string> path = co_await find_present_path(reader, index, location, project);
   if (path) co_return {};
+  if (path.error().code != ErrorCode::kNotFound) co_return std::unexpected(path.error());
   CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(project.value().link()));
   CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry(location));
   const Result<Entry> present = co_await reader.open_entry({link, location.path});

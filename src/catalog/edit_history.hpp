@@ -23,9 +23,11 @@ std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::strin
 // Returns the path at or below which the project's present link has all of `location`. Fails as
 // check_not_removed does. `project` is one of CatalogIndex::list_continuations, by default the
 // result of find_link.
-Result<std::string> find_present_path(const CatalogIndex& index, const LinkPath& location,
-                                      std::optional<wire::CatalogEntry> project = {});
-// Fails with kNotFound if the project's present link may lack a part of `location`.
+Task<Result<std::string>> find_present_path(ArchiveReader& reader, const CatalogIndex& index,
+                                            LinkPath location,
+                                            std::optional<wire::CatalogEntry> project = {});
+// Fails with kNotFound if the project's present link may lack a part of `location`, whose path has
+// the stored names.
 Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
 // The same, but it also accepts a present link that has the very entry at that path. A removal of
 // several entries names only a directory above them all.

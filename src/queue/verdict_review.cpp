@@ -33,7 +33,9 @@ Task<Result<QueuedJob::Review>> review_project(Job& job, const CatalogIndex& ind
       co_return std::unexpected(listed.error());
     if (!listed) *review.mutable_withdrawal() = encode_error(listed.error());
     review.set_project_link(project.link());
-    review.set_path(find_present_path(index, location, project).value_or(record.path()));
+    const auto path = co_await find_present_path(job.get_reader(), index, location, project);
+    if (!path && path.error().code != ErrorCode::kNotFound) co_return std::unexpected(path.error());
+    review.set_path(path.value_or(record.path()));
   }
   review.set_project_name(project.name());
   co_return review;

@@ -165,6 +165,25 @@ TEST_F(EditTest, UndoOfMoveMergesWithLaterDirectory) {
                                  {moved.link, "Day01/B/CLIPS/clip.mov"}));
 }
 
+TEST_F(EditTest, MoveConcernsOnlyOneOfTwoEquivalentNames) {
+  const std::string composed = "D\u00eda";
+  const std::string decomposed = "Di\u0301a";
+  const LinkPath typed{add_card("A", 1, "Film/" + decomposed).link, composed + "/A"};
+  const std::filesystem::path source = write_card("Film/" + composed, 2);
+  put_sources(laptop, {.paths = {source.parent_path()}, .is_update = true}).result.value();
+  const auto job = laptop.account->create_job();
+  const auto check_listed = [&] {
+    return get_outcome_name(world.run_task(
+        check_still_listed(job->get_reader(), laptop.account->get_catalog().get_index(), typed)));
+  };
+  ASSERT_TRUE(move_entry("Film/" + composed, "Film/Sound"));
+  ASSERT_TRUE(move_entry("Film/" + decomposed, "Film/Video"));
+  ASSERT_TRUE(remove_entry("Film/Sound"));
+  EXPECT_EQ(check_listed(), "success");
+  ASSERT_TRUE(remove_entry("Film/Video"));
+  EXPECT_EQ(check_listed(), "not_found");
+}
+
 TEST_F(EditTest, UndoShortensNameThatHasNoRoomForNumber) {
   const std::string name = std::string(kMaxNameSize - 4, 'x') + ".mov";
   const auto add_file = [&](uint64_t seed) {
