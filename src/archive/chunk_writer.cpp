@@ -5,6 +5,10 @@
 namespace larkspur {
 namespace {
 
+// An unread chunk holds memory that all uploads of the client share. Up to 12 sources that hang
+// leave some of its minimum to the others.
+constexpr uint64_t kMaxUnreadChunkCount = 6;
+
 struct SealedChunk {
   Payload ciphertext;
   ChunkAddress address;
@@ -25,6 +29,13 @@ SealedChunk encrypt_pieces(const CipherKey& secret_key, PayloadBuffer buffer,
   return chunk;
 }
 
+Task<Result<PayloadBuffer>> read_with_slot(Task<Result<PayloadBuffer>> read,
+                                           Semaphore::Permit slot) {
+  // A parameter would last as long as the Task.
+  const Semaphore::Permit held_slot = std::move(slot);
+  co_return co_await read;
+}
+
 Task<> wait_for_address(PendingChunk chunk) { std::ignore = co_await chunk.wait_for_result(); }
 
 }  // namespace
@@ -36,16 +47,18 @@ ChunkWriter::ChunkWriter(EventLoop& loop, ChunkSink& sink, const CipherKey& secr
       piece_key_(derive_piece_key(secret_key)),
       on_progress_(std::move(on_progress)),
       on_error_(std::move(on_error)),
+      unread_chunks_(loop, kMaxUnreadChunkCount),
       address_waits_(loop),
       tasks_(loop) {}
 
 Task<> ChunkWriter::start_data_chunk(Task<Result<PayloadBuffer>> read,
                                      std::vector<uint32_t> piece_sizes,
                                      SharedResult<EncryptedChunk> encrypted, PendingChunk result) {
+  Semaphore::Permit slot = co_await unread_chunks_.acquire();
   Semaphore::Permit permit = co_await sink_.reserve_chunk();
-  start_chunk(
-      write_data_chunk(std::move(read), std::move(piece_sizes), std::move(encrypted), result),
-      result, std::move(permit));
+  start_chunk(write_data_chunk(read_with_slot(std::move(read), std::move(slot)),
+                               std::move(piece_sizes), std::move(encrypted), result),
+              result, std::move(permit));
 }
 
 Task<> ChunkWriter::start_manifest_chunk(Payload ciphertext, PendingChunk result) {

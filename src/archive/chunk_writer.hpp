@@ -64,6 +64,7 @@ class ChunkWriter {
   ProgressCallback on_progress_;
   ErrorCallback on_error_;
   Result<> outcome_;  // The first error.
+  Semaphore unread_chunks_;
   TaskScope address_waits_;
   TaskScope tasks_;
 };

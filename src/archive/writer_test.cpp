@@ -18,6 +18,11 @@ Task<Result<PayloadBuffer>> copy_piece(std::string_view piece) {
   co_return buffer;
 }
 
+Task<Result<PayloadBuffer>> read_after_delay(EventLoop& loop, Duration delay) {
+  co_await sleep_for(loop, delay);
+  co_return PayloadBuffer(1);
+}
+
 class WriterTest : public ArchiveTest {
  protected:
   // Writes the manifest of a file that repeats one stored piece.
@@ -35,6 +40,19 @@ class WriterTest : public ArchiveTest {
     co_return co_await manifest.finish();
   }
 };
+
+TEST_F(WriterTest, StalledSourceLeavesMemoryToAnotherWriter) {
+  ChunkWriter chunks(loop, network, secret_key, [](uint64_t) {}, [](const Error&) {});
+  TaskScope producers(loop);
+  for (int index = 0; index < 100; ++index) {
+    producers.spawn(chunks.start_data_chunk(
+        read_after_delay(loop, 1h), {1}, SharedResult<EncryptedChunk>(loop), PendingChunk(loop)));
+  }
+  create_file("clip", 3 * kMiB);
+  const TimePoint start_time = loop.get_time();
+  ASSERT_TRUE(write_source(source / "clip"));
+  EXPECT_LT(loop.get_time() - start_time, 1min);
+}
 
 TEST_F(WriterTest, StoresRootDuringSlowTransferAndReturnsLinkAfterIt) {
   create_file("clip", 3 * kMiB);

@@ -26,3 +26,7 @@ A job's path is resolved when it is added, so a run no longer does. The test has
 
 **Regression of that, from an independent tester (a model):** If a symbolic link had replaced a parent of the source, the copy's record had the resolved path, and the job looked under the other one.
 A run that finds no record now resolves the path, and looks again. Test: `test_copied_job_needs_no_source_behind_symbolic_link.py`.
+
+**Found by two failures of `test_job_of_hung_share_stalls_no_job[True]`:** The next job got its turn, but sent nothing. A writer reserved memory for up to 128 chunks before it read them, and below about 50 Mbit/s, or early in an upload,
+the client has only 96 MiB for all jobs. A writer now has at most six unread chunks, twice its concurrent reads. The effect on throughput was not measured.
+A first attempt to reproduce it passed, because on loopback that memory soon exceeds 128 MiB. Tests: `test_unread_chunks_of_hung_share_stall_no_job`, `WriterTest.StalledSourceLeavesMemoryToAnotherWriter`.

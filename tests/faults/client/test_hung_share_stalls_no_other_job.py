@@ -11,6 +11,7 @@ import pytest
 from harness.cards import describe_job, start_devnet, wait_for_job, write_camera_card
 from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
 from harness.fuse_drive import mount_drive
+from harness.programs import wait_until
 from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
 
 WATCH_COUNT = 30
@@ -57,3 +58,17 @@ def test_job_of_hung_share_stalls_no_job(stack, directory, is_running):
             IS_CONTROL or "does not answer" in hung_job["error"]["message"], describe_job(hung_job)
         )
     wait_for_state(client, hung_id, "saved", 300)
+
+
+def test_unread_chunks_of_hung_share_stall_no_job(stack, directory):
+    """Under the bandwidth limit, the client has memory for fewer chunks than the large clip has."""
+    client = start_devnet(stack, directory).client
+    share = stack.enter_context(mount_drive(directory / "share"))
+    write_camera_card(share.backing_directory / "files/A001", "a.mov", 300 * 2**20)
+    hung_id = add_job(client, share.mount_point / "A001")
+    job_id = add_job(client, write_camera_card(directory / "B001", "b.mov"))
+    stack.enter_context(run_client_daemon(client, "--bwlimit", "3M"))
+    wait_until(lambda: list_jobs(client)[hung_id]["paid_amount"] > 0, 120, "the job sends")
+    with nullcontext() if IS_CONTROL else share.suspend_requests():
+        job = wait_for_job(client, job_id, ("saved",), 2 * TIMEOUT_S)
+    assert_no_bug(job["state"] != "saved", describe_job(job))
