@@ -143,12 +143,16 @@ bool is_list(const fs::path& path, const PathPatterns& excluded) {
 }
 
 // A directory that this user may only traverse has no known lists.
-std::vector<std::string> list_sorted_names(const fs::path& path) {
+Result<std::vector<std::string>> list_sorted_names(const fs::path& path) {
   const auto directory = platform::open_file(path, FileAccess::kDirectory);
-  if (!directory) return {};
-  auto names = platform::list_names(*directory).value_or(std::vector<std::string>());
-  std::ranges::sort(names);
-  return names;
+  auto names = directory ? platform::list_names(*directory) : std::unexpected(directory.error());
+  if (!names && (names.error() == std::errc::permission_denied ||
+                 names.error() == std::errc::operation_not_permitted)) {
+    return {};
+  }
+  if (!names) return make_file_error(names.error(), "list", path);
+  std::ranges::sort(*names);
+  return *std::move(names);
 }
 
 }  // namespace
@@ -165,7 +169,12 @@ std::vector<OuterList> read_outer_lists(const fs::path& resolved_root,
     prefix_names.insert(prefix_names.begin(), path.filename().string());
     parent_prefix += "../";
     path = path.parent_path();
-    for (const std::string& name : list_sorted_names(path)) {
+    const Result<std::vector<std::string>> names = list_sorted_names(path);
+    if (!names) {
+      lists.push_back({parent_prefix, std::unexpected(names.error())});
+      continue;
+    }
+    for (const std::string& name : *names) {
       if (!is_list(path / name, excluded)) continue;
       if (auto content = read_inner_content(path / name, prefix_names, known_ids))
         lists.push_back({parent_prefix + name, *std::move(content)});

@@ -68,6 +68,8 @@ Task<Result<>> repair_location(Account& account, Job& job, Catalog* catalog,
       co_await restore_chunks(job, prober, location, repair.restored_chunk_count);
   co_await record_probe_verdict(*target.job, target.catalog, prober.get_recorder(), location,
                                 target.revision, probed);
+  co_await distribute_unlisted_damage(account, job, target.catalog, location.link,
+                                      prober.get_recorder().list_missing_chunks());
   CO_ASSIGN_OR_RETURN(repair.probe, std::move(probed));
   const TreeProbe& probe = *repair.probe;
   if (probe.chunks.is_damaged()) {

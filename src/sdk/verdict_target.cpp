@@ -2,6 +2,7 @@
 
 #include "home/team_files.hpp"
 #include "sdk/account.hpp"
+#include "verify/finding_export.hpp"
 #include "verify/verdict_log.hpp"
 
 namespace larkspur {
@@ -30,7 +31,33 @@ Task<Result<std::optional<VerdictTarget>>> try_account(Result<Account*> account,
   co_return VerdictTarget{job.get(), &catalog, revision, std::move(job)};
 }
 
+Task<Result<>> add_account_damage(Result<Account*> account, JobOptions options,
+                                  AddressPrefixes chunks) {
+  CO_RETURN_IF_ERROR(account);
+  const std::unique_ptr<Job> job = (*account)->create_job(std::move(options));
+  CO_RETURN_IF_ERROR(co_await add_damaged_chunks(*job, chunks));
+  Catalog& catalog = (*account)->get_catalog();
+  CO_RETURN_IF_ERROR(co_await catalog.synchronize_for_listing(*job));
+  co_await publish_unlisted_damage(*job, catalog, std::move(chunks));
+  co_return {};
+}
+
 }  // namespace
+
+Task<> distribute_unlisted_damage(Account& account, Job& job, const Catalog* catalog, Link link,
+                                  AddressPrefixes chunks) {
+  if (chunks.empty() || catalog == nullptr || catalog->get_index().find_link(link.to_text()))
+    co_return;
+  co_await publish_unlisted_damage(job, account.get_catalog(), chunks);
+  for (const Result<Account*>& other : open_all_accounts(account)) {
+    if (other == &account) continue;
+    if (const Result<> result = co_await add_account_damage(other, job.get_options(), chunks);
+        !result) {
+      job.log_warning("another account of this home may not show this damage: {}",
+                      result.error().message);
+    }
+  }
+}
 
 Task<VerdictTarget> find_verdict_target(Account& account, Job& job, Link link) {
   if (!job.get_session().has_secret()) co_return VerdictTarget{&job, nullptr, std::nullopt};

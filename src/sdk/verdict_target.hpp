@@ -2,6 +2,7 @@
 
 #include "archive/link.hpp"
 #include "catalog/catalog.hpp"
+#include "verify/damaged_chunks.hpp"
 
 namespace larkspur {
 
@@ -18,5 +19,10 @@ struct VerdictTarget {
 // A link works under any account, so this selects the account of the home that lists `link`: its
 // own, or a team's. By default it is `account`, to which `job` belongs.
 Task<VerdictTarget> find_verdict_target(Account& account, Job& job, Link link);
+
+// Follows a verification that has stored the damaged `chunks` for the account of `catalog`. If that
+// does not list `link`, such as a shared one, each account of the home gets and publishes them.
+Task<> distribute_unlisted_damage(Account& account, Job& job, const Catalog* catalog, Link link,
+                                  AddressPrefixes chunks);
 
 }  // namespace larkspur

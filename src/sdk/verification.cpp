@@ -143,6 +143,8 @@ Task<Result<EraseReport>> Account::verify_source(Job& job, std::string upload,
                         .check_original = check_card});
   EraseEvidence evidence;
   CheckOutcome outcome = co_await verdict.check_source(evidence);
+  co_await distribute_unlisted_damage(*this, job, &catalog, location.link,
+                                      verdict.list_missing_chunks());
   co_return EraseReport{std::move(source), std::move(evidence), std::move(outcome)};
 }
 
@@ -159,6 +161,8 @@ Task<Result<LinkVerification>> Account::verify_upload(Job& job, std::string uplo
       job, prober, location, {.sample_size = options.sample_size, .probes_siblings = true});
   co_await record_probe_verdict(*target.job, target.catalog, prober.get_recorder(), location,
                                 target.revision, probed);
+  co_await distribute_unlisted_damage(*this, job, target.catalog, location.link,
+                                      prober.get_recorder().list_missing_chunks());
   CO_RETURN_IF_ERROR(probed);
   const auto probe = std::make_shared<TreeProbe>(*std::move(probed));
   Result<> result;

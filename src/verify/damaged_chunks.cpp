@@ -30,6 +30,21 @@ Task<Result<int64_t>> read_damage_unix_time(Job& job) {
 
 int64_t generate_finding_id(Job& job) { return static_cast<int64_t>(job.get_random()() | 1); }
 
+Task<Result<>> add_damaged_chunks(Job& job, AddressPrefixes chunks) {
+  auto insert_rows = [chunks = std::move(chunks), id = generate_finding_id(job),
+                      time_s = to_unix_seconds(job.get_loop().get_unix_time())](
+                         sqlite::Database& database) -> Result<> {
+    RETURN_IF_ERROR(database.execute("REPLACE INTO findings VALUES (?, NULL, ?)", {id, time_s}));
+    for (const uint64_t prefix : chunks) {
+      RETURN_IF_ERROR(
+          database.execute("INSERT INTO damaged_chunks VALUES (NULL, ?, ?)", {prefix, id}));
+    }
+    return {};
+  };
+  const SharedResult<void> commit = job.get_state().submit_mutation(std::move(insert_rows));
+  co_return co_await commit.wait_for_result();
+}
+
 Task<Result<>> DamageRecorder::prepare_round() {
   if (known_prefixes_ || !job_.get_session().has_secret()) co_return {};
   CO_ASSIGN_OR_RETURN(const int64_t sequence,

@@ -17,6 +17,8 @@ Task<Result<AddressPrefixes>> read_damaged_chunks(Job& job);
 Result<int64_t> query_damage_sequence(sqlite::Database& state);
 // Returns when the latest damage was found. It is only shown, and orders nothing.
 Task<Result<int64_t>> read_damage_unix_time(Job& job);
+// Stores `chunks` as one finding of this home.
+Task<Result<>> add_damaged_chunks(Job& job, AddressPrefixes chunks);
 // Returns a value for wire::Verdict::finding_id.
 int64_t generate_finding_id(Job& job);
 

@@ -82,6 +82,9 @@ class EraseVerdict {
   Task<CheckOutcome> confirm_holders(EraseEvidence& evidence);
   Task<CheckOutcome> confirm_catalog();
   Task<CheckOutcome> confirm_unchanged();
+  AddressPrefixes list_missing_chunks() const {
+    return prober_.get_recorder().list_missing_chunks();
+  }
 
  private:
   Task<CheckOutcome> check_upload(EraseEvidence& evidence);

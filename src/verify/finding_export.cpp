@@ -1,5 +1,6 @@
 #include "verify/finding_export.hpp"
 
+#include "archive/tree_edits.hpp"
 #include "core/async.hpp"
 #include "core/hash.hpp"
 #include "verify/damage_search.hpp"
@@ -122,19 +123,38 @@ Task<Result<>> write_verified_damage(Job& job, Catalog& catalog, const PendingFi
   co_return co_await write_record(job, catalog, pending.link, set_verdict);
 }
 
+// Returns whether one of `other_links` has the entries of `link` at all `paths`.
+Task<bool> has_equal_entries(Job& job, Link link, const DamagedPaths& paths,
+                             const std::vector<Link>& other_links) {
+  ManifestSource source(job);
+  ArchiveReader reader(job.get_loop(), source);
+  for (const Link& other_link : other_links) {
+    bool is_equal = true;
+    for (auto path = paths.begin(); is_equal && path != paths.end(); ++path) {
+      const Result<Entry> entry = co_await reader.open_entry({link, *path});
+      const Result<Entry> other_entry = co_await reader.open_entry({other_link, *path});
+      is_equal = entry && other_entry && is_same_entry(*entry, *other_entry);
+    }
+    if (is_equal) co_return true;
+  }
+  co_return false;
+}
+
 Task<Result<>> write_other_damage(Job& job, Catalog& catalog, const PendingFinding& pending) {
   CO_ASSIGN_OR_RETURN(const Link latest_link, Link::from_text(pending.link));
   DamageSearch search(job, pending.chunks);
   Result<> search_result;
   // A file that several edits have kept in its place needs one finding.
-  std::set<DamagedPaths> published_paths{{}};
+  std::map<DamagedPaths, std::vector<Link>> published_links;
   for (const std::string& link_text : list_edited_links(catalog.get_index(), pending.link)) {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(link_text));
     auto task = link == latest_link ? search.search_entry({link, ""})
                                     : search.search_replaced_link(link, latest_link);
     const Result<DamagedPaths> paths = co_await std::move(task);
     if (!paths) search_result = std::unexpected(paths.error());
-    if (!paths || !published_paths.insert(*paths).second) continue;
+    if (!paths || paths->empty()) continue;
+    if (co_await has_equal_entries(job, link, *paths, published_links[*paths])) continue;
+    published_links[*paths].push_back(link);
     // Each attempt derives the same id, so it repeats no record.
     const Digest digest =
         compute_sha256({encode_big_endian(static_cast<uint64_t>(pending.id)), link_text});
@@ -177,6 +197,15 @@ Task<Result<>> publish_finding(Job& job, Catalog& catalog, const PendingFinding&
         return database.execute("DELETE FROM pending_findings WHERE id = ?", {id});
       });
   co_return co_await commit.wait_for_result();
+}
+
+Task<> publish_project_damage(Job& job, Catalog& catalog, std::string link,
+                              AddressPrefixes chunks) {
+  const PendingFinding pending{generate_finding_id(job), std::move(link), std::nullopt,
+                               std::move(chunks)};
+  co_await store_pending_finding(job, pending);
+  if (const Result<> result = co_await publish_finding(job, catalog, pending); !result)
+    job.log_warning("other computers do not know of this damage: {}", result.error().message);
 }
 
 Task<Result<>> publish_each_finding(Job& job, Catalog& catalog) {
@@ -231,11 +260,15 @@ Task<> publish_other_damage(Job& job, Catalog& catalog, std::string link,
                             std::set<ChunkAddress> addresses) {
   const auto upload = catalog.get_index().find_link(link);
   if (addresses.empty() || !upload) co_return;
-  PendingFinding pending{generate_finding_id(job), upload->link(), std::nullopt, {}};
-  for (const ChunkAddress& address : addresses) pending.chunks.push_back(address.get_prefix());
-  co_await store_pending_finding(job, pending);
-  if (const Result<> result = co_await publish_finding(job, catalog, pending); !result)
-    job.log_warning("other computers do not know of this damage: {}", result.error().message);
+  AddressPrefixes chunks;
+  for (const ChunkAddress& address : addresses) chunks.push_back(address.get_prefix());
+  co_await publish_project_damage(job, catalog, upload->link(), std::move(chunks));
+}
+
+Task<> publish_unlisted_damage(Job& job, Catalog& catalog, AddressPrefixes chunks) {
+  if (!check_writer(job)) co_return;
+  for (const wire::CatalogEntry& upload : catalog.get_index().list_uploads())
+    co_await publish_project_damage(job, catalog, upload.link(), chunks);
 }
 
 Task<Result<>> publish_intact_paths(Job& job, Catalog& catalog, std::string link,

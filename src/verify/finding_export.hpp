@@ -23,6 +23,8 @@ wire::Verdict& ensure_verdict(wire::CatalogEntry& entry, int64_t unix_time_s);
 Task<> publish_other_damage(Job& job, Catalog& catalog, std::string link,
                             std::set<ChunkAddress> addresses);
 
+// The same for each listed upload, if `chunks` were found under a link that `catalog` lacks.
+Task<> publish_unlisted_damage(Job& job, Catalog& catalog, AddressPrefixes chunks);
 // Tells them that `paths` of the earlier `link` are intact, as probed after `observed_revision`.
 // `unix_time_s` precedes that verification.
 Task<Result<>> publish_intact_paths(Job& job, Catalog& catalog, std::string link,

@@ -9,3 +9,6 @@
 **Cost:** For a link that its account does not list, the command reads the catalogs of the home's other accounts.
 
 **Tests:** `test_team_job_follows_damage_found_by_link.py`, `VerdictTargetTest`.
+
+**Follow-up, from an independent tester (a model), damage:** `verify --source` and a shared link, which no catalog lists, still missed the team. Each account of the home now gets such damage, and searches its uploads for it.
+A repair under that link clears it only for the command's account. Test: `test_team_job_follows_damage_found_without_team.py`.

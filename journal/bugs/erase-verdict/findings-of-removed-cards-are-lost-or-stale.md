@@ -13,3 +13,6 @@
 **Cost:** One more probe and one record for each earlier link with reported damage. While it attributes a verdict of 0.4.0, `ls` takes up to 2 s more, and a review 20 s.
 
 **Tests on virtual time:** `RemovedCardTest`.
+
+**Follow-up, from an independent tester (a model), damage:** Of two removed cards with equal paths, only the later was published, because equal paths counted as one finding. Their entries must now be equal too.
+Test: `test_removed_cards_with_equal_paths_are_both_damaged.py`.

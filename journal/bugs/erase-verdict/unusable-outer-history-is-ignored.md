@@ -14,3 +14,5 @@
 The lost part of a list may have named anything, so each malformed list above the source now gives `not_checked`; that replaces the exception above, at the cost of `--exclude` for a stray file.
 A history without its chain counts if its numbers have a gap, or if it refers to an absent history above the source. The loss of both the chain and the last generation leaves no trace.
 Tests: `test_damaged_outer_list_denies_verdict.py`, `TreeRecordsTest.MalformedListAbove*`, `HistoryWithoutChainAbove*`.
+
+**Follow-up, from an independent tester (a model), damage.** A parent whose listing failed with EIO counted as having no lists. It now gives `not_checked`, unless permission is denied. Test: `test_unlistable_parent_denies_verdict.py`.

@@ -1,0 +1,50 @@
+"""A team's job is not SAFE TO ERASE once `verify` without --team has found its card lost.
+
+- `source`: `verify LINK --source CARD`.
+- `shared_link`: `verify` of the link that `share` prints for the card.
+
+In the control, `verify` has --team.
+"""
+
+import pytest
+
+from harness.fault_test import IS_CONTROL, assert_no_bug, require_condition
+from harness.footage import MIB, write_random_file
+from harness.formats import corrupt_all_copies, execute_sql
+from harness.team_network import TEAM, Production
+from harness.upload_queue import DaemonApi, add_job, list_jobs, run_client_daemon, wait_for_state
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("variant", ["source", "shared_link"])
+def test_team_job_follows_damage_found_without_team(stack, directory, variant):
+    production = Production(stack, directory, 5)
+    owner = production.owner
+    card = write_random_file(directory / "A001/a.mov", 8 * MIB).parent
+    with run_client_daemon(owner):
+        job_id = add_job(owner, card, "--into", "Film", "--verify", *TEAM)
+        job = wait_for_state(owner, job_id, "saved")
+    require_condition(job["safe_to_erase"], "it is verified")
+    addresses = [
+        address
+        for path in owner.home.glob("teams/*.sqlite")
+        for (address,) in execute_sql(path, "SELECT address FROM saved_chunks WHERE size = ?", MIB)
+    ]
+    if variant == "source":
+        link = owner.run_command("ls", *TEAM)["entries"][0]["link"]
+        arguments = [f"{link}/A001", "--source", card]
+    else:
+        arguments = [owner.run_command("share", "Film/A001", *TEAM)["link"]]
+    corrupt_all_copies(directory, addresses)
+    options = ("--retry-for", "5s", *(TEAM if IS_CONTROL else ()))
+    outcome = owner.try_command("verify", *arguments, *options)
+    require_condition(outcome.output["result"] == "damaged", "verify has found the damage")
+    fetch = owner.try_command("get", job["link"], directory / "output", *options)
+    require_condition(fetch.exit_status != 0, "the clip is lost")
+
+    stack.enter_context(run_client_daemon(owner))
+    api = DaemonApi(owner.run_command("ui", "--no-browser")["url"])
+    require_condition(api.call_method("review-jobs")[0] == 200, "the verdicts are reviewed")
+    is_safe = list_jobs(owner)[job_id]["safe_to_erase"]
+    verdicts = [entry["verdict"] for entry in owner.run_command("ls", *TEAM)["entries"]]
+    assert_no_bug(is_safe, f"safe_to_erase={is_safe}; ls has {verdicts}")
