@@ -19,3 +19,8 @@ The proposal takes a column like 15-02-27 if its name means a date, and asks abo
 
 **Tests.** `test_manual_deposit_hides_no_later_transfer.py`, `test_swapped_date_hides_no_standing_order.py`, `test_proposed_profile_drops_no_standing_order.py`, `CsvExportTest.DateInFormOfSortCodeNeedsNameOrOption`,
 `CsvImportTest.OnlyUniqueIdAndSameDateIdentifyAChangedRow`. The last one had expected the second case.
+
+**Regression.** The message for a row with a manual deposit's id advised reversing that, after which the row stayed held back, as the next tester (a model) showed. That advice is now only for another id (`test_reversed_manual_deposit_is_replaced_by_its_row.py`).
+
+**Open.** A manual deposit has no booking date, so it still confirms a later transfer with its id that was booked before its entry. Holding back every row of a manual deposit would fix that, but ends the documented entry under the bank's id.
+It was not tried; `test_late_manual_deposit_hides_no_standing_order.py` is expected to fail.

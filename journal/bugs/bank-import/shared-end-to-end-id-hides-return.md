@@ -11,3 +11,6 @@
 **Cost.** More rows with shared ids need `--new-rows`.
 
 **Tests.** `test_shared_end_to_end_id_hides_no_return.py`, `StatementImportTest.SharedEndToEndIdHidesNoReturn`.
+
+**Second fix.** The next tester (a model) found two gaps. A bounce whose debit named no account used up another refund, whose own bounce was then credited: a regression. An id now comes before the account alone.
+And an exact amount of another payer hid a return with a fee; an id alone now holds back its whole range. Tests: `test_bounce_uses_up_only_its_own_refund.py`, `test_shared_id_hides_no_return_with_fee.py`.

@@ -11,3 +11,5 @@
 **Cost.** One field of the stored origin. Those credits need `--new-rows`. A file that was imported earlier must be imported again.
 
 **Tests.** `test_undated_pending_credit_stays_held.py`, `StatementImportTest.UndatedPendingReturnHoldsCreditsUpTo31DaysAfterImport`.
+
+**Second fix.** As the next tester (a model) showed, a payer's second such row has the hash of the first, and in a file with other dates the ledger kept only the first one's. It now stores the row once for each origin (`test_repeated_pending_return_stays_held.py`).

@@ -138,17 +138,21 @@ Result<> store_held_row(Connection& connection, const std::string& account,
                         const wire::DepositRequest& row, int32_t unix_day) {
   wire::RowOrigin origin = make_row_origin(row);
   origin.set_is_return_of_credit(row.is_return_of_credit());
-  if (row.is_refused() && row.source() == 0 && row.unix_days().empty()) {
-    origin.set_import_unix_day(unix_day);
-    // Without a date, a later transfer can have the same hash.
-    RETURN_IF_ERROR(connection.execute(
-        "DELETE FROM held_rows WHERE account = $1 AND amount = $2 AND row_hash = $3",
-        {account, row.amount(), row.alternative_reference()}));
+  const bool may_be_pending = row.is_refused() && row.source() == 0;
+  if (may_be_pending && row.unix_days().empty()) origin.set_import_unix_day(unix_day);
+  const std::string origin_text = encode_hex(origin.SerializeAsString());
+  std::string row_hash = row.alternative_reference();
+  if (may_be_pending) {
+    // A pending row may lack a date and an id, so a later transfer can have the same hash.
+    ASSIGN_OR_RETURN(const auto other,
+                     connection.find_row("SELECT 1 FROM held_rows WHERE account = $1 AND amount = "
+                                         "$2 AND row_hash = $3 AND origin <> $4",
+                                         {account, row.amount(), row_hash, origin_text}));
+    if (other) row_hash += ":" + origin_text;
   }
   return connection.execute(
       "INSERT INTO held_rows VALUES ($1, $2, $3, $4, $5) ON CONFLICT DO NOTHING",
-      {account, row.amount(), row.alternative_reference(), encode_hex(origin.SerializeAsString()),
-       row.returns_debit()});
+      {account, row.amount(), row_hash, origin_text, row.returns_debit()});
 }
 
 }  // namespace

@@ -27,11 +27,14 @@ std::string describe_transfer(const KnownTransfer& transfer) {
                      fmt::gmtime(booking_day.value_or(transfer.entry_unix_day) * (24h / 1s)));
 }
 
-std::string describe_similarity(std::span<const size_t> indexes,
+std::string describe_similarity(const wire::DepositRequest& row, std::span<const size_t> indexes,
                                 std::span<const KnownTransfer> transfers) {
   std::string text =
       "it has the account and amount of deposit " + describe_transfer(transfers[indexes[0]]);
-  if (transfers[indexes[0]].row_hashes.empty())
+  // A reversal under the row's own id may be that of the bank, so the row stays held back.
+  if (transfers[indexes[0]].row_hashes.empty() &&
+      compute_reference_key(transfers[indexes[0]].reference) !=
+          compute_reference_key(row.reference()))
     text += " (to replace it, reverse that deposit and import again)";
   if (indexes.size() > 1) text += ", and of " + describe_transfer(transfers[indexes[1]]);
   if (indexes.size() > 2) text += fmt::format(", and of {} more", indexes.size() - 2);
@@ -93,7 +96,7 @@ Result<wire::DepositOutcome> apply_match(Connection& connection, const wire::Dep
   wire::DepositOutcome outcome;
   if (match.status == wire::DEPOSIT_STATUS_REFUSED) {
     outcome = make_ambiguous_outcome(transfer.reference,
-                                     describe_similarity(match.transfer_indexes, transfers));
+                                     describe_similarity(row, match.transfer_indexes, transfers));
   } else if (match.status == wire::DEPOSIT_STATUS_NEW) {
     ASSIGN_OR_RETURN(outcome, apply_new_row(connection, row, transfer, apply_deposit));
   } else {
@@ -122,7 +125,7 @@ Result<wire::DepositOutcome> apply_match_unless_returned(Connection& connection,
   if (is_in_doubt && match.status != wire::DEPOSIT_STATUS_RECORDED) {
     const std::string similarity =
         match.status == wire::DEPOSIT_STATUS_REFUSED
-            ? ", and " + describe_similarity(match.transfer_indexes, transfers)
+            ? ", and " + describe_similarity(row, match.transfer_indexes, transfers)
             : "";
     return make_error(ErrorCode::kInvalidArgument,
                       "{}{}; if it is a new deposit and the money has stayed, import it with "

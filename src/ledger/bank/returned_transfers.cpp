@@ -101,11 +101,12 @@ class ReturnMatcher {
     const EntryKeys keys(credit);
     std::vector<Entry*> debits =
         debits_.take_latest(keys.accounts.empty() ? keys.ids : keys.account_ids, {credit.amount});
+    // An id alone may be another payer's, so its debit can still bounce.
+    if (debits.empty()) debits = debits_.find_first(keys.ids, credit.amount, credit.amount);
     if (debits.empty())
       debits =
           debits_.take_latest(credit.is_reversal ? keys.accounts : keys.texts, {credit.amount});
     // These may be deposits, so the debit can still bounce.
-    if (debits.empty()) debits = debits_.find_first(keys.ids, credit.amount, credit.amount);
     if (debits.empty()) debits = debits_.find_first(keys.accounts, credit.amount, credit.amount);
     if (debits.empty()) {
       debits = debits_.find_first(keys.texts, credit.amount - credit.amount / kMaxGainDivisor,
@@ -165,11 +166,11 @@ class ReturnMatcher {
     if (credits.empty()) credits = credits_.take_all(keys.account_ids, min_amount, max_amount);
     if (!credits.empty()) return credits;
     // An id alone does not tell several payers apart, and excludes no credit of the named account.
+    credits = credits_.take_all(keys.ids, min_amount, max_amount);
     for (const Decimal candidate : amounts) {
       std::ranges::copy(credits_.take_all(keys.ids, candidate, candidate),
                         std::back_inserter(credits));
     }
-    if (credits.empty()) credits = credits_.take_all(keys.ids, min_amount, max_amount);
     if (credits.empty() || !debit.accounts.empty()) {
       std::ranges::copy(take_credits_without_id(debit, keys, std::move(amounts)),
                         std::back_inserter(credits));
