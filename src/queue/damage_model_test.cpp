@@ -195,6 +195,17 @@ TEST_F(DamageTest, PendingFindingOmitsRepairedChunks) {
   EXPECT_TRUE(has_verdict(review_job(id)));
 }
 
+TEST_F(DamageTest, PendingFindingOmitsChunksThatAnotherHomeHasRepaired) {
+  const int64_t id = save_card(card, {1}, "Film");
+  lose_chunk(*list_data("Film").begin());
+  desktop.transports.faults.drops_appends = true;
+  verify_upload(desktop, "Film");
+  ASSERT_TRUE(is_success(run_job(laptop, &Account::repair_upload, "Film").result));
+  desktop.transports.faults.drops_appends = false;
+  EXPECT_NE(get_listed_verdict(desktop, "Film"), "damaged");
+  EXPECT_TRUE(has_verdict(review_job(id)));
+}
+
 // "Trailer" has the card A001, which was removed from "Film".
 class RemovedCardTest : public DamageTest {
  protected:

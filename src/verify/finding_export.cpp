@@ -1,5 +1,6 @@
 #include "verify/finding_export.hpp"
 
+#include "archive/chunk_list.hpp"
 #include "archive/tree_edits.hpp"
 #include "core/async.hpp"
 #include "core/hash.hpp"
@@ -11,6 +12,9 @@ namespace {
 
 // A team's members drop a verdict of over 600 bytes, which include its time.
 constexpr size_t kMaxVerdictSize = 580;
+// The chunks of a pending finding that are not proved by then are published as damaged.
+constexpr Duration kProbeTimeout = 4s;
+constexpr size_t kMaxConcurrentProbeCount = 32;
 
 // Damage that the home has found, and other homes may not know.
 struct PendingFinding {
@@ -208,13 +212,53 @@ Task<> publish_project_damage(Job& job, Catalog& catalog, std::string link,
     job.log_warning("other computers do not know of this damage: {}", result.error().message);
 }
 
+Task<> record_proof(Job& job, DamageRecorder& recorder, ChunkAddress address) {
+  if (co_await is_chunk_lost(job, address) == false) recorder.add_result(address, true);
+}
+
+// Clears those chunks of `pending` that a node proves now, because another home may have repaired
+// them. The missing ones keep their finding.
+Task<Result<>> clear_repaired_chunks(Job& job, const CatalogIndex& index,
+                                     const PendingFinding& pending, DamageRecorder& recorder) {
+  CO_RETURN_IF_ERROR(co_await recorder.prepare_round());
+  std::set<uint64_t> unprobed(pending.chunks.begin(), pending.chunks.end());
+  DamageSearch search(job, pending.chunks);
+  ManifestSource source(job);
+  TaskScope probes(job.get_loop());
+  const std::string root_path = pending.path.value_or("");
+  for (const std::string& link_text :
+       pending.path ? std::vector{pending.link} : list_edited_links(index, pending.link)) {
+    if (unprobed.empty()) break;
+    CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(link_text));
+    const Result<DamagedPaths> paths = co_await search.search_location({link, root_path});
+    for (const std::string& path : paths.value_or(DamagedPaths())) {
+      const Result<ChunkList> list =
+          co_await list_chunks(job.get_loop(), source, {link, append_path(root_path, path)});
+      if (!list) continue;
+      for (const ChunkAddress& address : list->addresses) {
+        if (unprobed.erase(address.get_prefix()) == 0) continue;
+        co_await probes.wait_until_fewer_than(kMaxConcurrentProbeCount);
+        probes.spawn(record_proof(job, recorder, address));
+      }
+    }
+  }
+  co_await probes.wait_for_all();
+  co_return {};
+}
+
 Task<Result<>> publish_each_finding(Job& job, Catalog& catalog) {
   CO_ASSIGN_OR_RETURN(std::vector<PendingFinding> findings,
                       co_await job.get_state().run_query(query_pending_findings));
   // One that always exceeds the timeout must not block the others.
   std::ranges::shuffle(findings, job.get_random());
-  for (const PendingFinding& pending : findings)
+  for (const PendingFinding& pending : findings) {
+    DamageRecorder recorder(job);
+    std::ignore = co_await run_with_timeout(
+        job.get_loop(), kProbeTimeout,
+        clear_repaired_chunks(job, catalog.get_index(), pending, recorder));
+    CO_RETURN_IF_ERROR(co_await recorder.wait_for_commit());
     std::ignore = co_await publish_finding(job, catalog, pending);
+  }
   co_return {};
 }
 

@@ -13,3 +13,6 @@
 **Cost:** Version 8 of `state.sqlite`. While a finding is pending and the ledger takes no record, those commands wait 10 s more.
 
 **Tests:** `DamageTest.FindingWhoseRecordFails*`, `PendingFindingOmitsRepairedChunks`.
+
+**Regression, from an independent tester (a model), damage:** A pending finding was published after another home's repair, and made the intact card DAMAGED there. Its chunks are now probed first.
+Those that 4 s do not suffice for still count as damaged. Tests: `test_pending_finding_damages_no_repaired_card.py`, `DamageTest.PendingFindingOmitsChunksThatAnotherHomeHasRepaired`.
