@@ -25,3 +25,15 @@ Independent testers (models) read each batch's changes of existing tests, withou
 
 One reviewer (a model) then read every hunk with a removed line in the tests that 0.4.0 had, at `f740bff9`. Apart from the rows above, each is as strict or follows an intended change.
 It did not read hunks with only additions, and of the tests that are new since 0.4.0 only a sample.
+
+Another tester (a model) read these later changes:
+
+| Test | Why it changed | Review |
+|---|---|---|
+| `test_archived_homes[state-5]`, `RestoreRecoversPaymentsAndRevocations`, `MalformedListAboveTheTree*`, `OnlyUniqueIdAndSameDate*` | They required the behavior of a bug | stricter |
+| `test_job_gives_no_verdict_for_clone`, seed 4730 of the accounts' model | Their bugs are fixed | stricter; `[share]` is skipped before Linux 6.8 |
+| `test_old_backup_keeps_spending_beside_transfer` | Its upload ended after a fixed time, with a chunk paid but unsent | as strict |
+| `test_matched_row_pays_no_deposit` | An undated row no longer matches a manual deposit | the same verdict; it no longer covers undated rows |
+| `test_update_extends_chain_unless_it_has_diverged` | Its predecessor required a refusal that was a bug | compared its failures loosely; exact again |
+| `test_unreached_sibling_keeps_its_rank`, which is new | Its set-up failed when a node became relayed | was weaker, as it skipped that upload. It now judges every upload |
+| `test_stalled_disk_supplies_intact_chunks` | It corrupts the chunks again before each freeze | the same verdict; it requires 40 corrupt chunks instead of an unchanged count |

@@ -77,20 +77,25 @@ def test_unreached_sibling_keeps_its_rank(directory, trigger):
             continue
         statuses = [node.get_status() for node in cluster.nodes]
         # A node that a third of its sample cannot dial becomes relayed, and catches up again.
-        if any(status["state"] != "active" for status in statuses):
-            log_message("a node has left its groups during the upload")
-            cluster.wait_until_active()
-            continue
+        inactive_indexes = {
+            index for index, status in enumerate(statuses) if status["state"] != "active"
+        }
+        cluster.wait_until_active()
+        require_condition(
+            all(cluster.nodes[index].get_status()["relays"] for index in inactive_indexes),
+            "only a node that becomes relayed leaves its groups",
+        )
         chunks = client.run_command("receipts", outcome.output["link"])["chunks"]
         groups = cluster.map_members(chunk["address"] for chunk in chunks)
         for chunk in chunks:
             signer_indexes = {indexes[receipt["node_id"]] for receipt in chunk["receipts"]}
             group = groups[chunk["address"]]
-            if len(signer_indexes & set(group)) < 3:
+            # The next node rightly signs in the place of an inactive one.
+            if len((signer_indexes | inactive_indexes) & set(group)) < 3:
                 misplaced.append(f"signers {sorted(signer_indexes)}, group {group}")
         chunk_count += len(chunks)
         log_message(len(misplaced), "misplaced; peers", [item["peer_count"] for item in statuses])
-    require_condition(chunk_count, "an upload succeeds while all nodes are active")
+    require_condition(chunk_count, "an upload succeeds")
     assert_no_bug(
         misplaced,
         f"{len(misplaced)} of {chunk_count} saved chunks lack 3 receipts of their close group: "
