@@ -175,7 +175,10 @@ bool Admission::prepare_detour(const RecordPtr& record, const Error& error) {
       has_stalled && !record->is_relayed() && !view_.health.is_near_overload();
   if (!is_path_blocked && classify_error(error) != ErrorClass::kUnreachable) return false;
   view_.undialable_peers.record_failure(record);
-  return on_undialable_candidate(record) && view_.has_sign_of_life(*record);
+  if (!on_undialable_candidate(record)) return false;
+  // A late dial ends no rank, so a paused sibling need not delay a join by a second one.
+  return view_.may_be_late(error) ? view_.context.transport.is_connected(record->key)
+                                  : view_.has_sign_of_life(*record);
 }
 
 void Admission::record_failed_admission(const NodeRecord& record) {

@@ -11,8 +11,8 @@
 **Elsewhere.** A relayed sibling has no detour, and lost its rank when its dial-back was refused. It now keeps the rank until all its relays deny it, or the rank expires.
 My first version looked for the target's error, `kUnavailable`, which the relayed call never passes on: it reports a timeout.
 
-**Two regressions of the first version,** which existing tests caught. It counted a returning peer too, so one sibling's replay gave a dead node its rank for 24 s instead of 12.
-And a newcomer's ping through its detour counted as proof of an open port, so newcomers no longer revealed a stateful NAT.
+**Three regressions of the first version,** which existing tests caught. It counted a returning peer too, so one sibling's replay gave a dead node its rank for 24 s instead of 12.
+And a newcomer's ping through its detour counted as proof of an open port, so newcomers no longer revealed a stateful NAT. A paused sibling's detour delayed a join beyond a minute; a late dial, which ends no rank, is now not repeated at once.
 
 **Cost.** A node that joins while its peers still list a dead one asks up to 6 siblings to dial that one, and its view is complete up to 12 s later. A dead relayed node can keep its rank there for a minute, so that a few groups have one signer less.
 A tester measured uploads right after deaths, once each under load: 41 s against 31 s in 0.4.0, and 25 s against 14 s with dead relayed nodes. Its 14 runs with refused and dropped dials had no wrong signer.
