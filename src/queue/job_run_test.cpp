@@ -254,9 +254,28 @@ TEST_F(JobRunTest, VerdictOfARemovedCardIsWithdrawnBeforeItsReview) {
   crash_daemon();
   std::vector<QueuedJob> jobs = store->list_jobs(2).value();
   ASSERT_TRUE(std::ranges::all_of(jobs, has_verdict));
-  world.run_task(withdraw_outdated_verdicts(*laptop.account, CatalogSource::kHome, jobs));
+  world.run_task(withdraw_outdated_verdicts(*laptop.account, *store, CatalogSource::kHome, jobs));
   EXPECT_TRUE(is_removed(jobs.at(0).review()));
   EXPECT_TRUE(has_verdict(jobs.at(1)));
+}
+
+TEST_F(JobRunTest, ComparisonsOfRemovedCardsShareOneTimeout) {
+  constexpr int kCardCount = 10;
+  for (int index = 1; index <= kCardCount; ++index)
+    add_job(write_card(fmt::format("A{:03}", index), index), make_options());
+  world.run_for(3min);
+  crash_daemon();
+  for (int index = 1; index <= kCardCount; ++index)
+    ASSERT_TRUE(
+        is_success(run_job(laptop, &Account::remove_entry, fmt::format("Film/A{:03}", index))));
+  std::vector<QueuedJob> jobs = store->list_jobs(kCardCount).value();
+  ASSERT_EQ(std::ranges::count_if(jobs, has_verdict), kCardCount);
+  laptop.host.is_online = false;
+  laptop.open_account();
+  const TimePoint start_time = loop.get_time();
+  world.run_task(withdraw_outdated_verdicts(*laptop.account, *store, CatalogSource::kHome, jobs));
+  EXPECT_LT(to_seconds(loop.get_time() - start_time), 16);
+  EXPECT_TRUE(std::ranges::none_of(jobs, has_verdict));
 }
 
 TEST_F(JobRunTest, UpdateKeepsItsVerdictAfterAdditionsButNotForAClone) {

@@ -1,5 +1,7 @@
 #include "queue/verdict_review.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/edit_history.hpp"
 #include "verify/damage_search.hpp"
 #include "verify/erase_verdict.hpp"
@@ -15,6 +17,7 @@ constexpr Duration kAttributionTimeout = 20s;
 constexpr Duration kRetryDuration = 5s;
 constexpr Duration kPollTimeout = 10s;
 constexpr Duration kListingTimeout = 30s;
+constexpr Duration kComparisonTimeout = 15s;
 
 // Returns where `project` has the files of `record` now. Ignores damage.
 Task<Result<QueuedJob::Review>> review_project(Job& job, const CatalogIndex& index,
@@ -129,6 +132,10 @@ Result<> check_catalog_access(const Result<>& exchange) {
                     exchange.error().message);
 }
 
+bool has_had_verdict(const QueuedJob& record, const std::string& team) {
+  return record.is_safe_to_erase() && record.options().team() == team;
+}
+
 // The removals and the damage that the home knows withdraw a verdict also while the ledger does not
 // answer.
 Task<Result<>> review_account(Account& own_account, QueueStore& store, std::string team,
@@ -148,7 +155,7 @@ Task<Result<>> review_account(Account& own_account, QueueStore& store, std::stri
   DamageSearch search(*job, std::move(chunks));
   Result<> result = synchronized;
   for (QueuedJob& record : records) {
-    if (!record.is_safe_to_erase() || record.options().team() != team) continue;
+    if (!has_had_verdict(record, team)) continue;
     Result<QueuedJob::Review> listing = record.review();
     if (synchronized || (has_verdict(record) && catalog.get_index().find_entry(record.link())))
       listing = co_await review_listing(*job, catalog.get_index(), record);
@@ -206,17 +213,42 @@ Task<Result<int64_t>> load_account_state(Account& account, Job& job, CatalogSour
   co_return co_await job.get_state().run_query(query_damage_sequence);
 }
 
-Task<> withdraw_in_account(Account& account, CatalogSource source,
-                           std::vector<QueuedJob*> records) {
+// Withdraws in `store` each verdict of `team`, until a review can read its catalog again.
+Task<Result<>> store_refusal(EventLoop& loop, QueueStore& store, std::string team, Error refusal) {
+  CO_ASSIGN_OR_RETURN(const auto records,
+                      co_await store.call_offloaded(loop, &QueueStore::list_jobs,
+                                                    std::numeric_limits<int64_t>::max()));
+  for (const QueuedJob& record : records) {
+    if (!has_verdict(record) || record.options().team() != team) continue;
+    CO_RETURN_IF_ERROR(co_await store.call_offloaded(
+        loop, &QueueStore::modify_job, record.id(),
+        [refusal](QueuedJob& stored) { withdraw_unchecked_verdict(stored, refusal); }));
+  }
+  co_return {};
+}
+
+// `records` are of one account, and not empty. Their comparisons consume `remaining_time`. At zero,
+// only one that needs no I/O succeeds.
+Task<> withdraw_in_account(Account& account, QueueStore& store, CatalogSource source,
+                           std::vector<QueuedJob*> records, Duration& remaining_time) {
   const auto job = account.create_job({.retry_duration = kRetryDuration});
   EventLoop& loop = job->get_loop();
   const Result<int64_t> sequence =
       co_await run_with_timeout(loop, kListingTimeout, load_account_state(account, *job, source));
+  if (!sequence && sequence.error().code == ErrorCode::kPermissionDenied) {
+    const Result<> stored =
+        co_await store_refusal(loop, store, records.front()->options().team(), sequence.error());
+    if (!stored)
+      spdlog::warn("cannot store the withdrawal of verdicts: {}", stored.error().message);
+  }
+  const TimePoint deadline = loop.get_time() + remaining_time;
   for (QueuedJob* record : records) {
     Result<> result;
     if (sequence) {
-      result = co_await withdraw_if_outdated(*job, account.get_catalog().get_index(), *sequence,
-                                             *record);
+      result = co_await run_with_timeout(
+          loop, remaining_time,
+          withdraw_if_outdated(*job, account.get_catalog().get_index(), *sequence, *record));
+      remaining_time = std::max<Duration>(deadline - loop.get_time(), 0s);
     } else {
       result = std::unexpected(sequence.error());
     }
@@ -230,15 +262,16 @@ void withdraw_unchecked_verdict(QueuedJob& job, const Error& reason) {
   if (has_verdict(job)) withdraw_unchecked_verdict(*job.mutable_review(), reason);
 }
 
-Task<> withdraw_outdated_verdicts(Account& own_account, CatalogSource source,
+Task<> withdraw_outdated_verdicts(Account& own_account, QueueStore& store, CatalogSource source,
                                   std::span<QueuedJob> jobs) {
   std::map<std::string, std::vector<QueuedJob*>> records_by_team;
   for (QueuedJob& job : jobs) {
     if (has_verdict(job)) records_by_team[job.options().team()].push_back(&job);
   }
+  Duration remaining_time = kComparisonTimeout;
   for (const auto& [team, records] : records_by_team) {
     if (const Result<Account*> account = own_account.open_team(team)) {
-      co_await withdraw_in_account(**account, source, records);
+      co_await withdraw_in_account(**account, store, source, records, remaining_time);
     } else {
       for (QueuedJob* record : records) withdraw_unchecked_verdict(*record, account.error());
     }
@@ -260,11 +293,12 @@ Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<Qu
 
 Task<> confirm_verdict(Account& account, QueueStore& store, QueuedJob& job) {
   QueuedJob checked = job;
-  co_await withdraw_outdated_verdicts(account, CatalogSource::kLedger, std::span(&checked, 1));
+  co_await withdraw_outdated_verdicts(account, store, CatalogSource::kLedger,
+                                      std::span(&checked, 1));
   if (has_verdict(checked)) co_return;
   // New damage may not concern this job.
   std::ignore = co_await review_verdicts(account, store, std::span(&job, 1));
-  co_await withdraw_outdated_verdicts(account, CatalogSource::kHome, std::span(&job, 1));
+  co_await withdraw_outdated_verdicts(account, store, CatalogSource::kHome, std::span(&job, 1));
 }
 
 Task<> run_verdict_reviews(EventLoop& loop, Account& account, QueueStore& store) {

@@ -15,8 +15,10 @@ Task<Result<>> review_verdicts(Account& account, QueueStore& store, std::span<Qu
 enum class CatalogSource { kHome, kLedger };
 
 // Withdraws in `jobs` each verdict whose review precedes a removal of its files or any damage, or
-// that cannot be checked for those. It needs the nodes only after such an event.
-Task<> withdraw_outdated_verdicts(Account& account, CatalogSource source,
+// that cannot be checked for those. It needs the nodes only after such an event, and
+// withdraws what it has not read from them within one timeout. Only a refusal by the ledger changes
+// `store`, for each job of that account: the home's catalog shows the other causes again.
+Task<> withdraw_outdated_verdicts(Account& account, QueueStore& store, CatalogSource source,
                                   std::span<QueuedJob> jobs);
 void withdraw_unchecked_verdict(QueuedJob& job, const Error& reason);
 

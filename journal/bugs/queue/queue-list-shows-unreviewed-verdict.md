@@ -23,3 +23,10 @@ A review that failed kept the verdict, as for a removed member of a team, or for
 
 **Tests:** `test_queue_list_follows_catalog_without_daemon.py`, `test_old_job_follows_removal.py`, `test_job_of_removed_member_follows_removal.py`, `test_job_follows_removal_during_node_outage.py`,
 `test_repeated_hook_follows_found_damage.py`, `JobRunTest.VerdictOfARemovedCardIsWithdrawnBeforeItsReview`.
+
+**Follow-up, from an independent tester (a model), jobs:** `queue list` did not store the ledger's refusal after a `team remove` or `key rotate`, so the verdict returned in the next outage.
+It now stores the withdrawal of each verdict of that account. In an outage it also waited 3 to 10 s for each removed job; all comparisons now share 15 s, and an unfinished one withdraws its verdict.
+
+**Cost:** If access returns, only the daemon's review restores a verdict, and only for the last 100 jobs.
+
+**Tests:** `test_refused_verdict_stays_withdrawn_offline.py`, `JobRunTest.ComparisonsOfRemovedCardsShareOneTimeout`.

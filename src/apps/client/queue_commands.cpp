@@ -137,7 +137,7 @@ Result<> check_verdicts(const QueueContext& context, std::span<QueuedJob> jobs) 
   const CatalogSource source = context.has_daemon && !context.arguments.lists_all
                                    ? CatalogSource::kHome
                                    : CatalogSource::kLedger;
-  loop.run_task(withdraw_outdated_verdicts(*account, source, jobs));
+  loop.run_task(withdraw_outdated_verdicts(*account, context.store, source, jobs));
   loop.run_task(account->close());
   return {};
 }
