@@ -1,5 +1,6 @@
 #include "queue/queue_fixture.hpp"
 #include "queue/verdict_review.hpp"
+#include "testing/support/known_bug.hpp"
 
 namespace larkspur {
 namespace {
@@ -204,6 +205,41 @@ TEST_F(DamageTest, PendingFindingOmitsChunksThatAnotherHomeHasRepaired) {
   desktop.transports.faults.drops_appends = false;
   EXPECT_NE(get_listed_verdict(desktop, "Film"), "damaged");
   EXPECT_TRUE(has_verdict(review_job(id)));
+}
+
+TEST_F(DamageTest, UnprobedPendingFindingOmitsRepairedChunks) {
+  const int64_t id = save_card(card, {1}, "Film");
+  lose_chunk(*list_data("Film").begin());
+  desktop.transports.faults.drops_appends = true;
+  verify_upload(desktop, "Film");
+  // This stores the search's result, so the publication needs no node.
+  ASSERT_EQ(get_listed_verdict(desktop, "Film"), "damaged");
+  ASSERT_TRUE(is_success(run_job(laptop, &Account::repair_upload, "Film").result));
+  desktop.transports.faults = {.is_cut_from_nodes = true};
+  list_uploads(desktop);
+  EXPECT_KNOWN_BUG(has_verdict(review_job(id)));
+}
+
+// Cancels the verification of `upload` after the probe of `address`.
+Task<> interrupt_verification(Account& account, std::string upload, ChunkAddress address) {
+  const auto job = account.create_job();
+  Condition probed(job->get_loop());
+  const auto on_probed = [&](const ChunkAddress& probed_address, const ChunkProbe&) {
+    if (probed_address == address) probed.notify_all();
+  };
+  auto verification = account.verify_upload(*job, upload, {}, {.on_probed = on_probed});
+  verification.start();
+  co_await probed.wait_for(30min);
+}
+
+TEST_F(DamageTest, FindingOfInterruptedCommandReachesOtherHomes) {
+  const int64_t id = save_card(card, {1}, "Film");
+  const ChunkAddress lost_address = *list_data("Film").begin();
+  lose_chunk(lost_address);
+  world.run_task(interrupt_verification(*desktop.account, "Film", lost_address));
+  world.run_for(10s);
+  ASSERT_EQ(get_listed_verdict(desktop, "Film"), "damaged");
+  EXPECT_KNOWN_BUG(is_damaged(review_job(id)));
 }
 
 // "Trailer" has the card A001, which was removed from "Film".

@@ -16,3 +16,5 @@
 
 **Regression, from an independent tester (a model), damage:** A pending finding was published after another home's repair, and made the intact card DAMAGED there. Its chunks are now probed first.
 Those that 4 s do not suffice for still count as damaged. Tests: `test_pending_finding_damages_no_repaired_card.py`, `DamageTest.PendingFindingOmitsChunksThatAnotherHomeHasRepaired`.
+
+**Open:** `DamageTest.FindingOfInterruptedCommand*`, `DamageTest.UnprobedPendingFinding*`, and `test_finding_of_reader_reaches_owner`. A reader may not write a record, and dropping an unproved chunk could hide a loss.
