@@ -81,7 +81,9 @@ def assert_uploads_were_read_back(run_directory):
 
 def test_one_machine_records_every_action_and_observation(start_testbed, tmp_path):
     run = tmp_path / "run"
-    assert start_testbed("run", "--output", run).wait() == 0
+    # On a busy disk, the mock takes over 5 s to copy 120 files.
+    options = ["--output", run, "--set", "final_reads.timeout_s=60"]
+    assert start_testbed("run", *options).wait() == 0
 
     plan = json.loads((run / "plan.json").read_text())
     actions = sorted((e["target"], e["operation"]) for e in find_events(run, "action"))
