@@ -320,7 +320,7 @@ Result<> OutputTree::publish_partial(const TargetPointer& target) {
   ASSIGN_OR_RETURN(const Location location, locate_path(target->path));
   const auto result =
       platform::rename_child(partial.directory.get_handle(), partial.name,
-                             location.directory.get_handle(), location.name, target->overwrite);
+                             location.directory.get_handle(), location.name, Overwrite::kNo);
   // A bind mount, a project quota or a union refuses a rename within one file system.
   if (!result && result.error() == std::errc::cross_device_link && !target->is_on_other_drive) {
     RETURN_IF_ERROR(copy_to_other_drive(target));

@@ -17,9 +17,9 @@
 namespace larkspur {
 
 // The file system side of a restore. Files are written in a StagingArea, and get their final names
-// once they are durable. No method follows a symbolic link below the output path or, without
-// Target::overwrite, replaces an existing file. All methods block and are thread-safe; `path` is a
-// path of the manifest, and empty for the root.
+// once they are durable. No method follows a symbolic link below the output path or replaces an
+// existing file. All methods block and are thread-safe; `path` is a path of the manifest, and empty
+// for the root.
 class OutputTree {
  public:
   using NameSet = std::set<std::string>;
@@ -47,7 +47,6 @@ class OutputTree {
     bool is_published = false;
     std::string partial_name{};
     bool had_partial = false;
-    Overwrite overwrite = Overwrite::kNo;
     // Stays open from the first write to the sync. A file that is opened again may be another one,
     // and its sync omits a failed write that was reported in between.
     std::optional<File> partial{};

@@ -191,8 +191,7 @@ class Restorer {
     co_return {};
   }
 
-  // Returns whether the existing file stays. Otherwise the upload's file extends it.
-  Task<Result<bool>> check_kept_file(const TreeEntry& item) {
+  Task<Result<>> check_kept_file(const TreeEntry& item) {
     CO_ASSIGN_OR_RETURN(
         const std::string existing,
         co_await call_output(&OutputTree::read_published, item.path, kMaxKeptFileSize));
@@ -204,27 +203,21 @@ class Restorer {
       stored += bytes.get_bytes();
     }
     if (existing != stored && !options_.is_extension(existing, stored)) {
-      if (options_.is_extension(stored, existing)) co_return false;
       co_return output_->make_conflict_error(item.path);
     }
     options_.on_progress(stored.size());
     ++summary_.file_count;
     ++summary_.existing_file_count;
-    co_return true;
+    co_return {};
   }
 
   Task<Result<>> start_file(const TreeEntry& item, bool is_published) {
     const uint64_t size = item.entry.get_totals().size;
-    Overwrite overwrite = Overwrite::kNo;
     if (is_published && size <= kMaxKeptFileSize && options_.kept.matches(item.path)) {
-      CO_ASSIGN_OR_RETURN(const bool is_kept, co_await check_kept_file(item));
-      if (is_kept) co_return {};
-      is_published = false;
-      overwrite = Overwrite::kYes;
+      co_return co_await check_kept_file(item);
     }
     const auto target = output_->make_target(
         item.path, item.entry, item.depth > 0 && listings_.back().is_on_other_drive, is_published);
-    target->overwrite = overwrite;
     if (is_published || output_->is_resumed() || target->is_on_other_drive) {
       CO_RETURN_IF_ERROR(co_await call_output(&OutputTree::examine_target, target));
     }

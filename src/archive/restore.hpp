@@ -17,8 +17,7 @@ struct RestoreOptions {
   // The name of the directories that on_files_restored creates or changes.
   std::string added_name{};
   PathPatterns included;
-  // The small files that may exist with other content, if `is_extension` holds for that. One that
-  // the stored file extends is replaced.
+  // The small files that may exist with other content, if `is_extension` holds for that.
   PathPatterns kept;
   std::function<bool(std::string_view existing, std::string_view stored)> is_extension{};
   // See StagingRequest.

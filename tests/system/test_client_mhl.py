@@ -208,21 +208,13 @@ def test_get_names_listed_clip_that_the_upload_lacks(client, tmp_path):
     assert [item["path"] for item in outcome.output["differences"]] == ["b.wav"]
 
 
-def test_update_extends_chain_unless_it_has_diverged(client, tmp_path):
+def test_update_refuses_chain_that_lacks_a_generation_of_the_upload(client, tmp_path):
     card, copy = write_clips(tmp_path / "CARD", "a.mov"), tmp_path / "copy"
     add_generation(card, format_hash(card, "a.mov"))
     client.run_command("get", client.run_command("put", card)["link"], copy)
     add_generation(card, format_hash(card, "a.mov", action="verified"))
-    client.run_command("get", client.run_command("put", card)["link"], copy, "--update")
-    chain_path = "ascmhl/ascmhl_chain.xml"
-    assert (copy / chain_path).read_bytes() == (card / chain_path).read_bytes()
-
-    add_generation(copy, format_hash(copy, "a.mov"))
-    add_generation(card, format_hash(card, "a.mov", action="verified"))
-    chain = (copy / chain_path).read_bytes()
     outcome = client.try_command("get", client.run_command("put", card)["link"], copy, "--update")
-    assert chain_path in [item["path"] for item in outcome.output["failures"]]
-    assert (copy / chain_path).read_bytes() == chain
+    assert [item["path"] for item in outcome.output["failures"]] == ["ascmhl/ascmhl_chain.xml"]
 
 
 def test_unchecked_clip_is_neither_safe_nor_damaged(client, tmp_path):

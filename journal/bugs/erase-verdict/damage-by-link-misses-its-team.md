@@ -13,4 +13,4 @@
 **Follow-up, from an independent tester (a model), damage:** `verify --source` and a shared link, which no catalog lists, still missed the team. Each account of the home now gets such damage, and searches its uploads for it.
 A repair under that link clears it only for the command's account. Test: `test_team_job_follows_damage_found_without_team.py`.
 
-**Open:** `test_repair_by_shared_link_clears_team`.
+**Open:** `test_repair_by_shared_link_clears_team`, and from an independent tester (a model) `test_repair_of_shared_link_clears_damage`: `distribute_unlisted_damage` has no counterpart for intact chunks.

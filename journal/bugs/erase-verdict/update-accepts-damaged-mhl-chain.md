@@ -9,7 +9,9 @@
 **Fix:** The existing chain must equal the upload's, or name each of its generations with the same hash.
 
 **Tests:** `tests/faults/client/test_update_detects_damaged_mhl_chain.py`,
-`test_update_extends_chain_unless_it_has_diverged`.
+`test_update_refuses_chain_that_lacks_a_generation_of_the_upload`.
 
-**Follow-up, from an independent tester (a model), cards:** `get --update` then failed for good once the upload's history had grown. It now replaces a chain whose generations the upload's chain all names.
-The test above had expected that refusal; it now requires the replacement, and the refusal of a chain that has diverged. Test: `test_update_fetches_extended_chain.py`.
+**Open, from an independent tester (a model), cards:** `get --update` fails for good once the upload's history has grown. Test: `test_update_fetches_extended_chain.py`.
+
+**Failed attempt:** Replacing a chain whose generations the upload's chain all names. With `--include '*.xml'` it fetched the chain without its new generation, which broke a valid history (`test_update_keeps_chain_without_its_generation.py`).
+A review added that the comparison ignores hashes other than C4, and that a generation added during the `get` could be dropped. It was reverted, because the bug is only a refusal.

@@ -6,11 +6,14 @@ In the control, the card has no history.
 
 import shutil
 
+import pytest
+
 from harness.cards import start_devnet
 from harness.fault_test import IS_CONTROL, assert_no_bug, describe_outcome
 from harness.footage import write_clips
 
 
+@pytest.mark.known_bug
 def test_update_fetches_extended_chain(stack, directory):
     client = start_devnet(stack, directory).client
     copy = directory / "ssd/A001"
