@@ -126,7 +126,8 @@ class ModelTest : public TwoCopiesTest, public testing::WithParamInterface<uint6
     change_database(accounting::close_epoch_if_due, 0s,
                     to_unix_seconds(ledger_host.loop.get_unix_time()));
     // Any write logs those changes.
-    ASSERT_THAT(world.run_task(send_request(writer, administrator, deposits.front())), succeeds());
+    const auto deposit = world.run_task(send_request(writer, administrator, deposits.front()));
+    ASSERT_THAT(deposit, succeeds()) << deposit.error().message;
     const int64_t amount = (escrow + 999) / 1000;
     escrow -= amount;
     accounts[index].balance += amount;

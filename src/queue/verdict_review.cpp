@@ -127,7 +127,10 @@ void withdraw_unchecked_verdict(QueuedJob::Review& review, const Error& reason) 
 
 // A verdict outlasts an outage of the ledger, but not a refusal, which hides each later removal.
 Result<> check_catalog_access(const Result<>& exchange) {
-  if (exchange || exchange.error().code != ErrorCode::kPermissionDenied) return {};
+  if (exchange || (exchange.error().code != ErrorCode::kPermissionDenied &&
+                   exchange.error().code != ErrorCode::kAccountFrozen)) {
+    return {};
+  }
   return make_error(ErrorCode::kPermissionDenied, "the catalog cannot be read any more: {}",
                     exchange.error().message);
 }
@@ -203,8 +206,11 @@ Task<Result<int64_t>> load_account_state(Account& account, Job& job, CatalogSour
   if (source == CatalogSource::kLedger) {
     // This job does not wait through an outage.
     const auto poll_job = account.create_job();
+    Result<> exchange;
+    const auto record_exchange = [&exchange](const Result<>& result) { exchange = result; };
     const Result<> polled = co_await run_with_timeout(
-        job.get_loop(), kPollTimeout, catalog.poll_ledger(*poll_job, [](const Result<>&) {}));
+        job.get_loop(), kPollTimeout, catalog.poll_ledger(*poll_job, record_exchange));
+    CO_RETURN_IF_ERROR(check_catalog_access(exchange));
     CO_RETURN_IF_ERROR(check_catalog_access(polled));
   }
   CO_RETURN_IF_ERROR(co_await catalog.load_home_records(job));
