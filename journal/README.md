@@ -136,6 +136,7 @@ One file for each bug, named for its symptom.
 
 - [Bank import: real files, variants and cost](measurements/bank-import.md)
 - [The baseline](measurements/baseline.md)
+- [Leads that nobody has tried](measurements/untried-leads.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
 - [The leads of the membership tester](measurements/membership-leads.md)
 - [The fault tests and the broken builds after the redesigns](measurements/fault-tests-0.4.0.md)

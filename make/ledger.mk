@@ -25,7 +25,7 @@ team-campaign: release
 card-campaign: release
 	build/release/test/sdk_campaign --gtest_filter='*CardExchange*' --gtest_brief=1
 
-# The model of the accounts under 10,000 seeded sequences of faults. It takes about two CPU hours.
+# The model of the accounts under 10,000 seeded sequences of faults. It takes about four CPU hours.
 ACCOUNTS_JOBS ?= $(shell nproc)
 accounts-campaign: release
 	seq 0 $$(($(ACCOUNTS_JOBS) - 1)) | xargs -P $(ACCOUNTS_JOBS) -I {} \

@@ -34,5 +34,6 @@ Another tester (a model) read these later changes:
 | `test_job_gives_no_verdict_for_clone`, seed 4730 of the accounts' model | Their bugs are fixed | stricter; `[share]` is skipped before Linux 6.8 |
 | `test_old_backup_keeps_spending_beside_transfer` | Its upload ended after a fixed time, with a chunk paid but unsent | as strict |
 | `test_matched_row_pays_no_deposit` | An undated row no longer matches a manual deposit | the same verdict; it no longer covers undated rows |
-| `test_unreached_sibling_keeps_its_rank`, which is new | Its set-up failed when a node became relayed | was weaker, as it skipped that upload. It now judges every upload |
+| `test_unreached_sibling_keeps_its_rank`, which is new | Its set-up failed when a node became relayed | was weaker, as it skipped that upload. It now judges every upload, but counts that node as a signer in it, which a second tester found weaker than the failed set-up |
 | `test_stalled_disk_supplies_intact_chunks` | It corrupts the chunks again before each freeze | the same verdict; it requires 40 corrupt chunks instead of an unchanged count |
+| `test_one_machine_records_every_action_and_observation` | [Its mock timed out](../bugs/testing/mock-read-outlasts-its-timeout.md) | no assertion changed |

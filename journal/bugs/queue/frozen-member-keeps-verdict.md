@@ -8,4 +8,7 @@
 
 **Not changed.** `ls --team` of a frozen member still shows what its home knows, as in an outage.
 
-**Test.** `test_job_of_frozen_member_follows_removal.py`.
+**Open, from the next tester.** Both withdraw a good verdict, so the fix stays. A refusal is stored for all jobs, but reviews restore only the latest 100. And a frozen account's refused return of a lost record counts as a refused read.
+Two leads were not tried: a refusal that only `ls` or `verify` has seen is not stored, nor is the daemon's for older jobs, so an offline `queue list` may still say safe.
+
+**Tests.** `test_job_of_frozen_member_follows_removal.py`. `test_old_verdict_returns_after_unfreeze.py` and `test_refused_record_return_keeps_verdict.py` are expected to fail.

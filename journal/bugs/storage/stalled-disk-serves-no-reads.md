@@ -21,4 +21,4 @@ A second connection could read the rows (`reads_log`), but listings and summarie
 **Tests.** `StalledWriterTest`; `test_stalled_disk_supplies_intact_chunks.py`; `test_stalled_disk_serves_reads.py`, whose case `index_write` is expected to fail.
 
 **A stop on a frozen disk.** A tester saw a node that had not ended 15 s after SIGTERM. Linux keeps a thread that writes to a frozen file system in an uninterruptible wait (`percpu_rwsem_wait`):
-a shell in that state survived SIGKILL until the thaw. So no program can end there. That node's own threads were not examined.
+two threads of such a node were in it 15 s after SIGTERM, and still 15 s after SIGKILL. So no program can end there before the thaw.

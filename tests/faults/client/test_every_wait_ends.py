@@ -34,7 +34,6 @@ from harness.waiting_operations import SUCCESS, Need, Workload
 
 TIMEOUT_S = 10
 MAX_TIMEOUT_FACTOR = 6
-NODE_FAULTS = ("full_nodes", "dead_nodes", "paused_nodes")
 
 
 def apply_fault(stack, network, fault):
@@ -57,7 +56,9 @@ def apply_fault(stack, network, fault):
     "fault",
     [
         "paused_ledger",
-        *(pytest.param(fault, marks=pytest.mark.slow) for fault in NODE_FAULTS),
+        pytest.param("full_nodes", marks=[pytest.mark.slow, pytest.mark.known_bug]),
+        pytest.param("dead_nodes", marks=pytest.mark.slow),
+        pytest.param("paused_nodes", marks=pytest.mark.slow),
     ],
 )
 def test_every_wait_ends(stack, directory, fault):
@@ -85,6 +86,10 @@ def test_every_wait_ends(stack, directory, fault):
             problems[operation.name] = f"{result} after {duration_s:.0f} s"
     for name, results in outcomes.items():
         log_message("{}: {:.0f} s, {:.100}".format(name, *max(results)))
+    if fault == "full_nodes":
+        # Only the late end of this command is the known bug.
+        assert set(problems) <= {"repair --all"}, problems
+        assert "repair --all" in outcomes
     assert_no_bug(problems, f"with {fault}: {problems}")
 
 
