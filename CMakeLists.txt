@@ -7,6 +7,8 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Werror -Wshadow -Wno-missing-designated-field-initializers)
+# With the launcher of the presets, this lets all checkouts share the compiler cache.
+add_compile_options(-fdebug-prefix-map=${PROJECT_BINARY_DIR}=.)
 
 include(CTest)
 include(GNUInstallDirs)
@@ -27,7 +29,7 @@ endif()
 file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
 if(WIN32 OR APPLE)
   include(cmake/cross_client.cmake)
-  list(FILTER module_lists EXCLUDE REGEX "/src/(apps/(devnet|ledger|node)|ledger|mount)/")
+  list(FILTER module_lists EXCLUDE REGEX "/src/(client/(devnet|mount)|ledger|node)/")
 endif()
 if(BUILD_TESTING)
   file(GLOB test_lists CONFIGURE_DEPENDS

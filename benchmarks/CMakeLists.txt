@@ -9,7 +9,7 @@ find_package(CLI11 REQUIRED)
 
 larkspur_add_benchmark(archive larkspur_archive larkspur_cli larkspur_transport)
 larkspur_add_benchmark(durability larkspur_archive)
-larkspur_add_benchmark(home larkspur_cli larkspur_transport larkspur_upload)
+larkspur_add_benchmark(home larkspur_cli larkspur_transport larkspur_source_upload)
 larkspur_add_benchmark(ledger larkspur_accounting larkspur_ledger larkspur_ledger_app larkspur_transport
   larkspur_dht larkspur_world)
 larkspur_add_benchmark(routing larkspur_membership_sim)

@@ -19,11 +19,11 @@ suspension-campaign: release
 
 # A team's week under 100 seeds.
 team-campaign: release
-	build/release/test/sdk_campaign --gtest_filter='*TeamWeek*' --gtest_brief=1
+	build/release/test/account_api_campaign --gtest_filter='*TeamWeek*' --gtest_brief=1
 
 # An ejection, exchange, refill or remount at each step of `put`, with kills and outages.
 card-campaign: release
-	build/release/test/sdk_campaign --gtest_filter='*CardExchange*' --gtest_brief=1
+	build/release/test/account_api_campaign --gtest_filter='*CardExchange*' --gtest_brief=1
 
 # The model of the accounts under 10,000 seeded sequences of faults. It takes about four CPU hours.
 ACCOUNTS_JOBS ?= $(shell nproc)

@@ -2,11 +2,11 @@
 #include <ctime>
 #include <unordered_map>
 
-#include "apps/cli/program.hpp"
-#include "archive/compare.hpp"
-#include "archive/restore.hpp"
-#include "archive/writer.hpp"
-#include "transport/asio_loop.hpp"
+#include "client/archive/compare.hpp"
+#include "client/archive/restore.hpp"
+#include "client/archive/writer.hpp"
+#include "common/cli/program.hpp"
+#include "common/transport/asio_loop.hpp"
 
 namespace larkspur {
 namespace {

@@ -6,9 +6,9 @@
 #include <map>
 #include <random>
 
-#include "archive/erasure_code.hpp"
-#include "core/random.hpp"
-#include "protocol/placement.hpp"
+#include "client/archive/erasure_code.hpp"
+#include "common/core/random.hpp"
+#include "common/protocol/placement.hpp"
 
 namespace larkspur {
 namespace {

@@ -1,11 +1,11 @@
 // Gives a throwaway home the state of an upload of terabytes, so that the real client can be
 // measured on it. The chunks that it records do not exist.
-#include "apps/cli/program.hpp"
-#include "archive/erasure_code.hpp"
-#include "archive/writer.hpp"
-#include "transport/asio_loop.hpp"
-#include "upload/receipt_archive.hpp"
-#include "upload/stored_stripes.hpp"
+#include "client/archive/erasure_code.hpp"
+#include "client/archive/writer.hpp"
+#include "client/source_upload/receipt_archive.hpp"
+#include "client/source_upload/stored_stripes.hpp"
+#include "common/cli/program.hpp"
+#include "common/transport/asio_loop.hpp"
 
 namespace larkspur {
 namespace {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "apps/cli/command_output.hpp"
-#include "apps/ledger/admin_options.hpp"
-#include "core/hash.hpp"
-#include "core/signature.hpp"
+#include "common/cli/command_output.hpp"
+#include "common/core/hash.hpp"
+#include "common/core/signature.hpp"
+#include "ledger/app/admin_options.hpp"
 
 // Each benchmark returns its figures. tools/bench_ledger.py runs them in order.
 namespace larkspur::benchmark {

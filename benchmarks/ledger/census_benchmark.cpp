@@ -1,8 +1,8 @@
 #include "benchmarks.hpp"
-#include "ledger/copy_counter.hpp"
-#include "ledger/quoted_batch.hpp"
-#include "rpc/forwarding_transport.hpp"
-#include "rpc/inspection_rpc.hpp"
+#include "common/rpc/forwarding_transport.hpp"
+#include "common/rpc/inspection_rpc.hpp"
+#include "ledger/services/copy_counter.hpp"
+#include "ledger/services/quoted_batch.hpp"
 #include "testing/world/world.hpp"
 
 namespace larkspur::benchmark {

@@ -1,14 +1,14 @@
 #include <thread>
 
-#include "apps/ledger/ledger_directory.hpp"
 #include "benchmarks.hpp"
-#include "core/random.hpp"
+#include "common/core/random.hpp"
 #include "ledger/accounting/audits.hpp"
 #include "ledger/accounting/confirmations.hpp"
 #include "ledger/accounting/epochs.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/payments.hpp"
+#include "ledger/app/ledger_directory.hpp"
 #include "ledger/sql/database.hpp"
 
 namespace larkspur::benchmark {

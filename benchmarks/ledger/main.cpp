@@ -1,5 +1,5 @@
-#include "apps/cli/program.hpp"
 #include "benchmarks.hpp"
+#include "common/cli/program.hpp"
 
 int main(int argument_count, char** arguments) {
   using namespace larkspur;

@@ -1,10 +1,10 @@
 #include <cmath>
 
-#include "apps/ledger/admin_client.hpp"
-#include "apps/ledger/ledger_directory.hpp"
 #include "benchmarks.hpp"
-#include "core/async.hpp"
+#include "common/core/async.hpp"
 #include "ledger/accounting/invitations.hpp"
+#include "ledger/app/admin_client.hpp"
+#include "ledger/app/ledger_directory.hpp"
 
 namespace larkspur::benchmark {
 namespace {

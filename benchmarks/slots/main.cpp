@@ -5,12 +5,12 @@
 
 #include <fstream>
 
-#include "placement/section_fixture.hpp"
-#include "placement/slot_index.hpp"
-#include "storage/chunk_index.hpp"
-#include "storage/segment_store.hpp"
+#include "common/transport/asio_loop.hpp"
+#include "node/placement/section_fixture.hpp"
+#include "node/placement/slot_index.hpp"
+#include "node/storage/chunk_index.hpp"
+#include "node/storage/segment_store.hpp"
 #include "testing/support/temporary_directory.hpp"
-#include "transport/asio_loop.hpp"
 
 namespace larkspur::placement {
 namespace {

@@ -3,13 +3,13 @@
 
 #include <csignal>
 
-#include "apps/cli/options.hpp"
-#include "apps/cli/program.hpp"
-#include "core/async.hpp"
-#include "core/random.hpp"
-#include "storage/segment_store.hpp"
+#include "common/cli/options.hpp"
+#include "common/cli/program.hpp"
+#include "common/core/async.hpp"
+#include "common/core/random.hpp"
+#include "common/transport/asio_loop.hpp"
+#include "node/storage/segment_store.hpp"
 #include "testing/support/temporary_directory.hpp"
-#include "transport/asio_loop.hpp"
 
 namespace larkspur {
 namespace {

@@ -8,10 +8,10 @@
 #include <future>
 #include <thread>
 
-#include "core/async.hpp"
-#include "core/check.hpp"
-#include "core/random.hpp"
-#include "transport/tls_transport.hpp"
+#include "common/core/async.hpp"
+#include "common/core/check.hpp"
+#include "common/core/random.hpp"
+#include "common/transport/tls_transport.hpp"
 
 namespace larkspur {
 namespace {

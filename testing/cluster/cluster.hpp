@@ -4,9 +4,9 @@
 #include <functional>
 #include <memory>
 
-#include "client/client.hpp"
-#include "ledger/ledger.hpp"
-#include "node/node.hpp"
+#include "client/chunk_transfer/client.hpp"
+#include "ledger/services/ledger.hpp"
+#include "node/services/node.hpp"
 #include "testing/world/log_replicas.hpp"
 
 // A whole network for tests: production nodes, clients and ledger in a simulated World.

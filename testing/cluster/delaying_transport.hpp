@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/forwarding_transport.hpp"
+#include "common/rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster.hpp"
 
 namespace larkspur::sim {

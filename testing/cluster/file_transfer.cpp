@@ -1,7 +1,7 @@
 #include "testing/cluster/file_transfer.hpp"
 
-#include "core/check.hpp"
-#include "core/task_scope.hpp"
+#include "common/core/check.hpp"
+#include "common/core/task_scope.hpp"
 
 namespace larkspur::sim {
 namespace {

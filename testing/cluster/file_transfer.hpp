@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "client/client.hpp"
+#include "client/chunk_transfer/client.hpp"
 
 // Drives a Client over size-only chunks, so that a test of links or payments can move gigabytes
 // without encrypting them. Tests of trees and catalogs use Account.

@@ -1,8 +1,8 @@
 #include "testing/cluster/nat_limited_transport.hpp"
 
-#include "core/async.hpp"
-#include "core/scope_exit.hpp"
-#include "rpc/dial_bucket.hpp"
+#include "common/core/async.hpp"
+#include "common/core/scope_exit.hpp"
+#include "common/rpc/dial_bucket.hpp"
 
 namespace larkspur::sim {
 

@@ -4,10 +4,10 @@
 #include <map>
 #include <set>
 
-#include "core/condition.hpp"
-#include "core/semaphore.hpp"
-#include "core/token_bucket.hpp"
-#include "rpc/forwarding_transport.hpp"
+#include "common/core/condition.hpp"
+#include "common/core/semaphore.hpp"
+#include "common/core/token_bucket.hpp"
+#include "common/rpc/forwarding_transport.hpp"
 
 namespace larkspur::sim {
 

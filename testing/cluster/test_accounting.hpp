@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "ledger/ledger.hpp"
+#include "ledger/services/ledger.hpp"
 
 // Reads and changes a ledger's accounts without a request, whether or not the ledger runs. Takes no
 // simulated time.

@@ -1,8 +1,8 @@
-#include "dht/find_nodes.hpp"
-#include "dht/section_listing.hpp"
-#include "protocol/agreement.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
+#include "common/dht/find_nodes.hpp"
+#include "common/dht/section_listing.hpp"
+#include "common/protocol/agreement.hpp"
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/forwarding_transport.hpp"
 #include "testing/cluster/cluster_fixture.hpp"
 
 namespace larkspur::sim {

@@ -1,10 +1,10 @@
 #include "testing/dishonest/dishonest_transport.hpp"
 
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
-#include "rpc/relay_rpc.hpp"
-#include "rpc/replication_rpc.hpp"
-#include "rpc/routing_rpc.hpp"
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/forwarding_transport.hpp"
+#include "common/rpc/relay_rpc.hpp"
+#include "common/rpc/replication_rpc.hpp"
+#include "common/rpc/routing_rpc.hpp"
 
 namespace larkspur::dishonest {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "rpc/network_context.hpp"
+#include "common/rpc/network_context.hpp"
 
 // Test only: turns an unchanged Node into a dishonest one. The node still answers heartbeats and
 // reachability checks, so that it stays in its groups, where it does the most harm.

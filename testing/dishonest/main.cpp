@@ -1,6 +1,6 @@
 #include <CLI/CLI.hpp>
 
-#include "apps/node/node_program.hpp"
+#include "node/app/node_program.hpp"
 #include "testing/dishonest/dishonest_transport.hpp"
 
 int main(int argument_count, char** arguments) {

@@ -1,10 +1,10 @@
 // A node's log replica without the rest of the node, for tests whose faults may hit any node.
 
-#include "apps/cli/program.hpp"
-#include "core/file.hpp"
-#include "ledger_log/replica_service.hpp"
-#include "ledger_log/sqlite_log_store.hpp"
-#include "transport/tls_transport.hpp"
+#include "common/cli/program.hpp"
+#include "common/core/file.hpp"
+#include "common/transport/tls_transport.hpp"
+#include "ledger/log/replica_service.hpp"
+#include "ledger/log/sqlite_log_store.hpp"
 
 namespace larkspur {
 namespace {

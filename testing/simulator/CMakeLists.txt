@@ -1,6 +1,6 @@
 larkspur_add_module(simulator
   PUBLIC larkspur_cli larkspur_cluster
-  PRIVATE larkspur_accounting larkspur_dishonest larkspur_placement larkspur_sdk larkspur_test_support
+  PRIVATE larkspur_accounting larkspur_dishonest larkspur_placement larkspur_account_api larkspur_test_support
   TEST larkspur_accounting)
 
 add_executable(larkspur-sim main.cpp)

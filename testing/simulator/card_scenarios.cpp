@@ -1,6 +1,6 @@
 // Runs the whole client, as the command line does: Account, with real files and a real home.
 
-#include "sdk/account.hpp"
+#include "client/account_api/account.hpp"
 #include "testing/cluster/test_accounting.hpp"
 #include "testing/simulator/scenario.hpp"
 #include "testing/support/temporary_directory.hpp"

@@ -2,8 +2,8 @@
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "common/rpc/chunk_rpc.hpp"
 #include "ledger/sql/database.hpp"
-#include "rpc/chunk_rpc.hpp"
 #include "testing/simulator/lookup_check.hpp"
 
 namespace larkspur::simulator {

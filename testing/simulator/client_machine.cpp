@@ -1,6 +1,6 @@
 #include "testing/simulator/client_machine.hpp"
 
-#include "core/scope_exit.hpp"
+#include "common/core/scope_exit.hpp"
 #include "testing/cluster/file_transfer.hpp"
 
 namespace larkspur::simulator {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/placement.hpp"
+#include "common/protocol/placement.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::simulator {

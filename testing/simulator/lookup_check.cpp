@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "dht/group_finder.hpp"
+#include "common/dht/group_finder.hpp"
 #include "testing/simulator/links.hpp"
 
 namespace larkspur::simulator {

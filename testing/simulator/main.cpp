@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <thread>
 
-#include "apps/cli/options.hpp"
-#include "apps/cli/program.hpp"
+#include "common/cli/options.hpp"
+#include "common/cli/program.hpp"
 #include "testing/simulator/campaign.hpp"
 #include "testing/world/logging.hpp"
 

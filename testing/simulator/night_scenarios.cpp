@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "protocol/price_curve.hpp"
+#include "common/protocol/price_curve.hpp"
 #include "testing/simulator/links.hpp"
 #include "testing/simulator/night_meters.hpp"
 #include "testing/simulator/repair_bound.hpp"

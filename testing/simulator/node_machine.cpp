@@ -1,6 +1,6 @@
 #include "testing/simulator/node_machine.hpp"
 
-#include "rpc/chunk_rpc.hpp"
+#include "common/rpc/chunk_rpc.hpp"
 
 namespace larkspur::simulator {
 namespace {

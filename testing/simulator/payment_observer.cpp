@@ -1,6 +1,6 @@
 #include "testing/simulator/payment_observer.hpp"
 
-#include "rpc/ledger_rpc.hpp"
+#include "common/rpc/ledger_rpc.hpp"
 
 namespace larkspur::simulator {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/types.hpp"
+#include "common/protocol/types.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::simulator {

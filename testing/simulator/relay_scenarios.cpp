@@ -1,9 +1,9 @@
 // Nodes behind NAT as the only holders, and faults of their relays.
 #include <algorithm>
 
-#include "core/async.hpp"
-#include "rpc/forwarding_transport.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "common/core/async.hpp"
+#include "common/rpc/forwarding_transport.hpp"
+#include "common/rpc/relay_rpc.hpp"
 #include "testing/simulator/scenario.hpp"
 
 namespace larkspur::simulator {

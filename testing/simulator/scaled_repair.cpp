@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "core/async.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
-#include "rpc/relay_rpc.hpp"
-#include "rpc/relayed_call.hpp"
+#include "common/core/async.hpp"
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/forwarding_transport.hpp"
+#include "common/rpc/relay_rpc.hpp"
+#include "common/rpc/relayed_call.hpp"
 #include "testing/dishonest/dishonest_transport.hpp"
 
 namespace larkspur::simulator {

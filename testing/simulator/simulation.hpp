@@ -1,6 +1,6 @@
 #pragma once
 
-#include "apps/cli/command_output.hpp"
+#include "common/cli/command_output.hpp"
 #include "testing/simulator/checker.hpp"
 
 // A whole network of production nodes, clients and the ledger, with every promise checked.

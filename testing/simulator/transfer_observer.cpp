@@ -1,8 +1,8 @@
 #include "testing/simulator/transfer_observer.hpp"
 
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/relay_rpc.hpp"
-#include "rpc/replication_rpc.hpp"
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/relay_rpc.hpp"
+#include "common/rpc/replication_rpc.hpp"
 
 namespace larkspur::simulator {
 namespace {

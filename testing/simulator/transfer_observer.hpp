@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/signing.hpp"
+#include "common/protocol/signing.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::simulator {

@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "placement/section_history.hpp"
-#include "placement/slot_ranking.hpp"
+#include "node/placement/section_history.hpp"
+#include "node/placement/slot_ranking.hpp"
 #include "testing/simulator/figures.hpp"
 #include "testing/simulator/links.hpp"
 #include "testing/simulator/repair_bound.hpp"

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "core/check.hpp"
+#include "common/core/check.hpp"
 
 namespace larkspur {
 

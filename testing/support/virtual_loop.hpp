@@ -1,9 +1,9 @@
 #pragma once
 
-#include "core/check.hpp"
-#include "core/event_loop.hpp"
-#include "core/task.hpp"
-#include "core/timer_queue.hpp"
+#include "common/core/check.hpp"
+#include "common/core/event_loop.hpp"
+#include "common/core/task.hpp"
+#include "common/core/timer_queue.hpp"
 
 namespace larkspur {
 

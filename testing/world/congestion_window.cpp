@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "core/bytes.hpp"
+#include "common/core/bytes.hpp"
 
 namespace larkspur::sim {
 namespace {

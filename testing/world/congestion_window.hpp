@@ -2,7 +2,7 @@
 
 #include <limits>
 
-#include "core/rtt_estimator.hpp"
+#include "common/core/rtt_estimator.hpp"
 
 namespace larkspur::sim {
 

@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "core/signature.hpp"
-#include "rpc/transport.hpp"
+#include "common/core/signature.hpp"
+#include "common/rpc/transport.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::sim {

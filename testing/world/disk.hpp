@@ -4,10 +4,10 @@
 #include <set>
 #include <string>
 
-#include "core/random.hpp"
-#include "core/task_scope.hpp"
-#include "protocol/chunk_store.hpp"
-#include "protocol/state_store.hpp"
+#include "common/core/random.hpp"
+#include "common/core/task_scope.hpp"
+#include "common/protocol/chunk_store.hpp"
+#include "common/protocol/state_store.hpp"
 #include "testing/world/memory_log.hpp"
 
 namespace larkspur::sim {

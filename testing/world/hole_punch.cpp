@@ -1,7 +1,7 @@
 // The hole punches of SimulatedTransport. A punch succeeds if one end's SYN arrives while the other
 // is dialling. The real transport dials again after a reset, so the kind of firewall is irrelevant.
-#include "core/scope_exit.hpp"
-#include "rpc/punch_rpc.hpp"
+#include "common/core/scope_exit.hpp"
+#include "common/rpc/punch_rpc.hpp"
 #include "testing/world/transport.hpp"
 
 namespace larkspur::sim {

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "ledger_log/replica_service.hpp"
+#include "ledger/log/replica_service.hpp"
 #include "testing/world/world.hpp"
 
 namespace larkspur::sim {

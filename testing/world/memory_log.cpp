@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "core/check.hpp"
+#include "common/core/check.hpp"
 
 namespace larkspur::sim {
 

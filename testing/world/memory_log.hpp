@@ -4,7 +4,7 @@
 #include <optional>
 #include <set>
 
-#include "ledger_log/log_store.hpp"
+#include "ledger/log/log_store.hpp"
 
 namespace larkspur::sim {
 

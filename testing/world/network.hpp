@@ -4,9 +4,9 @@
 #include <functional>
 #include <map>
 
-#include "core/endpoint.hpp"
-#include "core/random.hpp"
-#include "rpc/transport.hpp"
+#include "common/core/endpoint.hpp"
+#include "common/core/random.hpp"
+#include "common/rpc/transport.hpp"
 #include "testing/world/congestion_window.hpp"
 #include "testing/world/disk.hpp"
 #include "testing/world/scheduler.hpp"

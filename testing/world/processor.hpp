@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
-#include "core/time.hpp"
+#include "common/core/time.hpp"
 
 namespace larkspur::sim {
 

@@ -6,7 +6,7 @@
 #include <boost/asio/thread_pool.hpp>
 #include <latch>
 
-#include "core/check.hpp"
+#include "common/core/check.hpp"
 
 namespace larkspur::sim {
 namespace {

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <vector>
 
-#include "core/event_loop.hpp"
-#include "core/timer_queue.hpp"
+#include "common/core/event_loop.hpp"
+#include "common/core/timer_queue.hpp"
 #include "testing/world/processor.hpp"
 
 namespace larkspur::sim {

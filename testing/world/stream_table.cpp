@@ -1,6 +1,6 @@
 #include "testing/world/stream_table.hpp"
 
-#include "core/check.hpp"
+#include "common/core/check.hpp"
 
 namespace larkspur::sim {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "core/condition.hpp"
-#include "core/semaphore.hpp"
+#include "common/core/condition.hpp"
+#include "common/core/semaphore.hpp"
 #include "testing/world/network.hpp"
 
 namespace larkspur::sim {

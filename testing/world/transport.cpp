@@ -1,7 +1,7 @@
 #include "testing/world/transport.hpp"
 
-#include "core/async.hpp"
-#include "core/check.hpp"
+#include "common/core/async.hpp"
+#include "common/core/check.hpp"
 
 namespace larkspur::sim {
 namespace {

@@ -3,8 +3,8 @@
 #include <map>
 #include <memory>
 
-#include "core/semaphore.hpp"
-#include "rpc/transport.hpp"
+#include "common/core/semaphore.hpp"
+#include "common/rpc/transport.hpp"
 #include "testing/world/connection_table.hpp"
 #include "testing/world/stream_table.hpp"
 

@@ -1,6 +1,6 @@
 #include "testing/world/world.hpp"
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
 
 namespace larkspur::sim {
 namespace {

@@ -3,9 +3,9 @@
 #include <deque>
 #include <functional>
 
-#include "core/check.hpp"
-#include "core/task.hpp"
-#include "rpc/network_context.hpp"
+#include "common/core/check.hpp"
+#include "common/core/task.hpp"
+#include "common/rpc/network_context.hpp"
 #include "testing/world/disk.hpp"
 #include "testing/world/network.hpp"
 #include "testing/world/scheduler.hpp"

@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "core/async.hpp"
+#include "common/core/async.hpp"
 
 namespace larkspur::sim {
 namespace {

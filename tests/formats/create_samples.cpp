@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "placement/section_fixture.hpp"
+#include "node/placement/section_fixture.hpp"
 #include "stored_samples.hpp"
 
 int main() {

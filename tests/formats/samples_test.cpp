@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/file.hpp"
+#include "common/core/file.hpp"
 #include "stored_samples.hpp"
 
 namespace larkspur {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "core/random.hpp"
-#include "placement/slot_snapshot.hpp"
-#include "upload/source_record.hpp"
-#include "upload/stored_stripes.hpp"
+#include "client/source_upload/source_record.hpp"
+#include "client/source_upload/stored_stripes.hpp"
+#include "common/core/random.hpp"
+#include "node/placement/slot_snapshot.hpp"
 
 // Values of the formats that no archived network shows: a program writes or reads them only for a
 // large store or upload, or for a card at its original path. A change here needs new samples.

@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "archive/erasure_code.hpp"
-#include "core/file.hpp"
-#include "protocol/placement.hpp"
-#include "protocol/sanctions.hpp"
+#include "client/archive/erasure_code.hpp"
+#include "common/core/file.hpp"
+#include "common/protocol/placement.hpp"
+#include "common/protocol/sanctions.hpp"
 
 namespace larkspur {
 namespace {

@@ -1,9 +1,9 @@
 // Sends the input to a ledger with the administrator's key, whose requests include those of the
 // other roles. The accounts still balance.
 
+#include "common/rpc/access_rpc.hpp"
 #include "fuzz_target.hpp"
-#include "ledger/ledger_fixture.hpp"
-#include "rpc/access_rpc.hpp"
+#include "ledger/services/ledger_fixture.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {

@@ -2,8 +2,8 @@
 
 #include <fstream>
 
-#include "cache/checksummed_bytes.hpp"
-#include "cache/home_records.hpp"
+#include "client/cache/checksummed_bytes.hpp"
+#include "client/cache/home_records.hpp"
 #include "fuzz_target.hpp"
 #include "testing/support/temporary_directory.hpp"
 

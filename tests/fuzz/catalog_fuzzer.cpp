@@ -3,9 +3,9 @@
 
 #include <ranges>
 
-#include "catalog/catalog_index.hpp"
+#include "client/catalog/catalog_index.hpp"
+#include "common/protocol/signing.hpp"
 #include "fuzz_target.hpp"
-#include "protocol/signing.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -4,11 +4,11 @@
 
 #include <sys/socket.h>
 
-#include "core/scope_exit.hpp"
+#include "common/core/scope_exit.hpp"
+#include "common/transport/raw_peer_fixture.hpp"
+#include "common/transport/tls_transport.hpp"
 #include "frame_seeds.hpp"
 #include "fuzz_target.hpp"
-#include "transport/raw_peer_fixture.hpp"
-#include "transport/tls_transport.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // Bank exports, their profiles and payout files, with the amounts and payment codes in them.
 
-#include "apps/ledger/payout_file.hpp"
 #include "bank_export_check.hpp"
-#include "ledger/bank/test_files.hpp"
+#include "ledger/app/payout_file.hpp"
+#include "ledger/bank_import/test_files.hpp"
 
 namespace larkspur::fuzz {
 
@@ -11,19 +11,20 @@ using namespace ledger_app;
 namespace {
 
 std::string make_export() {
-  return bank::insert_code(
+  return bank_import::insert_code(
       "Bank\r\nDay;Reference;Amount (EUR);Text;Type\r\n4.1.27;T-1;\"4,20\";for @;C\r\n");
 }
 
 bool run_bank_export(std::string_view input) {
-  const auto file = bank::find_csv_table(input, {});
+  const auto file = bank_import::find_csv_table(input, {});
   if (!file) return false;
-  const auto proposal = bank::propose_profile(*file, {}, bank::kEuro);
+  const auto proposal = bank_import::propose_profile(*file, {}, bank_import::kEuro);
   if (!proposal) return false;
-  std::ignore = bank::format_options(proposal->profile, file->table);
-  const auto profiles = bank::parse_profiles(bank::format_profiles({proposal->profile}));
+  std::ignore = bank_import::format_options(proposal->profile, file->table);
+  const auto profiles =
+      bank_import::parse_profiles(bank_import::format_profiles({proposal->profile}));
   check_invariant(profiles.has_value(), "a saved profile can be read");
-  return check_bank_export(bank::read_csv(*profiles, input));
+  return check_bank_export(bank_import::read_csv(*profiles, input));
 }
 
 }  // namespace
@@ -35,9 +36,10 @@ std::vector<std::string> generate_seeds() {
   file.payout.set_total_amount(500);
   file.items.emplace_back().set_amount(500);
   file.items.back().set_account(AccountId().to_text());
-  std::vector<bank::CsvProfile> profiles;
-  bank::confirm_profile(profiles, make_export()).value();
-  return {file.to_csv({"EUR"}), "1.234,50 EUR", make_export(), bank::format_profiles(profiles)};
+  std::vector<bank_import::CsvProfile> profiles;
+  bank_import::confirm_profile(profiles, make_export()).value();
+  return {file.to_csv({"EUR"}), "1.234,50 EUR", make_export(),
+          bank_import::format_profiles(profiles)};
 }
 
 bool run_input(std::string_view input) {
@@ -48,8 +50,8 @@ bool run_input(std::string_view input) {
                     "an amount survives a round trip");
     is_accepted = true;
   }
-  if (const auto profiles = bank::parse_profiles(input)) {
-    is_accepted |= check_bank_export(bank::read_csv(*profiles, make_export()));
+  if (const auto profiles = bank_import::parse_profiles(input)) {
+    is_accepted |= check_bank_export(bank_import::read_csv(*profiles, make_export()));
   }
   if (const auto file = PayoutFile::from_csv(input)) {
     int64_t total = 0;

@@ -1,7 +1,7 @@
 // The bytes of one connection to a daemon without an account. Only a request with the token calls a
 // method, and each method answers with JSON.
 
-#include "daemon/api_handler.hpp"
+#include "client/daemon/api_handler.hpp"
 #include "fuzz_target.hpp"
 #include "memory_socket.hpp"
 #include "testing/support/temporary_directory.hpp"

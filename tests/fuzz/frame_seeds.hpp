@@ -2,7 +2,7 @@
 
 #include <initializer_list>
 
-#include "transport/frame.hpp"
+#include "common/transport/frame.hpp"
 
 namespace larkspur::fuzz {
 

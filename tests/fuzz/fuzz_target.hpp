@@ -4,7 +4,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/check.hpp"
+#include "common/core/check.hpp"
 
 // What each NAME_fuzzer.cpp defines.
 namespace larkspur::fuzz {

@@ -1,8 +1,8 @@
 // The bytes of one HTTP or WebDAV connection to a gateway. "LINK" stands for the link of a tree.
 
-#include "archive/archive_fixture.hpp"
+#include "client/archive/archive_fixture.hpp"
+#include "client/gateway/request_handler.hpp"
 #include "fuzz_target.hpp"
-#include "gateway/request_handler.hpp"
 #include "memory_socket.hpp"
 
 namespace larkspur::fuzz {

@@ -1,7 +1,7 @@
 // The request headers and paths that the HTTP servers parse.
 
+#include "common/http/syntax.hpp"
 #include "fuzz_target.hpp"
-#include "http/syntax.hpp"
 
 namespace larkspur::fuzz {
 

@@ -1,8 +1,8 @@
 // No request breaks a replica's hash chain or lowers its term, and no vote has a forged entry.
 
 #include "fuzz_target.hpp"
-#include "ledger_log/recovery.hpp"
-#include "ledger_log/replica_rules.hpp"
+#include "ledger/log/recovery.hpp"
+#include "ledger/log/replica_rules.hpp"
 #include "testing/world/memory_log.hpp"
 
 namespace larkspur::fuzz {

@@ -1,6 +1,6 @@
 #include <spdlog/spdlog.h>
 
-#include "core/file.hpp"
+#include "common/core/file.hpp"
 #include "fuzz_target.hpp"
 
 // Writes the seeds into the corpus directory, if the first argument is one.

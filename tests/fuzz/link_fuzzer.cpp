@@ -1,6 +1,6 @@
 // An accepted link survives a round trip, and its path has only single names.
 
-#include "archive/link.hpp"
+#include "client/archive/link.hpp"
 #include "fuzz_target.hpp"
 
 namespace larkspur::fuzz {

@@ -1,7 +1,7 @@
 // The input is a manifest block. The cipher is a keystream, so a mutation of the ciphertext is the
 // same mutation of the plaintext. No accepted entry can name a path outside its directory.
 
-#include "archive/manifest.hpp"
+#include "client/archive/manifest.hpp"
 #include "fuzz_target.hpp"
 
 namespace larkspur::fuzz {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "http/socket.hpp"
+#include "common/http/socket.hpp"
 
 namespace larkspur::fuzz {
 

@@ -1,9 +1,9 @@
 // A generation of an ASC MHL history, and after kSeparator its chain file.
 
-#include "archive/path_patterns.hpp"
-#include "core/file.hpp"
+#include "client/archive/path_patterns.hpp"
+#include "client/mhl/history.hpp"
+#include "common/core/file.hpp"
 #include "fuzz_target.hpp"
-#include "mhl/history.hpp"
 #include "testing/support/temporary_directory.hpp"
 
 namespace larkspur::fuzz {

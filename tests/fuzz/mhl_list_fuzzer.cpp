@@ -1,8 +1,8 @@
 // An MHL list outside a history, which is checked against a card with one clip.
 
-#include "core/file.hpp"
+#include "client/mhl/tree_hasher.hpp"
+#include "common/core/file.hpp"
 #include "fuzz_target.hpp"
-#include "mhl/tree_hasher.hpp"
 #include "testing/support/temporary_directory.hpp"
 #include "testing/support/virtual_loop.hpp"
 

@@ -1,7 +1,7 @@
 // An accepted network file is valid and survives a round trip.
 
+#include "common/protocol/network_config.hpp"
 #include "fuzz_target.hpp"
-#include "protocol/network_config.hpp"
 #include "testing/world/world.hpp"
 
 namespace larkspur::fuzz {

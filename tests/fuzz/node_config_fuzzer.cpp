@@ -1,8 +1,8 @@
 // The node's TOML file and identity file. Accepted content survives a round trip.
 
-#include "apps/node/config_file.hpp"
-#include "apps/node/identity_file.hpp"
 #include "fuzz_target.hpp"
+#include "node/app/config_file.hpp"
+#include "node/app/identity_file.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // The version and the contact that a node names to the ledger.
 
+#include "common/protocol/node_contact.hpp"
 #include "fuzz_target.hpp"
-#include "ledger/node_alert.hpp"
-#include "protocol/node_contact.hpp"
+#include "ledger/services/node_alert.hpp"
 
 namespace larkspur::fuzz {
 

@@ -1,12 +1,12 @@
 // Bank statements in OFX.
 
 #include "bank_export_check.hpp"
-#include "ledger/bank/statement.hpp"
-#include "ledger/bank/test_files.hpp"
+#include "ledger/bank_import/statement.hpp"
+#include "ledger/bank_import/test_files.hpp"
 
 namespace larkspur::fuzz {
 
-using namespace bank;
+using namespace bank_import;
 
 std::vector<std::string> generate_seeds() {
   return {

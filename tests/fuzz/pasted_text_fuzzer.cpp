@@ -1,12 +1,12 @@
 // What users paste: links, recovery kits, payment codes, proxy URLs and rates.
 
-#include "core/unicode.hpp"
-#include "core/units.hpp"
+#include "client/home/pasted_text.hpp"
+#include "client/home/secret.hpp"
+#include "client/network_session/proxy_option.hpp"
+#include "common/core/unicode.hpp"
+#include "common/core/units.hpp"
+#include "common/protocol/payment_code.hpp"
 #include "fuzz_target.hpp"
-#include "home/pasted_text.hpp"
-#include "home/secret.hpp"
-#include "protocol/payment_code.hpp"
-#include "session/proxy_option.hpp"
 
 namespace larkspur::fuzz {
 

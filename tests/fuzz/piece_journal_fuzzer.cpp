@@ -1,6 +1,6 @@
 // The journal of an interrupted restore.
 
-#include "archive/piece_journal.hpp"
+#include "client/archive/piece_journal.hpp"
 #include "fuzz_target.hpp"
 #include "testing/support/temporary_directory.hpp"
 

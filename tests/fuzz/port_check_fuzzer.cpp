@@ -1,10 +1,10 @@
 // Sends a plain connection's first bytes to a real listener that has one shared connection. Their
 // key differs in each process, so the input is XORed onto a valid challenge.
+#include "common/transport/port_check.hpp"
+#include "common/transport/port_probe.hpp"
+#include "common/transport/raw_peer_fixture.hpp"
+#include "common/transport/tls_transport.hpp"
 #include "fuzz_target.hpp"
-#include "transport/port_check.hpp"
-#include "transport/port_probe.hpp"
-#include "transport/raw_peer_fixture.hpp"
-#include "transport/tls_transport.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/transport/proxy_handshake.hpp"
 #include "fuzz_target.hpp"
-#include "transport/proxy_handshake.hpp"
 
 namespace larkspur::fuzz {
 

@@ -1,9 +1,9 @@
 // Sends the input as PullPayload to a node whose forward awaits one. Its ticket_id is relative to
 // that forward's. Only the receiver gets the payload, only with the ticket, and only once.
 
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/forwarding_transport.hpp"
 #include "fuzz_target.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {

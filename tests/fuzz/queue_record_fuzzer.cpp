@@ -1,7 +1,7 @@
 // A job's and a watch's record in queue.sqlite, which has no checksum.
 
+#include "client/queue/queue_store.hpp"
 #include "fuzz_target.hpp"
-#include "queue/queue_store.hpp"
 #include "testing/support/temporary_directory.hpp"
 
 namespace larkspur::fuzz {

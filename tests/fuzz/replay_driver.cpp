@@ -3,7 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/bytes.hpp"
+#include "common/core/bytes.hpp"
 #include "fuzz_target.hpp"
 
 int main() {

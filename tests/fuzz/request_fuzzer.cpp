@@ -1,12 +1,12 @@
 // Sends the input as a request to a node or the ledger of a running simulated network. The request
 // is answered, and the accounts still balance.
 
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/ledger_rpc.hpp"
+#include "common/rpc/punch_rpc.hpp"
+#include "common/rpc/team_rpc.hpp"
 #include "fuzz_target.hpp"
 #include "request_seeds.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/ledger_rpc.hpp"
-#include "rpc/punch_rpc.hpp"
-#include "rpc/team_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {

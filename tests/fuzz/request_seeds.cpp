@@ -1,14 +1,14 @@
 #include "request_seeds.hpp"
 
-#include "ledger_log/log_rpc.hpp"
-#include "rpc/catalog_rpc.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/inspection_rpc.hpp"
-#include "rpc/ledger_rpc.hpp"
-#include "rpc/punch_rpc.hpp"
-#include "rpc/replication_rpc.hpp"
-#include "rpc/team_rpc.hpp"
-#include "rpc/wallet_rpc.hpp"
+#include "common/rpc/catalog_rpc.hpp"
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/inspection_rpc.hpp"
+#include "common/rpc/ledger_rpc.hpp"
+#include "common/rpc/punch_rpc.hpp"
+#include "common/rpc/replication_rpc.hpp"
+#include "common/rpc/team_rpc.hpp"
+#include "common/rpc/wallet_rpc.hpp"
+#include "ledger/log/log_rpc.hpp"
 
 namespace larkspur::fuzz {
 namespace {

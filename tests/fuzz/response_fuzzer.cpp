@@ -2,10 +2,10 @@
 // saves and reads a chunk or a node catches up or leaves. The selector's bits choose the honest
 // nodes.
 
+#include "common/rpc/chunk_rpc.hpp"
+#include "common/rpc/ledger_rpc.hpp"
+#include "common/rpc/replication_rpc.hpp"
 #include "fuzz_target.hpp"
-#include "rpc/chunk_rpc.hpp"
-#include "rpc/ledger_rpc.hpp"
-#include "rpc/replication_rpc.hpp"
 #include "tapped_cluster.hpp"
 
 namespace larkspur::fuzz {

@@ -3,11 +3,11 @@
 
 #include <fmt/ranges.h>
 
-#include "core/units.hpp"
+#include "client/account_api/account_fixture.hpp"
+#include "client/s3/endpoint.hpp"
+#include "common/core/units.hpp"
 #include "fuzz_target.hpp"
 #include "memory_socket.hpp"
-#include "s3/endpoint.hpp"
-#include "sdk/account_fixture.hpp"
 
 namespace larkspur::fuzz {
 namespace {

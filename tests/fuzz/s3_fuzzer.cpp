@@ -1,8 +1,8 @@
 // What the S3 endpoint parses: a request's path, query and Authorization header, each on a line,
 // and then an aws-chunked or XML body.
 
+#include "client/s3/routes.hpp"
 #include "fuzz_target.hpp"
-#include "s3/routes.hpp"
 
 namespace larkspur::fuzz {
 

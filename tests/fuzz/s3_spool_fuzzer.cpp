@@ -2,9 +2,9 @@
 
 #include <fstream>
 
-#include "core/hash.hpp"
+#include "client/s3/spool_directory.hpp"
+#include "common/core/hash.hpp"
 #include "fuzz_target.hpp"
-#include "s3/spool_directory.hpp"
 #include "testing/support/temporary_directory.hpp"
 
 namespace larkspur::fuzz {

@@ -2,9 +2,9 @@
 
 #include <fstream>
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
 #include "fuzz_target.hpp"
-#include "storage/segment_list.hpp"
+#include "node/storage/segment_list.hpp"
 #include "testing/support/temporary_directory.hpp"
 
 namespace larkspur::fuzz {

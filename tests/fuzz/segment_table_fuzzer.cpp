@@ -1,10 +1,10 @@
 // The input is the body of a segment's table, a separator and its tombstones. The target adds the
 // checksum, which the fuzzer would not find.
 
-#include "core/check.hpp"
-#include "core/hash.hpp"
+#include "common/core/check.hpp"
+#include "common/core/hash.hpp"
 #include "fuzz_target.hpp"
-#include "storage/segment_table.hpp"
+#include "node/storage/segment_table.hpp"
 
 namespace larkspur::fuzz {
 namespace {

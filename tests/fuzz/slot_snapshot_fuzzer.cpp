@@ -2,8 +2,8 @@
 // empty.
 
 #include "fuzz_target.hpp"
-#include "placement/section_fixture.hpp"
-#include "placement/slot_index.hpp"
+#include "node/placement/section_fixture.hpp"
+#include "node/placement/slot_index.hpp"
 #include "testing/world/world.hpp"
 
 namespace larkspur::fuzz {

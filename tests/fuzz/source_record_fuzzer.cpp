@@ -1,7 +1,7 @@
 // The home's record of a copied card.
 
+#include "client/source_upload/source_record.hpp"
 #include "fuzz_target.hpp"
-#include "upload/source_record.hpp"
 
 namespace larkspur::fuzz {
 

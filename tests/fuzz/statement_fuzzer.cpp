@@ -1,9 +1,9 @@
 // Node records, certificates, beacons, sanctions and payment proofs. Every signature passes,
 // because a dishonest node can sign any content.
 
+#include "common/protocol/placement.hpp"
+#include "common/protocol/sanctions.hpp"
 #include "fuzz_target.hpp"
-#include "protocol/placement.hpp"
-#include "protocol/sanctions.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -1,10 +1,10 @@
 // Opens a store whose only segment file is the input, without its index. Recovery may drop chunks,
 // but must not fail or return wrong bytes.
 
-#include "core/file.hpp"
+#include "common/core/file.hpp"
 #include "fuzz_target.hpp"
-#include "storage/record_format.hpp"
-#include "storage/segment_store.hpp"
+#include "node/storage/record_format.hpp"
+#include "node/storage/segment_store.hpp"
 #include "testing/support/temporary_directory.hpp"
 #include "testing/support/virtual_loop.hpp"
 

@@ -1,8 +1,8 @@
 #include "tapped_cluster.hpp"
 
-#include "rpc/catalog_rpc.hpp"
-#include "rpc/forwarding_transport.hpp"
-#include "rpc/team_rpc.hpp"
+#include "common/rpc/catalog_rpc.hpp"
+#include "common/rpc/forwarding_transport.hpp"
+#include "common/rpc/team_rpc.hpp"
 #include "testing/cluster/test_accounting.hpp"
 
 namespace larkspur::fuzz {

@@ -2,9 +2,9 @@
 
 #include <ranges>
 
-#include "archive/link.hpp"
-#include "catalog/team_replay.hpp"
-#include "core/local_period.hpp"
+#include "client/archive/link.hpp"
+#include "client/catalog/team_replay.hpp"
+#include "common/core/local_period.hpp"
 #include "fuzz_target.hpp"
 
 namespace larkspur::fuzz {

@@ -1,9 +1,9 @@
 // The values that users type: endpoints, sizes, durations, accounts and network parameters.
 
-#include "core/endpoint.hpp"
-#include "core/units.hpp"
+#include "common/core/endpoint.hpp"
+#include "common/core/units.hpp"
+#include "common/protocol/network_config.hpp"
 #include "fuzz_target.hpp"
-#include "protocol/network_config.hpp"
 
 namespace larkspur::fuzz {
 namespace {

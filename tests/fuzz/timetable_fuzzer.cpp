@@ -1,7 +1,7 @@
 // The value of --bwlimit.
 
+#include "client/network_session/rate_timetable.hpp"
 #include "fuzz_target.hpp"
-#include "session/rate_timetable.hpp"
 
 namespace larkspur::fuzz {
 

@@ -1,7 +1,7 @@
 // A record survives a round trip, and no other bytes decrypt.
 
+#include "common/transport/record_cipher.hpp"
 #include "fuzz_target.hpp"
-#include "transport/record_cipher.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // The stripes and the blocks of receipts in a client's state database.
 
+#include "client/source_upload/receipt_archive.hpp"
+#include "client/source_upload/stored_stripes.hpp"
 #include "fuzz_target.hpp"
-#include "upload/receipt_archive.hpp"
-#include "upload/stored_stripes.hpp"
 #include "wire/upload_log.pb.h"
 
 namespace larkspur::fuzz {

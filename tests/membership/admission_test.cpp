@@ -1,4 +1,4 @@
-#include "membership/admission.hpp"
+#include "node/membership/admission.hpp"
 
 #include "tests/membership/fixture.hpp"
 

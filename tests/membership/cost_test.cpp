@@ -1,5 +1,5 @@
 // The requests and handshakes of a join and of an idle node, which dominate their CPU time.
-#include "rpc/routing_rpc.hpp"
+#include "common/rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "rpc/relay_rpc.hpp"
+#include "common/rpc/relay_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

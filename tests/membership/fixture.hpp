@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "rpc/routing_rpc.hpp"
+#include "common/rpc/routing_rpc.hpp"
 #include "tests/membership/router_network.hpp"
 
 namespace larkspur::membership_sim {

@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "rpc/routing_rpc.hpp"
+#include "common/rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

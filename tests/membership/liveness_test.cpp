@@ -1,4 +1,4 @@
-#include "rpc/routing_rpc.hpp"
+#include "common/rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 #include "tests/membership/revoking_ledger.hpp"
 

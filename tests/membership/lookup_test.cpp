@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "core/async.hpp"
-#include "dht/find_nodes.hpp"
-#include "rpc/routing_rpc.hpp"
+#include "common/core/async.hpp"
+#include "common/dht/find_nodes.hpp"
+#include "common/rpc/routing_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

@@ -1,7 +1,7 @@
 // Firewalls that drop only some of a node's new connections.
 #include <ranges>
 
-#include "rpc/relay_rpc.hpp"
+#include "common/rpc/relay_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "rpc/routing_rpc.hpp"
+#include "common/rpc/routing_rpc.hpp"
 #include "testing/support/known_bug.hpp"
 #include "tests/membership/fixture.hpp"
 

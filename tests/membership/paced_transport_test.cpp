@@ -1,7 +1,7 @@
-#include "membership/paced_transport.hpp"
+#include "node/membership/paced_transport.hpp"
 
-#include "core/async.hpp"
-#include "rpc/peer_transport.hpp"
+#include "common/core/async.hpp"
+#include "common/rpc/peer_transport.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

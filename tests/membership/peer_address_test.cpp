@@ -1,7 +1,7 @@
 // Addresses that come from peers or from the host's resolver.
-#include "membership/own_record.hpp"
-#include "rpc/network_file_exchange.hpp"
-#include "rpc/peer_transport.hpp"
+#include "common/rpc/network_file_exchange.hpp"
+#include "common/rpc/peer_transport.hpp"
+#include "node/membership/own_record.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "rpc/peer_transport.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "common/rpc/peer_transport.hpp"
+#include "common/rpc/relay_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 #include "tests/membership/revoking_ledger.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rpc/ledger_rpc.hpp"
+#include "common/rpc/ledger_rpc.hpp"
 #include "testing/world/world.hpp"
 
 namespace larkspur::membership_sim {

@@ -5,7 +5,7 @@
 #include <map>
 #include <unordered_map>
 
-#include "core/async.hpp"
+#include "common/core/async.hpp"
 #include "testing/world/logging.hpp"
 
 namespace larkspur::membership_sim {

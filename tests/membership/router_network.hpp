@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "dht/group_finder.hpp"
-#include "membership/router.hpp"
+#include "common/dht/group_finder.hpp"
+#include "node/membership/router.hpp"
 #include "testing/world/world.hpp"
 
 // A simulated network of Routers without the rest of a node, and its ground truth.

@@ -1,5 +1,5 @@
-#include "dht/peer_table.hpp"
-#include "rpc/relay_rpc.hpp"
+#include "common/dht/peer_table.hpp"
+#include "common/rpc/relay_rpc.hpp"
 #include "tests/membership/fixture.hpp"
 
 namespace larkspur::membership_sim {

@@ -37,7 +37,7 @@ def run_test_shard(program, shard_count, shard_index):
 
 @pytest.mark.parametrize(
     ("program", "shard_count"),
-    [("sql_test", 1), ("postgresql_test", 1), ("bank_test", 2), ("ledger_test", 6)],
+    [("sql_test", 1), ("postgresql_test", 1), ("bank_import_test", 2), ("ledger_test", 6)],
 )
 def test_unit_tests_pass_on_postgresql(program, shard_count):
     with ThreadPoolExecutor(shard_count) as executor:

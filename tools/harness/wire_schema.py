@@ -15,7 +15,7 @@ from harness.programs import REPOSITORY
 
 def list_wire_definitions() -> list[str]:
     """Returns one line for each definition, sorted."""
-    source = REPOSITORY / "src"
+    source = REPOSITORY / "src/common"
     command = ["protoc", f"--proto_path={source}/protocol", "--descriptor_set_out=/dev/stdout"]
     encoded = subprocess.check_output([*command, *source.glob("protocol/wire/*.proto")])
     lines: list[str] = []

@@ -1,10 +1,10 @@
 #include "ledger/accounting/accounts.hpp"
 
+#include "common/protocol/payment_code.hpp"
+#include "common/rpc/transport.hpp"
 #include "ledger/accounting/account_keys.hpp"
 #include "ledger/accounting/team_access.hpp"
 #include "ledger/accounting/text.hpp"
-#include "protocol/payment_code.hpp"
-#include "rpc/transport.hpp"
 
 namespace larkspur::accounting {
 namespace {

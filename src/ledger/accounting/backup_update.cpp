@@ -2,7 +2,7 @@
 
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/snapshot.hpp"
-#include "ledger_log/log_prefix.hpp"
+#include "ledger/log/log_prefix.hpp"
 
 namespace larkspur::accounting {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/accounting/schema.hpp"
-#include "ledger_log/entry.hpp"
+#include "ledger/log/entry.hpp"
 
 namespace larkspur::accounting {
 

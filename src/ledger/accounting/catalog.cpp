@@ -1,8 +1,8 @@
 #include "ledger/accounting/catalog.hpp"
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
+#include "common/rpc/catalog_rpc.hpp"
 #include "ledger/accounting/accounts.hpp"
-#include "rpc/catalog_rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

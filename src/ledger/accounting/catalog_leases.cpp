@@ -1,6 +1,6 @@
 #include "ledger/accounting/catalog_leases.hpp"
 
-#include "rpc/catalog_rpc.hpp"
+#include "common/rpc/catalog_rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

@@ -1,7 +1,7 @@
 #include "ledger/accounting/change_log.hpp"
 
-#include "core/hash.hpp"
-#include "rpc/rpc.hpp"
+#include "common/core/hash.hpp"
+#include "common/rpc/rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

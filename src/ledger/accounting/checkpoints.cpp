@@ -5,7 +5,7 @@
 #include <ranges>
 #include <set>
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/restore.hpp"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/signature.hpp"
+#include "common/core/signature.hpp"
 #include "ledger/accounting/schema.hpp"
 #include "wire/checkpoint.pb.h"
 

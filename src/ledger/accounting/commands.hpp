@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
 #include "ledger/accounting/schema.hpp"
 
 // Remembers the response to each command that has changed something, for its further attempts.

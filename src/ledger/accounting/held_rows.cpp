@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "common/protocol/payment_code.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/row_matching.hpp"
-#include "protocol/payment_code.hpp"
 
 namespace larkspur::accounting {
 namespace {

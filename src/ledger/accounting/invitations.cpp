@@ -1,8 +1,8 @@
 #include "ledger/accounting/invitations.hpp"
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
+#include "common/rpc/admin_rpc.hpp"
 #include "ledger/accounting/text.hpp"
-#include "rpc/admin_rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

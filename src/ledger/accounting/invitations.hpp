@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "core/random.hpp"
+#include "common/core/random.hpp"
+#include "common/protocol/invitation_token.hpp"
 #include "ledger/accounting/schema.hpp"
-#include "protocol/invitation_token.hpp"
 #include "wire/admin.pb.h"
 
 namespace larkspur::accounting {

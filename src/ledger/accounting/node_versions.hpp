@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "common/protocol/types.hpp"
 #include "ledger/sql/database.hpp"
-#include "protocol/types.hpp"
 
 namespace larkspur::accounting {
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "common/protocol/network_config.hpp"
 #include "ledger/accounting/accounts.hpp"
-#include "protocol/network_config.hpp"
 
 namespace larkspur::accounting {
 

@@ -2,7 +2,7 @@
 
 #include "ledger/accounting/schema.hpp"
 #include "ledger/accounting/transaction_codec.hpp"
-#include "ledger_log/log_store.hpp"
+#include "ledger/log/log_store.hpp"
 
 namespace larkspur::accounting {
 

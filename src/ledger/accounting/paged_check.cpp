@@ -2,8 +2,8 @@
 
 #include <unordered_map>
 
-#include "core/hash.hpp"
-#include "core/random.hpp"
+#include "common/core/hash.hpp"
+#include "common/core/random.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/outbox.hpp"
 #include "ledger/accounting/snapshot.hpp"

@@ -1,6 +1,6 @@
 #include "ledger/accounting/payouts.hpp"
 
-#include "core/unicode.hpp"
+#include "common/core/unicode.hpp"
 #include "ledger/accounting/change_log.hpp"
 #include "ledger/accounting/journal.hpp"
 #include "ledger/accounting/restore.hpp"

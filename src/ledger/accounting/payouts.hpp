@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/protocol/currency.hpp"
 #include "ledger/accounting/accounts.hpp"
-#include "protocol/currency.hpp"
 
 namespace larkspur::accounting {
 

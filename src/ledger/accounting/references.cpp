@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "core/unicode.hpp"
+#include "common/core/unicode.hpp"
 #include "ledger/accounting/text.hpp"
 
 namespace larkspur::accounting {

@@ -1,7 +1,7 @@
 #include "ledger/accounting/restore.hpp"
 
-#include "core/random.hpp"
-#include "core/unicode.hpp"
+#include "common/core/random.hpp"
+#include "common/core/unicode.hpp"
 #include "ledger/accounting/check.hpp"
 #include "ledger/accounting/checkpoints.hpp"
 #include "ledger/accounting/invitations.hpp"

@@ -7,7 +7,7 @@
 #include <set>
 #include <utility>
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
 #include "ledger/accounting/references.hpp"
 
 namespace larkspur::accounting {

@@ -3,8 +3,8 @@
 #include <span>
 #include <string_view>
 
+#include "common/protocol/types.hpp"
 #include "ledger/sql/row_changes.hpp"
-#include "protocol/types.hpp"
 
 // The ledger's accounting, written once for SQLite and PostgreSQL. Every function in this namespace
 // blocks and runs inside its caller's transaction. docs/reference/accounting.md describes the

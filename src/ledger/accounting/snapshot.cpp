@@ -2,10 +2,10 @@
 
 #include <array>
 
+#include "common/rpc/rpc.hpp"
 #include "ledger/accounting/change_replay.hpp"
 #include "ledger/accounting/restore.hpp"
 #include "ledger/accounting/team_access.hpp"
-#include "rpc/rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

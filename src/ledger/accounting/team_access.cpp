@@ -1,7 +1,7 @@
 #include "ledger/accounting/team_access.hpp"
 
+#include "common/rpc/catalog_rpc.hpp"
 #include "ledger/accounting/accounts.hpp"
-#include "rpc/catalog_rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "common/protocol/team_record.hpp"
 #include "ledger/accounting/account_keys.hpp"
-#include "protocol/team_record.hpp"
 
 // For which account a request acts, and what its caller may do and spend there.
 namespace larkspur::accounting {

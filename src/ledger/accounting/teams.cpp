@@ -2,10 +2,10 @@
 
 #include <set>
 
-#include "core/keystream.hpp"
+#include "common/core/keystream.hpp"
+#include "common/rpc/team_rpc.hpp"
 #include "ledger/accounting/accounts.hpp"
 #include "ledger/accounting/catalog.hpp"
-#include "rpc/team_rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cctype>
 
-#include "core/utf8.hpp"
+#include "common/core/utf8.hpp"
 
 namespace larkspur::accounting {
 

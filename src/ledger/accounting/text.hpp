@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-#include "core/result.hpp"
+#include "common/core/result.hpp"
 
 // Limits on the text that the administrator stores. Both return kInvalidArgument.
 namespace larkspur::accounting {

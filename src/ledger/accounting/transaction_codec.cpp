@@ -2,8 +2,8 @@
 
 #include <unordered_map>
 
+#include "common/rpc/rpc.hpp"
 #include "ledger/accounting/schema.hpp"
-#include "rpc/rpc.hpp"
 
 namespace larkspur::accounting {
 namespace {

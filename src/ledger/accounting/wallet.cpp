@@ -1,6 +1,6 @@
 #include "ledger/accounting/wallet.hpp"
 
-#include "core/hash.hpp"
+#include "common/core/hash.hpp"
 #include "ledger/accounting/references.hpp"
 #include "ledger/accounting/spent_earnings.hpp"
 

@@ -8,8 +8,8 @@
 #include <variant>
 #include <vector>
 
-#include "core/bytes.hpp"
-#include "core/result.hpp"
+#include "common/core/bytes.hpp"
+#include "common/core/result.hpp"
 
 // The SQL that SQLite and PostgreSQL have in common. Parameters are written $1, $2 and so on.
 namespace larkspur::sql {

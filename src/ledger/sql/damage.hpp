@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/result.hpp"
+#include "common/core/result.hpp"
 
 // A damaged page fails a transaction with kUnavailable, so that clients wait for the restore. Only
 // for a check is it final.

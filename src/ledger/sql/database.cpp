@@ -1,6 +1,6 @@
 #include "ledger/sql/database.hpp"
 
-#include "core/file.hpp"
+#include "common/core/file.hpp"
 #include "ledger/sql/drivers.hpp"
 
 namespace larkspur::sql {

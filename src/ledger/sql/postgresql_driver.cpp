@@ -8,9 +8,9 @@
 #include <ranges>
 #include <thread>
 
+#include "common/platform/socket.hpp"
 #include "ledger/sql/damage.hpp"
 #include "ledger/sql/drivers.hpp"
-#include "platform/socket.hpp"
 
 namespace larkspur::sql {
 namespace {

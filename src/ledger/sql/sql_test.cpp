@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "core/async.hpp"
-#include "core/random.hpp"
+#include "common/core/async.hpp"
+#include "common/core/random.hpp"
 #include "ledger/sql/row_changes.hpp"
 #include "ledger/sql/test_database.hpp"
 #include "ledger/sql/transaction_queue.hpp"

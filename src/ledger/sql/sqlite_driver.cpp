@@ -1,6 +1,6 @@
+#include "common/sqlite/database.hpp"
 #include "ledger/sql/damage.hpp"
 #include "ledger/sql/drivers.hpp"
-#include "storage/sqlite/database.hpp"
 
 namespace larkspur::sql {
 namespace {

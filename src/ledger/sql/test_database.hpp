@@ -3,8 +3,8 @@
 #include <cstdlib>
 #include <string>
 
-#include "core/check.hpp"
-#include "core/random.hpp"
+#include "common/core/check.hpp"
+#include "common/core/random.hpp"
 #include "ledger/sql/drivers.hpp"
 
 namespace larkspur::sql {

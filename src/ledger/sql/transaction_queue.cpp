@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/async.hpp"
+#include "common/core/async.hpp"
 
 namespace larkspur::sql {
 namespace {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "core/task_scope.hpp"
+#include "common/core/task_scope.hpp"
 #include "ledger/sql/database.hpp"
 
 namespace larkspur::sql {

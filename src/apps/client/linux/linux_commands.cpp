@@ -1,9 +1,0 @@
-#include "apps/client/linux_commands.hpp"
-
-#include "apps/devnet/commands.hpp"
-
-namespace larkspur::client_app {
-
-void add_linux_commands(Program& program) { devnet::add_commands(program); }
-
-}  // namespace larkspur::client_app

@@ -1,9 +1,0 @@
-#pragma once
-
-#include "apps/client/command_builder.hpp"
-
-namespace larkspur::client_app {
-
-void add_wallet_commands(CommandBuilder& builder);
-
-}  // namespace larkspur::client_app

@@ -1,1 +1,0 @@
-larkspur_add_module(catalog PUBLIC larkspur_session PRIVATE larkspur_mhl)

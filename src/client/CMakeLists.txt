@@ -1,2 +1,0 @@
-larkspur_add_module(client PUBLIC larkspur_rpc PRIVATE larkspur_dht larkspur_transfer
-                    TEST larkspur_cluster)

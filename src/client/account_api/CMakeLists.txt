@@ -1,0 +1,1 @@
+larkspur_add_module(account_api PUBLIC larkspur_source_upload larkspur_verify TEST larkspur_accounting larkspur_cluster)

@@ -1,0 +1,1 @@
+larkspur_add_module(catalog PUBLIC larkspur_network_session PRIVATE larkspur_mhl)

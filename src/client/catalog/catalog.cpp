@@ -1,0 +1,745 @@
+#include "client/catalog/catalog.hpp"
+
+#include "client/home/team_files.hpp"
+#include "client/network_session/secret_status.hpp"
+#include "client/network_session/team_roster.hpp"
+#include "common/core/scope_exit.hpp"
+#include "common/core/units.hpp"
+#include "common/rpc/team_rpc.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kReadRequestTimeout = 5s;
+constexpr Duration kLockTimeout = 1min;
+// A listing waits this long for another job to read the records that the ledger has.
+constexpr Duration kListingTimeout = 45s;
+constexpr Duration kListingLockTimeout = 1s;
+constexpr Duration kMarkerTimeout = 15s;
+constexpr Duration kRecordRetryDelay = 2s;
+// The revisions that entries use and skip never catch up with those of the clock.
+constexpr uint64_t kRevisionsPerSecond = uint64_t{1} << 24;
+// Each conflict is the success of another writer.
+constexpr int kMaxConflictCount = 100;
+constexpr Duration kLeasePollInterval = 250ms;
+// A writer continues without the lease if its holders change nothing for this long, or for
+// JobOptions::retry_duration. The lease of a dead holder expires first.
+constexpr Duration kLeaseWaitTimeout = 2min;
+// Covers one window of the ledger's rate limit.
+constexpr Duration kAttestationTimeout = 90s;
+// So many refusals show an outage, in which the ledger would refuse all further claims too.
+constexpr int kMaxRefusedClaimCount = 8;
+// A job that synchronizes for each of its items does not wait for the same failure each time.
+constexpr Duration kBacklogRetryInterval = 10min;
+
+Task<Result<>> run_check(std::function<Result<>()> check) { co_return check(); }
+
+// A saved chunk has the receipts of a majority, and a node in an outage's minority does not attest.
+Task<Result<>> confirm_chunk_loss(Job& job, ChunkAddress address) {
+  Client& client = job.get_client();
+  CO_RETURN_IF_ERROR(co_await job.get_retry_policy().run_with_retries(
+      [&] { return client.check_group(address); }));
+  const Result<Payload> chunk = co_await client.fetch_chunk(address);
+  if (chunk) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "chunk {} of a project's manifest is not lost; repeat the command",
+                         address.to_hex());
+  }
+  if (!is_missing_chunk(chunk.error().code)) co_return std::unexpected(chunk.error());
+  // An outage may have begun during the fetch.
+  co_return co_await client.check_group(address);
+}
+
+// Another process writes a team's roster to the home before the records that need it.
+Task<> adopt_home_roster(Job& job) {
+  Session& session = job.get_session();
+  if (session.get_team() == nullptr) co_return;
+  const Result<Team> team = co_await run_offloaded(
+      job.get_loop(), WorkKind::kBlockingIo,
+      std::bind_front(find_team, session.get_home(), session.get_team()->get_id().to_text()));
+  if (team && session.is_roster_intact(*team)) session.update_team(*team);
+}
+
+Task<Result<Semaphore::Permit>> acquire_permit(Semaphore& semaphore) {
+  co_return co_await semaphore.acquire();
+}
+
+Task<> renew_lease(Job& job, const CatalogLog& log, uint64_t lease_id) {
+  while (true) {
+    co_await sleep_for(job.get_loop(), kCatalogLeaseDuration / 3);
+    co_await log.update_lease(job, lease_id, false);
+  }
+}
+
+// A secret that was assigned and then replaced before its first use has no key record.
+bool has_all_earlier_generations(const RecoveryKit& secrets) {
+  const int generation = secrets.secret.get_generation();
+  for (int earlier = 1; earlier < generation; ++earlier) {
+    if (std::ranges::count(secrets.other_secrets, earlier, &Secret::get_generation) == 0)
+      return false;
+  }
+  return generation > 0;
+}
+
+}  // namespace
+
+int64_t get_revision_unix_time(const Session& session, uint64_t revision) {
+  return static_cast<int64_t>(revision / (session.get_team() != nullptr
+                                              ? uint64_t{kSequencesPerSecond}
+                                              : kRevisionsPerSecond));
+}
+
+Catalog::Catalog(EventLoop& loop, const RecoveryKit& secrets)
+    : mutex_(loop, 1),
+      index_secret_(secrets.secret),
+      index_(secrets.secret),
+      has_all_earlier_generations_(has_all_earlier_generations(secrets)) {}
+
+Task<Result<Semaphore::Permit>> Catalog::try_acquire_lock(EventLoop& loop, Duration timeout) {
+  auto lock = co_await run_with_timeout(loop, timeout, acquire_permit(mutex_));
+  if (lock) co_return std::move(lock);
+  co_return make_error(ErrorCode::kBusy, "another job is using the catalog");
+}
+
+Task<Result<Semaphore::Permit>> Catalog::acquire_lock(Job& job) {
+  // To the retry policy, a free lock must not count as an answer of the network.
+  if (auto lock = mutex_.try_acquire()) co_return *std::move(lock);
+  const Duration timeout = limit_attempt_duration(kLockTimeout, job.get_options().retry_duration);
+  co_return co_await job.get_retry_policy().run_with_retries(
+      std::make_shared<RetryPolicy::ProgressScope>(),
+      [&] { return try_acquire_lock(job.get_loop(), timeout); });
+}
+
+Task<Result<>> Catalog::synchronize(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await load_records(job, true));
+  co_return {};
+}
+
+Task<Result<std::optional<Error>>> Catalog::load_for_listing(Job& job) {
+  EventLoop& loop = job.get_loop();
+  const TimePoint deadline = loop.get_time() + kListingTimeout;
+  while (true) {
+    const auto lock = co_await try_acquire_lock(loop, kListingLockTimeout);
+    if (lock) co_return co_await load_records(job, false);
+    if (log_) {
+      const Result<bool> is_current =
+          co_await run_with_timeout(loop, kReadRequestTimeout, log_->check_cursor(job));
+      if (!is_current && !is_temporary(is_current.error().code))
+        co_return std::unexpected(is_current.error());
+      if (!is_current) co_return std::optional(is_current.error());
+      if (*is_current && !log_->has_new_records() && team_validator_.has_indexed_all_records())
+        co_return std::nullopt;
+    }
+    if (loop.get_time() >= deadline) {
+      co_return make_error(
+          ErrorCode::kBusy,
+          "the catalog has changed, and another job is still using it after {:.0f} s; "
+          "try again when that job has saved its change",
+          to_seconds(kListingTimeout));
+    }
+  }
+}
+
+Task<Result<CatalogStatus>> Catalog::synchronize_for_listing(Job& job) {
+  CO_ASSIGN_OR_RETURN(std::optional<Error> error, co_await load_for_listing(job));
+  if (!error) {
+    if (const Result<> retried = co_await retry_missing_records(job); !retried)
+      error = retried.error();
+  }
+  if (!error) {
+    const Result<> completeness = check_listing();
+    co_return CatalogStatus{true, count_unreadable_records(),
+                            completeness ? index_.check_all_decided() : completeness};
+  }
+  co_return CatalogStatus{
+      false, count_unreadable_records(),
+      make_error(
+          error->code == ErrorCode::kTimeout ? ErrorCode::kLedgerUnavailable : error->code,
+          "uploads from other computers may be missing: the ledger's catalog was not read: {}",
+          error->message)};
+}
+
+Task<Result<>> Catalog::poll_ledger(Job& job, ExchangeObserver on_exchange) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await load_records(job, false, std::move(on_exchange)));
+  co_return {};
+}
+
+Task<Result<>> Catalog::load_home_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  if (log_) {
+    CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
+  } else {
+    CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
+  }
+  co_await adopt_home_roster(job);
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  co_return add_missing_keys(job);
+}
+
+Task<Result<std::optional<Error>>> Catalog::load_records(Job& job, bool needs_ledger,
+                                                         ExchangeObserver on_exchange) {
+  if (!log_) {
+    CO_ASSIGN_OR_RETURN(log_, co_await CatalogLog::load(job));
+    // A team's records may need a later roster than the session has.
+    if (job.get_session().get_team() == nullptr) CO_RETURN_IF_ERROR(co_await update_index(job));
+  }
+  team_validator_.retry_undecided_records();
+  team_validator_.forget_claims();
+  const bool is_retried = needs_ledger || job.get_options().retry_duration;
+  const Result<> exchange = co_await exchange_records(
+      job, is_retried ? std::nullopt : std::optional(kReadRequestTimeout));
+  if (on_exchange) on_exchange(exchange);
+  if (!exchange && !needs_ledger) {
+    CO_RETURN_IF_ERROR(co_await log_->read_home_records(job));
+    if (log_->has_new_records()) co_await adopt_home_roster(job);
+  }
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  CO_RETURN_IF_ERROR(add_missing_keys(job));
+  if (exchange) {
+    CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
+    if (!on_exchange) replication_ = co_await replicate_backlog(job);
+    if (!replication_) job.log_warning("{}", replication_.error().message);
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+  } else if (needs_ledger || exchange.error().code == ErrorCode::kPermissionDenied) {
+    co_return std::unexpected(exchange.error());
+  }
+  if (const size_t count = count_unreadable_records(); count > 0) {
+    job.log_warning("uploads may be missing: {} of the catalog cannot be read",
+                    format_count(count, "record"));
+  }
+  co_return exchange ? std::nullopt : std::optional(exchange.error());
+}
+
+Task<Result<>> Catalog::exchange_records(Job& job, std::optional<Duration> request_timeout) {
+  if (job.get_session().get_team() != nullptr) {
+    auto call = synchronize_team(job);
+    if (request_timeout) call = run_with_timeout(job.get_loop(), *request_timeout, std::move(call));
+    CO_RETURN_IF_ERROR(co_await call);
+  }
+  co_return co_await log_->synchronize(job, request_timeout);
+}
+
+Task<Result<>> Catalog::update_index(Job& job) {
+  const Team* team = job.get_session().get_team();
+  if (team == nullptr) {
+    CatalogLog::Records records = log_->take_new_records();
+    // A server's session has adopted the secret of a rotation.
+    const bool is_rotated = std::exchange(index_secret_, job.get_secret()) != job.get_secret();
+    if (is_rotated) {
+      index_ = CatalogIndex(index_secret_);
+      has_all_earlier_generations_ = has_all_earlier_generations(job.get_session().get_secrets());
+      records = log_->get_records();
+    }
+    if (indexing_) indexing_ = index_.add_records(std::move(records));
+    co_return indexing_&& is_rotated ? add_missing_keys(job) : indexing_;
+  }
+  if (const auto version = log_->take_roster_version();
+      version && *version != team->get_roster().version())
+    CO_RETURN_IF_ERROR(co_await synchronize_team(job));
+  team_validator_.add_records(job, log_->take_new_records(), log_->get_replicated_addresses());
+  indexing_ = co_await team_validator_.update_index(job, index_);
+  co_return indexing_;
+}
+
+Task<Result<>> Catalog::report_missing_manifests(Job& job) {
+  while (true) {
+    bool has_attestation = false;
+    int refusal_count = 0;
+    for (wire::ChunkAbsence& claim : team_validator_.take_missing_chunks()) {
+      wire::AttestAbsenceRequest request;
+      *request.mutable_absence() = std::move(claim);
+      const auto response =
+          co_await run_with_timeout(job.get_loop(), kAttestationTimeout, job.call_ledger(request));
+      if (!response) {
+        job.log_warning("the ledger has not checked a missing manifest: {}",
+                        response.error().message);
+        break;
+      }
+      has_attestation |= response->is_appended();
+      if (!response->is_appended() && ++refusal_count == kMaxRefusedClaimCount) break;
+    }
+    if (!has_attestation) co_return {};
+    job.log_warning(
+        "the network lacks chunks of a writer's version of a project; unless that version can be "
+        "read without them, `ls` lists it as detached");
+    CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+  }
+}
+
+Result<> Catalog::add_missing_keys(Job& job) {
+  for (const Secret& secret : job.get_session().get_secrets().other_secrets) {
+    ASSIGN_OR_RETURN(const bool is_added, index_.add_missing_key(secret.derive_catalog_key()));
+    if (is_added) unrecorded_secrets_.push_back(secret);
+  }
+  const Session& session = job.get_session();
+  if (session.get_team() != nullptr && session.get_role() >= wire::TEAM_ROLE_WRITER)
+    unrecorded_secrets_ = team_validator_.list_unpublished_secrets(*session.get_team());
+  log_->set_catalog_keys(index_.get_catalog_keys());
+  return {};
+}
+
+Task<Result<>> Catalog::replicate_backlog(Job& job) {
+  if (!replication_ && backlog_failure_.job_rank == job.get_budget()->rank &&
+      job.get_loop().get_time() < backlog_failure_.time + kBacklogRetryInterval)
+    co_return replication_;
+  Result<> result;
+  while (result && !unrecorded_secrets_.empty()) {
+    result = co_await append_key_record(job, unrecorded_secrets_.back());
+    if (result) unrecorded_secrets_.pop_back();
+  }
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  if (stored) stored = co_await append_removal_markers(job);
+  if (result && stored) co_return {};
+  backlog_failure_ = {job.get_budget()->rank, job.get_loop().get_time()};
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "the nodes may lack records of the catalog, which a later command stores: {}",
+      (result ? stored : result).error().message);
+}
+
+Task<Result<>> Catalog::mark_removals(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  co_return co_await append_removal_markers(job);
+}
+
+Task<Result<>> Catalog::append_removal_markers(Job& job) {
+  if (job.get_session().get_team() != nullptr) co_return {};
+  std::set<ChunkAddress> addresses;
+  for (const wire::CatalogEntry& marker : index_.list_missing_removal_markers()) {
+    const std::string value = encrypt_catalog_entry(job.get_secret().derive_catalog_key(), marker);
+    const Result<> result =
+        co_await run_with_timeout(job.get_loop(), kMarkerTimeout, log_->append_record(job, value));
+    // An account that is frozen or beyond its quota must still be able to verify its uploads.
+    if (!result && !is_temporary(result.error().code)) break;
+    CO_RETURN_IF_ERROR(result);
+    addresses.insert(compute_chunk_address(value));
+  }
+  // Only earlier releases need them there.
+  std::ignore = co_await log_->replicate_backlog(job, std::move(addresses));
+  co_return co_await update_index(job);
+}
+
+Task<Result<>> Catalog::append_key_record(Job& job, Secret other_secret) {
+  if (job.get_session().get_team() != nullptr) {
+    co_return co_await append_control_record(
+        job, [&](const Secret& secret) { return encrypt_key_record(secret, other_secret); });
+  }
+  const Secret& secret = job.get_secret();
+  // A rotation that a restore has lost may be repeated, and no secret may lead to a later one.
+  if (other_secret.get_generation() > secret.get_generation()) {
+    CO_ASSIGN_OR_RETURN(const auto status, co_await fetch_secret_status(job, other_secret));
+    if (status != SecretStatus::kReplaced) co_return {};
+  }
+  co_return co_await log_->append_record(job, encrypt_key_record(secret, other_secret));
+}
+
+Task<Result<>> Catalog::replicate_key_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  for (const ChunkAddress& address : index_.get_key_record_addresses())
+    CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, address));
+  co_return {};
+}
+
+Task<Result<>> Catalog::replicate_all_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  log_->clear_replicated_addresses();
+  const Result<> result = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
+  if (result) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "a catalog record was not stored again: {}",
+                       result.error().message);
+}
+
+Task<Result<>> Catalog::fetch_missing_records(Job& job) {
+  if (list_missing_records().empty()) co_return {};
+  CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
+  co_return co_await update_index(job);
+}
+
+std::set<ChunkAddress> Catalog::list_missing_records() const {
+  std::set<ChunkAddress> addresses = log_->list_absent_addresses();
+  std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
+  return addresses;
+}
+
+std::set<ChunkAddress> Catalog::list_unknown_entries() const {
+  std::set<ChunkAddress> addresses = log_->list_absent_addresses();
+  addresses.merge(index_.list_undecrypted_entries());
+  return addresses;
+}
+
+std::set<ChunkAddress> Catalog::list_blocking_records() const {
+  std::set<ChunkAddress> addresses = list_unknown_entries();
+  std::erase_if(addresses, std::bind_front(&CatalogIndex::is_loss_accepted, &index_));
+  return addresses;
+}
+
+Task<Result<uint64_t>> Catalog::choose_revision(Job& job, size_t unknown_count) const {
+  // An unknown entry has either taken the next revision, or that of an earlier time.
+  const uint64_t next_revision = index_.get_last_revision() + unknown_count + 1;
+  // The ledger may also have lost an entry without a trace, which another home can still return.
+  if (unknown_count == 0) {
+    co_return std::max(next_revision,
+                       static_cast<uint64_t>(log_->get_ledger_unix_time()) * kRevisionsPerSecond);
+  }
+  CO_ASSIGN_OR_RETURN(const auto response, co_await job.call_ledger(wire::GetBeaconRequest()));
+  CO_ASSIGN_OR_RETURN(
+      const auto beacon,
+      job.get_session().get_codec().verify_from_ledger<wire::Beacon>(response.beacon()));
+  co_return std::max(next_revision,
+                     static_cast<uint64_t>(beacon.unix_time_s()) * kRevisionsPerSecond);
+}
+
+Task<Result<size_t>> Catalog::accept_lost_records(Job& job) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(job.get_session().check_role(wire::TEAM_ROLE_OWNER, "discarding a record"));
+  const std::set<ChunkAddress> addresses = list_blocking_records();
+  for (const ChunkAddress& address : list_missing_records()) {
+    const auto probe_record = [&] { return job.get_client().probe_chunk(address); };
+    CO_ASSIGN_OR_RETURN(const ChunkProbe probe,
+                        co_await job.get_retry_policy().run_with_retries(probe_record));
+    if (!probe.holders.empty()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "catalog record {} is not lost, but on {}; repeat the command",
+                           address.to_hex(), format_count(probe.holders.size(), "node"));
+    }
+  }
+  // A team's version that returns must not take the name from those that follow the acceptance.
+  const auto kind =
+      job.get_session().get_team() != nullptr ? LossKind::kTeamRecord : LossKind::kPlain;
+  for (const ChunkAddress& address : addresses) {
+    CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
+      return encrypt_loss_record(secret.derive_catalog_key(), address, kind);
+    }));
+  }
+  size_t count = addresses.size();
+  // Another home may be unable to validate a version whose result this one has stored.
+  team_validator_.revalidate_accepted_records();
+  while (true) {
+    team_validator_.retry_undecided_records();
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+    if (index_.check_all_decided()) break;
+    CO_ASSIGN_OR_RETURN(const size_t accepted_count, co_await accept_lost_manifests(job));
+    count += accepted_count;
+  }
+  CO_RETURN_IF_ERROR(co_await log_->replicate_appended_records(job));
+  co_return count;
+}
+
+Task<Result<size_t>> Catalog::accept_lost_manifests(Job& job) {
+  std::map<ChunkAddress, UndecidedRecord> records = team_validator_.get_undecided_records();
+  // The decision of the first record can make its successors readable.
+  std::erase_if(records, [](const auto& item) { return item.second.is_deferred; });
+  std::map<ChunkAddress, bool> losses;  // The value is true for a record, and false for a chunk.
+  for (const auto& [record_address, record] : records) {
+    const bool is_earlier_link_lost = !record.result.missing_earlier_addresses.empty();
+    const std::set<ChunkAddress>& missing_addresses = is_earlier_link_lost
+                                                          ? record.result.missing_earlier_addresses
+                                                          : record.result.missing_addresses;
+    for (const ChunkAddress& address : missing_addresses) {
+      CO_RETURN_IF_ERROR(co_await confirm_chunk_loss(job, address));
+      losses[is_earlier_link_lost ? address : record_address] = !is_earlier_link_lost;
+    }
+  }
+  std::erase_if(losses, [&](const auto& item) {
+    return !item.second && index_.is_loss_accepted(item.first);
+  });
+  if (losses.empty()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the nodes do not answer, so no version of a project is known to be lost; "
+                         "repeat the command when they do");
+  }
+  for (const auto& [address, is_record] : losses) {
+    if (is_record) {
+      job.log_warning("detaching the writer's version in record {}, whose manifest no node has",
+                      address.to_hex());
+    }
+    CO_RETURN_IF_ERROR(co_await append_control_record(job, [&](const Secret& secret) {
+      return encrypt_loss_record(secret.derive_catalog_key(), address,
+                                 is_record ? LossKind::kTeamManifest : LossKind::kPlain);
+    }));
+  }
+  co_return losses.size();
+}
+
+Task<Result<>> Catalog::append_control_record(
+    Job& job, std::function<std::string(const Secret&)> encrypt_record) {
+  for (bool is_appended = false; !is_appended;) {
+    CO_ASSIGN_OR_RETURN(is_appended,
+                        co_await log_->append_if_current(job, encrypt_record(job.get_secret()),
+                                                         team_validator_.get_latest_record()));
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+  }
+  co_return {};
+}
+
+Result<> Catalog::check_listing() const {
+  RETURN_IF_ERROR(indexing_);
+  if (const auto& address = log_->get_untraced_address();
+      address && !index_.is_loss_accepted(*address)) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "uploads may be missing or outdated: the ledger was restored while many nodes were absent, "
+        "and only those may have the latest records of the catalog; wait for them, or run "
+        "`larkspur ls` on the account's other computers and then `larkspur repair --all "
+        "--accept-lost-records`; links still work");
+  }
+  if (const size_t missing_count = list_missing_records().size(); missing_count > 0) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "uploads may be missing: no node supplies {} of the catalog; run `larkspur repair --all` "
+        "on the account's other computers, and if this persists, add --accept-lost-records",
+        format_count(missing_count, "record"));
+  }
+  if (const size_t unknown_count = index_.count_unknown_team_entries(); unknown_count > 0) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "uploads may be missing: this home lacks the secret of {} of the team, which a restore of "
+        "the ledger has lost; a writer or owner who used the team before that restore must run "
+        "`larkspur ls` for it, and if no such home exists, an owner runs `larkspur repair --all "
+        "--accept-lost-records`",
+        format_count(unknown_count, "record"));
+  }
+  if (index_.get_undecrypted_count() == 0 || index_.has_all_replaced_keys() ||
+      has_all_earlier_generations_) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kCorruptData,
+      "uploads may be missing: this secret does not decrypt {} of the catalog; use the newest "
+      "recovery kit, or run `larkspur key rotate` if somebody else may have the secret",
+      format_count(index_.get_undecrypted_count(), "record"));
+}
+
+Result<> Catalog::check_current() const {
+  RETURN_IF_ERROR(check_listing());
+  const size_t count = list_blocking_records().size();
+  if (count == 0) return {};
+  return make_error(
+      ErrorCode::kCorruptData,
+      "uploads may be missing or outdated: no secret of this home decrypts {} of the catalog; run "
+      "`larkspur init --recovery-key` with the kit of the computer that has made them, or, if that "
+      "was an attacker's or is gone, `larkspur repair --all --accept-lost-records`; links still "
+      "work",
+      format_count(count, "record"));
+}
+
+Task<Result<>> Catalog::retry_missing_records(Job& job) {
+  // Unlike an outage, a loss is often final, so there is no default duration.
+  const Duration duration = job.get_options().retry_duration.value_or(0s);
+  RunningClock clock(job.get_loop());
+  while (!list_missing_records().empty() &&
+         clock.read_elapsed_time() + kRecordRetryDelay < duration) {
+    job.get_progress().set_delay_reason(check_listing().error());
+    const ScopeExit clear_reason([&] { job.get_progress().set_delay_reason(std::nullopt); });
+    co_await sleep_for(job.get_loop(), kRecordRetryDelay);
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::wait_until_current(Job& job) {
+  CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
+  co_return check_current();
+}
+
+Task<Result<>> Catalog::retry_undecided_records(Job& job, std::function<Task<Result<>>()> attempt,
+                                                Duration default_duration) {
+  const Duration duration = job.get_options().retry_duration.value_or(default_duration);
+  RunningClock clock(job.get_loop());
+  for (Duration delay = 0s;; delay = kRecordRetryDelay) {
+    const Result<> result = co_await attempt();
+    if (result || result.error().code != ErrorCode::kUnavailable || index_.check_all_decided() ||
+        clock.read_elapsed_time() + kRecordRetryDelay >= duration)
+      co_return result;
+    job.get_progress().set_delay_reason(result.error());
+    const ScopeExit clear_reason([&] { job.get_progress().set_delay_reason(std::nullopt); });
+    co_await sleep_for(job.get_loop(), delay);
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_RETURN_IF_ERROR(co_await log_->synchronize(job));
+    team_validator_.retry_undecided_records();
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+    CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
+  }
+}
+
+Task<Result<>> Catalog::wait_until_decided(Job& job, std::function<Result<>()> check,
+                                           Duration default_duration) {
+  CO_RETURN_IF_ERROR(co_await wait_until_current(job));
+  co_return co_await retry_undecided_records(
+      job, [&] { return run_check(check); }, default_duration);
+}
+
+Task<Result<>> Catalog::wait_for_link(Job& job, std::string link, Duration default_duration) {
+  const auto check = [&] { return index_.check_decided(link); };
+  co_return co_await retry_undecided_records(
+      job, [&] { return run_check(check); }, default_duration);
+}
+
+Result<> Catalog::check_complete() const {
+  RETURN_IF_ERROR(check_current());
+  RETURN_IF_ERROR(index_.check_all_decided());
+  return replication_;
+}
+
+Task<Result<>> Catalog::wait_for_lease(Job& job, uint64_t lease_id) {
+  EventLoop& loop = job.get_loop();
+  const Duration timeout = std::clamp(job.get_options().retry_duration.value_or(kLeaseWaitTimeout),
+                                      kCatalogLeaseDuration + 1s, kLeaseWaitTimeout);
+  for (TimePoint change_time = loop.get_time(); loop.get_time() - change_time < timeout;) {
+    const uint64_t revision = index_.get_last_revision();
+    CO_ASSIGN_OR_RETURN(const bool has_lease, co_await log_->try_acquire_lease(job, lease_id));
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+    if (has_lease) break;
+    if (index_.get_last_revision() != revision) change_time = loop.get_time();
+    co_await sleep_for(loop, kLeasePollInterval);
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::apply_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
+  co_return co_await retry_undecided_records(
+      job, [&] { return try_paid_change(job, compute_change); }, RetryPolicy::kDefaultDuration);
+}
+
+Task<Result<>> Catalog::try_paid_change(Job& job, std::function<Task<Change>()> compute_change) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  const uint64_t lease_id = job.get_random()();
+  CO_RETURN_IF_ERROR(co_await wait_for_lease(job, lease_id));
+  TaskScope renewal(job.get_loop());
+  renewal.spawn(renew_lease(job, *log_, lease_id));
+  const Result<> result = co_await append_change(job, std::move(compute_change));
+  renewal.cancel_all();
+  co_await log_->update_lease(job, lease_id, true);
+  co_return result;
+}
+
+Task<Result<>> Catalog::apply_change(Job& job, std::function<Task<Change>()> compute_change) {
+  co_return co_await retry_undecided_records(
+      job, [&] { return try_change(job, compute_change); }, RetryPolicy::kDefaultDuration);
+}
+
+Task<Result<>> Catalog::try_change(Job& job, std::function<Task<Change>()> compute_change) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  co_return co_await append_change(job, std::move(compute_change));
+}
+
+Task<Result<>> Catalog::append_change(Job& job, std::function<Task<Change>()> compute_change) {
+  CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  // A cancelled call may have advanced the cursor, but not the index.
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  for (int conflict_count = 0; conflict_count < kMaxConflictCount; ++conflict_count) {
+    CO_RETURN_IF_ERROR(co_await report_missing_manifests(job));
+    CO_ASSIGN_OR_RETURN(auto entry, co_await compute_change());
+    if (!entry) co_return {};
+    const std::set<ChunkAddress> unknown_entries = list_unknown_entries();
+    CO_ASSIGN_OR_RETURN(const uint64_t revision,
+                        co_await choose_revision(job, unknown_entries.size()));
+    entry->set_revision(revision);
+    entry->set_marked_revision(revision);
+    const std::string link = entry->link();
+    if (const auto listed = index_.find_link(link);
+        listed && listed->link() == link && listed->name() == entry->name()) {
+      entry->set_amendment_revision(revision);
+    }
+    CO_RETURN_IF_ERROR(index_.check_decided(entry->replaced_link()));
+    CO_RETURN_IF_ERROR(index_.check_decided(link));
+    CO_RETURN_IF_ERROR(
+        job.get_session().check_role(wire::TEAM_ROLE_WRITER, "a change of the catalog"));
+    if (job.get_session().get_role() == wire::TEAM_ROLE_WRITER)
+      CO_RETURN_IF_ERROR(co_await team_validator_.check_writer_entry(job, *entry));
+    CO_ASSIGN_OR_RETURN(
+        const bool is_appended,
+        co_await log_->append_if_current(
+            job, encrypt_catalog_entry(job.get_secret().derive_catalog_key(), std::move(*entry)),
+            team_validator_.get_latest_record()));
+    CO_RETURN_IF_ERROR(co_await update_index(job));
+    if (!is_appended) continue;
+    if (!unknown_entries.empty()) superseded_records_[link] = unknown_entries;
+    co_return {};
+  }
+  co_return make_error(ErrorCode::kBusy, "other computers changed the catalog {} times in a row",
+                       kMaxConflictCount);
+}
+
+Task<Result<>> Catalog::apply_replicated_change(Job& job,
+                                                std::function<Task<Change>()> compute_change) {
+  CO_RETURN_IF_ERROR(co_await apply_change(job, std::move(compute_change)));
+  const auto lock = co_await acquire_lock(job);
+  Result<> result;
+  if (lock) {
+    result = co_await log_->replicate_appended_records(job);
+  } else {
+    result = std::unexpected(lock.error());
+  }
+  if (!result)
+    result.error().message.insert(
+        0, "the ledger has the change, and a later command stores it on the nodes: ");
+  co_return result;
+}
+
+Task<Result<>> Catalog::modify_upload(Job& job, std::string link, Modifier modify) {
+  co_return co_await apply_replicated_change(job,
+                                             [&] { return compute_modification(link, modify); });
+}
+
+Task<Catalog::Change> Catalog::compute_modification(const std::string& link,
+                                                    const Modifier& modify) const {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry entry, get_upload(link));
+  CO_RETURN_IF_ERROR(modify(entry));
+  co_return entry;
+}
+
+Task<Result<>> Catalog::replicate_link(Job& job, Link link) {
+  co_return co_await retry_undecided_records(
+      job, [&] { return store_link(job, link); }, RetryPolicy::kDefaultDuration);
+}
+
+Task<Result<>> Catalog::store_link(Job& job, Link link) {
+  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  CO_ASSIGN_OR_RETURN(const wire::CatalogEntry entry, get_upload(link.to_text()));
+  CO_RETURN_IF_ERROR(co_await log_->replicate_record(job, index_.get_record_address(entry.link())));
+  // Another computer may have forgotten the upload since the previous request.
+  CO_RETURN_IF_ERROR(co_await update_index(job));
+  CO_RETURN_IF_ERROR(get_upload(link.to_text()));
+  // The link depends on the secret, not on the home's copy of the kit.
+  if (const Result<> result = job.get_session().get_home().ensure_recovery_kit(); !result) {
+    job.log_warning(
+        "cannot check the recovery kit: {}; make sure that your copy has the key that "
+        "`larkspur key export` prints",
+        result.error().message);
+  }
+  co_return {};
+}
+
+Task<Result<>> Catalog::confirm_link(Job& job, Link link) {
+  if (may_be_overridden(link.to_text())) CO_RETURN_IF_ERROR(co_await retry_missing_records(job));
+  if (may_be_overridden(link.to_text())) {
+    CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
+    CO_RETURN_IF_ERROR(co_await fetch_missing_records(job));
+  }
+  CO_RETURN_IF_ERROR(co_await replicate_link(job, link));
+  co_return may_be_overridden(link.to_text()) ? check_current() : Result<>();
+}
+
+bool Catalog::may_be_overridden(const std::string& link) const {
+  const std::set<ChunkAddress> blocking = list_blocking_records();
+  const auto superseded = superseded_records_.find(link);
+  if (superseded == superseded_records_.end()) return !blocking.empty();
+  return !std::ranges::includes(superseded->second, blocking);
+}
+
+Result<wire::CatalogEntry> Catalog::get_upload(const std::string& link) const {
+  RETURN_IF_ERROR(index_.check_decided(link));
+  if (auto entry = index_.find_link(link)) return std::move(*entry);
+  return make_error(ErrorCode::kNotFound,
+                    "the link is not in this account's catalog, so the recovery key would not "
+                    "restore it; `larkspur put` of the source adds it");
+}
+
+}  // namespace larkspur

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "client/archive/reader.hpp"
+#include "client/catalog/catalog_index.hpp"
+
+// The moves and removals in the chain of a project's links.
+namespace larkspur {
+
+// Returns whether `edit` has restored an entry as "NAME (2)". Its `new_path` then names one such
+// entry.
+bool has_numbered_entry(const wire::CatalogEdit& edit);
+
+// Returns the edit that removes entries at or below `path`. It shortens a long path, so that the
+// edit fits into a catalog record.
+wire::CatalogEdit describe_removal(std::string path);
+
+// Returns the entries with an edit that have led to `link`, the latest first. It omits each pair of
+// an edit and its undo. With `earliest_link` it ends there, and keeps a pair after which the paths
+// of that link no longer hold.
+std::vector<wire::CatalogEntry> list_edits(const CatalogIndex& index, std::string link,
+                                           const std::string& earliest_link = "");
+
+// Returns the path at or below which the project's present link has all of `location`. Fails as
+// check_not_removed does. `project` is one of CatalogIndex::list_continuations, by default the
+// result of find_link.
+Task<Result<std::string>> find_present_path(ArchiveReader& reader, const CatalogIndex& index,
+                                            LinkPath location,
+                                            std::optional<wire::CatalogEntry> project = {});
+// Fails with kNotFound if the project's present link may lack a part of `location`, whose path has
+// the stored names.
+Result<> check_not_removed(const CatalogIndex& index, const LinkPath& location);
+// The same, but it also accepts a present link that has the very entry at that path. A removal of
+// several entries names only a directory above them all.
+Task<Result<>> check_still_listed(ArchiveReader& reader, const CatalogIndex& index,
+                                  LinkPath location,
+                                  std::optional<wire::CatalogEntry> project = {});
+
+// A verdict on a directory does not cover a change at or below `path`, but its damage remains.
+void clear_outdated_verdict(wire::CatalogEntry& project, std::string_view path);
+
+}  // namespace larkspur

@@ -1,0 +1,1 @@
+larkspur_add_module(queue PUBLIC larkspur_account_api TEST larkspur_cluster)

@@ -1,0 +1,1 @@
+larkspur_add_module(source_upload PUBLIC larkspur_verify)

@@ -1,0 +1,353 @@
+#include "client/source_upload/upload_destination.hpp"
+
+#include "client/archive/parity_audit.hpp"
+#include "client/archive/same_content.hpp"
+#include "client/catalog/edit_history.hpp"
+#include "client/catalog/tree_extension.hpp"
+#include "client/mhl/history.hpp"
+#include "client/source_upload/upload_sinks.hpp"
+#include "common/core/unicode.hpp"
+
+namespace larkspur {
+namespace {
+
+Task<Result<GraftPoint>> open_project(Job& job, const wire::CatalogEntry& project,
+                                      std::string path) {
+  std::optional<Link> link;
+  if (!project.link().empty()) {
+    CO_ASSIGN_OR_RETURN(link, Link::from_text(project.link()));
+  }
+  co_return co_await GraftPoint::open(job.get_reader(), link, project.name(), std::move(path));
+}
+
+// Returns whether `name` is "NAME@ID" with the NAME or the ID of an upload. Any other name of that
+// form, such as "Shoot@20270108", is an ordinary one.
+bool is_partial_match(const CatalogIndex& index, std::string_view name) {
+  if (!has_upload_id(name)) return false;
+  const size_t separator_index = name.rfind('@');
+  const auto named = index.find_name(name.substr(0, separator_index));
+  if (!named || named->has_value()) return true;
+  const std::string id = fold_case(name.substr(separator_index + 1));
+  return std::ranges::any_of(
+      std::array{UploadState::kListed, UploadState::kForgotten, UploadState::kReplaced},
+      [&](UploadState state) {
+        return std::ranges::count(index.list_uploads(state), id, compute_upload_id) > 0;
+      });
+}
+
+Task<Result<bool>> is_same_directory(ArchiveReader& reader, Link earlier_link, Link link,
+                                     ParityAudit* parity_audit) {
+  CO_ASSIGN_OR_RETURN(const Entry earlier, co_await reader.open_entry({earlier_link, ""}));
+  if (earlier.metadata.type != EntryType::kDirectory) co_return false;
+  CO_ASSIGN_OR_RETURN(const Entry root, co_await reader.open_entry({link, ""}));
+  if (earlier.metadata.name != root.metadata.name || earlier.metadata.mode != root.metadata.mode)
+    co_return false;
+  co_return co_await has_same_content(reader, earlier, root, parity_audit);
+}
+
+// System metadata is not saved, but it changes the time of its directory, and so the link. Returns
+// the link of a listed upload that differs from `source` in nothing else.
+Task<Result<std::optional<Link>>> find_equal_upload(Job& job, const CatalogIndex& index,
+                                                    const SavedSource& source) {
+  if (index.find_link(source.link->to_text())) co_return std::nullopt;
+  const auto parity_audit = create_parity_audit(job, source.root);
+  for (const wire::CatalogEntry& upload : index.list_uploads()) {
+    if (upload.name() != source.name || upload.size() < source.size ||
+        upload.size() - source.size > kMaxSystemMetadataSize) {
+      continue;
+    }
+    CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
+    // An upload of release 0.1.0 has no parity.
+    if (!link.record.mirror || !index.check_decided(upload.link())) continue;
+    const Result<bool> is_same =
+        co_await is_same_directory(job.get_reader(), link, *source.link, parity_audit.get());
+    if (!is_same && !is_unreadable_entry(is_same.error().code))
+      co_return std::unexpected(is_same.error());
+    if (is_same && *is_same) co_return link;
+  }
+  co_return std::nullopt;
+}
+
+// An ASC MHL history has only one chain file, which grows with each generation.
+Task<Result<bool>> is_longer_chain(ArchiveReader& reader, std::string path, Entry stored,
+                                   Entry added) {
+  if (!mhl::is_chain_path(path) ||
+      std::max(stored.get_totals().size, added.get_totals().size) > kPieceSize)
+    co_return false;
+  CO_ASSIGN_OR_RETURN(const std::string earlier_chain, co_await read_stored_file(reader, stored));
+  CO_ASSIGN_OR_RETURN(const std::string chain, co_await read_stored_file(reader, added));
+  co_return mhl::extends_chain(chain, earlier_chain);
+}
+
+}  // namespace
+
+std::shared_ptr<ParityAudit> create_parity_audit(Job& job, std::filesystem::path source_root) {
+  if (job.get_session().get_team() == nullptr) return nullptr;
+  return std::make_shared<ParityAudit>(job.get_reader(), std::move(source_root));
+}
+
+UploadDestination::UploadDestination(Job& job, Catalog& catalog,
+                                     const std::optional<std::string>& project_path,
+                                     bool renames_upload)
+    : job_(job), catalog_(catalog), renames_upload_(renames_upload) {
+  if (!project_path) return;
+  project_name_ = project_path->substr(0, project_path->find('/'));
+  directory_path_ = project_path->substr(project_name_->size());
+}
+
+UploadDestination UploadDestination::select_update_directory(const std::string& name) const {
+  UploadDestination destination = *this;
+  destination.stored_names_.emplace();
+  if (project_name_) {
+    destination.directory_path_ += "/" + name;
+  } else {
+    destination.project_name_ = name;
+  }
+  return destination;
+}
+
+Task<Result<std::optional<GraftPoint>>> UploadDestination::open_directory() {
+  if (!project_name_) co_return std::nullopt;
+  wire::CatalogEntry project;
+  CO_RETURN_IF_ERROR(co_await catalog_.wait_until_decided(job_, [&]() -> Result<> {
+    ASSIGN_OR_RETURN(project, find_project());
+    return {};
+  }));
+  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
+  if (is_update() && !compared_directory_) compared_directory_ = point.get_stored_directory();
+  co_return point;
+}
+
+Result<wire::CatalogEntry> UploadDestination::find_project() {
+  // A missing record may have a later link of the project, which an addition would fork.
+  RETURN_IF_ERROR(catalog_.check_current());
+  if (project_name_->empty())
+    return make_error(ErrorCode::kInvalidArgument, "--into must start with the name of a project");
+  const CatalogIndex& index = catalog_.get_index();
+  // Once found, the project is followed by its link: its name or its ID may change during the run.
+  const auto link = Link::from_text(*project_name_);
+  if (link && project_link_.empty()) project_link_ = link->to_text();
+  RETURN_IF_ERROR(index.check_decided(project_link_));
+  std::optional<wire::CatalogEntry> project =
+      index.find_continuation(project_link_, project_revision_);
+  if (!project && link)
+    return make_error(ErrorCode::kNotFound, "the link of --into is not in this account's catalog");
+  if (!project) {
+    ASSIGN_OR_RETURN(project, index.find_name(*project_name_));
+  }
+  if (!project && is_partial_match(index, *project_name_)) {
+    return make_error(ErrorCode::kNotFound, "no upload has the name and ID '{}'; see `larkspur ls`",
+                      *project_name_);
+  }
+  if (!project) project.emplace().set_name(*project_name_);
+  project_link_ = project->link();
+  project_revision_ = project->revision();
+  return *project;
+}
+
+Task<Result<>> UploadDestination::check_project() {
+  CO_RETURN_IF_ERROR(co_await open_directory());
+  if (project_name_ && project_link_.empty()) {
+    // The name may be mistyped, or another computer may have renamed the project.
+    job_.log_notice("'{}' is not in the catalog, so it will be a NEW project", *project_name_);
+  }
+  co_return {};
+}
+
+Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) {
+  if (source.replaced_link) return replace_upload(source);
+  return project_name_ ? add_to_project(source) : add_upload(source);
+}
+
+Task<Result<wire::UploadCharge>> UploadDestination::collect_charge(
+    const SavedSource& source) const {
+  return collect_settled_charge(job_, source.log, catalog_.get_index().get_counted_charges());
+}
+
+Amount UploadDestination::add_charge(wire::CatalogEntry& entry,
+                                     const wire::UploadCharge& charge) const {
+  const auto& counted_charges = catalog_.get_index().get_counted_charges();
+  const auto counted = counted_charges.find(charge.token());
+  const Amount amount =
+      Amount{charge.amount()} - (counted == counted_charges.end() ? Amount() : counted->second);
+  if (amount <= Amount()) return {};
+  entry.set_cost(entry.cost() + amount.value);
+  *entry.mutable_charge() = charge;
+  return amount;
+}
+
+std::optional<wire::CatalogEntry> UploadDestination::reconfirm_upload(
+    const wire::CatalogEntry& upload) const {
+  return catalog_.has_unknown_entries() ? std::optional(upload) : std::nullopt;
+}
+
+Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource& source,
+                                                              const wire::UploadCharge& charge) {
+  const std::string link = source.link->to_text();
+  CO_RETURN_IF_ERROR(catalog_.get_index().check_decided(link));
+  std::optional<wire::CatalogEntry> entry = catalog_.get_index().find_link(link);
+  if (!check_not_removed(catalog_.get_index(), {*source.link, ""})) entry.reset();
+  // An unreadable record may have given the upload another name.
+  const bool needs_name =
+      !entry || (renames_upload_ && (entry->name() != source.name ||
+                                     (entry->link() == link && catalog_.has_unknown_entries())));
+  // Such a record may also have forgotten the upload, or removed a part of it.
+  if (!needs_name && catalog_.may_be_overridden(link)) CO_RETURN_IF_ERROR(catalog_.check_current());
+  if (!needs_name && entry->link() != link) co_return reconfirm_upload(*entry);
+  if (!entry || entry->link() != link) {
+    entry.emplace().set_link(link);
+    entry->set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
+    entry->set_size(source.size);
+    entry->set_chunk_count(source.chunk_count);
+  }
+  if (needs_name) entry->set_name(source.name);
+  // Two homes that save one source at the same time may both count a chunk that one has paid for.
+  const int64_t max_cost = std::max({source.total_price.value, entry->cost(), charge.amount()});
+  if (add_charge(*entry, charge) == Amount() && !needs_name) co_return reconfirm_upload(*entry);
+  entry->set_cost(std::min(entry->cost(), max_cost));
+  co_return entry;
+}
+
+Task<Result<LinkPath>> UploadDestination::add_upload(const SavedSource& source) {
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  CO_ASSIGN_OR_RETURN(const auto equal_link,
+                      co_await find_equal_upload(job_, catalog_.get_index(), source));
+  if (equal_link) {
+    const auto add_cost = [&](wire::CatalogEntry& entry) -> Result<> {
+      add_charge(entry, charge);
+      return {};
+    };
+    if (catalog_.may_be_overridden(equal_link->to_text()))
+      CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
+    if (charge.amount() > 0 || catalog_.has_unknown_entries())
+      CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, equal_link->to_text(), add_cost));
+    co_return LinkPath{*equal_link, ""};
+  }
+  CO_RETURN_IF_ERROR(
+      co_await catalog_.apply_change(job_, [&] { return compute_upload_entry(source, charge); }));
+  co_return LinkPath{*source.link, ""};
+}
+
+Task<Result<LinkPath>> UploadDestination::replace_upload(const SavedSource& source) {
+  const std::string old_link = source.replaced_link->to_text();
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  const auto replace_link = [&](wire::CatalogEntry& entry) -> Result<> {
+    if (entry.link() != old_link) {
+      return make_error(ErrorCode::kBusy, "another command has just given '{}' a new link",
+                        entry.name());
+    }
+    add_charge(entry, charge);
+    // A repeated `put` of the same files has the same new link, and a link has only one entry.
+    if (const auto other = catalog_.get_index().find_link(source.link->to_text());
+        other && other->link() != old_link) {
+      if (other->name() != entry.name() || other->link() != source.link->to_text()) return {};
+      entry.set_cost(entry.cost() + other->cost());
+    }
+    entry.set_replaced_link(old_link);
+    entry.set_link(source.link->to_text());
+    // `source` does not count the chunks of the files that already had parity.
+    entry.set_chunk_count(std::max(entry.chunk_count(), source.chunk_count));
+    return {};
+  };
+  CO_RETURN_IF_ERROR(co_await catalog_.modify_upload(job_, old_link, replace_link));
+  co_return LinkPath{*source.link, ""};
+}
+
+Task<Result<>> UploadDestination::check_omitted_files(const GraftPoint& point,
+                                                      const SavedSource& source) {
+  if (!source.is_partial) co_return {};
+  const std::optional<Entry>& directory = point.get_stored_directory();
+  if (directory && compared_directory_) {
+    CO_ASSIGN_OR_RETURN(
+        const bool has_all_files,
+        co_await is_directory_extension(job_.get_reader(), *compared_directory_, *directory));
+    if (has_all_files) co_return {};
+  }
+  co_return make_error(
+      ErrorCode::kBusy,
+      "another command has just removed, moved or replaced files of '{}'; the same command resumes",
+      source.name);
+}
+
+Task<Result<LinkPath>> UploadDestination::write_addition(const GraftPoint& point,
+                                                         const SavedSource& source,
+                                                         const Entry& root, uint64_t& added_size) {
+  if (source.is_verified)
+    co_return co_await point.label_entry(source.context, root, *source.is_verified);
+  if (!is_update()) co_return co_await point.add_entry(source.context, root);
+  CO_RETURN_IF_ERROR(co_await check_omitted_files(point, source));
+  CO_ASSIGN_OR_RETURN(
+      const auto merge,
+      co_await point.merge_entries(
+          source.context, root,
+          {*stored_names_, std::bind_front(is_longer_chain, std::ref(job_.get_reader())),
+           rejected_files_}));
+  added_size = merge.added_size;
+  co_return merge.location;
+}
+
+Task<Catalog::Change> UploadDestination::compute_project_entry(const SavedSource& source,
+                                                               const Entry& root,
+                                                               LinkPath& location) {
+  CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
+  if (source.is_verified == false &&
+      catalog_.get_index().was_safe_to_erase(source.copy_location.link.to_text(),
+                                             source.copy_location.path)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "another command has verified it meanwhile");
+  }
+  CO_ASSIGN_OR_RETURN(GraftPoint point, co_await open_project(job_, project, directory_path_));
+  point.set_parity_audit(parity_audit_);
+  uint64_t added_size = source.size;
+  const auto write_project = [&] { return write_addition(point, source, root, added_size); };
+  CO_ASSIGN_OR_RETURN(location, co_await write_project());
+  // A link has only one entry, so it must not be that of another project with the same cards. The
+  // chunks of such a link are already paid.
+  for (int64_t offset = 0;; ++offset) {
+    const auto other = catalog_.get_index().find_link(location.link.to_text());
+    if (!other || other->link() == project.link()) break;
+    point.set_root_time({other->unix_time_s() + offset});
+    CO_ASSIGN_OR_RETURN(location, co_await write_project());
+  }
+  CO_ASSIGN_OR_RETURN(const wire::UploadCharge charge, co_await collect_charge(source));
+  const Amount paid_amount = add_charge(project, charge);
+  if (location.link.to_text() == project.link()) {
+    co_return paid_amount == Amount() ? reconfirm_upload(project) : project;
+  }
+  project.set_replaced_link(project.link());
+  project.set_link(location.link.to_text());
+  project.set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
+  project.set_size(project.size() + added_size);
+  project.set_chunk_count(project.chunk_count() + source.chunk_count);
+  clear_outdated_verdict(project, location.path);
+  co_return project;
+}
+
+Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& source) {
+  Entry root{.metadata = {.type = EntryType::kDirectory}};
+  if (source.link) {
+    CO_ASSIGN_OR_RETURN(root, co_await job_.get_reader().open_entry({*source.link, ""}));
+  }
+  root.metadata.name = source.name;
+  parity_audit_ = create_parity_audit(job_, source.root);
+  if (parity_audit_ && !is_update() && catalog_.check_current()) {
+    // The audit may read the whole source, so it precedes the lease. The commit reuses its results.
+    CO_ASSIGN_OR_RETURN(std::optional<GraftPoint> point, co_await open_directory());
+    point->set_parity_audit(parity_audit_);
+    CO_RETURN_IF_ERROR(co_await point->find_copy(root));
+  }
+  LinkPath location;
+  const auto compute_entry = [&] { return compute_project_entry(source, root, location); };
+  Result<> result = co_await catalog_.apply_paid_change(job_, compute_entry);
+  // A restore of the ledger during the upload shows only now.
+  if (!result && !catalog_.check_current()) {
+    CO_RETURN_IF_ERROR(co_await catalog_.wait_until_current(job_));
+    result = co_await catalog_.apply_paid_change(job_, compute_entry);
+  }
+  CO_RETURN_IF_ERROR(result);
+  project_link_ = location.link.to_text();
+  project_revision_ =
+      catalog_.get_index().find_entry(project_link_).value_or(wire::CatalogEntry()).revision();
+  co_return location;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,1 @@
+larkspur_add_module(block_transfer PUBLIC larkspur_rpc)

@@ -1,0 +1,4 @@
+larkspur_add_module(ledger_app
+  PUBLIC larkspur_cli larkspur_rpc
+  PRIVATE larkspur_accounting larkspur_bank_import larkspur_ledger larkspur_transport)
+larkspur_add_program(larkspur-ledger ledger_app)

@@ -1,0 +1,400 @@
+#include "ledger/log/election.hpp"
+
+#include "common/core/async.hpp"
+#include "ledger/log/quorum.hpp"
+
+namespace larkspur::ledger_log {
+namespace {
+
+// Invitations wait for the first search, when the seeds may not exist yet.
+constexpr Duration kFirstSeedTimeout = 3s;
+
+Tally count_votes(const ReplicaSet& members, const std::vector<Vote>& votes) {
+  Tally tally(members.size());
+  for (const Vote& vote : votes) {
+    if (has_replica(members, vote.replica.key)) tally.add_member(vote.state);
+  }
+  return tally;
+}
+
+// A quorum of empty replicas is not, since they may have been replaced and then erased.
+bool is_conclusive(const ReplicaSet& members, const std::vector<Vote>& votes) {
+  const Tally tally = count_votes(members, votes);
+  return tally.is_quorum() && tally.excludes_commit();
+}
+
+size_t count_members(const ReplicaSet& members, const std::vector<Vote>& votes) {
+  return std::ranges::count_if(
+      votes, [&](const Vote& vote) { return has_replica(members, vote.replica.key); });
+}
+
+void insert_replica(ReplicaSet& replicas, const Replica& replica) {
+  if (!has_replica(replicas, replica.key)) replicas.push_back(replica);
+}
+
+ReplicaSet merge_sets(ReplicaSet first, const ReplicaSet& second) {
+  for (const Replica& replica : second) insert_replica(first, replica);
+  return first;
+}
+
+ReplicaSet list_voters(const std::vector<Vote>& votes) {
+  ReplicaSet voters;
+  for (const Vote& vote : votes) voters.push_back(vote.replica);
+  return voters;
+}
+
+Voters list_incarnations(const std::vector<Vote>& votes) {
+  Voters voters;
+  for (const Vote& vote : votes) voters[vote.replica.key] = vote.state.incarnation();
+  return voters;
+}
+
+Control make_control(const Control& previous, ReplicaSet replicas, const std::vector<Vote>& votes) {
+  return {.replicas = std::move(replicas),
+          .voters = list_incarnations(votes),
+          .dropped = previous.dropped,
+          .drop_term = previous.drop_term,
+          .log_id = previous.log_id};
+}
+
+Term get_max_term(Term term, const std::vector<Vote>& votes) {
+  for (const Vote& vote : votes) term = std::max(term, vote.log.term);
+  return term;
+}
+
+// Keeps fenced processes from taking over during a long recovery.
+Task<> send_heartbeats(WriterContext& context, Replica replica, Term term) {
+  wire::PromiseLogTermRequest request;
+  request.set_term(term);
+  while (true) {
+    co_await sleep_for(context.loop, kHeartbeatInterval);
+    std::ignore = co_await context.client.call(replica, request);
+  }
+}
+
+std::vector<HostPort> list_all_hosts(const WriterOptions& options) {
+  std::vector<HostPort> hosts = options.list_seed_hosts();
+  std::ranges::copy(options.list_fallback_hosts(), std::back_inserter(hosts));
+  return hosts;
+}
+
+std::unexpected<Error> make_quorum_error() {
+  return make_error(ErrorCode::kUnavailable, "too few log replicas answer");
+}
+
+std::unexpected<Error> make_undecided_error() {
+  return make_error(ErrorCode::kUnavailable,
+                    "the replicas have two histories of one term, and those that answer cannot "
+                    "tell which is committed");
+}
+
+}  // namespace
+
+Task<Result<LogSummary>> Elector::win_term() {
+  CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas({}));
+  if (context_.is_superseded(poll.newest.log.control)) {
+    set_state(WriterState::kNoQuorum);
+    co_return make_error(ErrorCode::kUnavailable,
+                         "`replica force` has replaced this database's replicas in term {}, and "
+                         "none of ledger.forced_log in network.json answers with that log",
+                         context_.options.get_forced_term());
+  }
+  const ReplicaSet members = replicas_;
+  const Tally tally = count_votes(members, poll.votes);
+  if (members.empty() || (tally.is_quorum() && !tally.excludes_commit()))
+    CO_RETURN_IF_ERROR(co_await confirm_hosts(poll));
+  if (members.empty()) co_return co_await create_first_set(std::move(poll));
+  const auto has_other_writer = [this](const Vote& vote) {
+    return vote.log.term > own_term_ &&
+           std::cmp_less(vote.state.writer_idle_ms(), kTakeoverTimeout / 1ms);
+  };
+  if (has_had_term_ && std::ranges::any_of(poll.votes, has_other_writer)) {
+    set_state(WriterState::kFenced);
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a ledger process on another copy of the database has started later and "
+                         "is running; stop one of the two");
+  }
+  const Goal is_quorum = [&](const Votes& votes) {
+    return count_votes(members, votes).is_quorum();
+  };
+  if (!tally.is_quorum()) {
+    set_state(WriterState::kNoQuorum);
+    co_return make_quorum_error();
+  }
+  set_state(WriterState::kRecovering);
+  // A process that cannot commit to its database must not fence one that can.
+  CO_RETURN_IF_ERROR(co_await context_.outbox.run_transaction(
+      LogAccess::kWrite, [](LogTable&) { return Result<>(); }));
+
+  ReplicaSet targets = members;
+  if (poll.newest.holder) insert_replica(targets, *poll.newest.holder);
+  // A slow member with a higher promise would end each term that the others grant.
+  for (const Replica& member : members) {
+    const Term promised_term = context_.client.get_promised_term(member);
+    if (is_plausible_term(promised_term, poll.max_term))
+      poll.max_term = std::max(poll.max_term, promised_term);
+  }
+  // The replicas may have forgotten terms, in which another copy of the database has written.
+  const Term restore_term = poll.newest.log.last.term + kForcedTermStep + restore_term_offset_;
+  const Term term =
+      std::max(get_max_term(poll.max_term, poll.votes) + 1,
+               may_have_lost_commit(poll.newest.log.control, poll.votes) ? restore_term : 0);
+  CO_ASSIGN_OR_RETURN(Votes votes,
+                      co_await collect_promises(targets, term, is_quorum, needs_all_votes_));
+  TaskScope heartbeats(context_.loop);
+  for (const Vote& vote : votes) heartbeats.spawn(send_heartbeats(context_, vote.replica, term));
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  needs_all_votes_ = true;
+  CO_ASSIGN_OR_RETURN(const ChosenCopy choice, co_await choose_copy(context_, outbox, votes));
+  // Once all members have voted, waiting can add nothing.
+  if (!choice.is_decided && count_members(members, votes) < members.size())
+    co_return make_undecided_error();
+  const Control& previous = choice.copy.log.control;
+  if (previous.replicas != members)
+    co_return make_error(ErrorCode::kUnavailable, "the replica set has changed in the election");
+
+  Control control = make_control(previous, members, votes);
+  const bool may_have_lost = may_have_lost_commit(previous, votes);
+  if (may_have_lost && term < restore_term)
+    co_return make_error(ErrorCode::kUnavailable, "a replica has restarted in the election");
+  control.is_forced = !choice.is_decided || may_have_lost;
+  control.has_surviving_majority =
+      may_have_lost && choice.is_decided && !count_votes(members, votes).has_empty_majority();
+  auto summary = co_await start_term(context_, choice.copy, votes, term, control);
+  // Another replica may have the entry that is damaged.
+  needs_all_votes_ = !summary && summary.error().code == ErrorCode::kCorruptData;
+  co_return summary;
+}
+
+Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, ReplicaSet replicas) {
+  const Goal goal = [&](const Votes& votes) {
+    return count_votes(current, votes).is_quorum() &&
+           count_members(replicas, votes) >= get_majority(replicas.size());
+  };
+  const ReplicaSet targets = merge_sets(current, replicas);
+  const Filter can_promise = [term](const Vote& vote, bool) { return vote.log.term <= term; };
+  if (!goal(co_await run_round(targets, 0, can_promise, goal))) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "a majority of both the current and the new replica set must answer");
+  }
+  // With no term between the two, no other change of the set can be in progress.
+  CO_ASSIGN_OR_RETURN(Votes votes, co_await collect_promises(targets, term + 1, goal, false));
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  CO_ASSIGN_OR_RETURN(const ChosenCopy choice, co_await choose_copy(context_, outbox, votes));
+  if (!choice.is_decided) co_return make_undecided_error();
+  if (may_have_lost_commit(choice.copy.log.control, votes)) co_return make_quorum_error();
+  const Control control = make_control(choice.copy.log.control, replicas, votes);
+  co_return co_await start_term(context_, choice.copy, votes, term + 1, control);
+}
+
+Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
+  CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas(replicas));
+  co_return co_await install_set(std::move(poll), kForcedTermStep,
+                                 {.replicas = std::move(replicas), .is_forced = true});
+}
+
+Task<> Elector::repair_control_entry() {
+  for (const Result<Replica>& host : co_await identify_hosts(list_all_hosts(context_.options))) {
+    if (!host) continue;
+    const auto response = co_await context_.client.call(*host, wire::PromiseLogTermRequest());
+    if (!response) continue;
+    const auto entry = LogEntry::from_bytes(response->last_control_entry());
+    if (!entry || !context_.codec.open_control(*entry)) continue;
+    const auto repair = [entry = *entry](LogTable& table) { return table.repair_entry(entry); };
+    if (co_await query_store(context_.outbox, LogAccess::kWrite, repair) == true) co_return;
+  }
+}
+
+void Elector::record_term(const LogSummary& outbox) {
+  own_term_ = std::max(own_term_, outbox.term);
+  replicas_ = outbox.control.replicas;
+  log_id_ = outbox.control.log_id;
+  has_had_term_ = true;
+  set_state(WriterState::kRecovering);
+}
+
+Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  Poll poll{{outbox, std::nullopt},
+            {},
+            std::max({outbox.term, own_term_, context_.options.get_forced_term()}),
+            {},
+            list_all_hosts(context_.options)};
+  const Filter is_plausible = [&](const Vote& vote, bool) {
+    return is_plausible_term(vote.log.term, std::max(poll.max_term, vote.log.last.term));
+  };
+  const Goal is_final = [&](const Votes& votes) {
+    return is_conclusive(replicas_, votes) && !context_.is_superseded(poll.newest.log.control);
+  };
+  const Goal is_decided = [&, waits_for_all = !additional.empty() || needs_all_votes_](
+                              const Votes& votes) { return !waits_for_all && is_final(votes); };
+  // Each further iteration has found a newer log, or adds the seed hosts or the other hosts.
+  while (true) {
+    replicas_ = poll.newest.log.control.replicas;
+    log_id_ = poll.newest.log.control.log_id;
+    if (!replicas_.empty() && state_ == WriterState::kNoReplicaSet)
+      set_state(WriterState::kRecovering);
+    poll.votes = co_await run_round(merge_sets(replicas_, additional), 0, is_plausible, is_decided);
+    LogCopy newest = list_newest_copies(context_, outbox, poll.votes).front();
+    if (context_.get_rank(newest.log) > context_.get_rank(poll.newest.log)) {
+      poll.newest = std::move(newest);
+      poll.max_term = std::max(poll.max_term, poll.newest.log.term);
+      if (poll.newest.log.control.replicas != replicas_) continue;
+    }
+    if (is_final(poll.votes) || !co_await add_further_hosts(poll, additional)) co_return poll;
+  }
+}
+
+Task<bool> Elector::add_further_hosts(Poll& poll, ReplicaSet& additional) {
+  const size_t target_count = merge_sets(replicas_, additional).size();
+  while (poll.host_list_count < 2) {
+    const bool is_seed_list = poll.host_list_count++ == 0;
+    const auto identified = co_await identify_hosts(
+        is_seed_list ? context_.options.list_seed_hosts() : list_remaining_hosts(poll));
+    if (is_seed_list) poll.seeds = identified;
+    for (const Result<Replica>& host : identified) {
+      if (host) insert_replica(additional, *host);
+    }
+    if (merge_sets(replicas_, additional).size() > target_count) co_return true;
+  }
+  co_return false;
+}
+
+Task<std::vector<Result<Replica>>> Elector::identify_hosts(std::vector<HostPort> hosts) {
+  const Duration timeout =
+      state_ == WriterState::kRecovering ? kFirstSeedTimeout : CallOptions().timeout;
+  std::vector<Task<Result<Replica>>> calls;
+  calls.reserve(hosts.size());
+  for (HostPort& host : hosts)
+    calls.push_back(context_.client.identify_replica(std::move(host), timeout));
+  return gather(context_.loop, std::move(calls));
+}
+
+std::vector<HostPort> Elector::list_remaining_hosts(const Poll& poll) const {
+  // Without a log id, the log of an abandoned upgrade could replace that of a silent seed.
+  if (log_id_ == 0 && !std::ranges::all_of(poll.seeds, &Result<Replica>::has_value)) return {};
+  const std::vector<HostPort> seed_hosts = context_.options.list_seed_hosts();
+  std::vector<HostPort> hosts = context_.options.list_fallback_hosts();
+  std::erase_if(hosts,
+                [&](const HostPort& host) { return std::ranges::count(seed_hosts, host) > 0; });
+  return hosts;
+}
+
+Task<Result<>> Elector::confirm_hosts(const Poll& poll) {
+  const WriterOptions& options = context_.options;
+  if (!options.update_hosts) co_return {};
+  std::vector<HostPort> addresses;
+  for (const Vote& vote : poll.votes) addresses.push_back(vote.replica.address);
+  co_await options.update_hosts(std::move(addresses));
+  if (list_all_hosts(options) == poll.hosts) co_return {};
+  co_return make_error(ErrorCode::kUnavailable, "a newer network file names other bootstrap nodes");
+}
+
+bool Elector::may_have_lost_commit(const Control& control, Votes votes) const {
+  // A voter that has run since the election of `control` has lost nothing, even if it is empty.
+  for (Vote& vote : votes) {
+    const auto voter = control.voters.find(vote.replica.key);
+    if (voter != control.voters.end() && voter->second == vote.state.incarnation())
+      vote.state.set_is_admitted(true);
+  }
+  const Tally tally = count_votes(control.replicas, votes);
+  if (control.replicas.size() == 1 && context_.options.trusts_single_replica)
+    return tally.has_empty_majority();
+  if (!tally.excludes_commit()) return true;
+  // Half of an even set excludes no commit of the set before it, unless a majority knows the
+  // change.
+  const size_t informed_count = std::ranges::count_if(votes, [&](const Vote& vote) {
+    return has_replica(control.replicas, vote.replica.key) &&
+           vote.log.control.replicas == control.replicas;
+  });
+  return !tally.has_intact_majority() && informed_count < get_majority(control.replicas.size());
+}
+
+Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
+  set_state(WriterState::kNoReplicaSet);
+  if (poll.seeds.empty()) co_return make_error(ErrorCode::kUnavailable, "no log replica is named");
+  poll.seeds.resize(get_first_set_size(poll.seeds.size()));
+  ReplicaSet replicas;
+  for (const Result<Replica>& seed : poll.seeds) {
+    if (!seed) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the first {} log replicas must all run, but {}; to use others, run "
+                           "`larkspur-ledger publish --bootstrap` or `serve --replica`",
+                           poll.seeds.size(), seed.error().message);
+    }
+    insert_replica(replicas, *seed);
+  }
+  replicas.resize(get_first_set_size(replicas.size()));
+  co_return co_await install_set(std::move(poll), 1, {.replicas = std::move(replicas)});
+}
+
+Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control control) {
+  const Goal has_all = [&](const Votes& votes) {
+    return count_members(control.replicas, votes) == control.replicas.size();
+  };
+  if (!has_all(poll.votes))
+    co_return make_error(ErrorCode::kUnavailable, "all replicas of a new set must answer");
+  const Term term = get_max_term(poll.max_term, poll.votes) + term_step;
+  CO_ASSIGN_OR_RETURN(Votes votes,
+                      co_await collect_promises(list_voters(poll.votes), term, has_all, true));
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
+  LogCopy source = list_newest_copies(context_, outbox, votes).front();
+  if (!control.is_forced && source.log.last.term > 0)
+    co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
+  if (const auto choice = co_await choose_copy(context_, outbox, votes)) source = choice->copy;
+  control.voters = list_incarnations(votes);
+  control.dropped = merge_sets(source.log.control.replicas, source.log.control.dropped);
+  if (control.is_forced) control.drop_term = term;
+  control.log_id = source.log.last.term > 0 ? source.log.control.log_id : context_.random() | 1;
+  co_return co_await start_term(context_, std::move(source), votes, term, control);
+}
+
+// A replica can promise, restart with an old disk, and be admitted in an earlier term before the
+// others have promised. The second round excludes that.
+Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term term, Goal goal,
+                                                       bool waits_for_all) {
+  own_term_ = std::max(own_term_, term);
+  const Goal is_decided = [&](const Votes& votes) { return !waits_for_all && goal(votes); };
+  const Votes promises = co_await run_round(
+      std::move(targets), term, [](const Vote&, bool is_granted) { return is_granted; },
+      is_decided);
+  if (!goal(promises))
+    co_return make_error(ErrorCode::kUnavailable, "too few replicas have promised term {}", term);
+  has_had_term_ = true;
+  const Voters incarnations = list_incarnations(promises);
+  const Filter has_kept_promise = [&](const Vote& vote, bool) {
+    return vote.log.term == term && vote.state.incarnation() == incarnations.at(vote.replica.key);
+  };
+  Votes votes = co_await run_round(list_voters(promises), term, has_kept_promise, is_decided);
+  if (!goal(votes)) co_return make_quorum_error();
+  co_return votes;
+}
+
+Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter filter, Goal goal) {
+  Round round{term, std::move(filter), targets.size(), Condition(context_.loop)};
+  TaskScope calls(context_.loop);
+  for (const Replica& replica : targets) calls.spawn(request_vote(replica, round));
+  while (round.pending_count > 0 && !goal(round.votes)) co_await round.answered.wait();
+  calls.cancel_all();
+  co_return std::move(round.votes);
+}
+
+Task<> Elector::request_vote(Replica replica, Round& round) {
+  wire::PromiseLogTermRequest request;
+  request.set_term(round.term);
+  if (const auto response = co_await context_.client.call(replica, request)) {
+    auto vote = Vote::from_response(context_.codec, std::move(replica), *response);
+    const uint64_t log_id = vote ? vote->log.control.log_id : 0;
+    const bool is_other_log = log_id != 0 && log_id_ != 0 && log_id != log_id_;
+    if (vote && !is_other_log && round.filter(*vote, response->is_granted()))
+      round.votes.push_back(*std::move(vote));
+  }
+  --round.pending_count;
+  round.answered.notify_all();
+}
+
+void Elector::set_state(WriterState state) {
+  if (std::exchange(state_, state) != state) context_.progress.notify_all();
+}
+
+}  // namespace larkspur::ledger_log

@@ -1,1 +1,0 @@
-larkspur_add_module(queue PUBLIC larkspur_sdk TEST larkspur_cluster)

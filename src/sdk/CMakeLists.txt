@@ -1,1 +1,0 @@
-larkspur_add_module(sdk PUBLIC larkspur_upload larkspur_verify TEST larkspur_accounting larkspur_cluster)

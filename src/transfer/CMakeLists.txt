@@ -1,1 +1,0 @@
-larkspur_add_module(transfer PUBLIC larkspur_rpc)

@@ -1,1 +1,0 @@
-larkspur_add_module(upload PUBLIC larkspur_verify)
