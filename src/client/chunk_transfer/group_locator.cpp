@@ -1,16 +1,13 @@
 #include "client/chunk_transfer/group_locator.hpp"
 
 #include <algorithm>
+#include <ranges>
 
-#include "client/chunk_transfer/read_timers.hpp"
-#include "common/dht/lookup_state.hpp"
 #include "common/rpc/error_class.hpp"
 
 namespace larkspur::chunk_transfer {
 namespace {
 
-constexpr double kMinPredictionRate = 0.6;
-constexpr double kSampleWeight = 0.1;
 constexpr int kMaxPrefetchDepth = 2;
 constexpr size_t kMinWarmRecordCount = 64;
 
@@ -18,48 +15,36 @@ constexpr size_t kMinWarmRecordCount = 64;
 
 Task<Result<std::vector<RecordPtr>>> GroupLocator::find_holders(ChunkAddress address,
                                                                 RankingObserver on_listing) {
-  const std::vector<RecordPtr> guess = finder_.rank_cached(address.get_prefix(), copy_count_);
   CO_ASSIGN_OR_RETURN(auto holders,
                       co_await finder_.find_nearest(address.get_prefix(), copy_count_,
                                                     PositionSet::kActive, std::move(on_listing)));
-  record_prediction(std::ranges::equal(guess, holders, {}, &NodeRecord::id, &NodeRecord::id));
+  lists_.apply_lookup(address.get_prefix(), holders);
   // The finder forgets a node that has timed out, but a guess needs it while its neighbors list it.
   for (const RecordPtr& holder : holders) add_record(holder);
   co_return holders;
 }
 
-void GroupLocator::record_prediction(bool is_correct) {
-  prediction_rate_ += kSampleWeight * ((is_correct ? 1 : 0) - prediction_rate_);
+std::vector<RecordPtr> GroupLocator::rank_listed_holders(const ChunkAddress& address) {
+  return find_cached_records(lists_.rank_holders(address.get_prefix()));
 }
-
-bool GroupLocator::is_cache_reliable() const { return prediction_rate_ >= kMinPredictionRate; }
 
 std::vector<RecordPtr> GroupLocator::guess_holders(const ChunkAddress& address) {
-  if (!is_cache_reliable()) return {};
-  const NetworkParameters& parameters = context_.get_parameters();
-  const Position target = address.get_prefix();
-  const TimePoint now = context_.loop.get_time();
-  Listing& listing =
-      listings_by_section_[AddressRange::from_prefix(target, parameters.section_depth)];
-  if (now >= listing.renewal_time) {
-    listing.renewal_time = now + kSampleLifetime / 2;
-    lookups_.spawn(renew_listing(target, listing));
-  }
-  if (now >= listing.expiry_time) return {};
-  std::vector<RecordPtr> guess = rank_cached_holders(address);
+  const std::vector<RecordPtr> listed = lists_.rank_holders(address.get_prefix());
+  std::vector<RecordPtr> holders = find_cached_records(listed);
   // The cache forgets a node whose call has failed, which must not let a farther one take its rank.
-  for (const RecordPtr& member :
-       rank_nodes(listing.records, target, parameters.group_size, parameters.failure_domain)) {
-    if (std::ranges::count(guess, member->id, &NodeRecord::id) == 0) return {};
+  for (const RecordPtr& member : listed | std::views::take(context_.get_parameters().group_size)) {
+    if (std::ranges::count(holders, member->id, &NodeRecord::id) == 0) return {};
   }
-  return guess;
+  return holders;
 }
 
-Task<> GroupLocator::renew_listing(Position target, Listing& listing) {
-  auto records = co_await finder_.find_section(target, nullptr, dht::kResponderCount);
-  if (!records) co_return;
-  listing.records = *std::move(records);
-  listing.expiry_time = context_.loop.get_time() + kSampleLifetime;
+std::vector<RecordPtr> GroupLocator::find_cached_records(const std::vector<RecordPtr>& nodes) {
+  std::vector<RecordPtr> records;
+  for (const RecordPtr& node : nodes) {
+    if (RecordPtr record = finder_.find_cached(node->id)) records.push_back(std::move(record));
+  }
+  if (!records.empty()) queue_probe_.offer_node(records.front());
+  return records;
 }
 
 void GroupLocator::prefetch_routes(const ChunkAddress& address) {

@@ -5,12 +5,13 @@
 #include "client/chunk_transfer/cached_result.hpp"
 #include "client/chunk_transfer/client_context.hpp"
 #include "client/chunk_transfer/queue_probe.hpp"
+#include "client/chunk_transfer/section_lists.hpp"
 #include "common/core/task_scope.hpp"
 #include "common/dht/group_finder.hpp"
 
 namespace larkspur::chunk_transfer {
 
-// Finds the members and standbys of an address, and learns when the cache alone is good enough.
+// Finds the members and standbys of an address, by a lookup or by the list of its section.
 class GroupLocator {
  public:
   GroupLocator(const ClientContext& context, GroupFinder& finder, QueueProbe& queue_probe)
@@ -19,6 +20,7 @@ class GroupLocator {
         finder_(finder),
         queue_probe_(queue_probe),
         copy_count_(context.get_parameters().get_copy_count()),
+        lists_(context, finder),
         lookups_(context.loop) {}
 
   Task<Result<std::vector<RecordPtr>>> find_holders(ChunkAddress address,
@@ -27,12 +29,11 @@ class GroupLocator {
   std::vector<RecordPtr> rank_cached_holders(const ChunkAddress& address) const {
     return finder_.rank_cached(address.get_prefix(), copy_count_);
   }
-  // Returns whether the cache has predicted most recent lookups.
-  bool is_cache_reliable() const;
-  // Returns the cached ranking if it is reliable, and has the group that results from two
-  // independent members' recent lists of the section. Otherwise it returns nothing. It renews those
-  // lists in the background, and the members' signed views must confirm that they are still
-  // current.
+  // Ranks the section's list, or returns nothing without one. It omits the nodes whose calls have
+  // failed.
+  std::vector<RecordPtr> rank_listed_holders(const ChunkAddress& address);
+  // The same for an upload, but it returns nothing if a member's call has failed. The members'
+  // signed views must confirm the result.
   std::vector<RecordPtr> guess_holders(const ChunkAddress& address);
   // Starts to connect to the subtrees other than that of `address`, for the lookups that follow.
   void prefetch_routes(const ChunkAddress& address);
@@ -41,8 +42,6 @@ class GroupLocator {
   Task<bool> check_omissions(ChunkAddress address);
   // The same in the background, for a caller that retries, and must not wait for the ledger.
   void start_omission_check(const ChunkAddress& address);
-  // Counts a guess that was judged without a lookup.
-  void record_prediction(bool is_correct);
   // Together they return every node that may have a copy: the address's whole section, nearest
   // first, and the sources outside its tables.
   Task<Result<std::vector<RecordPtr>>> find_neighborhood(ChunkAddress address);
@@ -57,12 +56,6 @@ class GroupLocator {
   void report_call_error(const NodeId& id, const Error& error);
 
  private:
-  struct Listing {
-    std::vector<RecordPtr> records;
-    TimePoint expiry_time;
-    TimePoint renewal_time;
-  };
-
   struct Omissions {
     explicit Omissions(EventLoop& loop) : check(loop, 20s) {}
 
@@ -74,7 +67,8 @@ class GroupLocator {
   Omissions& get_omissions(const ChunkAddress& address);
   Task<Result<bool>> load_omissions(ChunkAddress address);
   Task<> run_omission_check(ChunkAddress address, Omissions& omissions);
-  Task<> renew_listing(Position target, Listing& listing);
+  // Returns the cache's records, which may be newer, of those `nodes` that it has.
+  std::vector<RecordPtr> find_cached_records(const std::vector<RecordPtr>& nodes);
   Task<> prefetch_route(Position target);
 
   NetworkContext context_;
@@ -82,8 +76,7 @@ class GroupLocator {
   GroupFinder& finder_;
   QueueProbe& queue_probe_;
   size_t copy_count_;
-  double prediction_rate_ = 0;
-  std::map<AddressRange, Listing> listings_by_section_;
+  SectionLists lists_;
   std::map<AddressRange, Omissions> omissions_by_section_;
   TaskScope lookups_;
 };

@@ -17,8 +17,10 @@ HolderSearch::HolderSearch(const ClientContext& context, GroupLocator& locator,
       address_(address),
       changed_(changed),
       lookups_(context.loop) {
-  if (is_urgent || locator.is_cache_reliable()) nodes_ = locator.rank_cached_holders(address);
-  if (!locator.is_cache_reliable()) start_holder_lookup();
+  nodes_ = locator.rank_listed_holders(address);
+  if (!nodes_.empty()) return;
+  if (is_urgent) nodes_ = locator.rank_cached_holders(address);
+  start_holder_lookup();
 }
 
 std::vector<RecordPtr> HolderSearch::list_candidates(bool accepts_unconfirmed) const {

@@ -7,13 +7,13 @@
 
 namespace larkspur::chunk_transfer {
 
-// One pass over the nodes that may have a chunk: the cached holders, those of a lookup, and last
+// One pass over the nodes that may have a chunk: the listed holders, those of a lookup, and last
 // every node and every source of the section, because a signer of a receipt can have any rank by
 // now, or none.
 class HolderSearch {
  public:
   // Notifies `changed` when it has learned of further nodes. With `is_urgent`, the search
-  // offers even an unreliable cache's holders, and runs the lookup meanwhile.
+  // offers the cache's holders while its lookup runs.
   HolderSearch(const ClientContext& context, GroupLocator& locator, const ChunkAddress& address,
                Condition& changed, bool is_urgent);
 

@@ -31,11 +31,8 @@ Task<Result<Agreement>> Quoter::request_agreement(GroupView& view, const RetryBu
   if (!is_guess) CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
   co_await ask_coordinators(view, retry.scale_timeout(kCoordinatorTimeout));
   // The signed views of a majority say more than the one query of a lookup from the cache would.
-  if (is_guess && view.is_confirmed()) {
-    locator_.record_prediction(true);
-  } else if (is_guess) {
+  if (is_guess && !view.is_confirmed())
     CO_RETURN_IF_ERROR(co_await caller_.look_up_group(view, retry));
-  }
   history_.record_attestations(view);
   if (Result<Agreement> agreement = view.compute_agreement(is_outcome_final(view));
       agreement || view.get_payment() || is_outcome_final(view)) {

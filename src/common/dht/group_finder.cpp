@@ -160,6 +160,12 @@ std::vector<RecordPtr> GroupFinder::rank_cached(Position target, size_t count,
   return state_->rank_cached(state_->make_query(target, count, set));
 }
 
+std::vector<RecordPtr> GroupFinder::rank_index(const dht::RecordIndex& index, Position target,
+                                               size_t count) const {
+  return index.rank_records(state_->make_query(target, count, PositionSet::kActive),
+                            state_->context.get_parameters().section_depth);
+}
+
 std::vector<RecordPtr> GroupFinder::list_cached_section(Position target) const {
   const AddressRange section = state_->get_section(target);
   return dht::copy_records(state_->cache.load_range(section).get_records(section));

@@ -11,6 +11,10 @@
 
 namespace larkspur {
 
+namespace dht {
+class RecordIndex;
+}  // namespace dht
+
 // The largest `count` of a lookup.
 inline constexpr size_t kMaxLookupCount = 32;
 
@@ -57,6 +61,9 @@ class GroupFinder {
   // Ranks the cache without a query. The result is a guess: it can lack nodes and hold dead ones.
   std::vector<RecordPtr> rank_cached(Position target, size_t count,
                                      PositionSet set = PositionSet::kActive) const;
+  // Ranks the active positions of `index` as a lookup would.
+  std::vector<RecordPtr> rank_index(const dht::RecordIndex& index, Position target,
+                                    size_t count) const;
   std::vector<RecordPtr> list_cached_section(Position target) const;
   // Returns null unless the node is cached.
   RecordPtr find_cached(const NodeId& id) const;
