@@ -31,6 +31,7 @@ std::span<const Scenario> list_night_scenarios();
 std::span<const Scenario> list_cpu_scenarios();
 std::span<const Scenario> list_slow_node_scenarios();
 std::span<const Scenario> list_overload_scenarios();
+std::span<const Scenario> list_saturation_scenarios();
 std::span<const Scenario> list_link_scenarios();
 std::span<const Scenario> list_upload_scenarios();
 std::span<const Scenario> list_card_scenarios();

@@ -241,6 +241,8 @@ constexpr auto kScenarios = std::to_array<Scenario>({
      100, use_four_sections},
     {"put-storm", "30 uploads of a minute under BBR, while 7.5% of the nodes stop", run_storm, 200,
      200},
+    {"put-gigabit-150", "3 GB at 1 Gbit/s on 150 nodes", run_one_upload<1000, 2861>, 100, 100,
+     use_four_sections},
     {"put-gigabit", "10 GB at 1 Gbit/s on 3,000 nodes, under Reno", run_one_upload<1000, 9537>,
      2000, 2000},
 });

@@ -21,6 +21,7 @@ LARKSPUR_DEFINE_RPC(ProveChunks, 35);
 LARKSPUR_DEFINE_RPC(ConfirmChunk, 36);
 LARKSPUR_DEFINE_RPC(Echo, 37);
 LARKSPUR_DEFINE_RPC(PullPayload, 32);
+LARKSPUR_DEFINE_RPC(ReserveUplink, 135);
 
 // The requests with a beacon, which a coordinator keeps and forwards. They have under 600 bytes.
 template <typename Request>
