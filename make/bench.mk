@@ -25,6 +25,12 @@ BASELINE_BIN := build/$(BASELINE_COMMIT)/build/release/bin
 bench-links: release packages-test $(BASELINE_BIN)
 	$(PYTHON) tools/compare_builds.py --programs $(BASELINE_BIN) build/release/bin $(BENCH_OPTIONS)
 
+.PHONY: bench-transfers
+
+# Needs root. Example: make bench-transfers SCENARIO=gigabit-300 BENCH_OPTIONS='--reads get'
+bench-transfers: release packages-test
+	$(PYTHON) tools/bench_transfers.py $(SCENARIO) $(BENCH_OPTIONS)
+
 .PHONY: bench-s3
 bench-s3: programs packages-test build/s3-clients/bin/aws
 	$(PYTHON) tools/bench_s3.py

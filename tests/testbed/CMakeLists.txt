@@ -29,4 +29,14 @@ foreach(name pread preadv pwrite pwritev ftruncate fallocate posix_fallocate sta
     LINKER:--defsym=${name}=hook_${name} LINKER:--defsym=${name}64=hook_${name})
 endforeach()
 
-add_custom_target(testbed-tools DEPENDS testbed-shaper testbed-power-loss testbed-disk-faults)
+add_library(testbed-dilation MODULE dilation_hooks/hooks.cpp)
+target_link_libraries(testbed-dilation PRIVATE ${CMAKE_DL_LIBS})
+set_target_properties(testbed-dilation PROPERTIES CXX_VISIBILITY_PRESET default)
+foreach(name clock_gettime gettimeofday time clock_nanosleep nanosleep sem_clockwait
+             pthread_cond_clockwait pthread_cond_timedwait poll epoll_wait timerfd_settime
+             setsockopt getsockopt)
+  target_link_options(testbed-dilation PRIVATE LINKER:--defsym=${name}=hook_${name})
+endforeach()
+
+add_custom_target(testbed-tools
+  DEPENDS testbed-shaper testbed-power-loss testbed-disk-faults testbed-dilation)

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 
 from testbed.context import Paths
+from testbed.dilation import create_environment
 from testbed.errors import RunError, ScenarioError
 from testbed.host import HostOptions, initialize_ledger, run_host
 from testbed.merge import merge_outputs
@@ -30,11 +31,17 @@ def print_plan(arguments: argparse.Namespace) -> int:
 def run_locally(arguments: argparse.Namespace) -> int:
     plan = _load_plan(arguments)
     run_directory = arguments.output
-    _require_empty_directory(run_directory)
-    enter_private_namespaces()
     paths = Paths(
         arguments.programs, arguments.tools, run_directory / "work", run_directory / "host"
     )
+
+    def prepare_run() -> dict[str, str]:
+        _require_empty_directory(run_directory)
+        if not (dilation := plan.scenario.dilation):
+            return {}
+        return create_environment(paths.tools, paths.work / "dilation", dilation.max_factor)
+
+    enter_private_namespaces(prepare_run)
     initialize_ledger(plan, paths.ledger_commands)
     run_host(plan, paths, HostOptions())
     return _report_validity(merge_outputs(plan, [paths.output], run_directory), run_directory)
@@ -76,6 +83,8 @@ def _load_plan(arguments: argparse.Namespace) -> Plan:
         scenario = scale_nodes(scenario, arguments.node_count)
     if "hosts" not in arguments:
         return create_plan(scenario, Hosts())
+    if scenario.dilation:
+        raise ScenarioError("dilation needs a run on one machine")
     addresses = tuple(arguments.hosts.read_text().split())
     return create_plan(scenario, Hosts(addresses, arguments.client_host_count))
 

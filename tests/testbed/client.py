@@ -31,6 +31,7 @@ QUEUE_POLL_INTERVAL_S = 0.5
 class Client:
     def __init__(self, context: HostContext, plan: ClientPlan) -> None:
         self.plan = plan
+        self.last_put_end_s = 0.0
         self._context = context
         self._recorder = context.recorder
         self._directory = context.paths.work / "clients" / plan.name
@@ -81,6 +82,8 @@ class Client:
         for at_s, upload in product(self.plan.repeat_at_s, self.plan.uploads):
             if self._recorder.wait_until(at_s) and upload.name in self._context.saved_links:
                 self._repeat_upload(upload, is_expired)
+        if self.plan.uploads:
+            self.last_put_end_s = self._recorder.get_elapsed_s()
         for read in self.plan.reads:
             self._recorder.wait_until(read.at_s)
             link = self._find_link(read.upload)
@@ -306,7 +309,11 @@ class Client:
         self._running_command = ObservedCommand(
             command, stdin, self._group_id, self._directory / "stderr.log"
         )
+        clock = self._context.dilated_clock
+        lag_s = clock.lag_s if clock else 0
         observation = self._running_command.run(is_expired)
+        if clock:
+            observation["real_elapsed_s"] = round(observation["elapsed_s"] + clock.lag_s - lag_s, 3)
         self._running_command = None
         return observation
 

@@ -15,7 +15,7 @@ from typing import IO, Any
 
 from testbed.process import PausableProcess
 from testbed.product import Command
-from testbed.system import read_process_usage
+from testbed.system import read_process_usage, read_thread_usage
 
 POLL_INTERVAL_S = 0.2
 STDERR_TAIL_LINE_COUNT = 10
@@ -73,7 +73,8 @@ class ObservedCommand:
             waiter = pool.submit(self._wait_for_exit, process.pid)
             observation: dict[str, Any] = {"killed_by": None}
             while not waiter.done():
-                for name, value in read_process_usage(process.pid).items():
+                usage = read_process_usage(process.pid) | read_thread_usage(process.pid)
+                for name, value in usage.items():
                     observation[name] = max(value, observation.get(name, 0))
                 if self._crash_requested.is_set() or is_expired():
                     reason = "crash" if self._crash_requested.is_set() else "timeout"
@@ -111,14 +112,17 @@ class ObservedCommand:
             except json.JSONDecodeError:
                 return {"stdout": None, "stdout_text": text}
         digest, length, first_byte_s = hashlib.sha256(), 0, None
+        mib_times_s: list[float] = []
         while block := os.read(pipe.fileno(), 1 << 20):
             first_byte_s = first_byte_s or self._get_elapsed_s()
             length += len(block)
+            mib_times_s += [self._get_elapsed_s()] * ((length >> 20) - len(mib_times_s))
             digest.update(block)
         return {
             "output_sha256": digest.hexdigest(),
             "output_bytes": length,
             "first_byte_s": first_byte_s,
+            "mib_times_s": mib_times_s,
         }
 
     def _read_stderr(self, pipe: IO[bytes], log: IO[bytes]) -> dict[str, Any]:
@@ -133,6 +137,8 @@ class ObservedCommand:
                 state = [event[key] for key in PROGRESS_KEYS]
                 delay = event["delay"] and event["delay"]["code"]
                 progress.append({"time_s": self._get_elapsed_s(), "state": state, "delay": delay})
+                if bottleneck := event.get("bottleneck"):
+                    progress[-1]["bottleneck"] = bottleneck
             rebuilt_addresses += REBUILT_CHUNK_PATTERN.findall(text)
             tail = [*tail, text][-STDERR_TAIL_LINE_COUNT:]
         return {"progress": progress, "stderr_tail": tail, "rebuilt_addresses": rebuilt_addresses}

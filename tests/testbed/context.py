@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from testbed.dilation import DilatedClock
 from testbed.firewall import Firewall
 from testbed.host_network import ShapedProcess
 from testbed.plan import Link, Plan, is_in_sample
@@ -40,6 +41,7 @@ class HostContext:
     shaper: Shaper | None
     shaped_processes: dict[str, ShapedProcess]
     """By name, on one of many hosts."""
+    dilated_clock: DilatedClock | None = None
     saved_links: dict[str, str] = field(default_factory=dict)
     """The link of each saved upload, by the upload's name."""
     signer_ids: dict[str, set[str]] = field(default_factory=dict)

@@ -1,5 +1,6 @@
 """Faults on a process's data directory. disk_faults/ has the library that is preloaded for them."""
 
+import os
 import shutil
 import struct
 from pathlib import Path
@@ -28,7 +29,7 @@ class Disk:
         # The dynamic linker would ignore a missing library, and the faults would have no effect.
         library = (self._tools / "libtestbed-disk-faults.so").resolve(strict=True)
         return {
-            "LD_PRELOAD": str(library),
+            "LD_PRELOAD": f"{library} {os.environ.get('LD_PRELOAD', '')}".strip(),
             "TESTBED_DATA_DIRECTORY": str(self.directory),
             "TESTBED_FAULT_DIRECTORY": str(self._fault_directory),
         }

@@ -19,6 +19,7 @@ from threading import Thread
 from testbed.administration import observe_report, run_until_success
 from testbed.client import Client
 from testbed.context import HostContext, Paths
+from testbed.dilation import control_dilation
 from testbed.firewall import Firewall
 from testbed.holder_faults import HolderFaults
 from testbed.host_network import configure_host_network
@@ -77,7 +78,10 @@ def run_host(plan: Plan, paths: Paths, options: HostOptions) -> bool:
             f"testbed_{options.index}", settings.nat_timeout_s, plan.is_shaped, plan.hosts
         )
         stack.callback(firewall.close)
-        context = HostContext(plan, paths, recorder, firewall, shaper, processes)
+        clock = None
+        if plan.scenario.dilation:
+            clock = stack.enter_context(control_dilation(plan.scenario))
+        context = HostContext(plan, paths, recorder, firewall, shaper, processes, clock)
         runner = HostRunner(context, options)
         try:
             recorder.call_guarded(runner.run)
@@ -125,7 +129,9 @@ class HostRunner:
         self._run_final_reads(verifiers, sampler)
         self._wait_for_other_hosts(sampler)
         if self._plan.scenario.stop_when_idle and self._plan.is_shaped:
-            # The timeline ended with the last upload, whose last copies were still being made.
+            # The last copies of the last upload, or of a repair, may still be in transit.
+            if not self._plan.scenario.faults:
+                end_s = max((client.last_put_end_s for client in clients), default=end_s)
             self._recorder.aborted.wait(end_s + COPY_DELAY_S - self._recorder.get_elapsed_s())
             sampler.sample_inventories()
         sampler.sample_status()
@@ -215,12 +221,15 @@ class HostRunner:
         targets[HOLDERS] = HolderFaults(self._context, nodes, self._apply_action)
         targets |= {client.plan.name: client for client in clients}
         work = [partial(self._apply_actions, name, target) for name, target in targets.items()]
-        work += [partial(c.run_workload, self._uploads, recorder.stopping.is_set) for c in clients]
         workers = [recorder.start_thread(function) for function in work]
-        self._threads += workers
         self._threads.append(recorder.start_thread(sampler.watch_processes))
         self._start_sampling(sampler.sample_status, scenario.sampling.status_interval_s)
         self._start_sampling(sampler.sample_inventories, scenario.sampling.inventory_interval_s)
+        if scenario.wait_for_join:
+            sampler.wait_for_join()
+        work = [partial(c.run_workload, self._uploads, recorder.stopping.is_set) for c in clients]
+        workers += [recorder.start_thread(function) for function in work]
+        self._threads += workers
         if scenario.stop_when_idle and self._plan.is_shaped:
             for worker in workers:
                 worker.join(max(0, scenario.duration_s - recorder.get_elapsed_s()))

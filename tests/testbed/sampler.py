@@ -4,14 +4,18 @@ import http.client
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import islice
 from typing import Any
 
 from testbed.context import HostContext
+from testbed.errors import RunError
 from testbed.service import Node, Service
 from testbed.system import read_cpu_ticks, read_device_counters, read_process_usage
 
 REQUEST_CONCURRENCY = 8
 WATCH_INTERVAL_S = 0.25
+JOIN_INTERVAL_S = 1
+JOINED_SHARE = 0.98
 STATUS_KEYS = (
     "node_id",
     "state",
@@ -89,6 +93,8 @@ class Sampler:
             traffic |= shaper.read_counters()
             traffic["shaper_cpu_s"] = read_process_usage(shaper.process.pid)["cpu_s"]
             traffic["unbound_dial_count"] = self._context.firewall.count_unbound_dials()
+        if clock := self._context.dilated_clock:
+            traffic["dilation_lag_s"] = round(clock.lag_s, 3)
         self._recorder.record_event("traffic", **traffic)
 
     def sample_inventories(self) -> None:
@@ -98,6 +104,20 @@ class Sampler:
             inventories = pool.map(self._read_inventory, nodes)
             by_name = {node.name: item for node, item in zip(nodes, inventories, strict=True)}
         self._recorder.record_event("inventory", started=started, nodes=by_name)
+
+    def wait_for_join(self) -> None:
+        """Returns once nearly all nodes have been active, or the timeline is over."""
+        pending = self._nodes
+        permitted_count = int((1 - JOINED_SHARE) * len(pending))
+        while len(pending) > permitted_count:
+            if self._recorder.stopping.wait(JOIN_INTERVAL_S):
+                return
+            if self._recorder.get_elapsed_s() > self._context.plan.scenario.duration_s:
+                raise RunError(f"wait_for_join: up to {len(pending)} nodes have not become active")
+            # Asking every node in each round would take seconds.
+            nodes = iter(pending)
+            inactive = (node for node in nodes if _read_status(node).get("state") != "active")
+            pending = [*islice(inactive, permitted_count + 1), *nodes]
 
     def has_pending_repair(self, timeout_s: float) -> bool:
         """Whether a live node dropped a corrupted copy in the last `timeout_s`, and lacks it."""

@@ -70,6 +70,16 @@ class NetworkSettings:
 
 
 @dataclass(frozen=True)
+class Dilation:
+    max_factor: float
+    min_factor: float = 1
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.min_factor <= self.max_factor:
+            raise ValueError(f"min_factor is {self.min_factor}, expected 1 to {self.max_factor}")
+
+
+@dataclass(frozen=True)
 class Sampling:
     status_interval_s: float = 5
     inventory_interval_s: float = 15
@@ -125,6 +135,7 @@ class ClientClass:
     attempt_count: int = 5
     balance: int = 10**15
     fetch_at_s: tuple[float, ...] = ()
+    cat_at_s: tuple[float, ...] = ()
     verify_at_s: tuple[float, ...] = ()
     repeat_at_s: tuple[float, ...] = ()
     max_price: int | None = None
@@ -142,6 +153,8 @@ class ClientClass:
             raise ValueError("concurrent_source_mbit needs stream")
         if self.queue and self.stream:
             raise ValueError("the queue cannot save a stream")
+        if self.cat_at_s and self.file_count > 1:
+            raise ValueError("cat_at_s needs a file_count of 1")
         if self.file_count < 1 or (self.stream and self.file_count > 1):
             raise ValueError("file_count must be at least 1, and exactly 1 with stream")
 
@@ -154,7 +167,8 @@ class ReaderClass:
     source: str
     start_s: float
     end_s: float
-    mean_interval_s: float
+    mean_interval_s: float | None = None
+    """None reads the source's first upload once, through `cat`."""
     zipf_exponent: float = 1
     range_fraction: float = 0.8
     range_size: Size = DEFAULT_RANGE_SIZE
@@ -219,8 +233,10 @@ class Scenario:
     parameters: Mapping[str, object] = field(default_factory=dict)
     required_checks: tuple[str, ...] = ()
     stop_when_idle: bool = False
+    wait_for_join: bool = False
     expected_repair_s: float | None = None
     network: NetworkSettings = NetworkSettings()
+    dilation: Dilation | None = None
     sampling: Sampling = Sampling()
     final_reads: FinalReads = FinalReads()
 
@@ -229,6 +245,8 @@ class Scenario:
         return self.parameters.get("relayed_nodes") != "off"
 
     def __post_init__(self) -> None:
+        if self.dilation and any(fault.kind == "clock-skew" for fault in self.faults):
+            raise ValueError("dilation and the fault 'clock-skew' both replace the clocks")
         # Such a node would derive its position count from the size of this machine's disk.
         has_subnets = self.parameters.get("failure_domain") == "subnet"
         if has_subnets and not all(node_class.position_count for node_class in self.nodes):
@@ -237,16 +255,16 @@ class Scenario:
 
 def load_scenario(path: Path, overrides: Sequence[str] = ()) -> Scenario:
     """Reads `path` over the files in its `include` list. An override is a line of TOML."""
-    table = _read_table(path)
+    table = read_table(path)
     for override in overrides:
         table = _merge_tables(table, _parse_toml(override, f"override {override!r}"))
     return parse_dataclass(Scenario, table, path.stem)
 
 
-def _read_table(path: Path) -> dict[str, Any]:
+def read_table(path: Path) -> dict[str, Any]:
     table = _parse_toml(path.read_text(encoding="utf-8-sig"), str(path))
     for name in reversed(table.pop("include", [])):
-        included = _read_table(path.parent / name)
+        included = read_table(path.parent / name)
         checks = [*included.get("required_checks", ()), *table.get("required_checks", ())]
         table = _merge_tables(included, table) | {"required_checks": checks}
     return table

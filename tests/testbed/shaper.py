@@ -52,7 +52,8 @@ class Shaper:
             raise RunError(
                 f"the shaper was saturated: of {counters['packet_count']} packets, "
                 f"{counters['late_packet_count']} were late and the kernel dropped "
-                f"{counters['kernel_drop_count']}; raise network.mtu or network.shaper_thread_count"
+                f"{counters['kernel_drop_count']}; raise network.mtu, "
+                "network.shaper_thread_count or dilation.max_factor"
             )
 
     def _send_request(self, request: dict[str, object]) -> dict[str, Any]:
@@ -66,6 +67,13 @@ class Shaper:
         return response
 
 
+def configure_route(congestion_control: str, min_rto_s: float | None = None) -> None:
+    """A route's settings override those of each socket, even of one that is already open."""
+    words = ["dev", DEVICE, "table", 100, "congctl", congestion_control]
+    words += ["rto_min", f"{min_rto_s * 1000:.0f}ms"] if min_rto_s else []
+    run_program("ip", "route", "replace", SHAPED_NETWORK, *words)
+
+
 def _configure_namespace(settings: NetworkSettings) -> None:
     allowed = Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read_text().split()
     if settings.congestion_control not in allowed:
@@ -74,17 +82,16 @@ def _configure_namespace(settings: NetworkSettings) -> None:
             f"net.ipv4.tcp_allowed_congestion_control ({', '.join(allowed)})"
         )
     # The device has no queueing discipline, which would hide a backlog from its drop counter.
-    # A route's congestion control overrides the one that a program selects for its socket.
     commands = f"""
         link set lo up
         tuntap add {DEVICE} mode tun multi_queue vnet_hdr
         link set {DEVICE} mtu {settings.mtu} txqueuelen 20000 up
-        route add {SHAPED_NETWORK} dev {DEVICE} table 100 congctl {settings.congestion_control}
         rule add pref 10 iif lo from {SHAPED_NETWORK} to {SHAPED_NETWORK} lookup 100
         rule add pref 20 lookup local
         rule del pref 0
     """
     run_program("ip", "-batch", "-", stdin=commands)
+    configure_route(settings.congestion_control)
     run_program("tc", "qdisc", "replace", "dev", DEVICE, "root", "noqueue")
     run_program(
         "sysctl",

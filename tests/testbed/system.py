@@ -35,15 +35,27 @@ def read_process_usage(pid: int) -> dict[str, float]:
     directory = Path(f"/proc/{pid}")
     try:
         status = read_process_status(directory)
-        user_ticks, system_ticks = (directory / "stat").read_text().rsplit(")")[-1].split()[11:13]
         return {
             "rss_kib": int(status["VmRSS"].split()[0]),
             "peak_rss_kib": int(status["VmHWM"].split()[0]),
-            "cpu_s": (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK"),
+            "cpu_s": _read_cpu_s(directory),
             "descriptor_count": len(list((directory / "fd").iterdir())),
         }
     except (FileNotFoundError, ProcessLookupError, KeyError):
         return {}
+
+
+def read_thread_usage(pid: int) -> dict[str, float]:
+    """Returns nothing if the process or one of its threads exits meanwhile."""
+    try:
+        return {"busiest_thread_cpu_s": max(map(_read_cpu_s, Path(f"/proc/{pid}/task").iterdir()))}
+    except (FileNotFoundError, ProcessLookupError, ValueError):
+        return {}
+
+
+def _read_cpu_s(directory: Path) -> float:
+    user_ticks, system_ticks = (directory / "stat").read_text().rsplit(")")[-1].split()[11:13]
+    return (int(user_ticks) + int(system_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
 def read_cpu_ticks() -> dict[str, int]:

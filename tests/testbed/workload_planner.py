@@ -1,6 +1,7 @@
 """Plans the clients: their uploads, their Zipf-distributed reads, and the final reads."""
 
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 from itertools import cycle
 from random import Random
 
@@ -91,8 +92,9 @@ def _plan_uploader(
     name = f"{client_class.name}-{client_index}"
     random = context.create_random(name)
     upload_names = [f"{name}.{index}" for index in range(client_class.upload_count)]
-    schedule = [(at_s, False) for at_s in client_class.fetch_at_s]
-    schedule += [(at_s, True) for at_s in client_class.verify_at_s]
+    schedule = [Read(at_s, "") for at_s in client_class.fetch_at_s]
+    schedule += [Read(at_s, "", length=client_class.size) for at_s in client_class.cat_at_s]
+    schedule += [Read(at_s, "", verify=True) for at_s in client_class.verify_at_s]
     return ClientPlan(
         name=name,
         class_name=client_class.name,
@@ -122,8 +124,8 @@ def _plan_uploader(
         verifies_source=client_class.verify_source,
         uses_queue=client_class.queue,
         reads=tuple(
-            Read(at_s, upload_name, verify=verify)
-            for at_s, verify in sorted(schedule)
+            replace(read, upload=upload_name)
+            for read in sorted(schedule, key=lambda read: read.at_s)
             for upload_name in upload_names
         ),
     )
@@ -161,6 +163,9 @@ def _plan_readers(
 def _draw_reads(
     reader_class: ReaderClass, uploads: Sequence[Upload], random: Random
 ) -> tuple[Read, ...]:
+    if reader_class.mean_interval_s is None:
+        at_s = round(random.uniform(reader_class.start_s, reader_class.end_s), 3)
+        return (Read(at_s, uploads[0].name, length=uploads[0].size),)
     weights = [(rank + 1) ** -reader_class.zipf_exponent for rank in range(len(uploads))]
     reads = []
     at_s = reader_class.start_s

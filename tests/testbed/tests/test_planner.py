@@ -116,6 +116,7 @@ def test_many_hosts_separate_roles_and_lose_whole_machines():
         ("faults=[{kind='kill',at_s=20,count=99}]", "needs 99 targets; 57 are eligible"),
         ("faults=[{kind='kill',at_s=999}]", "outlasts duration_s"),
         ("faults=[{kind='kill'}]", "at_s"),
+        ("dilation={min_factor=3,max_factor=2}", "min_factor is 3"),
         ("seed", "override 'seed'"),
     ],
 )

@@ -126,6 +126,20 @@ def test_one_machine_records_every_action_and_observation(start_testbed, tmp_pat
     assert [item for items in evictions for item in items] == [["cd" * 8, "refused"]]
 
 
+def test_dilated_run_records_dilated_times(start_testbed, tmp_path):
+    run = tmp_path / "run"
+    settings = ["dilation={min_factor=2,max_factor=2}", "duration_s=7", "faults=[]"]
+    settings += [
+        "clients=[{name='stream',count=2,link='client-20',start_s=0,size='3M',stream=true}]"
+    ]
+    started = time.monotonic()
+    assert start_testbed("run", "--output", run, *(f"--set={s}" for s in settings)).wait() == 0
+    assert_uploads_were_read_back(run)
+    traffic = find_events(run, "traffic")[-1]
+    assert 7 <= traffic["t"] <= (time.monotonic() - started) / 2
+    assert traffic["dilation_lag_s"] > 6
+
+
 def test_pauses_outlast_the_launching_shell(start_testbed, tmp_path):
     faults = [
         "{kind='pause',at_s=1,duration_s=6}",
