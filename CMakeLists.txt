@@ -25,6 +25,7 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET GLOBAL libsodium)
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)
 endif()
+include(cmake/precompiled_headers.cmake)
 
 file(GLOB_RECURSE module_lists CONFIGURE_DEPENDS src/CMakeLists.txt)
 if(WIN32 OR APPLE)

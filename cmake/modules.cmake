@@ -7,6 +7,7 @@ function(larkspur_add_test_program name)
     add_executable(${name} ${argument_SOURCES})
     set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test)
     target_link_libraries(${name} PRIVATE ${argument_LIBRARIES} larkspur_test_support GTest::gmock_main)
+    larkspur_use_precompiled_header(${name} test ${argument_SOURCES})
   endif()
 endfunction()
 
@@ -43,6 +44,7 @@ function(larkspur_add_module name)
   endforeach()
 
   add_library(larkspur_${name} STATIC ${sources})
+  larkspur_use_precompiled_header(larkspur_${name} source ${sources})
   target_include_directories(larkspur_${name} PUBLIC ${include_directory})
   target_link_libraries(larkspur_${name} PUBLIC ${argument_PUBLIC} PRIVATE ${argument_PRIVATE})
 
