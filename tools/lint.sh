@@ -34,6 +34,5 @@ list_files '\.md$' | xargs -r /usr/bin/python3 tools/check_links.py || status=1
 list_files '\.js$' | xargs -r biome lint --error-on-warnings || status=1
 # The files of other systems need those systems' headers.
 list_files '\.cpp$' | { grep -vE '/(macos|other_systems|windows)/' || true; } |
-  xargs -r -n 1 -P "${JOBS:-$(nproc)}" clang-tidy-22 --quiet -p build/release 2>&1 |
-  { grep -vE '^[0-9]+ warnings? generated\.$' || true; } || status=1
+  xargs -r /usr/bin/python3 tools/run_clang_tidy.py --jobs "${JOBS:-$(nproc)}" || status=1
 exit "$status"
