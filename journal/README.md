@@ -138,6 +138,7 @@ One file for each bug, named for its symptom.
 - [The baseline](measurements/baseline.md)
 - [Leads that nobody has tried](measurements/untried-leads.md)
 - [Where the time goes](measurements/where-the-time-goes.md)
+- [The main job at full size, on volunteers' links](measurements/scale-home-links.md)
 - [The leads of the membership tester](measurements/membership-leads.md)
 - [The fault tests and the broken builds after the redesigns](measurements/fault-tests-0.4.0.md)
 - [The client with a million files, and a home of many TB](measurements/client-at-year-five.md)
