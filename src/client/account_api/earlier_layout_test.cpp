@@ -65,7 +65,7 @@ class EarlierLayoutTest : public OffloadTest {
         "A001",
         world.run_task(scan_source_tree(*job, card, {}, MetadataPolicy::kKeep)).value(),
         {}};
-    UploadDestination destination(*job, catalog, project_path, false);
+    UploadDestination destination(*job, catalog, project_path, std::nullopt, false);
     const auto summary = std::make_shared<UploadSummary>();
     LinkPath location = world.run_task(upload_source(*job, source, destination, summary)).value();
     // The link's first entry then lacks the mark of the present release.

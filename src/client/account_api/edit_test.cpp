@@ -289,16 +289,32 @@ TEST_F(EditTest, ListingDuringSlowCommitIsCurrentOrFails) {
 
 TEST_F(EditTest, ProjectIsFollowedAfterItsFirstLinkIsListedAgain) {
   const std::string card = write_card("Day03", 1);
-  ASSERT_TRUE(is_success(put_sources(laptop, {.paths = {card}}).result));
+  const PutOutcome outcome = put_sources(laptop, {.paths = {card}});
   const wire::CatalogEntry first = list_uploads(laptop).uploads.at(0);
   const std::string grown_link = add_card("B001", 2, "Day03").link.to_text();
   ASSERT_TRUE(is_success(put_sources(laptop, {.paths = {card}, .name = "Original"}).result));
   const CatalogIndex& index = laptop.account->get_catalog().get_index();
+  EXPECT_EQ(index.find_project(outcome.sources.at(0).project_id.value()).value().link(),
+            grown_link);
   EXPECT_EQ(index.find_continuation(first.link(), first.revision()).value().link(), grown_link);
   EXPECT_EQ(index.find_continuation(first.link(), index.get_last_revision()).value().name(),
             "Original");
   EXPECT_EQ(index.find_name("Day03@" + compute_upload_id(first)).value().value().link(),
             grown_link);
+}
+
+TEST_F(EditTest, PutWithProjectIdFollowsRename) {
+  const PutOutcome first =
+      put_sources(laptop, {.paths = {write_card("A", 1)}, .project_path = "Film"});
+  const std::optional<ProjectId> id = first.sources.at(0).project_id;
+  ASSERT_TRUE(run_job(laptop, &Account::rename_upload, "Film", "Movie"));
+  add_card("C", 3, "Film");
+  PutOptions options =
+      decode_put_options(encode_put_options({.project_path = "Film", .project_id = id}));
+  options.paths = {write_card("B", 2)};
+  const PutOutcome second = put_sources(laptop, options);
+  EXPECT_EQ(second.sources.at(0).project_id, id);
+  EXPECT_THAT(list_paths("Movie"), ElementsAre("A/CLIPS/clip.mov", "B/CLIPS/clip.mov"));
 }
 
 TEST_F(EditTest, ListingInOutageHasRecordsOfOtherProcess) {
@@ -311,24 +327,6 @@ TEST_F(EditTest, ListingInOutageHasRecordsOfOtherProcess) {
   ASSERT_TRUE(world.run_task(other_process->rename_upload(*job, "Film", "Movie")));
   cluster.kill_ledger();
   EXPECT_EQ(list_uploads(laptop).uploads.at(0).name(), "Movie");
-}
-
-TEST_F(EditTest, RemovalMarkerAloneForgetsNoProject) {
-  const std::string link = add_card("A001", 1, "Film").link.to_text();
-  Computer editor(world, kit);
-  list_uploads(editor);
-  CatalogIndex index = editor.account->get_catalog().get_index();
-  const std::string later_link = remove_entry("Film/A001")->project.link();
-  const CatalogIndex& complete_index = laptop.account->get_catalog().get_index();
-  EXPECT_THAT(complete_index.list_missing_removal_markers(), testing::IsEmpty());
-
-  CatalogIndex unmarked_index = index;
-  unmarked_index.add_decrypted_record(
-      {}, *complete_index.find_replacement(later_link, std::numeric_limits<uint64_t>::max()));
-  const std::vector<wire::CatalogEntry> markers = unmarked_index.list_missing_removal_markers();
-  ASSERT_THAT(markers, testing::SizeIs(1));
-  index.add_decrypted_record({}, markers[0]);
-  EXPECT_EQ(index.find_name("Film").value().value().link(), link);
 }
 
 TEST_F(EditTest, RemovedCardIsNotSafeToErase) {

@@ -121,7 +121,8 @@ class PutRun {
     CO_RETURN_IF_ERROR(co_await catalog_.synchronize(job_));
     if (!options_.is_dry_run)
       CO_RETURN_IF_ERROR(job_.get_session().check_role(wire::TEAM_ROLE_WRITER, "an upload"));
-    UploadDestination destination(job_, catalog_, options_.project_path, !options_.name.empty());
+    UploadDestination destination(job_, catalog_, options_.project_path, options_.project_id,
+                                  !options_.name.empty());
     CO_RETURN_IF_ERROR(co_await check_project(destination));
     if (options_.is_dry_run) job_.set_restore_mode(RestoreMode::kCheckPayment);
     // All sources are saved before any is verified, so that a wait for copies delays no upload.
@@ -224,6 +225,7 @@ class PutRun {
       const uint64_t revision = index.get_last_revision();
       CO_ASSIGN_OR_RETURN(item.location,
                           co_await upload_source(job_, item.source, destination, item.upload));
+      item.project_id = destination.get_listing_id();
       if (item.source.snapshot) item.saved_fingerprints = list_card_fingerprints(item);
       const auto first = index.get_first_entries().find(item.location->link.to_text());
       if (first != index.get_first_entries().end() && first->second.revision() > revision &&
@@ -358,6 +360,7 @@ wire::UploadOptions encode_put_options(const PutOptions& options, const JobOptio
   wire::UploadOptions message;
   message.set_name(options.name);
   message.set_project_path(options.project_path.value_or(""));
+  if (options.project_id) message.set_project_id(options.project_id->to_bytes());
   message.mutable_excluded()->Assign(options.excluded.begin(), options.excluded.end());
   message.set_should_verify(options.should_verify);
   message.set_trusts_cache(options.trusts_cache);
@@ -375,6 +378,7 @@ PutOptions decode_put_options(const wire::UploadOptions& message) {
       .excluded = {message.excluded().begin(), message.excluded().end()},
       .should_verify = message.should_verify(),
       .trusts_cache = message.trusts_cache(),
+      .project_id = ProjectId::from_bytes(message.project_id()),
       .copy_directories = {message.copy_directories().begin(), message.copy_directories().end()},
       .is_update = message.is_update()};
   if (!message.project_path().empty()) options.project_path = message.project_path();

@@ -10,9 +10,9 @@ namespace larkspur {
 struct SourceOutcome;
 
 struct PutOptions {
-  std::vector<std::string> paths;  // "-" is the stream.
-  std::string name{};              // Defaults to the last component of the path.
-  std::optional<std::string> project_path{};
+  std::vector<std::string> paths;             // "-" is the stream.
+  std::string name{};                         // Defaults to the last component of the path.
+  std::optional<std::string> project_path{};  // "NAME[/PATH]".
   std::vector<std::string> excluded{};
   bool is_dry_run = false;
   bool should_verify = false;
@@ -23,6 +23,9 @@ struct PutOptions {
   platform::CommandLine command_line{};
   // Without this or `stream_size`, `stream` must be a regular file: a pipe has no exit status.
   bool accepts_unchecked_stream = false;
+
+  // Stands for the NAME of `project_path` while that project is listed, under whatever name.
+  std::optional<ProjectId> project_id{};
 
   // Each gets a verified copy of each source, from the first of which it is then uploaded.
   std::vector<std::string> copy_directories{};
@@ -72,7 +75,8 @@ struct SourceOutcome {
   std::shared_ptr<UploadSummary> relabeling = std::make_shared<UploadSummary>();
   // The comparison that has given the copy another name in its project.
   std::optional<CheckResult> label{};
-  std::optional<LinkPath> location{};  // Of the saved source, below a link of the catalog.
+  std::optional<LinkPath> location{};     // Of the saved source, below a link of the catalog.
+  std::optional<ProjectId> project_id{};  // Of the upload or project that has `location`.
   EraseEvidence evidence{};
   CheckResult erase_check = CheckResult::kNotChecked;
   std::optional<Error> error{};

@@ -54,7 +54,7 @@ Task<Result<>> add_parity(Job& job, Catalog* catalog, const LinkPath& location,
                 .name = upload->name()};
   CO_RETURN_IF_ERROR(catalog->check_current());
   CO_ASSIGN_OR_RETURN(source.stored_root, co_await job.get_reader().open_entry(location));
-  UploadDestination destination(job, *catalog, std::nullopt, false);
+  UploadDestination destination(job, *catalog, std::nullopt, std::nullopt, false);
   CO_RETURN_IF_ERROR(co_await upload_source(job, source, destination, repair.parity_upload));
   co_return {};
 }

@@ -24,7 +24,7 @@ class ResumeTest : public OffloadTest {
                         {}};
     Catalog& catalog = laptop.account->get_catalog();
     CO_RETURN_IF_ERROR(co_await catalog.synchronize(job));
-    UploadDestination destination(job, catalog, std::nullopt, false);
+    UploadDestination destination(job, catalog, std::nullopt, std::nullopt, false);
     co_return co_await upload_source(job, source, destination, summary);
   }
 

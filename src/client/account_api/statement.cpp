@@ -38,39 +38,39 @@ class LabelReader {
       const std::string& path = label.project_path().empty() ? label.name() : label.project_path();
       const size_t end = std::min(path.find('/'), path.size());
       row.name = label.name();
-      const std::string link = find_version(label, path.substr(0, end), row.unix_time_s);
-      row.project = find_project_name(path.substr(0, end), link);
+      const ProjectVersion version = find_version(label, path.substr(0, end), row.unix_time_s);
+      const auto project = index_.find_last_entry(version.compute_id());
+      row.project = project ? project->name() : find_project_name(path.substr(0, end));
       row.directory = fmt::to_string(fmt::join(split_path(path.substr(end)), "/"));
-      return fmt::format("{} {}", label.token(), link);
+      return fmt::format("{} {}", label.token(), version.link);
     }
     return "";
   }
 
  private:
-  // Returns the link that has listed what was paid at `unix_time_s` for the project `name`, or "".
-  std::string find_version(const wire::PaymentLabel& label, const std::string& name,
-                           int64_t unix_time_s) const {
-    if (std::string link = index_.find_charged_link(label.charge_token()); !link.empty())
-      return link;
+  // Returns the version that has listed what was paid at `unix_time_s` for the project `name`, or
+  // one without a link.
+  ProjectVersion find_version(const wire::PaymentLabel& label, const std::string& name,
+                              int64_t unix_time_s) const {
+    if (auto version = index_.find_charged_version(label.charge_token())) return *version;
     // The payment is of an earlier release, or of a run that another one has completed.
     const auto versions = versions_.find(fold_name(remove_name_suffixes(name)));
-    if (versions == versions_.end()) return "";
-    std::string first_link;
+    if (versions == versions_.end()) return {};
+    ProjectVersion first_version;
     for (auto next = versions->second.lower_bound(unix_time_s); next != versions->second.end();
          ++next) {
       const wire::CatalogEntry& entry = *next->second;
       // A writer's upload may have got a number.
       if (label.project_path().empty() && std::cmp_equal(entry.size(), label.token()))
-        return entry.link();
-      if (first_link.empty() && fold_name(entry.name()) == fold_name(name))
-        first_link = entry.link();
+        return {entry.link(), entry.revision()};
+      if (first_version.link.empty() && fold_name(entry.name()) == fold_name(name))
+        first_version = {entry.link(), entry.revision()};
     }
-    return first_link;
+    return first_version;
   }
 
-  std::string find_project_name(const std::string& name_or_link, const std::string& link) const {
-    if (const auto entry = index_.find_link(link)) return entry->name();
-    if (const auto entry = index_.find_entry(link)) return entry->name();
+  // For a payment that no entry lists.
+  std::string find_project_name(const std::string& name_or_link) const {
     const auto named = links_.find(fold_case(name_or_link));
     if (const auto entry = index_.find_link(named == links_.end() ? name_or_link : named->second))
       return entry->name();

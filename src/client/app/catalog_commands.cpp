@@ -28,6 +28,7 @@ void add_saved_item(CommandContext& context, const wire::CatalogEntry& entry, Up
   Json item;
   set_name_member(item, "name", entry.name());
   item["id"] = compute_upload_id(entry);
+  item["project_id"] = context.account.get_catalog().get_index().get_project_id(entry).to_hex();
   item["state"] = kStateNames.at(std::to_underlying(state));
   item["link"] = entry.link();
   item["unix_time_s"] = entry.unix_time_s();

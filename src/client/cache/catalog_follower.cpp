@@ -12,6 +12,23 @@ bool is_unreachable(const Result<>& exchange) {
   return !exchange && is_temporary(exchange.error().code);
 }
 
+// For a pin without a project's id. Returns nullopt if its link alone decides.
+std::optional<ProjectId> infer_project_id(const CatalogIndex& index, const PinRecord& pin) {
+  const std::string link = pin.offline_link.to_text();
+  const std::string name = fold_name(pin.name.substr(0, pin.name.find('/')));
+  auto project = pin.revision == 0 ? std::nullopt : index.find_continuation(link, pin.revision);
+  for (const wire::CatalogEntry& upload : index.list_continuations(link)) {
+    if (!project && fold_name(upload.name()) == name) project = upload;
+  }
+  if (project) return index.get_project_id(*project);
+  // The project may have been renamed or forgotten.
+  const auto first = index.get_first_entries().find(link);
+  if (first == index.get_first_entries().end() ||
+      (pin.revision == 0 && fold_name(first->second.name()) != name))
+    return std::nullopt;
+  return ProjectVersion{link, first->second.revision()}.compute_id();
+}
+
 }  // namespace
 
 CatalogFollower::CatalogFollower(Session& session, Catalog& catalog, Duration min_poll_interval)
@@ -70,21 +87,13 @@ Link CatalogFollower::find_current_link(const Link& link) const {
 
 std::optional<Link> CatalogFollower::find_pinned_project(const PinRecord& pin) const {
   const CatalogIndex& index = get_catalog().get_index();
-  const std::string link = pin.offline_link.to_text();
-  const std::string name = fold_name(pin.name.substr(0, pin.name.find('/')));
-  auto project = pin.revision == 0 ? std::nullopt : index.find_continuation(link, pin.revision);
-  for (const wire::CatalogEntry& upload : index.list_continuations(link)) {
-    if (!project && fold_name(upload.name()) == name) project = upload;
-  }
-  if (!project && pin.revision == 0) {
-    // A pin of release 0.4.0 has no revision, and its project may have been renamed or forgotten.
-    const auto first = index.get_first_entries().find(link);
-    if (first == index.get_first_entries().end() || fold_name(first->second.name()) != name)
-      return find_current_link(pin.offline_link);
-    project = index.find_continuation(link, first->second.revision());
-  }
-  if (project) return Link::from_text(project->link()).value_or(pin.offline_link);
-  return index.find_link(link) ? std::nullopt : std::optional(pin.offline_link);
+  const std::optional<ProjectId> id =
+      pin.project_id ? pin.project_id : infer_project_id(index, pin);
+  if (!id) return find_current_link(pin.offline_link);
+  if (const auto project = index.find_project(*id))
+    return Link::from_text(project->link()).value_or(pin.offline_link);
+  return index.find_link(pin.offline_link.to_text()) ? std::nullopt
+                                                     : std::optional(pin.offline_link);
 }
 
 Task<CatalogFollower::Poll> CatalogFollower::run_poll() {

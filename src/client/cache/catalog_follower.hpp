@@ -30,9 +30,8 @@ class CatalogFollower {
   Task<Result<LinkPath>> resolve_name(std::string text);
   // Returns the link of the listed upload that has replaced `link`, or else `link`.
   Link find_current_link(const Link& link) const;
-  // The same for the offline link of `pin`. If several uploads have had that, the pin's revision
-  // decides, or else its name. Returns nullopt if the pin's project is forgotten, and that link
-  // leads to another upload.
+  // The same for the project of `pin`. Returns nullopt if that is forgotten, and the pin's offline
+  // link leads to another upload.
   std::optional<Link> find_pinned_project(const PinRecord& pin) const;
 
  private:

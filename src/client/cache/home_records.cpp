@@ -47,6 +47,7 @@ Result<PinRecord> read_pin(const fs::path& home, const fs::path& path) {
                    .cache_directory = decode_directory(home, record.cache_directory()),
                    .size = record.size(),
                    .is_complete = record.is_complete(),
+                   .project_id = ProjectId::from_bytes(record.project_id()),
                    .revision = record.revision()};
 }
 
@@ -107,6 +108,7 @@ Result<> HomeRecords::write_pin(const PinRecord& pin) const {
   record.set_cache_directory(encode_directory(home_, pin.cache_directory));
   record.set_size(pin.size);
   record.set_is_complete(pin.is_complete);
+  if (pin.project_id) record.set_project_id(pin.project_id->to_bytes());
   record.set_revision(pin.revision);
   RETURN_IF_ERROR(ensure_directory(home_ / kPinDirectoryName));
   return write_file(get_pin_path(pin.id), prepend_checksum(record.SerializeAsString()),

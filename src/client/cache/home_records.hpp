@@ -2,6 +2,7 @@
 
 #include "client/archive/link.hpp"
 #include "client/cache/disk_cache.hpp"
+#include "client/catalog/ids.hpp"
 #include "client/home/home_locks.hpp"
 
 // What a home knows of its cache. Links and names are secret, so they are here and not in the
@@ -26,7 +27,9 @@ struct PinRecord {
   std::filesystem::path cache_directory;
   uint64_t size = 0;
   bool is_complete = false;
-  uint64_t revision = 0;  // The catalog's when it was pinned, or 0 if that is unknown.
+  // Absent in a pin by link, and in one of an earlier release.
+  std::optional<ProjectId> project_id{};
+  uint64_t revision = 0;  // Only from an earlier release: the catalog's when it was pinned.
 };
 
 // The result is absolute, and has no symbolic link and no final separator.

@@ -205,11 +205,10 @@ Task<std::optional<LinkPath>> Workspace::find_pinned_name(std::string text) {
 }
 
 Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
-  if (name.confirmed_link) {
+  if (name.project_id) {
     CO_RETURN_IF_ERROR(co_await wait_for_records(kMaxCatalogAge));
     const Catalog& catalog = follower_->get_catalog();
-    if (const auto project = catalog.get_index().find_continuation(name.confirmed_link->to_text(),
-                                                                   name.confirmed_revision)) {
+    if (const auto project = catalog.get_index().find_project(*name.project_id)) {
       if (!follower_->is_ledger_unreachable()) {
         CO_RETURN_IF_ERROR(catalog.check_current());
         CO_RETURN_IF_ERROR(catalog.get_index().check_decided(project->link()));
@@ -219,10 +218,8 @@ Task<Result<LinkPath>> Workspace::resolve_followed_name(FollowedName& name) {
     }
   }
   CO_ASSIGN_OR_RETURN(const LinkPath location, co_await resolve_name(name.text));
-  if (follower_->is_synchronized()) {
-    name.confirmed_link = location.link;
-    name.confirmed_revision = follower_->get_catalog().get_index().get_last_revision();
-  }
+  if (follower_->is_synchronized())
+    name.project_id = follower_->get_catalog().get_index().find_project_id(location.link.to_text());
   co_return location;
 }
 
@@ -268,7 +265,8 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
   CO_RETURN_IF_ERROR(disk_);
   // Unlike resolve_text, it never gives an outdated version.
   CO_ASSIGN_OR_RETURN(LinkPath location, co_await resolve_location(job_, catalog_, text));
-  const uint64_t revision = is_name(text) ? catalog_->get_index().get_last_revision() : 0;
+  const std::optional<ProjectId> project_id =
+      is_name(text) ? catalog_->get_index().find_project_id(location.link.to_text()) : std::nullopt;
   location.path = normalize_path(location.path);
   CO_ASSIGN_OR_RETURN(const Entry root, co_await reader_.open_entry({.link = location.link}));
   CO_ASSIGN_OR_RETURN(const Entry entry, co_await reader_.open_entry(location));
@@ -279,7 +277,7 @@ Task<Result<PinRecord>> Workspace::pin_path(std::string text) {
                 .offline_link = location.link,
                 .cache_directory = (*disk_)->get_settings().directory,
                 .size = entry.get_totals().size,
-                .revision = revision};
+                .project_id = project_id};
   // Without a network, no version would have both this pin and one that cannot advance.
   CO_RETURN_IF_ERROR(co_await advance_pins(follower_->find_current_link(location.link)));
   std::vector<PinRecord> replaced_pins;

@@ -13,8 +13,7 @@ class Workspace {
   // renames, for as long as that is listed.
   struct FollowedName {
     std::string text;
-    std::optional<Link> confirmed_link{};
-    uint64_t confirmed_revision = 0;  // The catalog's at that time.
+    std::optional<ProjectId> project_id{};
   };
 
   // Uses the home's last cache with the changes of `options`, which the home then keeps. Without a

@@ -15,7 +15,6 @@ constexpr Duration kLockTimeout = 1min;
 // A listing waits this long for another job to read the records that the ledger has.
 constexpr Duration kListingTimeout = 45s;
 constexpr Duration kListingLockTimeout = 1s;
-constexpr Duration kMarkerTimeout = 15s;
 constexpr Duration kRecordRetryDelay = 2s;
 // The revisions that entries use and skip never catch up with those of the clock.
 constexpr uint64_t kRevisionsPerSecond = uint64_t{1} << 24;
@@ -291,36 +290,13 @@ Task<Result<>> Catalog::replicate_backlog(Job& job) {
     if (result) unrecorded_secrets_.pop_back();
   }
   CO_RETURN_IF_ERROR(co_await update_index(job));
-  Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
-  if (stored) stored = co_await append_removal_markers(job);
+  const Result<> stored = co_await log_->replicate_backlog(job, index_.get_decrypted_addresses());
   if (result && stored) co_return {};
   backlog_failure_ = {job.get_budget()->rank, job.get_loop().get_time()};
   co_return make_error(
       ErrorCode::kUnavailable,
       "the nodes may lack records of the catalog, which a later command stores: {}",
       (result ? stored : result).error().message);
-}
-
-Task<Result<>> Catalog::mark_removals(Job& job) {
-  CO_ASSIGN_OR_RETURN(const auto lock, co_await acquire_lock(job));
-  co_return co_await append_removal_markers(job);
-}
-
-Task<Result<>> Catalog::append_removal_markers(Job& job) {
-  if (job.get_session().get_team() != nullptr) co_return {};
-  std::set<ChunkAddress> addresses;
-  for (const wire::CatalogEntry& marker : index_.list_missing_removal_markers()) {
-    const std::string value = encrypt_catalog_entry(job.get_secret().derive_catalog_key(), marker);
-    const Result<> result =
-        co_await run_with_timeout(job.get_loop(), kMarkerTimeout, log_->append_record(job, value));
-    // An account that is frozen or beyond its quota must still be able to verify its uploads.
-    if (!result && !is_temporary(result.error().code)) break;
-    CO_RETURN_IF_ERROR(result);
-    addresses.insert(compute_chunk_address(value));
-  }
-  // Only earlier releases need them there.
-  std::ignore = co_await log_->replicate_backlog(job, std::move(addresses));
-  co_return co_await update_index(job);
 }
 
 Task<Result<>> Catalog::append_key_record(Job& job, Secret other_secret) {

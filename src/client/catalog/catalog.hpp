@@ -87,9 +87,6 @@ class Catalog {
   Task<Result<>> replicate_link(Job& job, Link link);
   // replicate_link that also fails if an unreadable record may have forgotten the upload.
   Task<Result<>> confirm_link(Job& job, Link link);
-  // Appends the records with which release 0.3.0 stops following links across a removal, once the
-  // nodes have that removal. `synchronize` does so too.
-  Task<Result<>> mark_removals(Job& job);
   // Sends every decrypted record to the ledger and the nodes again, including superseded ones. It
   // does not wait through an outage.
   Task<Result<>> replicate_all_records(Job& job);
@@ -139,7 +136,6 @@ class Catalog {
   // Appends key records, through which every holder of the current secret reads those too. Then
   // stores on the nodes what this home has not stored yet.
   Task<Result<>> replicate_backlog(Job& job);
-  Task<Result<>> append_removal_markers(Job& job);
   Task<Result<>> append_key_record(Job& job, Secret other_secret);
   // Returns the absent records whose loss the owner has not accepted.
   std::set<ChunkAddress> list_missing_records() const;

@@ -67,6 +67,10 @@ const wire::CatalogEdit* find_edit(const wire::CatalogEntry& entry) {
                                                                                   : nullptr;
 }
 
+OperationId derive_edit_id(std::string_view link) {
+  return static_cast<OperationId>(compute_sha256({"edit", link}).get_prefix());
+}
+
 std::string encrypt_catalog_entry(const CipherKey& catalog_key, wire::CatalogEntry entry) {
   entry.set_format_version(kFormatVersion);
   return RecordCipher(catalog_key).encrypt_record(entry.SerializeAsString());
@@ -159,10 +163,8 @@ Result<> CatalogIndex::add_records(std::map<ChunkAddress, std::string> records) 
 }
 
 void CatalogIndex::add_decrypted_record(const ChunkAddress& address, wire::CatalogEntry entry) {
-  // A marker whose removal is lost must not forget the upload. Any home can write a lost marker
-  // again, so the nodes need not have it.
+  // A removal marker means nothing to this release, so the nodes need not have it.
   if (entry.removal_revision() != 0 && entry.removal_revision() == entry.revision()) {
-    removal_markers_.emplace(entry.link(), entry.revision());
     last_revision_ = std::max(last_revision_, entry.revision());
     return;
   }
@@ -229,6 +231,13 @@ Result<bool> CatalogIndex::add_missing_key(const CipherKey& key) {
 }
 
 void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry entry) {
+  cached_project_ids_.clear();
+  cached_last_links_.clear();
+  const ProjectVersion version{entry.link(), entry.revision()};
+  versions_.try_emplace(version.compute_id(), version);
+  if (entry.operation_id() != 0) add_operation(OperationId{entry.operation_id()}, address, entry);
+  if (find_edit(entry) != nullptr) add_operation(derive_edit_id(entry.link()), address, entry);
+  entry.clear_operation_id();
   entry.clear_variant();
   last_revision_ = std::max(last_revision_, entry.revision());
   wire::CatalogEntry& first_entry = first_entries_.try_emplace(entry.link(), entry).first->second;
@@ -237,7 +246,7 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   Item& item = items_[entry.link()];
   item.names[entry.revision()] = entry.is_forgotten() ? "" : entry.name();
   if (entry.amendment_revision() != entry.revision() || !entry.replaced_link().empty())
-    item.listing_revision = std::max(item.listing_revision, entry.revision());
+    item.listing_revisions.insert(entry.revision());
   entry.clear_amendment_revision();
   if (!entry.replaced_link().empty()) {
     replacements_.try_emplace({entry.link(), entry.revision()}, entry);
@@ -258,6 +267,7 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
   entry.clear_charge();
   entry.clear_further_charges();
   entry.clear_edit();
+  entry.clear_source_fingerprint();
   if (const std::string& result = entry.verdict().result();
       result == "safe_to_erase" || result == "writer_reports_safe_to_erase") {
     verified_links_[entry.verdict().path()].insert(entry.link());
@@ -266,6 +276,19 @@ void CatalogIndex::add_entry(const ChunkAddress& address, wire::CatalogEntry ent
     item.address = address;
     item.entry = std::move(entry);
   }
+}
+
+void CatalogIndex::add_operation(OperationId id, const ChunkAddress& address,
+                                 const wire::CatalogEntry& entry) {
+  const AppliedOperation operation{{entry.link(), entry.revision()}, address};
+  AppliedOperation& first = operations_.try_emplace(id, operation).first->second;
+  if (std::pair(entry.revision(), address) < std::pair(first.version.revision, first.address))
+    first = operation;
+}
+
+std::optional<AppliedOperation> CatalogIndex::find_operation(OperationId id) const {
+  const auto found = operations_.find(id);
+  return found == operations_.end() ? std::nullopt : std::optional(found->second);
 }
 
 const wire::CatalogEntry* CatalogIndex::find_replacement(const std::string& link,
@@ -293,9 +316,10 @@ uint64_t CatalogIndex::find_naming_revision(const std::string& link) const {
   return 0;
 }
 
-std::string CatalogIndex::find_charged_link(int64_t token) const {
+std::optional<ProjectVersion> CatalogIndex::find_charged_version(int64_t token) const {
   const auto listing = charged_links_.find(token);
-  return listing == charged_links_.end() ? "" : listing->second.second;
+  if (listing == charged_links_.end()) return std::nullopt;
+  return ProjectVersion{listing->second.second, listing->second.first};
 }
 
 bool CatalogIndex::has_removal_before(const std::string& link, uint64_t revision) const {
@@ -310,35 +334,13 @@ bool CatalogIndex::has_removal_before(const std::string& link, uint64_t revision
   return false;
 }
 
-std::vector<wire::CatalogEntry> CatalogIndex::list_missing_removal_markers() const {
-  const auto is_removal = [](const wire::CatalogEntry& entry) {
-    return entry.edit().kind() == wire::CatalogEdit::KIND_REMOVAL && find_edit(entry) != nullptr;
-  };
-  std::vector<wire::CatalogEntry> markers;
-  for (const wire::CatalogEntry& upload : list_uploads()) {
-    const wire::CatalogEntry* removal =
-        find_replacement(upload.link(), std::numeric_limits<uint64_t>::max());
-    while (removal != nullptr && !is_removal(*removal))
-      removal = find_replacement(removal->replaced_link(), removal->revision());
-    if (removal == nullptr) continue;
-    const uint64_t revision = removal->revision();
-    std::optional<wire::CatalogEntry> marker = find_entry(removal->replaced_link());
-    if (!marker || removal_markers_.contains({marker->link(), revision})) continue;
-    marker->set_is_forgotten(true);
-    marker->set_revision(revision);
-    marker->set_amendment_revision(revision);
-    marker->set_marked_revision(revision);
-    marker->set_removal_revision(revision);
-    markers.push_back(*std::move(marker));
-  }
-  return markers;
-}
-
 const CatalogIndex::Item* CatalogIndex::find_successor(const Item& item) const {
   const auto found = successors_.find(item.entry.link());
   if (found == successors_.end()) return nullptr;
   const auto& [revision, link] = found->second;
-  return revision > item.listing_revision ? &items_.at(link) : nullptr;
+  const uint64_t listing_revision =
+      item.listing_revisions.empty() ? 0 : *item.listing_revisions.rbegin();
+  return revision > listing_revision ? &items_.at(link) : nullptr;
 }
 
 const CatalogIndex::Item& CatalogIndex::find_current_item(const Item& item) const {
@@ -398,31 +400,6 @@ std::optional<wire::CatalogEntry> CatalogIndex::find_link(const std::string& lin
   const wire::CatalogEntry& entry = find_current_item(found->second).entry;
   if (entry.is_forgotten()) return std::nullopt;
   return entry;
-}
-
-std::optional<wire::CatalogEntry> CatalogIndex::find_continuation(std::string link,
-                                                                  uint64_t revision) const {
-  while (items_.contains(link) && replacing_links_.contains(link)) {
-    const auto& replacements = replacing_links_.at(link);
-    const auto next = replacements.upper_bound(revision);
-    if (next == replacements.end() || items_.at(link).listing_revision < next->first) break;
-    std::tie(revision, link) = *next;
-  }
-  return find_link(link);
-}
-
-std::vector<wire::CatalogEntry> CatalogIndex::list_continuations(const std::string& link) const {
-  std::vector<wire::CatalogEntry> uploads;
-  const auto add_upload = [&](const std::optional<wire::CatalogEntry>& upload) {
-    if (upload && std::ranges::count(uploads, upload->link(), &wire::CatalogEntry::link) == 0)
-      uploads.push_back(*upload);
-  };
-  add_upload(find_link(link));
-  if (const auto found = replacing_links_.find(link); found != replacing_links_.end()) {
-    for (const uint64_t revision : std::views::keys(found->second))
-      add_upload(find_continuation(link, revision - 1));
-  }
-  return uploads;
 }
 
 size_t CatalogIndex::count_replacements(const std::string& link) const {

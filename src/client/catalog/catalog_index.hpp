@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "client/catalog/ids.hpp"
 #include "client/home/secret.hpp"
 #include "wire/home.pb.h"
 
@@ -40,6 +41,25 @@ std::vector<std::string> list_unique_names(const std::vector<wire::CatalogEntry>
 // Returns the edit that has produced the link of `entry`, or null.
 const wire::CatalogEdit* find_edit(const wire::CatalogEntry& entry);
 
+// Returns the id of the edit that has produced `link`, for an entry without an `operation_id`.
+OperationId derive_edit_id(std::string_view link);
+
+// The link that a project has had at the entry with `revision`.
+struct ProjectVersion {
+  std::string link;
+  uint64_t revision = 0;
+
+  bool operator==(const ProjectVersion&) const = default;
+  // The result leads to that project, like the one from CatalogIndex::get_project_id.
+  ProjectId compute_id() const;
+};
+
+// The first record of an operation.
+struct AppliedOperation {
+  ProjectVersion version;
+  ChunkAddress address;
+};
+
 // Each link of a catalog is in exactly one state, so that no record can hide a link.
 enum class UploadState { kListed, kForgotten, kReplaced };
 
@@ -63,6 +83,7 @@ class CatalogIndex {
   // Fails with kUnavailable if a record that cannot be validated now may have replaced, renamed or
   // forgotten the upload that has `link` or has replaced it.
   Result<> check_decided(const std::string& link) const;
+  Result<> check_decided(const ProjectId& id) const;
   // `has_match` tells whether a listed upload has `name` now.
   Result<> check_name_decided(std::string_view name, bool has_match) const;
   Result<> check_all_decided() const;
@@ -101,19 +122,27 @@ class CatalogIndex {
   // Returns the revision since which the listed upload with `link` has had its present name, or 0
   // if it has had no other.
   uint64_t find_naming_revision(const std::string& link) const;
-  // Returns the link of the first entry whose cost includes the charge with `token`, or "".
-  std::string find_charged_link(int64_t token) const;
+  // Returns the first entry whose cost includes the charge with `token`.
+  std::optional<ProjectVersion> find_charged_version(int64_t token) const;
+  std::optional<AppliedOperation> find_operation(OperationId id) const;
   // Returns whether a replacement of `link` or of its successors before `revision` is a removal.
   bool has_removal_before(const std::string& link, uint64_t revision) const;
-  // Returns a removal marker for the latest removal of each listed upload that has none. See
-  // wire::CatalogEntry.
-  std::vector<wire::CatalogEntry> list_missing_removal_markers() const;
   // Returns the upload that has exactly `link`, in any state.
   std::optional<wire::CatalogEntry> find_entry(const std::string& link) const;
   // Returns the listed upload that has `link` or has replaced it.
   std::optional<wire::CatalogEntry> find_link(const std::string& link) const;
-  // `put` can list a replaced link again as another upload, to which find_link then leads. This
-  // returns the listed upload that had `link` at `revision`.
+  // Returns the id of the project that has had the link of `upload`, an entry of this index, last.
+  ProjectId get_project_id(const wire::CatalogEntry& upload) const;
+  // The same for the result of find_link.
+  std::optional<ProjectId> find_project_id(const std::string& link) const;
+  // Returns the project's present entry, unless it is forgotten.
+  std::optional<wire::CatalogEntry> find_project(const ProjectId& id) const;
+  // The same, but also for a forgotten one.
+  std::optional<wire::CatalogEntry> find_last_entry(const ProjectId& id) const;
+  // `put` can list a replaced link again as another project, to which find_link then leads. These
+  // two are for a reference that has a link, but no ProjectId.
+  //
+  // Returns the listed project that had `link` at `revision`.
   std::optional<wire::CatalogEntry> find_continuation(std::string link, uint64_t revision) const;
   // Returns the result of find_link, followed by the other listed uploads that have had `link`.
   std::vector<wire::CatalogEntry> list_continuations(const std::string& link) const;
@@ -135,7 +164,7 @@ class CatalogIndex {
   struct Item {
     ChunkAddress address;
     wire::CatalogEntry entry;
-    uint64_t listing_revision = 0;          // The highest among the entries that are no amendments.
+    std::set<uint64_t> listing_revisions;   // Of the entries that are no amendments.
     std::map<uint64_t, std::string> names;  // By revision. A forgotten upload has none.
   };
 
@@ -145,6 +174,13 @@ class CatalogIndex {
   // Returns the item that stands for `item` now, which may be itself.
   const Item& find_current_item(const Item& item) const;
   bool is_replaced(const Item& item) const;
+  void add_operation(OperationId id, const ChunkAddress& address, const wire::CatalogEntry& entry);
+  std::optional<ProjectVersion> find_next_version(const ProjectVersion& version) const;
+  // Returns the revision since which the project that had `link` before `end_revision` has had it.
+  uint64_t find_start_revision(const std::string& link, uint64_t end_revision) const;
+  // Returns the earliest version that find_next_version leads to the last listing of `link`.
+  ProjectVersion find_first_version(std::string link) const;
+  const wire::CatalogEntry* find_last_entry(ProjectVersion version) const;
 
   int generation_;
   std::vector<CipherKey> catalog_keys_;
@@ -163,7 +199,11 @@ class CatalogIndex {
   std::map<std::string, std::pair<uint64_t, std::string>> successors_;
   std::map<std::string, std::set<std::string>> verified_links_;  // By the path of the verdict.
   std::map<int64_t, std::pair<uint64_t, std::string>> charged_links_;  // With the revision.
-  std::set<std::pair<std::string, uint64_t>> removal_markers_;         // Their links and revisions.
+  std::map<ProjectId, ProjectVersion> versions_;
+  std::map<OperationId, AppliedOperation> operations_;
+  // Both results need a walk through all versions of a project. Each new entry clears them.
+  mutable std::map<std::string, ProjectId> cached_project_ids_;
+  mutable std::map<ProjectId, std::string> cached_last_links_;
   EntryHistory verdict_entries_;
   std::set<std::string> undecided_links_;
   std::set<std::string> undecided_names_;  // See fold_name.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 namespace larkspur {
 namespace {
 
@@ -155,6 +157,88 @@ TEST(CatalogIndex, IdOfEarlierLinkFindsProject) {
     add_entry(index, entry);
   EXPECT_EQ(index.find_name("Film@" + compute_upload_id(first)).value().value().link(), "c");
   EXPECT_FALSE(index.find_name("Other@" + compute_upload_id(first)).value());
+}
+
+TEST(CatalogIndex, StoredRemovalMarkerForgetsNoProject) {
+  wire::CatalogEntry marker = make_amendment(2, "a");
+  marker.set_is_forgotten(true);
+  marker.set_removal_revision(2);
+  CatalogIndex index(kSecret);
+  for (const auto& entry : {make_entry(1, "a", "film"), marker}) add_entry(index, entry);
+  EXPECT_THAT(describe_uploads(index), ElementsAre("film=a"));
+}
+
+TEST(CatalogIndex, ProjectKeepsIdThroughRenameAndRelistingOfItsLinks) {
+  CatalogIndex index(kSecret);
+  add_entry(index, make_entry(1, "a", "film"));
+  const ProjectId id = index.find_project_id("a").value();
+  // Stored references have this value.
+  EXPECT_EQ(id.to_hex(), "3789d8c020d6c411e2885f03b7e12c8e21384ad89f899f5bf2cb9166fa3fb83b");
+  for (const auto& entry : {make_entry(2, "b", "film", "a"), make_entry(3, "b", "movie"),
+                            make_entry(4, "c", "movie", "b"), make_entry(5, "b", "other"),
+                            make_entry(6, "d", "other", "b"), make_entry(7, "e", "movie", "c")}) {
+    add_entry(index, entry);
+  }
+  EXPECT_EQ(index.find_project(id).value().link(), "e");
+  EXPECT_EQ(index.find_project_id("e"), id);
+  EXPECT_EQ(index.find_project(index.find_project_id("d").value()).value().name(), "other");
+}
+
+TEST(CatalogIndex, IdsOutlastReturnOfLostRecords) {
+  CatalogIndex index(kSecret);
+  add_entry(index, make_entry(2, "b", "film", "a"));
+  const ProjectId id = index.find_project_id("b").value();
+  for (const auto& entry : {make_entry(4, "d", "film", "b"), make_entry(1, "a", "film"),
+                            make_entry(3, "c", "film", "b")}) {
+    add_entry(index, entry);
+  }
+  EXPECT_EQ(index.find_project(id).value().link(), "d");
+  EXPECT_EQ(index.find_project(index.find_project_id("c").value()).value().link(), "c");
+}
+
+// The entries have any combination of links and kinds, also those that no client writes.
+std::vector<wire::CatalogEntry> generate_entries(std::mt19937& random) {
+  const auto choose_link = [&] { return std::to_string(random() % 5); };
+  std::vector<wire::CatalogEntry> entries;
+  for (uint64_t revision = 1; revision < 12; ++revision) {
+    const uint32_t kind = random() % 6;
+    wire::CatalogEntry& entry = entries.emplace_back(make_entry(revision, choose_link(), "film"));
+    if (kind < 2) entry.set_amendment_revision(revision);
+    entry.set_is_forgotten(kind == 0);
+    while (kind > 2 && (entry.replaced_link().empty() || entry.replaced_link() == entry.link()))
+      entry.set_replaced_link(choose_link());
+    if (kind == 5) entry.mutable_edit()->set_upload_id(compute_upload_id(entry));
+  }
+  return entries;
+}
+
+TEST(CatalogIndex, EachListedUploadHasOwnIdInAnyOrderOfRecords) {
+  for (uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random(seed);
+    std::vector<wire::CatalogEntry> entries = generate_entries(random);
+    CatalogIndex index(kSecret);
+    for (const wire::CatalogEntry& entry : entries) add_entry(index, entry);
+    std::ranges::shuffle(entries, random);
+    CatalogIndex shuffled_index(kSecret);
+    for (const wire::CatalogEntry& entry : entries) add_entry(shuffled_index, entry);
+    for (const wire::CatalogEntry& upload : index.list_uploads()) {
+      const ProjectId id = index.get_project_id(upload);
+      ASSERT_EQ(shuffled_index.get_project_id(upload), id) << seed;
+      ASSERT_EQ(index.find_project(id).value_or(wire::CatalogEntry()).link(), upload.link())
+          << seed;
+    }
+  }
+}
+
+TEST(CatalogIndex, OperationIdThatAnEarlierClientHasCopiedNamesItsFirstEntry) {
+  std::array entries{make_entry(2, "b", "film", "a"), make_entry(1, "a", "film")};
+  CatalogIndex index(kSecret);
+  for (wire::CatalogEntry& entry : entries) {
+    entry.set_operation_id(7);
+    add_entry(index, entry);
+  }
+  EXPECT_EQ(index.find_operation(OperationId{7}).value().version.link, "a");
+  EXPECT_FALSE(index.find_operation(OperationId{8}));
 }
 
 }  // namespace

@@ -35,6 +35,8 @@ wire::CatalogEntry sanitize_entry(const wire::CatalogEntry& original) {
   entry.set_size(std::min<uint64_t>(original.size(), kMaxTotal));
   entry.set_chunk_count(std::min<uint64_t>(original.chunk_count(), kMaxTotal));
   entry.set_cost(std::clamp<int64_t>(original.cost(), 0, kMaxTotal));
+  entry.set_operation_id(original.operation_id());
+  entry.set_source_fingerprint(original.source_fingerprint());
   if (original.has_charge()) *entry.mutable_charge() = original.charge();
   *entry.mutable_further_charges() = original.further_charges();
   if (original.has_verdict() && original.verdict().ByteSizeLong() <= kMaxVerdictSize) {
@@ -286,6 +288,8 @@ void TeamReplay::list_detached_entry(const ChunkAddress& address, wire::CatalogE
   entry.set_marked_revision(sequence);
   entry.clear_replaced_link();
   entry.clear_edit();
+  // The project lacks its change, so a repetition must make that again.
+  entry.clear_operation_id();
   entry.clear_verdict();
   // It includes the cost of all earlier versions.
   entry.clear_cost();

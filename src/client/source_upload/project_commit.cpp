@@ -32,11 +32,6 @@ class Committer {
   Task<Result<>> complete_commit() {
     CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(outcome_.project.link()));
     CO_RETURN_IF_ERROR(co_await catalog_.replicate_link(job_, link));
-    if (outcome_.edit) {
-      if (const Result<> marked = co_await catalog_.mark_removals(job_); !marked)
-        job_.log_warning("a later command tells clients of release 0.3.0 of the removal: {}",
-                         marked.error().message);
-    }
     std::vector<Task<Result<>>> completions;
     for (const auto& upload : list_uploads())
       completions.push_back(upload->get_log().finish_upload());
@@ -167,7 +162,7 @@ class Committer {
   Task<Catalog::Change> compute_entry() {
     // The previous attempt has succeeded if only the ledger's answer was lost.
     // Another computer's equal change has the same link, but not this token.
-    if (charge_token_ && !catalog_.get_index().find_charged_link(*charge_token_).empty())
+    if (charge_token_ && catalog_.get_index().find_charged_version(*charge_token_))
       co_return co_await compute_cost_entry();
     CO_ASSIGN_OR_RETURN(wire::CatalogEntry project, find_project());
     if (const wire::CatalogEntry* const earlier = find_unreported_entry(project)) {

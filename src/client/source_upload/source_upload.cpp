@@ -215,6 +215,9 @@ class Upload {
         source_.stored_root ? std::optional(Link{source_.stored_root->record}) : std::nullopt,
         source_.is_partial};
     saved.root = get_source_root();
+    if (source_.identity &&
+        source_.snapshot->get_entry_count() > source_.snapshot->get_file_count())
+      saved.fingerprint = compute_sha256({source_.identity->fingerprint}).get_prefix();
     CO_ASSIGN_OR_RETURN(summary.location, co_await destination.add_source(saved));
     CO_RETURN_IF_ERROR(
         co_await destination.get_catalog().replicate_link(job_, summary.location->link));

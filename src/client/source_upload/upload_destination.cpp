@@ -1,5 +1,7 @@
 #include "client/source_upload/upload_destination.hpp"
 
+#include <ranges>
+
 #include "client/archive/parity_audit.hpp"
 #include "client/archive/same_content.hpp"
 #include "client/catalog/edit_history.hpp"
@@ -45,20 +47,39 @@ Task<Result<bool>> is_same_directory(ArchiveReader& reader, Link earlier_link, L
   co_return co_await has_same_content(reader, earlier, root, parity_audit);
 }
 
+// Returns the links of the listed uploads that may have the files of `source`, the likeliest first.
+std::vector<Link> list_similar_uploads(const CatalogIndex& index, const SavedSource& source) {
+  // Each costs the download of a manifest chunk.
+  constexpr size_t kMaxCandidateCount = 4;
+  std::vector<std::tuple<bool, uint64_t, int64_t, std::string>> candidates;
+  for (const wire::CatalogEntry& upload : index.list_uploads()) {
+    const wire::CatalogEntry& first = index.get_first_entries().at(upload.link());
+    const uint64_t fingerprint = first.replaced_link().empty() ? first.source_fingerprint() : 0;
+    if (upload.name() != source.name || upload.size() < source.size ||
+        upload.size() - source.size > kMaxSystemMetadataSize ||
+        (fingerprint != 0 && fingerprint != source.fingerprint) ||
+        !index.check_decided(upload.link()))
+      continue;
+    candidates.emplace_back(fingerprint == 0, upload.size(), -upload.unix_time_s(), upload.link());
+  }
+  std::ranges::sort(candidates);
+  std::vector<Link> links;
+  for (const std::string& text : std::views::elements<3>(candidates)) {
+    // An upload of release 0.1.0 has no parity.
+    if (const auto link = Link::from_text(text); link && link->record.mirror)
+      links.push_back(*link);
+    if (links.size() == kMaxCandidateCount) break;
+  }
+  return links;
+}
+
 // System metadata is not saved, but it changes the time of its directory, and so the link. Returns
 // the link of a listed upload that differs from `source` in nothing else.
 Task<Result<std::optional<Link>>> find_equal_upload(Job& job, const CatalogIndex& index,
                                                     const SavedSource& source) {
-  if (index.find_link(source.link->to_text())) co_return std::nullopt;
+  if (source.fingerprint == 0 || index.find_link(source.link->to_text())) co_return std::nullopt;
   const auto parity_audit = create_parity_audit(job, source.root);
-  for (const wire::CatalogEntry& upload : index.list_uploads()) {
-    if (upload.name() != source.name || upload.size() < source.size ||
-        upload.size() - source.size > kMaxSystemMetadataSize) {
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(const Link link, Link::from_text(upload.link()));
-    // An upload of release 0.1.0 has no parity.
-    if (!link.record.mirror || !index.check_decided(upload.link())) continue;
+  for (const Link& link : list_similar_uploads(index, source)) {
     const Result<bool> is_same =
         co_await is_same_directory(job.get_reader(), link, *source.link, parity_audit.get());
     if (!is_same && !is_unreadable_entry(is_same.error().code))
@@ -88,8 +109,8 @@ std::shared_ptr<ParityAudit> create_parity_audit(Job& job, std::filesystem::path
 
 UploadDestination::UploadDestination(Job& job, Catalog& catalog,
                                      const std::optional<std::string>& project_path,
-                                     bool renames_upload)
-    : job_(job), catalog_(catalog), renames_upload_(renames_upload) {
+                                     std::optional<ProjectId> project_id, bool renames_upload)
+    : job_(job), catalog_(catalog), project_id_(project_id), renames_upload_(renames_upload) {
   if (!project_path) return;
   project_name_ = project_path->substr(0, project_path->find('/'));
   directory_path_ = project_path->substr(project_name_->size());
@@ -124,12 +145,16 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
   if (project_name_->empty())
     return make_error(ErrorCode::kInvalidArgument, "--into must start with the name of a project");
   const CatalogIndex& index = catalog_.get_index();
-  // Once found, the project is followed by its link: its name or its ID may change during the run.
   const auto link = Link::from_text(*project_name_);
-  if (link && project_link_.empty()) project_link_ = link->to_text();
-  RETURN_IF_ERROR(index.check_decided(project_link_));
-  std::optional<wire::CatalogEntry> project =
-      index.find_continuation(project_link_, project_revision_);
+  if (link && !project_id_) {
+    RETURN_IF_ERROR(index.check_decided(link->to_text()));
+    project_id_ = index.find_project_id(link->to_text());
+  }
+  std::optional<wire::CatalogEntry> project;
+  if (project_id_) {
+    RETURN_IF_ERROR(index.check_decided(*project_id_));
+    project = index.find_project(*project_id_);
+  }
   if (!project && link)
     return make_error(ErrorCode::kNotFound, "the link of --into is not in this account's catalog");
   if (!project) {
@@ -139,15 +164,14 @@ Result<wire::CatalogEntry> UploadDestination::find_project() {
     return make_error(ErrorCode::kNotFound, "no upload has the name and ID '{}'; see `larkspur ls`",
                       *project_name_);
   }
+  project_id_ = project ? std::optional(index.get_project_id(*project)) : std::nullopt;
   if (!project) project.emplace().set_name(*project_name_);
-  project_link_ = project->link();
-  project_revision_ = project->revision();
   return *project;
 }
 
 Task<Result<>> UploadDestination::check_project() {
   CO_RETURN_IF_ERROR(co_await open_directory());
-  if (project_name_ && project_link_.empty()) {
+  if (project_name_ && !project_id_) {
     // The name may be mistyped, or another computer may have renamed the project.
     job_.log_notice("'{}' is not in the catalog, so it will be a NEW project", *project_name_);
   }
@@ -155,8 +179,13 @@ Task<Result<>> UploadDestination::check_project() {
 }
 
 Task<Result<LinkPath>> UploadDestination::add_source(const SavedSource& source) {
-  if (source.replaced_link) return replace_upload(source);
-  return project_name_ ? add_to_project(source) : add_upload(source);
+  Task<Result<LinkPath>> addition = source.replaced_link ? replace_upload(source)
+                                    : project_name_      ? add_to_project(source)
+                                                         : add_upload(source);
+  CO_ASSIGN_OR_RETURN(const LinkPath location, co_await addition);
+  listing_id_ = catalog_.get_index().find_project_id(location.link.to_text());
+  if (project_name_) project_id_ = listing_id_;
+  co_return location;
 }
 
 Task<Result<wire::UploadCharge>> UploadDestination::collect_charge(
@@ -199,6 +228,7 @@ Task<Catalog::Change> UploadDestination::compute_upload_entry(const SavedSource&
     entry->set_unix_time_s(to_unix_seconds(job_.get_loop().get_unix_time()));
     entry->set_size(source.size);
     entry->set_chunk_count(source.chunk_count);
+    entry->set_source_fingerprint(source.fingerprint);
   }
   if (needs_name) entry->set_name(source.name);
   // Two homes that save one source at the same time may both count a chunk that one has paid for.
@@ -344,9 +374,6 @@ Task<Result<LinkPath>> UploadDestination::add_to_project(const SavedSource& sour
     result = co_await catalog_.apply_paid_change(job_, compute_entry);
   }
   CO_RETURN_IF_ERROR(result);
-  project_link_ = location.link.to_text();
-  project_revision_ =
-      catalog_.get_index().find_entry(project_link_).value_or(wire::CatalogEntry()).revision();
   co_return location;
 }
 

@@ -24,6 +24,7 @@ struct SavedSource {
   std::optional<bool> is_verified{};
   LinkPath copy_location{};      // With `is_verified`: the copy that was compared.
   std::filesystem::path root{};  // Of its local files, if it has any.
+  uint64_t fingerprint = 0;  // See wire::CatalogEntry. It is 0 unless the source is a directory.
 };
 
 // Returns null unless others can write the job's catalog.
@@ -32,9 +33,10 @@ std::shared_ptr<ParityAudit> create_parity_audit(Job& job, std::filesystem::path
 // Where `put` lists a source: under its own name in the catalog, or in a directory of a project.
 class UploadDestination {
  public:
-  // `project_path` is "NAME[/PATH]". With `renames_upload`, a listed source gets its new name.
+  // For `project_path` and `project_id`, see PutOptions. With `renames_upload`, a listed source
+  // gets its new name.
   UploadDestination(Job& job, Catalog& catalog, const std::optional<std::string>& project_path,
-                    bool renames_upload);
+                    std::optional<ProjectId> project_id, bool renames_upload);
   // Returns the destination that adds the entries of a source to the directory `name` in this one.
   UploadDestination select_update_directory(const std::string& name) const;
 
@@ -46,6 +48,8 @@ class UploadDestination {
   Task<Result<std::optional<GraftPoint>>> open_directory();
 
   Catalog& get_catalog() const { return catalog_; }
+  // After add_source, returns the id of the project or upload that lists the source.
+  const std::optional<ProjectId>& get_listing_id() const { return listing_id_; }
   // Returns how many chunks add_source usually stores: a project's directories and their mirror.
   uint64_t estimate_chunk_count() const { return project_name_ ? 2 : 0; }
   // Fails if add_source would refuse the project's path, so that nothing is paid first.
@@ -79,8 +83,9 @@ class UploadDestination {
   Job& job_;
   Catalog& catalog_;
   std::optional<std::string> project_name_;
-  std::string project_link_;
-  uint64_t project_revision_ = std::numeric_limits<uint64_t>::max();  // Of that link's entry.
+  // Once found, the project is followed by its id, because its name may change during the run.
+  std::optional<ProjectId> project_id_;
+  std::optional<ProjectId> listing_id_;
   std::string directory_path_;
   bool renames_upload_;
   std::optional<StoredNames> stored_names_;
