@@ -2,6 +2,7 @@
 
 #include "client/app/check_report.hpp"
 #include "client/app/path_output.hpp"
+#include "client/app/transfer_output.hpp"
 #include "common/core/units.hpp"
 
 namespace larkspur::client_app {
@@ -17,6 +18,7 @@ Result<> report_restore(CommandContext& context, const RestoreResult& restored,
                  {"elapsed_s", to_seconds(context.job.get_elapsed_time())},
                  {"warnings", restored.warnings},
                  {"renamed", Json::array()}};
+  report_transfers(context.job, Direction::kDownload, output);
   for (const std::string& warning : restored.warnings) context.job.log_warning("{}", warning);
   for (const auto& [path, output_name] : restored.renamed) {
     Json& item = output.json["renamed"].emplace_back();

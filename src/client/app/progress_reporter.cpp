@@ -29,7 +29,11 @@ std::string format_text(const ProgressSnapshot& snapshot, const Currency& curren
     text += ", " + format_duration(*time) + " left";
   if (snapshot.paid_amount.value > 0)
     text += ", paid " + format_amount(snapshot.paid_amount, currency);
-  if (snapshot.delay_reason) text += "; waiting: " + escape_text(snapshot.delay_reason->message);
+  if (snapshot.delay_reason) {
+    text += "; waiting: " + escape_text(snapshot.delay_reason->message);
+  } else if (snapshot.bottleneck) {
+    text += fmt::format("; limited by {}", describe_bottleneck(*snapshot.bottleneck));
+  }
   return text;
 }
 
@@ -41,7 +45,9 @@ std::string format_event(const ProgressSnapshot& snapshot) {
                 {"rate_per_s", static_cast<uint64_t>(snapshot.rate_per_s)},
                 {"remaining_s", nullptr},
                 {"paid_amount", snapshot.paid_amount.value},
+                {"bottleneck", nullptr},
                 {"delay", nullptr}};
+  if (snapshot.bottleneck) event["bottleneck"] = get_bottleneck_name(*snapshot.bottleneck);
   if (const auto time = snapshot.estimate_remaining_time()) event["remaining_s"] = *time / 1s;
   if (const auto& reason = snapshot.delay_reason) {
     event["delay"] = format_error(*reason);

@@ -2,6 +2,7 @@
 
 #include "client/app/check_report.hpp"
 #include "client/app/path_output.hpp"
+#include "client/app/transfer_output.hpp"
 #include "common/core/units.hpp"
 
 namespace larkspur::client_app {
@@ -184,6 +185,7 @@ void report_sources(CommandContext& context, const PutOptions& options,
     output.json["unconfirmed_amount"] = amount.value;
   output.json["sent_bytes"] = context.account.get_sent_bytes();
   output.json["elapsed_s"] = to_seconds(context.job.get_elapsed_time());
+  if (!options.is_dry_run) report_transfers(context.job, Direction::kUpload, output);
   if (options.should_verify) {
     output.json["safe_to_erase"] = std::ranges::all_of(outcomes, &SourceOutcome::is_safe_to_erase);
     output.json["erase_check"] = get_erase_check_name(

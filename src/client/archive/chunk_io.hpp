@@ -26,6 +26,8 @@ class ChunkSink {
 
   // Says that all data chunks have been reserved, so that the last ones get spare capacity.
   virtual void end_input() {}
+  // Gets the time that a data chunk has spent before store_chunk.
+  virtual void record_preparation(Duration /*read_duration*/, Duration /*encryption_duration*/) {}
 };
 
 // The number of pieces that one reader needs before a certain chunk. That reader keeps it current.

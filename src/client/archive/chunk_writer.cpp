@@ -91,12 +91,15 @@ Task<Result<>> ChunkWriter::write_data_chunk(Task<Result<PayloadBuffer>> read,
                                              std::vector<uint32_t> piece_sizes,
                                              SharedResult<EncryptedChunk> encrypted,
                                              PendingChunk result) {
+  const TimePoint start_time = loop_.get_time();
   CO_ASSIGN_OR_RETURN(PayloadBuffer buffer, co_await read);
+  const TimePoint read_time = loop_.get_time();
   auto encrypt = [key = piece_key_, buffer = std::move(buffer),
                   sizes = std::move(piece_sizes)]() mutable {
     return encrypt_pieces(key, std::move(buffer), sizes);
   };
   SealedChunk chunk = co_await run_offloaded(loop_, WorkKind::kCompute, std::move(encrypt));
+  sink_.record_preparation(read_time - start_time, loop_.get_time() - read_time);
   // The sink may replace the ciphertext by another variant, so nothing here may keep it.
   std::exchange(encrypted, SharedResult<EncryptedChunk>(loop_))
       .set_result(EncryptedChunk{chunk.ciphertext, chunk.address});

@@ -60,16 +60,21 @@ class ChunkReader::Fetch {
 
   Task<Result<Payload>> run(Semaphore::Permit lead, bool is_retry) {
     may_relay_ranges_ = is_retry;
+    StageTimes& stages = window_.get_stages();
+    StageTimes::Scope stage = stages.start_stage(Stage::kLookup);
     while (list_candidates().empty()) {
       if (!search_.widen_search()) co_return std::unexpected(search_.describe_failure());
       co_await changed_.wait_for(kSilentLinkHedgeDelay);
     }
+    stage = stages.start_stage(Stage::kQueue);
     const Semaphore::Permit slot = co_await window_.acquire_slot(
         is_retry, [this] { return reader_.get_fetch_rank(address_); });
     lead = {};
     // Wrong bytes from several sources blame none, so the next transfer takes whole payloads.
     for (bool uses_ranges = should_use_ranges();; uses_ranges = false) {
+      stage = stages.start_stage(Stage::kTransfer);
       CO_RETURN_IF_ERROR(co_await transfer_blocks(uses_ranges));
+      stage = stages.start_stage(Stage::kDecryption);
       auto [payload, hash] =
           co_await run_offloaded(context_.loop, WorkKind::kCompute, [blocks = std::move(blocks_)] {
             const Payload joined = block_transfer::join_payloads(blocks);

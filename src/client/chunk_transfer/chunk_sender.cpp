@@ -89,15 +89,12 @@ void ChunkSender::QueueEntry::leave_queue() {
 
 ChunkSender::ChunkSender(ClientContext context, GroupCaller& caller, CoordinatorPool& pool,
                          UploadScheduler& scheduler, TransferWindow& window)
-    : context_(context),
-      caller_(caller),
-      pool_(pool),
-      scheduler_(scheduler),
-      window_(window),
-      queued_chunks_(context.loop, std::numeric_limits<int64_t>::max()) {}
+    : context_(context), caller_(caller), pool_(pool), scheduler_(scheduler), window_(window) {
+  window.set_input_predicate([this] { return announced_chunks_.get_used_count() > 0; });
+}
 
 Semaphore::Permit ChunkSender::announce_input(std::optional<uint64_t> remaining_chunk_count) {
-  return *queued_chunks_.try_acquire(
+  return *announced_chunks_.try_acquire(
       remaining_chunk_count.value_or(std::numeric_limits<uint32_t>::max()));
 }
 
@@ -144,7 +141,7 @@ Duration ChunkSender::compute_forward_timeout() const {
 }
 
 Duration ChunkSender::estimate_drain_duration() const {
-  const auto chunk_count = static_cast<double>(queued_chunks_.get_used_count()) +
+  const auto chunk_count = static_cast<double>(count_unsent_chunks()) +
                            static_cast<double>(window_.get_transfer_count()) / 2;
   return from_seconds(
       std::min(chunk_count * to_seconds(window_.estimate_link_duration()), to_seconds(24h)));
@@ -165,7 +162,7 @@ bool ChunkSender::has_urgent_tail() const {
   const Duration tail_duration =
       kEndDuration +
       from_seconds(kEndTransferCount * to_seconds(transfer_durations_.get_smoothed_rtt()));
-  return queued_chunks_.get_used_count() <=
+  return count_unsent_chunks() <=
          std::max<size_t>(window_.count_chunks(tail_duration), window_.has_steady_rate() ? 2 : 40);
 }
 

@@ -73,6 +73,7 @@ class ChunkSender {
   Task<Result<>> watch_group(const Job& job);
   // Makes one attempt, and succeeds once view.is_saved(). Returns whether it sent the payload.
   Task<Result<bool>> run_delivery(const Job& job);
+  StageTimes& get_stages() { return window_.get_stages(); }
   Task<> wait_for_memory_stall() const { return window_.wait_for_memory_stall(); }
   // Returns how long a payment can wait for a larger batch, while paid chunks keep the link busy.
   Duration compute_payment_slack(size_t job_rank) const;
@@ -92,6 +93,9 @@ class ChunkSender {
   // because the chunks that wait for theirs fill the memory.
   bool needs_cut_through() const;
   bool can_blocks_help() const;
+  uint64_t count_unsent_chunks() const {
+    return announced_chunks_.get_used_count() + queued_chunks_.get_used_count();
+  }
   // Returns how long the link needs for all bytes that it has yet to take.
   Duration estimate_drain_duration() const;
   // A quarter of the chunks' bytes, which further routes may add.
@@ -122,7 +126,10 @@ class ChunkSender {
   TimePoint receiver_trial_time_;  // When a slow transfer may next try a second receiver.
   Semaphore quote_turns_{context_.loop, 1};
   RankedGate quote_gate_{context_.loop, quote_turns_};
-  Semaphore queued_chunks_;  // Only counts those that the link has yet to take, announced ones too.
+  // Both only count: the chunks that a producer has yet to supply, and those that wait for the
+  // link.
+  Semaphore announced_chunks_{context_.loop, std::numeric_limits<int64_t>::max()};
+  Semaphore queued_chunks_{context_.loop, std::numeric_limits<int64_t>::max()};
   std::map<size_t, size_t> entry_counts_;  // By job rank, without zeros.
   std::list<QueueEntry*> failed_entries_;  // Those with a `failed_lead_`, oldest first.
   std::map<ChunkAddress, Semaphore::Permit> kept_leads_;

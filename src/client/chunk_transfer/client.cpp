@@ -29,6 +29,10 @@ struct Client::Components {
     peer_transport.is_revoked = std::bind_front(&GroupFinder::is_revoked_key, &finder);
   }
 
+  chunk_transfer::TransferWindow& get_window(Direction direction) {
+    return direction == Direction::kUpload ? upload_window : download_window;
+  }
+
   ClientOptions options;
   chunk_transfer::DelayLog delays;
   ClientStatistics statistics;
@@ -37,10 +41,9 @@ struct Client::Components {
   chunk_transfer::RelayingTransport transport;
   chunk_transfer::ClientContext context;
   chunk_transfer::QueueProbe queue_probe{context};
-  chunk_transfer::TransferWindow upload_window{context, options, queue_probe,
-                                               &TransportStatistics::sent_payload_bytes};
+  chunk_transfer::TransferWindow upload_window{context, options, queue_probe, Direction::kUpload};
   chunk_transfer::TransferWindow download_window{context, options, queue_probe,
-                                                 &TransportStatistics::received_payload_bytes};
+                                                 Direction::kDownload};
   GroupFinder finder{context};
   chunk_transfer::GroupLocator locator{context, finder, queue_probe};
   chunk_transfer::BeaconSource beacons{context, finder};
@@ -161,6 +164,19 @@ std::optional<Error> Client::describe_pending_chunks() const {
                fmt::format("the link or the nodes are slow: {} transfers run at {}/s",
                            window.get_transfer_count(),
                            format_size(static_cast<uint64_t>(window.get_rate())))};
+}
+
+chunk_transfer::StageTimes& Client::get_stages(Direction direction) {
+  return components_->get_window(direction).get_stages();
+}
+
+std::optional<Bottleneck> Client::get_present_bottleneck() const {
+  const auto bottleneck = components_->upload_window.get_present_bottleneck();
+  return bottleneck ? bottleneck : components_->download_window.get_present_bottleneck();
+}
+
+TransferReport Client::get_transfer_report(Direction direction) const {
+  return components_->get_window(direction).make_report();
 }
 
 ClientStatistics Client::get_statistics() const { return components_->statistics; }

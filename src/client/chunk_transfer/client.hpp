@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "client/chunk_transfer/delay_log.hpp"
+#include "client/chunk_transfer/stage_times.hpp"
 #include "client/chunk_transfer/types.hpp"
 #include "common/core/payload.hpp"
 #include "common/core/semaphore.hpp"
@@ -104,6 +105,11 @@ class Client {
   // The delay reason for a caller that sees no progress. Returns nothing if no chunk is pending.
   std::optional<Error> describe_pending_chunks() const;
   ClientStatistics get_statistics() const;
+  // For the stages that the caller runs, such as reading the source or writing the output.
+  chunk_transfer::StageTimes& get_stages(Direction direction);
+  // Returns that of the uploads, else that of the downloads, or nothing if no chunk is pending.
+  std::optional<Bottleneck> get_present_bottleneck() const;
+  TransferReport get_transfer_report(Direction direction) const;
 
   // The cache is only a hint: import ignores whatever it cannot verify.
   std::string export_peer_cache() const;

@@ -293,7 +293,9 @@ class ChunkSender::Delivery {
     for (size_t offer_count = 1;; ++offer_count) {
       const TimePoint queue_time = loop_.get_time();
       schedule_.is_waiting = true;
+      StageTimes::Scope stage = window_.get_stages().start_stage(Stage::kQueue);
       const UploadScheduler::LeasePtr lease = co_await acquire_coordinator(is_hedge, needs_slot);
+      stage = {};
       job_.queue_entry.leave_queue();
       schedule_.is_waiting = false;
       if (!lease) co_return {};
@@ -326,6 +328,7 @@ class ChunkSender::Delivery {
     used_ids_.insert(coordinator->id);
     changed_.notify_all();
     const TimePoint start_time = loop_.get_time();
+    StageTimes::Scope stage = window_.get_stages().start_stage(Stage::kTransfer);
     Result<> result;
     if (!view_.has_receipt(coordinator->id)) result = co_await send_to_coordinator(*lease);
     const TimePoint handover_time = loop_.get_time();
@@ -336,6 +339,7 @@ class ChunkSender::Delivery {
       sender_.handover_time_ = handover_time;
       if (!is_hedge && has_sent_ && chunk_.get_size() == kMaxChunkSize)
         sender_.transfer_durations_.add_sample(handover_time - start_time, handover_time);
+      stage = window_.get_stages().start_stage(Stage::kForwarding);
       result = co_await wait_for_majority(coordinator);
     }
     spdlog::debug(

@@ -49,12 +49,13 @@ uint64_t compute_gigabit_memory(int section_depth, uint64_t max_transfer_count) 
 }
 
 TransferWindow::TransferWindow(const NetworkContext& context, const ClientOptions& options,
-                               QueueProbe& probe, ByteCounter payload_bytes)
+                               QueueProbe& probe, Direction direction)
     : loop_(context.loop),
       transport_(context.transport),
       parameters_(context.network.parameters),
       probe_(probe),
-      payload_bytes_(payload_bytes),
+      options_(options),
+      direction_(direction),
       max_memory_bytes_(options.max_memory_bytes),
       max_transfer_count_(options.max_transfer_count),
       controller_(options.max_transfer_count),
@@ -68,6 +69,7 @@ TransferWindow::TransferWindow(const NetworkContext& context, const ClientOption
       slot_acquired_(loop_),
       sampler_(loop_) {
   sampler_.spawn(sample_link());
+  sampler_.spawn(sample_bottleneck());
 }
 
 Task<Semaphore::Permit> TransferWindow::acquire_memory(uint64_t byte_count) {
@@ -149,6 +151,42 @@ void TransferWindow::request_probes() {
   probe_.request_samples(from_seconds(1 / std::clamp(probe_rate, 0.5, 10.0)));
 }
 
+std::optional<Bottleneck> TransferWindow::get_present_bottleneck() const {
+  return stages_.count_chunks() > 0 ? detector_.get_present_bottleneck() : std::nullopt;
+}
+
+TransferReport TransferWindow::make_report() const {
+  return {detector_.get_overall_bottleneck().value_or(Bottleneck::kNodes),
+          stages_.compute_percentiles()};
+}
+
+Task<> TransferWindow::sample_bottleneck() {
+  constexpr Duration kInterval = 200ms;
+  constexpr double kLimitedRateShare = 0.8;
+  while (true) {
+    co_await stages_.wait_for_chunk();
+    const TimePoint start_time = loop_.get_time();
+    co_await sleep_for(loop_, kInterval);
+    const Duration interval = loop_.get_time() - start_time;
+    const auto rate_limit =
+        options_.get_rate_limit ? options_.get_rate_limit(direction_) : std::nullopt;
+    const bool waits_for_slot = get_waiter_count() > 0;
+    const bool waits_for_memory = memory_.get_waiter_count() > 0;
+    detector_.add_sample(
+        {.interval = interval,
+         .timer_delay = interval - kInterval,
+         .occupancy = stages_.take_occupancy(interval),
+         .is_at_rate_limit =
+             rate_limit && get_rate() >= kLimitedRateShare * static_cast<double>(*rate_limit),
+         .is_link_full = is_link_full() &&
+                         (waits_for_slot || probe_.estimate_queueing_delay() >= kMinVisibleDelay),
+         .waits_for_slot = waits_for_slot,
+         .lacks_connections = waits_for_slot && get_limit() >= max_transfer_count_,
+         .lacks_memory = is_memory_bound(),
+         .lacks_input = has_input_ && has_input_() && !waits_for_memory});
+  }
+}
+
 Task<> TransferWindow::sample_link() {
   uint64_t total_bytes = 0;
   TimePoint end_time;
@@ -158,8 +196,10 @@ Task<> TransferWindow::sample_link() {
     if (loop_.get_time() >= end_time) co_await slot_acquired_.wait();
     const TimePoint start_time = loop_.get_time();
     co_await sleep_for(loop_, kSampleInterval);
-    const uint64_t previous_bytes =
-        std::exchange(total_bytes, transport_.get_statistics().*payload_bytes_);
+    const TransportStatistics statistics = transport_.get_statistics();
+    const uint64_t previous_bytes = std::exchange(
+        total_bytes, direction_ == Direction::kUpload ? statistics.sent_payload_bytes
+                                                      : statistics.received_payload_bytes);
     const ConcurrencyController::Sample sample{.interval = loop_.get_time() - start_time,
                                                .byte_count = total_bytes - previous_bytes,
                                                .has_waiter = get_waiter_count() > 0,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/chunk_transfer/bottleneck_detector.hpp"
 #include "client/chunk_transfer/concurrency_controller.hpp"
 #include "client/chunk_transfer/queue_probe.hpp"
 #include "client/chunk_transfer/ranked_gate.hpp"
@@ -17,10 +18,8 @@ uint64_t compute_gigabit_memory(int section_depth, uint64_t max_transfer_count);
 // passes three bounds, all of which follow the link's rate: memory, the lead, and a transfer slot.
 class TransferWindow {
  public:
-  using ByteCounter = uint64_t TransportStatistics::*;
-
   TransferWindow(const NetworkContext& context, const ClientOptions& options, QueueProbe& probe,
-                 ByteCounter payload_bytes);
+                 Direction direction);
 
   Task<Semaphore::Permit> acquire_memory(uint64_t byte_count);
   // The lead is the chunks that the link will take within seconds. A chunk is paid or looked up
@@ -69,16 +68,25 @@ class TransferWindow {
   }
   Duration estimate_path_rtt() const { return probe_.estimate_path_rtt(); }
 
+  StageTimes& get_stages() { return stages_; }
+  // Says whether a producer has announced chunks that it has yet to supply.
+  void set_input_predicate(std::function<bool()> has_input) { has_input_ = std::move(has_input); }
+  // Returns nothing while no chunk is in any stage.
+  std::optional<Bottleneck> get_present_bottleneck() const;
+  TransferReport make_report() const;
+
  private:
   size_t get_waiter_count() const;
   void request_probes();
   Task<> sample_link();
+  Task<> sample_bottleneck();
 
   EventLoop& loop_;
   Transport& transport_;
   const NetworkParameters& parameters_;
   QueueProbe& probe_;
-  ByteCounter payload_bytes_;
+  ClientOptions options_;
+  Direction direction_;
   uint64_t max_memory_bytes_;
   size_t max_transfer_count_;
   ConcurrencyController controller_;
@@ -93,6 +101,9 @@ class TransferWindow {
   RankedGate slot_gate_;
   Semaphore extra_flows_;
   Condition slot_acquired_;
+  StageTimes stages_{loop_};
+  BottleneckDetector detector_;
+  std::function<bool()> has_input_;
   TaskScope sampler_;
 };
 

@@ -43,7 +43,7 @@ class MemoryLimitTest : public sim::ClusterTest {
   uint64_t transfer_bytes(uint64_t bytes_per_second, Duration duration) {
     uint64_t max_limit = 0;
     for (Duration time = 0s; time < duration; time += 10ms) {
-      transport.statistics.sent_bytes += bytes_per_second / 100;
+      transport.statistics.sent_payload_bytes += bytes_per_second / 100;
       world.run_for(10ms);
       max_limit = std::max(max_limit, window.compute_memory_limit(kBaseBytes));
     }
@@ -54,7 +54,7 @@ class MemoryLimitTest : public sim::ClusterTest {
   ByteCountingTransport transport{process->context.transport};
   NetworkContext context = world.make_context(user.host, transport);
   QueueProbe probe{context};
-  TransferWindow window{context, ClientOptions(), probe, &TransportStatistics::sent_bytes};
+  TransferWindow window{context, ClientOptions(), probe, Direction::kUpload};
   std::optional<Semaphore::Permit> slot;
 };
 
@@ -62,7 +62,7 @@ TEST_F(MemoryLimitTest, BurstAfterStallDoesNotRaiseLimit) {
   for (const uint64_t burst_bytes : {20 * kMiB, 100 * kMiB, 300 * kMiB}) {
     EXPECT_EQ(transfer_bytes(kGigabitRate, 30s), kBaseBytes);
     transfer_bytes(0, 3s);
-    transport.statistics.sent_bytes += burst_bytes;
+    transport.statistics.sent_payload_bytes += burst_bytes;
     EXPECT_EQ(transfer_bytes(kGigabitRate, 5s), kBaseBytes) << burst_bytes;
   }
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "client/chunk_transfer/transfer_report.hpp"
 #include "common/core/keystream.hpp"
 #include "common/core/task.hpp"
 #include "common/protocol/node_record.hpp"
@@ -40,7 +41,7 @@ struct ClientOptions {
   Duration retry_budget = 90s;
   // The same for fetch_chunk and probe_chunk.
   Duration read_retry_budget = 20s;
-  // Above 1 Gbit/s, the chunks in flight in each direction may take up to this much memory.
+  // The share of the machine's memory that a transfer may use, if its link needs over 512 MiB.
   uint64_t max_memory_bytes = 8 * kGiB;
   // In each direction. It must leave the transport some connections for other calls. Only a link of
   // several Gbit/s exceeds it.
@@ -59,6 +60,8 @@ struct ClientOptions {
   std::function<Task<>()> refresh_network{};
   // A proxy that has no free tunnel fails a dial just as a dead node does.
   bool has_proxy = false;
+  // Returns the limit that the transport enforces now, in bytes per second. Optional.
+  std::function<std::optional<uint64_t>(Direction)> get_rate_limit{};
 };
 
 // Gets the error of each failed attempt, and returns whether another may follow.

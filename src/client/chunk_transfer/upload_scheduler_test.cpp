@@ -42,8 +42,7 @@ class UploadSchedulerTest : public ClusterTest {
 
   Process process{world, user.host, user.account_key.public_key, std::nullopt};
   chunk_transfer::QueueProbe probe{process.context};
-  chunk_transfer::TransferWindow window{
-      process.context, {}, probe, &TransportStatistics::sent_payload_bytes};
+  chunk_transfer::TransferWindow window{process.context, {}, probe, Direction::kUpload};
   UploadScheduler scheduler{process.context, window};
   std::vector<RecordPtr> records;
   std::deque<Chunk> chunks;

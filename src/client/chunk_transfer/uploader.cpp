@@ -166,6 +166,7 @@ Task<Result<>> Uploader::deliver_chunk(ChunkUpload& upload, const ChunkUpload::C
 }
 
 Task<Result<>> Uploader::request_quotes(ChunkUpload& upload, const ChunkUpload::Context& job) {
+  const StageTimes::Scope stage = sender_.get_stages().start_stage(Stage::kQuote);
   GroupView& view = upload.get_view();
   CO_ASSIGN_OR_RETURN(VerifiedBeacon beacon, co_await beacons_.get_beacon_for_quotes());
   view.set_beacon(std::move(beacon));
@@ -220,6 +221,7 @@ Task<Result<Agreement>> Uploader::abandon_slow_group(bool& is_abandoned) {
 }
 
 Task<> Uploader::request_payment(ChunkUpload& upload, const ChunkUpload::Context& job) {
+  const StageTimes::Scope stage = sender_.get_stages().start_stage(Stage::kPayment);
   const Result<Agreement>& agreement = std::get<ChunkUpload::Paying>(upload.get_state()).agreement;
   PaymentOrder order{.address = upload.get_view().get_address(),
                      .budget = job.options.budget,

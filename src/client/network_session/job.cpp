@@ -42,7 +42,9 @@ ProgressSnapshot Job::sample_progress() {
                            "this machine is reading, writing or hashing local data"};
   }
   finished_work_count_ = work.get_finished_count();
-  return progress_.take_snapshot(status);
+  ProgressSnapshot snapshot = progress_.take_snapshot(status);
+  snapshot.bottleneck = get_client().get_present_bottleneck();
+  return snapshot;
 }
 
 Task<> Job::cancel(Error reason) {

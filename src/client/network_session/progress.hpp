@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/archive/chunk_io.hpp"
+#include "client/chunk_transfer/transfer_report.hpp"
 #include "common/core/event_loop.hpp"
 #include "common/protocol/currency.hpp"
 
@@ -28,6 +29,7 @@ struct ProgressSnapshot {
   double rate_per_s = 0;  // Over the last seconds.
   Amount paid_amount{};
   std::optional<Error> delay_reason{};
+  std::optional<Bottleneck> bottleneck{};  // Absent while no chunk is pending.
 
   std::optional<Duration> estimate_remaining_time() const;
 };

@@ -34,7 +34,12 @@ ClientOptions SocketTransports::make_client_options() const {
   return {.max_memory_bytes = platform::get_physical_memory_bytes() / 4,
           .max_transfer_count = limits.max_outbound_connection_count * 7 / 8,
           .may_exceed_dial_budget = !options_.nat_entry_count && !proxy_,
-          .has_proxy = proxy_ != nullptr};
+          .has_proxy = proxy_ != nullptr,
+          .get_rate_limit = [this](Direction direction) -> std::optional<uint64_t> {
+            if (!options_.rate_schedule) return std::nullopt;
+            const RateLimits rates = options_.rate_schedule(loop_.get_unix_time());
+            return direction == Direction::kUpload ? rates.upload : rates.download;
+          }};
 }
 
 Task<Connectivity> SocketTransports::check_connectivity(const NetworkConfig& network) const {

@@ -132,6 +132,8 @@ QueuedJob::Progress encode_progress(const ProgressSnapshot& snapshot) {
   progress.set_rate_per_s(static_cast<uint64_t>(snapshot.rate_per_s));
   if (const auto time = snapshot.estimate_remaining_time()) progress.set_remaining_s(*time / 1s);
   if (snapshot.delay_reason) *progress.mutable_delay() = encode_error(*snapshot.delay_reason);
+  if (snapshot.bottleneck)
+    progress.set_bottleneck(std::string(get_bottleneck_name(*snapshot.bottleneck)));
   return progress;
 }
 
@@ -142,6 +144,7 @@ Json format_progress(const QueuedJob::Progress& progress) {
           {"total", progress.total() > 0 ? Json(progress.total()) : Json()},
           {"rate_per_s", progress.rate_per_s()},
           {"remaining_s", progress.has_remaining_s() ? Json(progress.remaining_s()) : Json()},
+          {"bottleneck", progress.bottleneck().empty() ? Json() : Json(progress.bottleneck())},
           {"delay", format_optional_error(progress.has_delay(), progress.delay())}};
 }
 

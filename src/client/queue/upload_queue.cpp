@@ -5,8 +5,6 @@
 namespace larkspur {
 namespace {
 
-using Stage = JobRun::Stage;
-
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kSettlementRetryDelay = 30s;
 constexpr Duration kAcknowledgementTimeout = 5s;
@@ -120,7 +118,7 @@ Task<Result<std::vector<QueuedJob>>> UploadQueue::synchronize_store() {
     const auto stored = std::ranges::find(runnable_jobs_, id, &QueuedJob::id);
     if (stored == runnable_jobs_.end() || stored->SerializeAsString() != record.SerializeAsString())
       reports.push_back(record);
-    if (run.get_stage() == Stage::kEnded) ended_ids.push_back(id);
+    if (run.get_stage() == JobRun::Stage::kEnded) ended_ids.push_back(id);
   }
   for (const QueuedJob& job : runnable_jobs_) {
     // An earlier process was killed while it ran this job.
@@ -149,28 +147,26 @@ void UploadQueue::finish_run(int64_t id) {
   if (is_stopping_) request_step();
 }
 
-Stage UploadQueue::get_blocking_stage(const JobRun& run) const {
+JobRun::Stage UploadQueue::get_blocking_stage(const JobRun& run) const {
   const auto is_stalled = [](const auto& item) { return item.second.is_stalled(); };
   return run.is_stalled() &&
                  std::cmp_less_equal(std::ranges::count_if(runs_, is_stalled), kMaxStalledCount)
-             ? Stage::kEnded
+             ? JobRun::Stage::kEnded
              : run.get_stage();
 }
 
-size_t UploadQueue::count_runs(Stage stage) const {
+size_t UploadQueue::count_runs(JobRun::Stage stage) const {
   return std::ranges::count(runs_, stage,
                             [this](const auto& item) { return get_blocking_stage(item.second); });
 }
 
 // Two copies on one drive would halve each other's rate, and could both fill it.
 bool UploadQueue::can_copy(const QueuedJob& job) const {
-  return count_runs(Stage::kCopying) < kMaxCopyingCount &&
-         std::ranges::none_of(
-             runs_,
-             [&](const auto& item) {
-               return get_blocking_stage(item.second) == Stage::kCopying &&
-                      shares_copy_drive(item.second.get_record(), job);
-             });
+  return count_runs(JobRun::Stage::kCopying) < kMaxCopyingCount &&
+         std::ranges::none_of(runs_, [&](const auto& item) {
+           return get_blocking_stage(item.second) == JobRun::Stage::kCopying &&
+                  shares_copy_drive(item.second.get_record(), job);
+         });
 }
 
 void UploadQueue::start_run_if_due(const QueuedJob& job) {
@@ -194,12 +190,13 @@ void UploadQueue::schedule_runs() {
       has_next_job |= is_outage(decode_error(job.error()).code);
       continue;
     }
-    const Stage stage = get_blocking_stage(item->second);
-    if (!has_next_job && stage == Stage::kReady && count_runs(Stage::kSending) == 0 &&
-        count_runs(Stage::kFinishing) < kMaxFinishingCount) {
+    const JobRun::Stage stage = get_blocking_stage(item->second);
+    if (!has_next_job && stage == JobRun::Stage::kReady &&
+        count_runs(JobRun::Stage::kSending) == 0 &&
+        count_runs(JobRun::Stage::kFinishing) < kMaxFinishingCount) {
       item->second.grant_turn();
     } else {
-      has_next_job |= stage == Stage::kPreparing || stage == Stage::kReady;
+      has_next_job |= stage == JobRun::Stage::kPreparing || stage == JobRun::Stage::kReady;
     }
   }
   is_busy_ = std::ranges::count(runnable_jobs_, QueuedJob::RUNNING, &QueuedJob::state) > 0;

@@ -72,6 +72,12 @@ Task<Semaphore::Permit> SavingSink::reserve_chunk() {
   return client.acquire_upload_permit(kMaxChunkSize);
 }
 
+void SavingSink::record_preparation(Duration read_duration, Duration encryption_duration) {
+  chunk_transfer::StageTimes& stages = job_.get_client().get_stages(Direction::kUpload);
+  stages.add_duration(Stage::kSource, read_duration);
+  stages.add_duration(Stage::kEncryption, encryption_duration);
+}
+
 Task<Result<ChunkReference>> SavingSink::store_chunk(ChunkAddress address, Payload chunk,
                                                      ReferenceCallback on_paid) {
   if (const auto saved = saved_references_.find(address); saved != saved_references_.end()) {

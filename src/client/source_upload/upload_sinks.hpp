@@ -42,6 +42,7 @@ class SavingSink final : public ChunkSink {
     remaining_chunk_count_ -= std::min(count, remaining_chunk_count_);
   }
   Task<Semaphore::Permit> reserve_chunk() override;
+  void record_preparation(Duration read_duration, Duration encryption_duration) override;
   Task<Result<ChunkReference>> store_chunk(ChunkAddress address, Payload chunk,
                                            ReferenceCallback on_paid) override;
   void end_input() override {

@@ -136,12 +136,25 @@ export function createHeading(title, [badge, className]) {
     createElement("h2", {}, title), createElement("span", { className: `badge ${className}` }, badge));
 }
 
+const BOTTLENECKS = {
+  link: "the internet link",
+  bwlimit: "the bandwidth limit",
+  source: "reading the source",
+  output: "writing the output",
+  cpu: "this machine's processor",
+  memory: "this machine's memory",
+  router: "the router's connection limit",
+  nodes: "the nodes",
+  ledger: "the ledger",
+};
+
 export function createProgress(progress) {
   const formatUnits = progress.unit === "bytes" ? formatSize : (count) => formatCount(count, "chunk");
   const parts = [progress.phase.replace(/^./, (letter) => letter.toUpperCase())];
   if (progress.total) parts.push(`${formatUnits(progress.completed)} of ${formatUnits(progress.total)}`);
   if (progress.rate_per_s) parts.push(`${formatUnits(progress.rate_per_s)}/s`);
   if (progress.remaining_s !== null) parts.push(`${formatDuration(progress.remaining_s)} left`);
+  if (progress.bottleneck && !progress.delay) parts.push(`limited by ${BOTTLENECKS[progress.bottleneck]}`);
   const range = progress.total ? { max: progress.total, value: progress.completed } : {};
   return createElement("div", {}, createElement("progress", { ariaLabel: progress.phase, ...range }),
     createElement("p", {}, parts.join(" · ")), createNotice(progress.delay?.message));
