@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness.fault_test import assert_no_bug
-from harness.programs import PROGRAM_DIRECTORY, build_command, run_json_command
+from harness.programs import build_command, run_json_command
 
 pytestmark = [pytest.mark.slow, pytest.mark.known_bug]
 
@@ -54,14 +54,3 @@ def test_simulation_has_no_violation(name):
     suffix = KNOWN_VIOLATIONS[name]
     assert [violation for violation in violations if not violation.endswith(suffix)] == []
     assert_no_bug(violations, f"violations: {violations}")
-
-
-def test_accounts_model_finds_one_writer():
-    program = PROGRAM_DIRECTORY.parent / "test/ledger_campaign"
-    command = [program, "--gtest_filter=ModelTest.*/3901"]
-    process = subprocess.run(command, capture_output=True, text=True)
-    assert "[ RUN      ]" in process.stdout
-    # The later failures follow from the step that the first one has ended.
-    failures = process.stdout.split("Failure\n")[1:]
-    assert not failures or "another copy of the database has started later" in failures[0]
-    assert_no_bug(process.returncode != 0, process.stdout)

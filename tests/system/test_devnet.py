@@ -2,7 +2,9 @@ import os
 import shutil
 import signal
 
-from harness.devnet import run_devnet
+import pytest
+
+from harness.devnet import Devnet, run_devnet
 from harness.footage import MIB, write_random_file
 from harness.programs import build_command, run_json_command, run_program, wait_until
 
@@ -73,3 +75,26 @@ def test_up_refuses_bad_options_and_a_directory_with_other_files(tmp_path):
     assert try_up(tmp_path / "net", "--nodes", 2).exit_status == 2
     assert try_up(tmp_path / "net", "--param", "group_size=many").exit_status == 2
     assert not (tmp_path / "net").exists()
+
+
+@pytest.mark.parametrize("is_new_network", [True, False])
+def test_standby_ledger_replaces_the_first(tmp_path, is_new_network):
+    devnet = Devnet(tmp_path / "net")
+    try:
+        if not is_new_network:
+            devnet.run_command("up", "--nodes", 7)
+        status = devnet.run_command("up", "--nodes", 7, "--standby-ledgers", 2)
+        assert [bool(standby["pid"]) for standby in status["standby_ledgers"]] == [True, True]
+        assert devnet.run_ledger_command("status")["current_replica_count"] == 7
+        paid_amount = devnet.client.run_command("put", "-", stdin=b"first")["paid_amount"]
+
+        os.kill(status["ledger"]["pid"], signal.SIGKILL)
+        paid_amount += devnet.client.run_command("put", "-", stdin=b"second")["paid_amount"]
+        assert devnet.client.get_balance() == 10**9 - paid_amount
+        assert devnet.run_ledger_command("status")["log_state"] == "writing"
+
+        assert devnet.run_command("up")["ledger"]["pid"]
+        assert devnet.client.get_balance() == 10**9 - paid_amount
+    finally:
+        status = devnet.run_command("down")
+    assert [standby["pid"] for standby in status["standby_ledgers"]] == [None, None]

@@ -61,16 +61,19 @@ class LedgerNetwork:
         return self.try_command(*arguments).require_success()
 
     def start_ledgers(self, *arguments: object) -> None:
-        """Replaces the ledger processes by ones with the given arguments of `serve`."""
+        """Replaces the ledger processes by ones with the given arguments of `serve`.
+
+        The first one writes, and the others are standbys on its database.
+        """
         self.stop_ledgers()
         command = ("larkspur-ledger", "serve", "--dir", self.ledger_directory)
         arguments += self._prepare_replica_arguments()
-        self.ledgers = [
-            self._start_daemon(f"ledger{index}", *command, "--listen", endpoint, *arguments)
-            for index, endpoint in enumerate(self.endpoints)
-        ]
-        for endpoint in self.endpoints:
-            self.run_command("invitations", "--connect", endpoint)
+        self.ledgers = []
+        for index, endpoint in enumerate(self.endpoints):
+            options = ("--listen", endpoint, *arguments, *(["--standby"] if index > 0 else []))
+            self.ledgers.append(self._start_daemon(f"ledger{index}", *command, *options))
+            probe = ("replica", "list") if index > 0 else ("invitations",)
+            self.run_command(*probe, "--connect", endpoint)
 
     def stop_ledgers(self) -> None:
         for ledger in self.ledgers:

@@ -25,6 +25,7 @@ class Upload:
 @dataclass
 class UploadLoad:
     clients: list[Client]
+    interval_s: float = 0
     uploads: list[Upload] = field(default_factory=list)
     stop: threading.Event = field(default_factory=threading.Event)
 
@@ -40,7 +41,7 @@ class UploadLoad:
 
     def run_client(self, client: Client) -> None:
         try:
-            while not self.stop.is_set():
+            while not self.stop.wait(self.interval_s):
                 start_time = time.monotonic()
                 link = client.run_command("put", "-", stdin=os.urandom(FILE_SIZE))["link"]
                 self.uploads.append(Upload(client, link, time.monotonic() - start_time))
@@ -58,9 +59,9 @@ class UploadLoad:
 
 
 @contextmanager
-def run_uploads(clients: list[Client]) -> Iterator[UploadLoad]:
+def run_uploads(clients: list[Client], interval_s: float = 0) -> Iterator[UploadLoad]:
     """Each client saves new files until exit, which raises the error of any failed upload."""
-    load = UploadLoad(clients)
+    load = UploadLoad(clients, interval_s)
     with ThreadPoolExecutor(len(clients)) as executor:
         futures = [executor.submit(load.run_client, client) for client in clients]
         try:

@@ -9,6 +9,7 @@ namespace {
 struct Options {
   std::string directory;
   std::optional<int64_t> node_count;
+  int64_t standby_count = 0;
   std::vector<std::string> assignments;
   uint64_t capacity_bytes = 1024 * kGiB;
   Duration timeout = 5min;
@@ -27,9 +28,12 @@ CommandOutput describe_network(const Devnet& devnet) {
     add_row(node["index"].dump(), describe_pid(node["pid"]), node["state"].get<std::string>(),
             node["endpoint"].get<std::string>(), node["status_url"].get<std::string>());
   }
-  const Json& ledger = output.json["ledger"];
-  add_row("ledger", describe_pid(ledger["pid"]), ledger["pid"].is_null() ? "down" : "running",
-          ledger["endpoint"].get<std::string>(), "-");
+  const auto add_ledger_row = [&](const char* name, const Json& ledger) {
+    add_row(name, describe_pid(ledger["pid"]), ledger["pid"].is_null() ? "down" : "running",
+            ledger["endpoint"].get<std::string>(), "-");
+  };
+  add_ledger_row("ledger", output.json["ledger"]);
+  for (const Json& standby : output.json["standby_ledgers"]) add_ledger_row("standby", standby);
   output.text +=
       fmt::format("Funded client: larkspur --home {}", devnet.get_client_home().string());
   return output;
@@ -42,7 +46,12 @@ Result<CommandOutput> run_up(const Options& options) {
     return make_error(ErrorCode::kInvalidArgument, "--nodes is {}, expected {} to {}",
                       *options.node_count, kMinNodeCount, kMaxNodeCount);
   }
-  ASSIGN_OR_RETURN(Devnet devnet, Devnet::open_or_create(options.directory, options.assignments));
+  if (options.standby_count < 0 || options.standby_count > kMaxStandbyCount) {
+    return make_error(ErrorCode::kInvalidArgument, "--standby-ledgers is {}, expected 0 to {}",
+                      options.standby_count, kMaxStandbyCount);
+  }
+  ASSIGN_OR_RETURN(Devnet devnet, Devnet::open_or_create(options.directory, options.assignments,
+                                                         options.standby_count));
   const int64_t node_count =
       options.node_count.value_or(devnet.get_node_count() > 0 ? 0 : kDefaultNodeCount);
   RETURN_IF_ERROR(devnet.start_processes(node_count, options.capacity_bytes, options.timeout));
@@ -103,6 +112,8 @@ void add_commands(Program& program) {
       "up", "Start the ledger and the nodes that are down, and wait until all are active",
       " --nodes 10 --param standby_count=0", run_up);
   add_node_options(up, "The least number of nodes (default 10 for a new network)");
+  add_integer_option(up, "--standby-ledgers", options->standby_count,
+                     "The least number of ledgers that follow the first one, and can replace it");
   up.add_option("--param", options->assignments, "Set a parameter of a new network; repeatable")
       ->type_name("NAME=VALUE");
   add_node_options(add_command("add", "Start more nodes", " --nodes 5", run_add),

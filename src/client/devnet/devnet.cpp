@@ -17,7 +17,7 @@ constexpr std::string_view kSettingsFileName = "devnet.json";
 constexpr std::string_view kIdentityFileName = "identity.json";
 constexpr std::string_view kShortEpoch = "epoch_s=30";
 constexpr size_t kBootstrapCount = 3;
-constexpr size_t kLogReplicaCount = 5;
+constexpr size_t kLogReplicaCount = 7;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kStopTimeout = 15s;
 
@@ -62,7 +62,8 @@ Result<> restore_identity(const std::filesystem::path& node_directory) {
 }  // namespace
 
 Result<Devnet> Devnet::open_or_create(const std::filesystem::path& directory,
-                                      const std::vector<std::string>& assignments) {
+                                      const std::vector<std::string>& assignments,
+                                      size_t standby_count) {
   auto parameters = NetworkParameters::make_for_new_network();
   for (const std::string& assignment : assignments)
     RETURN_IF_ERROR(parameters.apply_assignment(assignment));
@@ -79,6 +80,7 @@ Result<Devnet> Devnet::open_or_create(const std::filesystem::path& directory,
     RETURN_IF_ERROR(created.save_settings());
   }
   ASSIGN_OR_RETURN(Devnet devnet, open(directory));
+  devnet.standby_count_ = std::max(devnet.standby_count_, standby_count);
   const bool is_initialized = std::filesystem::exists(devnet.get_network_file());
   RETURN_IF_ERROR(is_initialized ? devnet.check_parameters(assignments)
                                  : devnet.initialize_ledger(assignments));
@@ -103,6 +105,7 @@ Result<Devnet> Devnet::open(const std::filesystem::path& directory) {
     }
     settings.at("subnet").get_to(devnet.subnet_);
     settings.at("port").get_to(devnet.port_);
+    devnet.standby_count_ = settings.value("standby_ledger_count", 0U);
     settings.at("node_capacities").get_to(devnet.node_capacities_);
   } catch (const Json::exception& exception) {
     return make_error(ErrorCode::kCorruptData, "'{}': {}", path.string(), exception.what());
@@ -111,9 +114,8 @@ Result<Devnet> Devnet::open(const std::filesystem::path& directory) {
 }
 
 Result<> Devnet::initialize_ledger(const std::vector<std::string>& assignments) {
-  CommandLine arguments = {"init",       "--test-network",
-                           "--endpoint", get_ledger_endpoint().to_text(),
-                           "--param",    std::string(kShortEpoch)};
+  CommandLine arguments = {"init", "--test-network", "--param", std::string(kShortEpoch)};
+  std::ranges::copy(list_endpoint_arguments(), std::back_inserter(arguments));
   for (size_t index = 0; index < kBootstrapCount; ++index) {
     arguments.insert(arguments.end(), {"--bootstrap", get_node_endpoint(index).to_text()});
   }
@@ -143,6 +145,7 @@ Result<> Devnet::save_settings() const {
   const Json settings = {{"format_version", kFormatVersion},
                          {"subnet", subnet_},
                          {"port", port_},
+                         {"standby_ledger_count", standby_count_},
                          {"node_capacities", node_capacities_}};
   return write_file(directory_ / kSettingsFileName, format_json(settings) + "\n", Overwrite::kYes);
 }
@@ -155,15 +158,53 @@ Result<Json> Devnet::run_ledger_command(CommandLine arguments) const {
 
 Result<> Devnet::start_processes(size_t node_count, uint64_t capacity_bytes, Duration timeout) {
   node_count = std::max(node_count, get_node_count());
-  CommandLine arguments = {"larkspur-ledger",      "serve",    "--dir",
-                           get_ledger_directory(), "--listen", get_ledger_endpoint().to_text()};
-  for (size_t index = 0; index < std::min(node_count, kLogReplicaCount); ++index)
-    arguments.insert(arguments.end(), {"--replica", get_node_endpoint(index).to_text()});
-  RETURN_IF_ERROR(Daemon(get_ledger_directory()).start(arguments));
+  for (size_t index = 0; index <= standby_count_; ++index) {
+    if (index == 0 || std::filesystem::exists(get_ledger_directory(index)))
+      RETURN_IF_ERROR(start_ledger(index, node_count));
+  }
   RETURN_IF_ERROR(start_nodes(0, node_count, capacity_bytes, timeout));
   // A deposit needs the log replicas, which are nodes.
   RETURN_IF_ERROR(create_client(get_client_home(), kDefaultBalance));
+  return standby_count_ > 0 ? add_standbys(timeout) : Result<>();
+}
+
+Result<> Devnet::start_ledger(size_t index, size_t node_count) const {
+  const std::filesystem::path directory = get_ledger_directory(index);
+  CommandLine arguments = {"larkspur-ledger", "serve",    "--dir",
+                           directory,         "--listen", get_ledger_endpoint(index).to_text()};
+  if (index > 0) arguments.emplace_back("--standby");
+  for (size_t node_index = 0; node_index < std::min(node_count, kLogReplicaCount); ++node_index)
+    arguments.insert(arguments.end(), {"--replica", get_node_endpoint(node_index).to_text()});
+  return Daemon(directory).start(arguments);
+}
+
+// Gives each new standby a backup of the first ledger, and returns once all standbys answer.
+Result<> Devnet::add_standbys(Duration timeout) const {
+  ASSIGN_OR_RETURN(const auto network,
+                   NetworkConfig::from_file(get_ledger_directory() / "network.json"));
+  if (network.ledger_endpoints.size() <= standby_count_) {
+    CommandLine arguments = list_endpoint_arguments();
+    arguments.insert(arguments.begin(), "publish");
+    RETURN_IF_ERROR(run_ledger_command(arguments));
+  }
+  for (size_t index = 1; index <= standby_count_; ++index) {
+    const std::filesystem::path directory = get_ledger_directory(index);
+    if (!std::filesystem::exists(directory)) {
+      RETURN_IF_ERROR(run_ledger_command({"backup", directory}));
+      RETURN_IF_ERROR(start_ledger(index, get_node_count()));
+    }
+    RETURN_IF_ERROR(
+        run_ledger_command({"replica", "list", "--connect", get_ledger_endpoint(index).to_text(),
+                            "--timeout", fmt::format("{}s", to_seconds(timeout))}));
+  }
   return {};
+}
+
+CommandLine Devnet::list_endpoint_arguments() const {
+  CommandLine arguments;
+  for (size_t index = 0; index <= standby_count_; ++index)
+    arguments.insert(arguments.end(), {"--endpoint", get_ledger_endpoint(index).to_text()});
+  return arguments;
 }
 
 Result<> Devnet::add_nodes(size_t added_count, uint64_t capacity_bytes, Duration timeout) {
@@ -264,7 +305,9 @@ size_t Devnet::count_staying_nodes(size_t first_index, size_t max_count) const {
 }
 
 Result<> Devnet::stop_processes() const {
-  std::vector<Daemon> daemons = {Daemon(get_ledger_directory())};
+  std::vector<Daemon> daemons;
+  for (size_t index = 0; index <= standby_count_; ++index)
+    daemons.emplace_back(get_ledger_directory(index));
   for (size_t index = 0; index < get_node_count(); ++index)
     daemons.emplace_back(get_node_directory(index));
   for (const int signal_number : {SIGTERM, SIGKILL}) {
@@ -300,14 +343,22 @@ Result<std::string> Devnet::create_client(const std::filesystem::path& home,
 Json Devnet::get_status() const {
   Json nodes = Json::array();
   for (size_t index = 0; index < get_node_count(); ++index) nodes.push_back(get_node_status(index));
+  Json standbys = Json::array();
+  for (size_t index = 1; index <= standby_count_; ++index)
+    standbys.push_back(get_ledger_status(index));
   return {{"network_file", get_network_file()},
           {"client_home", get_client_home()},
-          {"ledger",
-           {{"pid", format_pid(Daemon(get_ledger_directory()).find_pid())},
-            {"endpoint", get_ledger_endpoint().to_text()},
-            {"directory", get_ledger_directory()},
-            {"database", "sqlite:" + (get_ledger_directory() / "ledger.sqlite").string()}}},
+          {"ledger", get_ledger_status(0)},
+          {"standby_ledgers", standbys},
           {"nodes", nodes}};
+}
+
+Json Devnet::get_ledger_status(size_t index) const {
+  const std::filesystem::path directory = get_ledger_directory(index);
+  return {{"pid", format_pid(Daemon(directory).find_pid())},
+          {"endpoint", get_ledger_endpoint(index).to_text()},
+          {"directory", directory},
+          {"database", "sqlite:" + (directory / "ledger.sqlite").string()}};
 }
 
 Json Devnet::get_node_status(size_t index) const {
@@ -339,7 +390,7 @@ Endpoint Devnet::get_endpoint(uint32_t host_number) const {
   return {IpAddress::from_v4(127U << 24 | subnet_ << 16 | host_number), port_};
 }
 
-Endpoint Devnet::get_ledger_endpoint() const { return get_endpoint(0xff01); }
+Endpoint Devnet::get_ledger_endpoint(size_t index) const { return get_endpoint(0xff01 + index); }
 
 Endpoint Devnet::get_node_endpoint(size_t index) const {
   constexpr size_t kHostsPerSubnet = 250;
@@ -348,6 +399,10 @@ Endpoint Devnet::get_node_endpoint(size_t index) const {
 
 Endpoint Devnet::get_status_endpoint(size_t index) const {
   return {get_node_endpoint(index).address, static_cast<uint16_t>(port_ + 1)};
+}
+
+std::filesystem::path Devnet::get_ledger_directory(size_t index) const {
+  return directory_ / (index == 0 ? "ledger" : fmt::format("standby-ledger-{}", index));
 }
 
 std::filesystem::path Devnet::get_node_directory(size_t index) const {

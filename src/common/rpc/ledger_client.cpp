@@ -71,6 +71,7 @@ Task<Result<std::string>> LedgerClient::call_with_retries(MethodId method, std::
     // The deadline usually ends the last attempt, which must not hide the ledger's reason.
     if (error.is_answer) {
       refusal = error;
+      incompatible_count = 0;  // A standby refuses only until it has taken over.
     } else if (loop.get_time() < deadline) {
       refusal.reset();
     }

@@ -109,7 +109,7 @@ Result<ledger_log::EntryBatch> read_log_entries(Connection& connection,
   return batch;
 }
 
-Result<bool> Outbox::begin_write() {
+Result<std::optional<ledger_log::Term>> Outbox::begin_write() {
   // The update makes the commit wait until all that the transaction reads is durable too.
   ASSIGN_OR_RETURN(const int64_t version,
                    connection_.query_integer("UPDATE books SET commit_count = commit_count + 1 "
@@ -122,11 +122,11 @@ Result<bool> Outbox::begin_write() {
                                              "WHERE needs_snapshot = 1 RETURNING 1"));
   if (needs_snapshot != 0) RETURN_IF_ERROR(log_snapshot());
   RETURN_IF_ERROR(connection_.assign_transaction_id());
-  ASSIGN_OR_RETURN(const bool has_started, has_term_started());
+  ASSIGN_OR_RETURN(const auto term, find_started_term());
   ASSIGN_OR_RETURN(const bool is_recovering, needs_recovery(connection_));
-  if (!has_started || is_recovering) return false;
+  if (!term || is_recovering) return std::nullopt;
   RETURN_IF_ERROR(log_changes(EntryKind::kPermanent));
-  return true;
+  return term;
 }
 
 Result<> Outbox::log_snapshot() {
@@ -162,9 +162,10 @@ Result<bool> needs_recovery(Connection& connection) {
   return row.has_value();
 }
 
-Result<> Outbox::finish_recovery() {
-  ASSIGN_OR_RETURN(const bool has_started, has_term_started());
-  if (!has_started) return make_error(ErrorCode::kUnavailable, "the ledger is replaying its log");
+Result<> Outbox::finish_recovery(ledger_log::Term won_term) {
+  ASSIGN_OR_RETURN(const auto term, find_started_term());
+  if (term != won_term)
+    return make_error(ErrorCode::kUnavailable, "the ledger is replaying its log");
   ASSIGN_OR_RETURN(const bool lacks_payments, rebuild_balances(connection_));
   ASSIGN_OR_RETURN(const int64_t log_state,
                    connection_.query_integer("SELECT is_forced FROM log_state"));
@@ -355,10 +356,10 @@ Result<size_t> Outbox::remove_expired(int64_t unix_time_s, size_t max_count) {
   return rows.size();
 }
 
-Result<bool> Outbox::has_term_started() {
+Result<std::optional<ledger_log::Term>> Outbox::find_started_term() {
   ASSIGN_OR_RETURN(const auto last, get_log_position(connection_));
   ASSIGN_OR_RETURN(const auto term, get_term());
-  return last.term == term;
+  return last.term == term ? std::optional(term) : std::nullopt;
 }
 
 Result<sql::RowChanges> Outbox::take_changes() {

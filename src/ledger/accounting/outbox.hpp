@@ -18,15 +18,15 @@ class Outbox final : public ledger_log::LogTable {
          int64_t unix_time_s)
       : connection_(connection), schema_(schema), codec_(codec), unix_time_s_(unix_time_s) {}
 
-  // Starts every write transaction, and returns whether it may change logged rows: not during a
-  // recovery. It logs the rows that a conversion or a manual statement has changed.
-  Result<bool> begin_write();
+  // Starts every write transaction, and returns the term whose winner may change logged rows: none
+  // during a recovery. It logs the rows that a conversion or a manual statement has changed.
+  Result<std::optional<ledger_log::Term>> begin_write();
   // Logs the rows that have changed since begin_write, and returns whether there were any.
   Result<bool> log_changes(ledger_log::EntryKind kind);
 
-  // Once a term has started, marks the database as restored if the log has lacked entries. It may
-  // scan the payments.
-  Result<> finish_recovery();
+  // Once `won_term` has started, marks the database as restored if the log has lacked entries. It
+  // may scan the payments.
+  Result<> finish_recovery(ledger_log::Term won_term);
 
   // Reads the index pages into which `entries` insert payments. Their addresses are random, so a
   // replay would wait for one disk read after another.
@@ -48,7 +48,8 @@ class Outbox final : public ledger_log::LogTable {
 
  private:
   Result<> log_snapshot();
-  Result<bool> has_term_started();
+  // Returns the stored term if the last entry has it.
+  Result<std::optional<ledger_log::Term>> find_started_term();
   // Returns log_state.is_forced for the control entries since the last whole transaction.
   Result<int64_t> derive_log_state();
   Result<sql::RowChanges> take_changes();

@@ -23,6 +23,14 @@ Result<std::unique_ptr<AdminClient>> AdminClient::create(const AdminOptions& opt
   client->ledger_.emplace(Environment{client->loop_, client->random_, get_ed25519_scheme()},
                           *client->transport_, network);
   RETURN_IF_ERROR(client->loop_.run_task(client->update_network(!options.endpoint)));
+  // The other processes answer diagnostic requests with their own view, but refuse this one. Later
+  // calls start at the process that has answered it, or at any if none writes.
+  if (network.ledger_endpoints.size() > 1) {
+    constexpr Duration kWriterSearchTimeout = 3s;
+    std::ignore = client->loop_.run_task(
+        client->ledger_->call(wire::GetBeaconRequest(), kWriterSearchTimeout));
+    RETURN_IF_ERROR(client->loop_.run_task(client->update_network(false)));
+  }
   return client;
 }
 

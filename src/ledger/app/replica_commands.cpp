@@ -15,21 +15,26 @@ struct ReplicaOptions {
 
 CommandOutput describe_log(const wire::LogStatus& log) {
   Json rows = Json::array();
-  for (const wire::ReplicaSummary& item : log.replicas()) {
-    const char* const reachable_state = item.is_admitted() ? "current" : "catching_up";
+  const auto add_row = [&](const wire::ReplicaSummary& item, const char* state) {
     rows.push_back({{"address", item.address()},
-                    {"state", item.is_reachable() ? reachable_state : "unreachable"},
+                    {"state", state},
                     {"last_index", item.last_index()},
                     {"key", encode_hex(item.key())},
                     {"error", item.error()}});
+  };
+  for (const wire::ReplicaSummary& item : log.replicas()) {
+    const char* const reachable_state = item.is_admitted() ? "current" : "catching_up";
+    add_row(item, item.is_reachable() ? reachable_state : "unreachable");
   }
+  for (const wire::ReplicaSummary& item : log.spare_hosts())
+    add_row(item, item.is_reachable() ? "spare" : "absent");
   CommandOutput output = make_table_output("replicas", rows);
   output.json["state"] = log.state();
   output.json["term"] = log.term();
   output.json["commit_index"] = log.commit_index();
   output.text = fmt::format("Log state: {}, term {}, commit index {}\n{}", log.state(), log.term(),
                             log.commit_index(), output.text);
-  if (rows.size() == 1 || rows.size() == 2)
+  if (log.replicas_size() == 1 || log.replicas_size() == 2)
     spdlog::warn("uploads stop if one replica fails; add more with `larkspur-ledger replica add`");
   return output;
 }
@@ -80,14 +85,15 @@ Result<CommandOutput> run_force(const AdminOptions& admin, const ReplicaOptions&
 void add_replica_commands(CommandLine& command_line) {
   CLI::App& group = command_line.add_group(
       "replica", "List or change the nodes that store the ledger's log", "list");
-  command_line.add_command("list", "Show the log's state and each replica", "--json", run_list,
+  command_line.add_command("list", "Show the log's state and each listed host", "--json", run_list,
                            &group);
   const auto addition =
-      command_line.add_command("add", "Copy the log to a node, and make that a replica",
+      command_line.add_command("add", "List a node, and make it a replica unless there are seven",
                                "node4.example.org:7400", run_add, &group);
   addition.command.add_option("NODE", addition.options.name, "Its HOST:PORT")->required();
-  const auto removal = command_line.add_command("remove", "Stop using a node as a replica",
-                                                "node1.example.org:7400", run_remove, &group);
+  const auto removal =
+      command_line.add_command("remove", "Stop using a node as a replica or a spare host",
+                               "node1.example.org:7400", run_remove, &group);
   removal.command.add_option("REPLICA", removal.options.name, "Its HOST:PORT or its key")
       ->required();
   const auto force = command_line.add_command(

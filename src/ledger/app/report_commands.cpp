@@ -101,6 +101,7 @@ Json describe_status(const wire::GetLedgerStatusResponse& response, const Networ
   status["is_restore_pending"] = accounts.is_restore_pending();
   status["log_state"] = response.log().state();
   status["replica_count"] = response.log().replicas_size();
+  status["listed_host_count"] = response.log().replicas_size() + response.log().spare_hosts_size();
   status["current_replica_count"] =
       std::ranges::count_if(response.log().replicas(), &wire::ReplicaSummary::is_admitted);
   if (!response.has_census()) status["census_error"] = response.census_error();
@@ -116,7 +117,8 @@ std::string format_metrics(const Json& status) {
                         format_json(value.is_boolean() ? Json(value.get<int>()) : value));
   }
   text += "# TYPE larkspur_ledger_log_state gauge\n";
-  for (const char* state : {"writing", "no_replica_set", "recovering", "no_quorum", "fenced"}) {
+  for (const char* state :
+       {"writing", "no_replica_set", "recovering", "no_quorum", "fenced", "standby"}) {
     text += fmt::format("larkspur_ledger_log_state{{state=\"{}\"}} {:d}\n", state,
                         status["log_state"] == state);
   }

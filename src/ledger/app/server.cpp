@@ -31,14 +31,15 @@ Result<Endpoint> get_listen_endpoint(const ServeOptions& options, const NetworkC
 }
 
 Result<std::shared_ptr<Database>> open_database(const LedgerDirectory& directory,
-                                                const std::string& given_url,
+                                                const ServeOptions& options,
                                                 const NetworkConfig& network) {
+  const std::string& given_url = options.database_url;
   ASSIGN_OR_RETURN(const std::string url, directory.resolve_database_url(given_url));
   // The directory may be a backup.
   RETURN_IF_ERROR(remove_checksum(directory));
   const bool is_recorded = directory.has_recorded_database();
-  const bool has_served =
-      is_recorded || network.sequence > 0 || !is_absent(directory.get_peer_cache_file());
+  const bool has_served = options.is_standby || is_recorded || network.sequence > 0 ||
+                          !is_absent(directory.get_peer_cache_file());
   ASSIGN_OR_RETURN(auto database, open_ledger_database(url, network.id,
                                                        has_served ? CreateDatabase::kNo
                                                                   : CreateDatabase::kIfMissing));
@@ -53,7 +54,7 @@ LedgerOptions make_ledger_options(const LedgerDirectory& directory, const ServeO
   const auto log_failure = [](const Result<>& result) {
     if (!result) spdlog::warn("{}", result.error().message);
   };
-  LedgerOptions result{.audit_interval = options.audit_interval};
+  LedgerOptions result{.audit_interval = options.audit_interval, .is_standby = options.is_standby};
   if (options.suspension_grace_period)
     result.suspension_grace_period = *options.suspension_grace_period;
   result.on_network_update = [&, log_failure](const NetworkConfig& update) {
@@ -90,7 +91,7 @@ Result<> serve_ledger(const LedgerDirectory& directory, const ServeOptions& opti
   ASSIGN_OR_RETURN(const KeyPair key_pair, directory.read_ledger_key(network));
   ASSIGN_OR_RETURN(const PublicKey administrator_key, directory.read_admin_public_key());
   ASSIGN_OR_RETURN(Endpoint endpoint, get_listen_endpoint(options, network));
-  ASSIGN_OR_RETURN(auto database, open_database(directory, options.database_url, network));
+  ASSIGN_OR_RETURN(auto database, open_database(directory, options, network));
 
   // One more blocking thread resolves names and writes files, and one watches the format version.
   AsioLoop loop({.compute_thread_count = std::clamp(std::thread::hardware_concurrency(), 2U, 16U),

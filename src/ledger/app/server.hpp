@@ -14,6 +14,7 @@ struct ServeOptions {
   std::optional<Duration> audit_interval;
   std::optional<Duration> suspension_grace_period;
   std::vector<std::string> initial_replicas;
+  bool is_standby = false;
   std::string alert_command;
   ledger::AlertOptions alerts;  // Without deliver_alert.
 };

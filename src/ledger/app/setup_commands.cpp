@@ -220,6 +220,9 @@ void add_serve_command(CommandLine& command_line) {
                   "The nodes to ask for the log, which become its first replicas if there is none "
                   "(default: the bootstrap nodes)")
       ->type_name("HOST:PORT");
+  command.add_flag(
+      "--standby", options.is_standby,
+      "Follow the log into this process's database, and take over if the writer stops");
   add_alert_options(command, options);
 }
 

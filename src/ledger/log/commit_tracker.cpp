@@ -4,8 +4,7 @@
 
 namespace larkspur::ledger_log {
 
-CommitTracker::CommitTracker(const Control& control, Index first_index)
-    : first_index_(first_index) {
+CommitTracker::CommitTracker(const Control& control) : first_index_(control.term_start_index) {
   for (const Replica& replica : control.replicas) {
     Member& member = members_[replica.key];
     if (const auto voter = control.voters.find(replica.key); voter != control.voters.end()) {

@@ -15,8 +15,7 @@ namespace larkspur::ledger_log {
 // that the term was still the newest afterwards.
 class CommitTracker {
  public:
-  // `first_index` is of the first entry that the writer has seen in the term.
-  CommitTracker(const Control& control, Index first_index);
+  explicit CommitTracker(const Control& control);
 
   // Reports any response. `last_index` is that of the writer's log.
   void record_state(const PublicKey& key, const wire::LogReplicaState& state, Index last_index);
@@ -32,7 +31,7 @@ class CommitTracker {
   // Returns whether a request that ends at `index` admits the replica.
   bool may_admit(const PublicKey& key, Index index) const;
 
-  // 0 until `first_index` is committed.
+  // 0 until the term's first entry is committed.
   Index get_commit_index() const { return commit_index_; }
   uint64_t get_confirmed_round() const { return confirmed_round_; }
   // Returns whether a majority is reachable and admitted.

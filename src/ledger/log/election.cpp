@@ -49,8 +49,9 @@ Voters list_incarnations(const std::vector<Vote>& votes) {
   return voters;
 }
 
-Control make_control(const Control& previous, ReplicaSet replicas, const std::vector<Vote>& votes) {
-  return {.replicas = std::move(replicas),
+Control make_control(const Control& previous, const std::vector<Vote>& votes) {
+  return {.replicas = previous.replicas,
+          .spare_hosts = previous.spare_hosts,
           .voters = list_incarnations(votes),
           .dropped = previous.dropped,
           .drop_term = previous.drop_term,
@@ -82,12 +83,6 @@ std::unexpected<Error> make_quorum_error() {
   return make_error(ErrorCode::kUnavailable, "too few log replicas answer");
 }
 
-std::unexpected<Error> make_undecided_error() {
-  return make_error(ErrorCode::kUnavailable,
-                    "the replicas have two histories of one term, and those that answer cannot "
-                    "tell which is committed");
-}
-
 }  // namespace
 
 Task<Result<LogSummary>> Elector::win_term() {
@@ -99,27 +94,28 @@ Task<Result<LogSummary>> Elector::win_term() {
                          "none of ledger.forced_log in network.json answers with that log",
                          context_.options.get_forced_term());
   }
-  const ReplicaSet members = replicas_;
+  const ReplicaSet members = control_.replicas;
   const Tally tally = count_votes(members, poll.votes);
   if (members.empty() || (tally.is_quorum() && !tally.excludes_commit()))
     CO_RETURN_IF_ERROR(co_await confirm_hosts(poll));
-  if (members.empty()) co_return co_await create_first_set(std::move(poll));
-  const auto has_other_writer = [this](const Vote& vote) {
-    return vote.log.term > own_term_ &&
-           std::cmp_less(vote.state.writer_idle_ms(), kTakeoverTimeout / 1ms);
-  };
-  if (has_had_term_ && std::ranges::any_of(poll.votes, has_other_writer)) {
-    set_state(WriterState::kFenced);
-    co_return make_error(ErrorCode::kUnavailable,
-                         "a ledger process on another copy of the database has started later and "
-                         "is running; stop one of the two");
-  }
+  if (members.empty() && !context_.options.is_standby)
+    co_return co_await create_first_set(std::move(poll));
+  CO_RETURN_IF_ERROR(yield_to_other_writer(poll.votes));
   const Goal is_quorum = [&](const Votes& votes) {
     return count_votes(members, votes).is_quorum();
   };
   if (!tally.is_quorum()) {
     set_state(WriterState::kNoQuorum);
     co_return make_quorum_error();
+  }
+  const bool may_be_restore = may_have_lost_commit(poll.newest.log.control, poll.votes);
+  // The writer's database may have what the replicas have lost.
+  if (may_be_restore && context_.options.is_standby && !is_writer_) {
+    set_state(WriterState::kNoQuorum);
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the replicas may have lost a confirmed entry, so this standby does not "
+        "take over; start the last writer, or restart this process without --standby");
   }
   set_state(WriterState::kRecovering);
   // A process that cannot commit to its database must not fence one that can.
@@ -137,36 +133,33 @@ Task<Result<LogSummary>> Elector::win_term() {
   // The replicas may have forgotten terms, in which another copy of the database has written.
   const Term restore_term = poll.newest.log.last.term + kForcedTermStep + restore_term_offset_;
   const Term term =
-      std::max(get_max_term(poll.max_term, poll.votes) + 1,
-               may_have_lost_commit(poll.newest.log.control, poll.votes) ? restore_term : 0);
+      std::max(get_max_term(poll.max_term, poll.votes) + 1, may_be_restore ? restore_term : 0);
   CO_ASSIGN_OR_RETURN(Votes votes,
                       co_await collect_promises(targets, term, is_quorum, needs_all_votes_));
   TaskScope heartbeats(context_.loop);
   for (const Vote& vote : votes) heartbeats.spawn(send_heartbeats(context_, vote.replica, term));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
-  needs_all_votes_ = true;
-  CO_ASSIGN_OR_RETURN(const ChosenCopy choice, co_await choose_copy(context_, outbox, votes));
-  // Once all members have voted, waiting can add nothing.
-  if (!choice.is_decided && count_members(members, votes) < members.size())
-    co_return make_undecided_error();
-  const Control& previous = choice.copy.log.control;
-  if (previous.replicas != members)
+  CO_ASSIGN_OR_RETURN(const LogCopy source, co_await choose_copy(context_, outbox, votes));
+  const Control& previous = source.log.control;
+  // The replica with the log of the poll may have answered after the quorum.
+  needs_all_votes_ = previous.replicas != members;
+  if (needs_all_votes_)
     co_return make_error(ErrorCode::kUnavailable, "the replica set has changed in the election");
 
-  Control control = make_control(previous, members, votes);
-  const bool may_have_lost = may_have_lost_commit(previous, votes);
-  if (may_have_lost && term < restore_term)
+  Control control = make_control(previous, votes);
+  control.is_forced = may_have_lost_commit(previous, votes);
+  if (control.is_forced && term < restore_term)
     co_return make_error(ErrorCode::kUnavailable, "a replica has restarted in the election");
-  control.is_forced = !choice.is_decided || may_have_lost;
   control.has_surviving_majority =
-      may_have_lost && choice.is_decided && !count_votes(members, votes).has_empty_majority();
-  auto summary = co_await start_term(context_, choice.copy, votes, term, control);
+      control.is_forced && !count_votes(members, votes).has_empty_majority();
+  auto summary = co_await start_term(context_, source, votes, term, control);
   // Another replica may have the entry that is damaged.
   needs_all_votes_ = !summary && summary.error().code == ErrorCode::kCorruptData;
   co_return summary;
 }
 
-Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, ReplicaSet replicas) {
+Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, Control changed) {
+  const ReplicaSet& replicas = changed.replicas;
   const Goal goal = [&](const Votes& votes) {
     return count_votes(current, votes).is_quorum() &&
            count_members(replicas, votes) >= get_majority(replicas.size());
@@ -180,17 +173,16 @@ Task<Result<LogSummary>> Elector::change_set(Term term, ReplicaSet current, Repl
   // With no term between the two, no other change of the set can be in progress.
   CO_ASSIGN_OR_RETURN(Votes votes, co_await collect_promises(targets, term + 1, goal, false));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
-  CO_ASSIGN_OR_RETURN(const ChosenCopy choice, co_await choose_copy(context_, outbox, votes));
-  if (!choice.is_decided) co_return make_undecided_error();
-  if (may_have_lost_commit(choice.copy.log.control, votes)) co_return make_quorum_error();
-  const Control control = make_control(choice.copy.log.control, replicas, votes);
-  co_return co_await start_term(context_, choice.copy, votes, term + 1, control);
+  CO_ASSIGN_OR_RETURN(const LogCopy source, co_await choose_copy(context_, outbox, votes));
+  if (may_have_lost_commit(source.log.control, votes)) co_return make_quorum_error();
+  co_return co_await start_term(context_, source, votes, term + 1, make_control(changed, votes));
 }
 
 Task<Result<LogSummary>> Elector::force_set(ReplicaSet replicas) {
   CO_ASSIGN_OR_RETURN(Poll poll, co_await poll_replicas(replicas));
-  co_return co_await install_set(std::move(poll), kForcedTermStep,
-                                 {.replicas = std::move(replicas), .is_forced = true});
+  Control control{
+      .replicas = std::move(replicas), .spare_hosts = control_.spare_hosts, .is_forced = true};
+  co_return co_await install_set(std::move(poll), kForcedTermStep, std::move(control));
 }
 
 Task<> Elector::repair_control_entry() {
@@ -206,10 +198,9 @@ Task<> Elector::repair_control_entry() {
 }
 
 void Elector::record_term(const LogSummary& outbox) {
-  own_term_ = std::max(own_term_, outbox.term);
-  replicas_ = outbox.control.replicas;
-  log_id_ = outbox.control.log_id;
-  has_had_term_ = true;
+  won_term_ = std::max(won_term_, outbox.term);
+  control_ = outbox.control;
+  is_writer_ = true;
   set_state(WriterState::kRecovering);
 }
 
@@ -217,36 +208,40 @@ Task<Result<Elector::Poll>> Elector::poll_replicas(ReplicaSet additional) {
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
   Poll poll{{outbox, std::nullopt},
             {},
-            std::max({outbox.term, own_term_, context_.options.get_forced_term()}),
+            std::max({outbox.term, outbox.last.term, requested_term_,
+                      context_.options.get_forced_term()}),
             {},
             list_all_hosts(context_.options)};
   const Filter is_plausible = [&](const Vote& vote, bool) {
     return is_plausible_term(vote.log.term, std::max(poll.max_term, vote.log.last.term));
   };
   const Goal is_final = [&](const Votes& votes) {
-    return is_conclusive(replicas_, votes) && !context_.is_superseded(poll.newest.log.control);
+    return is_conclusive(control_.replicas, votes) &&
+           !context_.is_superseded(poll.newest.log.control);
   };
   const Goal is_decided = [&, waits_for_all = !additional.empty() || needs_all_votes_](
                               const Votes& votes) { return !waits_for_all && is_final(votes); };
   // Each further iteration has found a newer log, or adds the seed hosts or the other hosts.
   while (true) {
-    replicas_ = poll.newest.log.control.replicas;
-    log_id_ = poll.newest.log.control.log_id;
-    if (!replicas_.empty() && state_ == WriterState::kNoReplicaSet)
+    control_ = poll.newest.log.control;
+    if (!control_.replicas.empty() && state_ == WriterState::kNoReplicaSet)
       set_state(WriterState::kRecovering);
-    poll.votes = co_await run_round(merge_sets(replicas_, additional), 0, is_plausible, is_decided);
+    // The first answers may be those of a minority that the writer still reaches.
+    poll.votes =
+        co_await run_round(merge_sets(control_.replicas, additional), 0, is_plausible, is_decided,
+                           state_ == WriterState::kFenced ? kHeartbeatInterval / 2 : 0s);
     LogCopy newest = list_newest_copies(context_, outbox, poll.votes).front();
     if (context_.get_rank(newest.log) > context_.get_rank(poll.newest.log)) {
       poll.newest = std::move(newest);
       poll.max_term = std::max(poll.max_term, poll.newest.log.term);
-      if (poll.newest.log.control.replicas != replicas_) continue;
+      if (poll.newest.log.control.replicas != control_.replicas) continue;
     }
     if (is_final(poll.votes) || !co_await add_further_hosts(poll, additional)) co_return poll;
   }
 }
 
 Task<bool> Elector::add_further_hosts(Poll& poll, ReplicaSet& additional) {
-  const size_t target_count = merge_sets(replicas_, additional).size();
+  const size_t target_count = merge_sets(control_.replicas, additional).size();
   while (poll.host_list_count < 2) {
     const bool is_seed_list = poll.host_list_count++ == 0;
     const auto identified = co_await identify_hosts(
@@ -255,7 +250,7 @@ Task<bool> Elector::add_further_hosts(Poll& poll, ReplicaSet& additional) {
     for (const Result<Replica>& host : identified) {
       if (host) insert_replica(additional, *host);
     }
-    if (merge_sets(replicas_, additional).size() > target_count) co_return true;
+    if (merge_sets(control_.replicas, additional).size() > target_count) co_return true;
   }
   co_return false;
 }
@@ -272,9 +267,11 @@ Task<std::vector<Result<Replica>>> Elector::identify_hosts(std::vector<HostPort>
 
 std::vector<HostPort> Elector::list_remaining_hosts(const Poll& poll) const {
   // Without a log id, the log of an abandoned upgrade could replace that of a silent seed.
-  if (log_id_ == 0 && !std::ranges::all_of(poll.seeds, &Result<Replica>::has_value)) return {};
+  if (control_.log_id == 0 && !std::ranges::all_of(poll.seeds, &Result<Replica>::has_value))
+    return {};
   const std::vector<HostPort> seed_hosts = context_.options.list_seed_hosts();
   std::vector<HostPort> hosts = context_.options.list_fallback_hosts();
+  std::ranges::copy(control_.spare_hosts, std::back_inserter(hosts));
   std::erase_if(hosts,
                 [&](const HostPort& host) { return std::ranges::count(seed_hosts, host) > 0; });
   return hosts;
@@ -288,6 +285,41 @@ Task<Result<>> Elector::confirm_hosts(const Poll& poll) {
   co_await options.update_hosts(std::move(addresses));
   if (list_all_hosts(options) == poll.hosts) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "a newer network file names other bootstrap nodes");
+}
+
+Result<> Elector::yield_to_other_writer(const Votes& votes) {
+  const bool has_set = !control_.replicas.empty();
+  if (has_set && (context_.loop.get_time() < preemption_deadline_ || !has_other_writer(votes))) {
+    follower_.cancel_all();
+    return {};
+  }
+  set_state(WriterState::kFenced);
+  is_writer_ = false;
+  if (follower_.get_task_count() == 0) follower_.spawn(follow_writer(votes));
+  return make_error(ErrorCode::kUnavailable, "{}{}",
+                    has_set ? "another ledger process writes it, and this one follows"
+                            : "a process with --standby does not choose the first replicas",
+                    follower_error_);
+}
+
+bool Elector::has_other_writer(const Votes& votes) const {
+  size_t busy_count = 0;
+  size_t idle_count = 0;
+  for (const Vote& vote : votes) {
+    const Term term = vote.log.term;
+    if (term == 0 || !has_replica(control_.replicas, vote.replica.key)) continue;
+    // Two processes can request one term, but only the winner writes in it.
+    const bool is_other_term =
+        term > won_term_ && (term > requested_term_ || term == vote.log.last.term);
+    const bool is_recent = std::cmp_less(vote.state.writer_idle_ms(), kTakeoverTimeout / 1ms);
+    ++(is_other_term && is_recent ? busy_count : idle_count);
+  }
+  return busy_count > 0 && idle_count < get_majority(control_.replicas.size());
+}
+
+Task<> Elector::follow_writer(Votes votes) {
+  const Result<> result = co_await follow_log(context_, std::move(votes));
+  follower_error_ = result ? "" : ", but cannot replay its entries: " + result.error().message;
 }
 
 bool Elector::may_have_lost_commit(const Control& control, Votes votes) const {
@@ -325,7 +357,10 @@ Task<Result<LogSummary>> Elector::create_first_set(Poll poll) {
     insert_replica(replicas, *seed);
   }
   replicas.resize(get_first_set_size(replicas.size()));
-  co_return co_await install_set(std::move(poll), 1, {.replicas = std::move(replicas)});
+  Control control{.replicas = std::move(replicas)};
+  // A set of one stays so, since one of two tolerates no failure either.
+  if (control.replicas.size() > 1) control.spare_hosts = context_.options.list_seed_hosts();
+  co_return co_await install_set(std::move(poll), 1, std::move(control));
 }
 
 Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control control) {
@@ -338,10 +373,10 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
   CO_ASSIGN_OR_RETURN(Votes votes,
                       co_await collect_promises(list_voters(poll.votes), term, has_all, true));
   CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context_.summarize_outbox());
-  LogCopy source = list_newest_copies(context_, outbox, votes).front();
+  CO_ASSIGN_OR_RETURN(LogCopy source, co_await choose_copy(context_, outbox, votes));
   if (!control.is_forced && source.log.last.term > 0)
     co_return make_error(ErrorCode::kUnavailable, "another process has created the first set");
-  if (const auto choice = co_await choose_copy(context_, outbox, votes)) source = choice->copy;
+  for (const Replica& member : control.replicas) std::erase(control.spare_hosts, member.address);
   control.voters = list_incarnations(votes);
   control.dropped = merge_sets(source.log.control.replicas, source.log.control.dropped);
   if (control.is_forced) control.drop_term = term;
@@ -353,14 +388,14 @@ Task<Result<LogSummary>> Elector::install_set(Poll poll, Term term_step, Control
 // others have promised. The second round excludes that.
 Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term term, Goal goal,
                                                        bool waits_for_all) {
-  own_term_ = std::max(own_term_, term);
+  requested_term_ = std::max(requested_term_, term);
   const Goal is_decided = [&](const Votes& votes) { return !waits_for_all && goal(votes); };
   const Votes promises = co_await run_round(
       std::move(targets), term, [](const Vote&, bool is_granted) { return is_granted; },
       is_decided);
   if (!goal(promises))
     co_return make_error(ErrorCode::kUnavailable, "too few replicas have promised term {}", term);
-  has_had_term_ = true;
+  preemption_deadline_ = {};
   const Voters incarnations = list_incarnations(promises);
   const Filter has_kept_promise = [&](const Vote& vote, bool) {
     return vote.log.term == term && vote.state.incarnation() == incarnations.at(vote.replica.key);
@@ -370,11 +405,14 @@ Task<Result<Elector::Votes>> Elector::collect_promises(ReplicaSet targets, Term 
   co_return votes;
 }
 
-Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter filter, Goal goal) {
+Task<Elector::Votes> Elector::run_round(ReplicaSet targets, Term term, Filter filter, Goal goal,
+                                        Duration extra_delay) {
   Round round{term, std::move(filter), targets.size(), Condition(context_.loop)};
   TaskScope calls(context_.loop);
   for (const Replica& replica : targets) calls.spawn(request_vote(replica, round));
   while (round.pending_count > 0 && !goal(round.votes)) co_await round.answered.wait();
+  co_await wait_until(context_.loop, round.answered, extra_delay,
+                      [&] { return round.pending_count == 0; });
   calls.cancel_all();
   co_return std::move(round.votes);
 }
@@ -385,7 +423,7 @@ Task<> Elector::request_vote(Replica replica, Round& round) {
   if (const auto response = co_await context_.client.call(replica, request)) {
     auto vote = Vote::from_response(context_.codec, std::move(replica), *response);
     const uint64_t log_id = vote ? vote->log.control.log_id : 0;
-    const bool is_other_log = log_id != 0 && log_id_ != 0 && log_id != log_id_;
+    const bool is_other_log = log_id != 0 && control_.log_id != 0 && log_id != control_.log_id;
     if (vote && !is_other_log && round.filter(*vote, response->is_granted()))
       round.votes.push_back(*std::move(vote));
   }

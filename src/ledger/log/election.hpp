@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/core/task_scope.hpp"
 #include "ledger/log/recovery.hpp"
 
 namespace larkspur::ledger_log {
@@ -10,11 +11,12 @@ class Elector {
  public:
   explicit Elector(WriterContext& context) : context_(context) {}
 
-  // Continues the newest log with its set, or creates the first set. Once the process has had a
-  // term, it yields to a running writer of a higher one.
+  // Continues the newest log with its set, or creates the first set. While another process writes,
+  // it fails, and replays that process's entries in the background.
   Task<Result<LogSummary>> win_term();
-  // The first entry of `term` must be committed, and `replicas` differ from its set by one member.
-  Task<Result<LogSummary>> change_set(Term term, ReplicaSet current, ReplicaSet replicas);
+  // The first entry of `term` must be committed with the set `current`, from which that of
+  // `changed` differs by at most one member.
+  Task<Result<LogSummary>> change_set(Term term, ReplicaSet current, Control changed);
   Task<Result<LogSummary>> force_set(ReplicaSet replicas);
 
   // Replaces the outbox's last control entry, if it is damaged, with that of a seed or another
@@ -26,7 +28,7 @@ class Elector {
 
   // As of the running or the last attempt. The state is never kWriting.
   WriterState get_state() const { return state_; }
-  const ReplicaSet& get_replicas() const { return replicas_; }
+  const Control& get_control() const { return control_; }
 
  private:
   using Votes = std::vector<Vote>;
@@ -59,6 +61,11 @@ class Elector {
   std::vector<HostPort> list_remaining_hosts(const Poll& poll) const;
   // Fails if the nodes of `poll` know of other hosts that may have the log.
   Task<Result<>> confirm_hosts(const Poll& poll);
+  // Fails, and follows, if another process writes or has to create the first set.
+  Result<> yield_to_other_writer(const Votes& votes);
+  // Returns whether a process other than this one may still reach a majority.
+  bool has_other_writer(const Votes& votes) const;
+  Task<> follow_writer(Votes votes);
   bool may_have_lost_commit(const Control& control, Votes votes) const;
   Task<Result<LogSummary>> create_first_set(Poll poll);
   // Needs the promises of all of `control.replicas`, and takes those of the other polled replicas.
@@ -67,19 +74,27 @@ class Elector {
   Task<Result<Votes>> collect_promises(ReplicaSet targets, Term term, Goal goal,
                                        bool waits_for_all);
   // Sends `term` to `targets`, until all have answered or the votes that pass `filter` meet `goal`.
-  Task<Votes> run_round(ReplicaSet targets, Term term, Filter filter, Goal goal);
+  // It then waits up to `extra_delay` for the rest.
+  Task<Votes> run_round(ReplicaSet targets, Term term, Filter filter, Goal goal,
+                        Duration extra_delay = 0s);
   Task<> request_vote(Replica replica, Round& round);
   void set_state(WriterState state);
 
   WriterContext& context_;
   WriterState state_ = WriterState::kRecovering;
-  ReplicaSet replicas_;
+  Control control_;  // Of the newest log.
   // Keeps two processes from choosing one term if the replicas forget both promises.
   Term restore_term_offset_ = context_.random.generate_below(Term{1} << 19);
-  uint64_t log_id_ = 0;
-  Term own_term_ = 0;  // The highest one that this process has requested or written in.
-  bool has_had_term_ = false;
-  bool needs_all_votes_ = false;  // The first quorum of the last attempt did not decide the log.
+  Term requested_term_ = 0;  // The highest one of each kind.
+  Term won_term_ = 0;
+  // Until then the replicas' last caller can be this process's dead predecessor, so it does not
+  // wait.
+  TimePoint preemption_deadline_ =
+      context_.loop.get_time() + (context_.options.is_standby ? 0s : kTakeoverTimeout);
+  bool is_writer_ = !context_.options.is_standby;  // False while it follows.
+  bool needs_all_votes_ = false;  // The first quorum of the last attempt lacked an entry.
+  std::string follower_error_;
+  TaskScope follower_{context_.loop};
 };
 
 }  // namespace larkspur::ledger_log

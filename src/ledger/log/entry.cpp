@@ -108,6 +108,7 @@ LogEntry EntryCodec::seal_control(const LogEntry& last, Term term, int64_t unix_
       item.set_voter_incarnation(control.voters.at(replica.key));
   }
   for (const Replica& replica : control.dropped) *message.add_dropped() = encode_replica(replica);
+  for (const HostPort& host : control.spare_hosts) message.add_spare_hosts(host.to_text());
   message.set_log_id(control.log_id);
   message.set_drop_term(control.drop_term);
   message.set_term_start_index(control.term_start_index);
@@ -136,6 +137,9 @@ Result<Control> EntryCodec::open_control(const LogEntry& entry) const {
   }
   for (const wire::LogControl::Replica& item : message.dropped()) {
     ASSIGN_OR_RETURN(control.dropped.emplace_back(), decode_replica(item));
+  }
+  for (const std::string& host : message.spare_hosts()) {
+    ASSIGN_OR_RETURN(control.spare_hosts.emplace_back(), HostPort::from_text(host));
   }
   return control;
 }

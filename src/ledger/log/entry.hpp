@@ -81,6 +81,7 @@ using Voters = std::map<PublicKey, uint64_t>;
 // The content of a kControl entry. Each term begins with one, and has one replica set.
 struct Control {
   ReplicaSet replicas{};
+  std::vector<HostPort> spare_hosts{};  // The listed hosts that are not in the set.
   Voters voters{};
   Index term_start_index = 0;
   uint64_t nonce = 0;

@@ -11,15 +11,25 @@ namespace larkspur::ledger_log {
 // Runs writers on two copies of the database under the faults that a seed selects. It requires that
 // confirmed entries form one history, that no confirmed read is stale, and that the log recovers.
 // Only a term that counts as a restore may separate two histories.
-//
-// Severe faults are sets of one, empty disks beside the old one, and forces with absent replicas.
 class LogModel {
  public:
-  LogModel(uint64_t seed, bool has_severe_faults)
-      : world_({.seed = seed}), has_expiry_(seed % 4 == 0), has_severe_faults_(has_severe_faults) {
+  enum class Mode {
+    kOrdinary,
+    // Also sets of one, empty disks beside the old one, and forces with absent replicas.
+    kSevere,
+    // Also standbys, and nine listed hosts that leave and join the set within seconds. At the end a
+    // process must replace the writer within 15 s.
+    kAutomatic,
+  };
+
+  LogModel(uint64_t seed, Mode mode)
+      : world_({.seed = seed}),
+        has_expiry_(seed % 4 == 0),
+        has_severe_faults_(mode == Mode::kSevere),
+        is_automatic_(mode == Mode::kAutomatic) {
     spdlog::set_level(spdlog::level::err);
-    seed_hosts_.resize(seed % 3 == 0 ? 5 : 3);
-    if (has_severe_faults && seed % 5 == 0) seed_hosts_.resize(1);
+    if (!is_automatic_) seed_hosts_.resize(seed % 3 == 0 ? 5 : 3);
+    if (has_severe_faults_ && seed % 5 == 0) seed_hosts_.resize(1);
   }
 
   // Returns false if a restore has lost a confirmed entry, or has excused an answer.
@@ -31,20 +41,22 @@ class LogModel {
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
       take_snapshots();
       apply_fault();
-      world_.run_for(1ms * draw(draw(3) == 0 ? 6000 : 200));
+      world_.run_for(1ms * draw(draw(3) == 0 ? (is_automatic_ ? 15000 : 6000) : 200));
     }
     return check_recovery();
   }
 
   size_t get_confirmed_count() const { return confirmed_.size(); }
+  size_t get_term_count() const { return restores_by_term_.size(); }
 
  private:
   static constexpr int kStepCount = 60;
-  static constexpr size_t kReplicaCount = 6;
 
   struct Process : TestWriter {
-    Process(sim::World& world, sim::Host& host, std::vector<HostPort> seed_hosts)
-        : TestWriter(world, host, std::move(seed_hosts)), outbox(get_outbox(host)) {}
+    Process(sim::World& world, sim::Host& host, std::vector<HostPort> seed_hosts,
+            WriterOptions options)
+        : TestWriter(world, host, std::move(seed_hosts), std::move(options)),
+          outbox(get_outbox(host)) {}
 
     sim::MemoryLog& outbox;
     TaskScope clients{process.context.loop};
@@ -71,8 +83,12 @@ class LogModel {
   void start_process(size_t index) {
     processes_[index] = nullptr;
     const Term forced_term = knows_force_[index / 2] ? forced_term_ : 0;
+    WriterOptions options;
+    if (is_automatic_)
+      options = {.is_standby = index != 0, .removal_delay = 2s, .addition_delay = 5s};
     processes_[index] = std::make_unique<Process>(
-        world_, get_host(index), forced_term == 0 ? seed_hosts_ : replicas_.get_addresses());
+        world_, get_host(index), forced_term == 0 ? seed_hosts_ : replicas_.get_addresses(),
+        options);
     processes_[index]->forced_term = forced_term;
     processes_[index]->clients.spawn(run_client(*processes_[index]));
     processes_[index]->clients.spawn(run_client(*processes_[index]));
@@ -108,10 +124,10 @@ class LogModel {
   }
 
   Task<> force_set(Process& process) {
-    const size_t first_index = draw(kReplicaCount);
+    const size_t first_index = draw(replicas_.size());
     ReplicaSet replicas;
     for (size_t count = 1 + draw(3); count > 0; --count)
-      replicas.push_back(replicas_[(first_index + count) % kReplicaCount].get_replica());
+      replicas.push_back(replicas_[(first_index + count) % replicas_.size()].get_replica());
     process.forced_term = forced_term_;
     std::ignore = co_await process.writer.force_replicas(std::move(replicas), TestWriter::kTimeout);
   }
@@ -123,7 +139,7 @@ class LogModel {
   }
 
   void take_snapshots() {
-    for (size_t index = 0; index < kReplicaCount; ++index) {
+    for (size_t index = 0; index < replicas_.size(); ++index) {
       if (draw(4) == 0) replica_snapshots_[index] = replicas_[index].get_log();
     }
     for (size_t index = 0; index < hosts_.size(); ++index) {
@@ -142,7 +158,7 @@ class LogModel {
     }
     switch (draw(3)) {
       case 0:
-        apply_replica_fault(draw(kReplicaCount));
+        apply_replica_fault(draw(replicas_.size()));
         break;
       case 1:
         apply_writer_fault(draw(processes_.size()));
@@ -154,10 +170,10 @@ class LogModel {
 
   // Damages one copy of an entry that all members of the first set have.
   void damage_entry() {
-    const size_t holder_index = draw(kReplicaCount + hosts_.size());
-    sim::MemoryLog& log = holder_index < kReplicaCount
+    const size_t holder_index = draw(replicas_.size() + hosts_.size());
+    sim::MemoryLog& log = holder_index < replicas_.size()
                               ? replicas_[holder_index].get_log()
-                              : get_outbox(*hosts_[holder_index - kReplicaCount]);
+                              : get_outbox(*hosts_[holder_index - replicas_.size()]);
     const LogEntry entry = log.find_last_entry(1 + draw(confirmed_.rbegin()->first)).value();
     for (size_t index = 0; index < seed_hosts_.size(); ++index) {
       if (has_position(replicas_[index].get_log(), entry.get_position()) == false) return;
@@ -205,7 +221,7 @@ class LogModel {
         if (!process || process->writer.get_state() != WriterState::kWriting) continue;
         const bool is_addition = process->writer.get_status().replicas.size() <= 3 + draw(2);
         process->clients.spawn(
-            change_set(*process, replicas_[draw(kReplicaCount)].get_replica(), is_addition));
+            change_set(*process, replicas_[draw(replicas_.size())].get_replica(), is_addition));
         if (!is_addition) break;
       }
     }
@@ -235,11 +251,11 @@ class LogModel {
     std::deque<sim::Host>& hosts = world_.get_network().get_hosts();
     const uint64_t choice = draw(8);
     if (choice < 3) {
-      // One bit for each directed pair of the 8 hosts.
+      // One bit for each directed pair of 8 hosts. Further hosts reuse the bits.
       const uint64_t first_mask = world_.get_random()();
       world_.get_network().set_partition([mask = first_mask & world_.get_random()()](
                                              const sim::Host& source, const sim::Host& target) {
-        return (mask >> (source.index * 8 + target.index) & 1) != 0;
+        return (mask >> (source.index * 8 + target.index) % 64 & 1) != 0;
       });
     } else if (choice == 3) {
       hosts[draw(hosts.size())].loop.set_paused(true);
@@ -258,9 +274,31 @@ class LogModel {
     }
   }
 
+  // Returns the index of the only process that writes.
+  std::optional<size_t> find_writer() const {
+    const auto is_writing = [](const auto& process) { return process && process->is_writing(); };
+    if (std::ranges::count_if(processes_, is_writing) != 1) return std::nullopt;
+    return std::ranges::find_if(processes_, is_writing) - processes_.begin();
+  }
+
+  void check_takeover() {
+    for (sim::Host& host : world_.get_network().get_hosts())
+      host.link.latency = 5ms + 1ms * draw(50);
+    for (size_t index = 0; index < processes_.size(); ++index) {
+      if (!processes_[index]) start_process(index);
+    }
+    world_.run_for(40s);
+    ASSERT_TRUE(world_.run_until([&] { return find_writer().has_value(); }, 5s)) << "none writes";
+    processes_[*find_writer()] = nullptr;
+    const size_t confirmed_count = confirmed_.size();
+    EXPECT_TRUE(world_.run_until([&] { return confirmed_.size() > confirmed_count; }, 15s))
+        << "no process takes over";
+  }
+
   bool check_recovery() {
     heal_network();
-    const size_t index = draw(processes_.size());
+    if (is_automatic_) check_takeover();
+    size_t index = draw(processes_.size());
     for (size_t other = 0; other < processes_.size(); ++other) {
       if (other / 2 != index / 2) processes_[other] = nullptr;
       if (processes_[other]) processes_[other]->clients.cancel_all();
@@ -270,6 +308,8 @@ class LogModel {
     if (!processes_[index] || forced_term_ > 0) start_process(index);
     processes_[index]->clients.cancel_all();
     world_.run_for(40s);
+    // One of the two processes on this database writes.
+    if (processes_[index ^ 1] && processes_[index ^ 1]->is_writing()) index ^= 1;
     auto last = world_.run_task(processes_[index]->commit_entry("last"));
     // Every copy of a forced log may have been erased.
     if (!last && last.error().message.contains("`replica force` has replaced")) {
@@ -306,14 +346,15 @@ class LogModel {
   EntryCodec codec_{world_.get_ledger_key_pair().seed};
   bool has_expiry_;
   bool has_severe_faults_;
+  bool is_automatic_;
   bool has_anomaly_ = false;  // A stale answer, or two entries at one index.
-  sim::LogReplicas replicas_{world_, kReplicaCount};
+  sim::LogReplicas replicas_{world_, is_automatic_ ? 9U : 6U};
   std::vector<HostPort> seed_hosts_ = replicas_.get_addresses();
   std::array<sim::Host*, 2> hosts_ = {&world_.add_host(), &world_.add_host()};
-  std::array<sim::MemoryLog, kReplicaCount> replica_snapshots_;
+  std::vector<sim::MemoryLog> replica_snapshots_{replicas_.size()};
   std::array<sim::MemoryLog, 2> outbox_snapshots_;
   std::optional<size_t> old_disk_index_;
-  size_t wrong_clock_index_ = draw(kReplicaCount + hosts_.size());
+  size_t wrong_clock_index_ = draw(replicas_.size() + hosts_.size());
   std::set<Index> damaged_indexes_;
   Term forced_term_ = 0;  // Of the last force that has confirmed anything.
   std::array<bool, 2> knows_force_ = {true, false};
@@ -323,20 +364,21 @@ class LogModel {
   std::array<std::unique_ptr<Process>, 4> processes_;
 };
 
-inline void run_log_model(uint64_t first_seed, uint64_t seed_count,
-                          bool has_severe_faults = false) {
+inline void run_log_model(uint64_t first_seed, uint64_t seed_count, LogModel::Mode mode) {
   uint64_t confirmed_count = 0;
+  uint64_t term_count = 0;
   uint64_t loss_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    LogModel model(seed, has_severe_faults);
+    LogModel model(seed, mode);
     if (!model.run_faults()) ++loss_count;
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed;
+    ASSERT_TRUE(loss_count == 0 || mode == LogModel::Mode::kSevere) << "loss in seed " << seed;
     confirmed_count += model.get_confirmed_count();
+    term_count += model.get_term_count();
   }
-  fmt::print("{} confirmed entries, {} runs with a loss\n", confirmed_count, loss_count);
+  fmt::print("{} confirmed entries in {} terms, {} runs with a loss\n", confirmed_count, term_count,
+             loss_count);
   EXPECT_GT(confirmed_count, 50 * seed_count);
-  // Otherwise only two histories that no election can decide may lose an entry.
-  if (!has_severe_faults) EXPECT_LE(loss_count, seed_count / 1000);
 }
 
 }  // namespace larkspur::ledger_log

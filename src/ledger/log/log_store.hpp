@@ -37,8 +37,8 @@ class LogTable {
  public:
   virtual ~LogTable() = default;
 
-  // A replica's promised term, or the last term that a process on this database has won; at first
-  // 0. A ledger transaction may add an entry of its own only while the last entry has this term.
+  // A replica's promised term, or the last term that a process on this database has won; 0 at first
+  // and in a database that follows. Only that process adds entries, once the last has this term.
   virtual Result<Term> get_term() = 0;
   virtual Result<> set_term(Term term) = 0;
 

@@ -9,6 +9,7 @@
 #include "common/core/scope_exit.hpp"
 #include "common/core/semaphore.hpp"
 #include "ledger/log/election.hpp"
+#include "ledger/log/set_policy.hpp"
 #include "ledger/log/term_replicator.hpp"
 
 namespace larkspur::ledger_log {
@@ -17,6 +18,8 @@ namespace {
 constexpr Duration kExpiryInterval = 10min;
 constexpr size_t kExpiryBatchSize = 256;
 constexpr Duration kReportInterval = 5s;
+// Of one attempt at an automatic change. The next one resumes a copy.
+constexpr Duration kChangeTimeout = 30s;
 
 }  // namespace
 
@@ -27,10 +30,21 @@ class LogWriter::Driver {
       : context_(environment, transport, ledger_seed, outbox, std::move(options)),
         election_mutex_(environment.loop, 1),
         change_mutex_(environment.loop, 1),
+        learner_mutex_(environment.loop, 1),
         scope_(environment.loop) {
     scope_.spawn(run_terms());
     scope_.spawn(expire_periodically());
     scope_.spawn(report_periodically());
+    const auto get_writer_status = std::bind_front(&Driver::get_status, this);
+    scope_.spawn(remove_silent_replicas(
+        context_.loop, context_.options.removal_delay, get_writer_status, [this](Replica replica) {
+          return change_set(std::bind_front(demote_member, replica), kChangeTimeout);
+        }));
+    scope_.spawn(add_answering_hosts(
+        context_.loop, context_.options.addition_delay, get_writer_status,
+        std::bind_front(&Driver::identify_replica, this), [this](Replica replica) {
+          return add_replica(replica, promote_spare_host, kChangeTimeout);
+        }));
   }
 
   template <typename Predicate>
@@ -87,21 +101,18 @@ class LogWriter::Driver {
     return context_.client.identify_replica(std::move(address), CallOptions().timeout);
   }
 
-  Task<Result<>> add_replica(Replica replica, Duration timeout) {
-    CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, lock_changes());
+  // Copies the log to `replica` if `edit` makes that a member, and then applies `edit`.
+  Task<Result<>> add_replica(Replica replica, Result<> (*edit)(const Replica&, Control&),
+                             Duration timeout) {
+    const Semaphore::Permit lock = co_await learner_mutex_.acquire();
     CO_RETURN_IF_ERROR(co_await confirm_set(timeout));
-    if (has_replica(get_replicas(), replica.key)) co_return {};
-    if (get_replicas().size() >= kMaxReplicaCount) {
-      co_return make_error(ErrorCode::kInvalidArgument, "the log has at most {} replicas",
-                           kMaxReplicaCount);
-    }
     const ScopeExit remove_learner([this] {
       if (replicator_) replicator_->set_learner(std::nullopt);
     });
-    const ReplicaSet current = get_replicas();
     const auto has_caught_up = [&] {
       if (get_state() != WriterState::kWriting) return false;
-      if (get_replicas() != current) return true;
+      if (has_replica(get_replicas(), replica.key) || get_replicas().size() >= kMaxReplicaCount)
+        return true;
       replicator_->set_learner(replica);
       return replicator_->has_learner_caught_up();
     };
@@ -112,20 +123,21 @@ class LogWriter::Driver {
                            replica.address.to_text(), status.last_index, get_commit_index(),
                            status.error.empty() ? "" : ": ", status.error);
     }
-    ReplicaSet replicas = current;
-    replicas.push_back(std::move(replica));
-    co_return co_await change_set(current, std::move(replicas), timeout);
+    co_return co_await change_set(std::bind_front(edit, replica), timeout);
   }
 
-  Task<Result<>> remove_replica(PublicKey key, Duration timeout) {
-    CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, lock_changes());
+  // Starts a term with the set and the spare hosts that `edit` leaves, unless they are unchanged.
+  Task<Result<>> change_set(std::function<Result<>(Control&)> edit, Duration timeout) {
+    const Semaphore::Permit lock = co_await change_mutex_.acquire();
     CO_RETURN_IF_ERROR(co_await confirm_set(timeout));
-    ReplicaSet replicas = get_replicas();
-    if (std::erase_if(replicas, [&](const Replica& member) { return member.key == key; }) == 0)
+    if (get_state() != WriterState::kWriting)
+      co_return make_busy_error("the log's term has changed during the request");
+    Control changed = get_control();
+    CO_RETURN_IF_ERROR(edit(changed));
+    if (changed.replicas == get_replicas() && changed.spare_hosts == get_control().spare_hosts)
       co_return {};
-    if (replicas.empty())
-      co_return make_error(ErrorCode::kInvalidArgument, "the log needs at least one replica");
-    co_return co_await change_set(get_replicas(), std::move(replicas), timeout);
+    co_return co_await run_election(elector_.change_set(term_, get_replicas(), std::move(changed)),
+                                    timeout);
   }
 
   Task<Result<>> force_replicas(ReplicaSet replicas, Duration timeout) {
@@ -135,8 +147,11 @@ class LogWriter::Driver {
       co_return make_error(ErrorCode::kInvalidArgument, "a replica set has 1 to {} distinct nodes",
                            kMaxReplicaCount);
     }
-    CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, lock_changes());
     co_return co_await run_election(elector_.force_set(std::move(replicas)), timeout);
+  }
+
+  void end_term(std::string_view reason) {
+    if (replicator_) replicator_->stop(reason);
   }
 
   Task<> refresh_status() { return context_.client.probe_replicas(get_replicas()); }
@@ -148,9 +163,12 @@ class LogWriter::Driver {
                                                      : WriterState::kNoQuorum;
   }
 
+  Term get_term() const { return term_; }
+
   WriterStatus get_status() const {
-    WriterStatus status{get_state(), last_term_.value_or(0), get_commit_index()};
-    if (status.state == WriterState::kWriting) status.forced_term = replicator_->get_forced_term();
+    WriterStatus status{get_state(), context_.options.is_standby, term_, get_commit_index()};
+    if (status.state == WriterState::kWriting) status.forced_term = get_control().drop_term;
+    status.spare_hosts = get_control().spare_hosts;
     for (const Replica& replica : get_replicas())
       status.replicas.push_back(context_.client.get_status(replica));
     return status;
@@ -173,17 +191,14 @@ class LogWriter::Driver {
     const Semaphore::Permit lock = co_await election_mutex_.acquire();
     if (is_replicating()) co_return {};
     replicator_.reset();
-    Result<LogSummary> summary = co_await context_.summarize_outbox();
+    const Result<LogSummary> summary = co_await context_.summarize_outbox();
     if (!summary && summary.error().code == ErrorCode::kCorruptData) {
       co_await elector_.repair_control_entry();
-      summary.error().message += "; unless a bootstrap node has it intact, restore a backup";
+      co_return make_error(ErrorCode::kCorruptData,
+                           "{}; unless a bootstrap node has it intact, restore a backup",
+                           summary.error().message);
     }
-    CO_ASSIGN_OR_RETURN(LogSummary outbox, std::move(summary));
-    // A new process cannot tell its database from a copy, so it adopts only a later term.
-    if (!last_term_) last_term_ = outbox.last.term;
-    if (outbox.term <= *last_term_ || outbox.last.term != outbox.term) {
-      CO_ASSIGN_OR_RETURN(outbox, co_await elector_.win_term());
-    }
+    CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await elector_.win_term());
     start_replicator(outbox);
     co_return {};
   }
@@ -191,15 +206,10 @@ class LogWriter::Driver {
   void start_replicator(const LogSummary& outbox) {
     spdlog::info("writing the log in term {} to {} replicas", outbox.term,
                  outbox.control.replicas.size());
-    last_term_ = outbox.term;
+    term_ = outbox.term;
     elector_.record_term(outbox);
     replicator_ = std::make_unique<TermReplicator>(context_, outbox);
     context_.progress.notify_all();
-  }
-
-  Result<Semaphore::Permit> lock_changes() {
-    if (auto permit = change_mutex_.try_acquire()) return *std::move(permit);
-    return make_busy_error("another change of the replica set is in progress");
   }
 
   // Waits until get_replicas() is known to be the committed set.
@@ -208,14 +218,6 @@ class LogWriter::Driver {
         co_await wait_for(timeout, [this] { return get_state() == WriterState::kWriting; }));
     co_return co_await confirm_read(
         replicator_->find_cached_entry(get_commit_index())->get_position(), timeout);
-  }
-
-  Task<Result<>> change_set(ReplicaSet current, ReplicaSet replicas, Duration timeout) {
-    if (get_state() != WriterState::kWriting || get_replicas() != current)
-      co_return make_busy_error("the log's term has changed during the request");
-    co_return co_await run_election(
-        elector_.change_set(replicator_->get_term(), std::move(current), std::move(replicas)),
-        timeout);
   }
 
   Task<Result<>> run_election(Task<Result<LogSummary>> election, Duration timeout) {
@@ -235,7 +237,7 @@ class LogWriter::Driver {
       const auto expire = [unix_time_s](LogTable& table) {
         return expire_entries(table, unix_time_s, kExpiryBatchSize);
       };
-      while (get_state() == WriterState::kWriting &&
+      while ((get_state() == WriterState::kWriting || get_state() == WriterState::kFenced) &&
              co_await query_store(context_.outbox, LogAccess::kWrite, expire) == kExpiryBatchSize) {
       }
     }
@@ -253,6 +255,8 @@ class LogWriter::Driver {
       reported = problem;
       if (problem.empty()) {
         spdlog::info("all log replicas count again");
+      } else if (context_.options.is_standby && get_state() == WriterState::kFenced) {
+        spdlog::info("standing by for the log: {}", problem);
       } else {
         spdlog::warn("{}{}",
                      is_writing ? "the log has a majority" : "cannot write the log: ", problem);
@@ -282,17 +286,19 @@ class LogWriter::Driver {
   Index get_commit_index() const {
     return replicator_ ? replicator_->get_tracker().get_commit_index() : 0;
   }
-  const ReplicaSet& get_replicas() const {
-    return replicator_ ? replicator_->get_replicas() : elector_.get_replicas();
+  const Control& get_control() const {
+    return replicator_ ? replicator_->get_control() : elector_.get_control();
   }
+  const ReplicaSet& get_replicas() const { return get_control().replicas; }
 
   WriterContext context_;
   Elector elector_{context_};
-  std::optional<Term> last_term_;
+  Term term_ = 0;
   std::string election_error_;
   std::unique_ptr<TermReplicator> replicator_;
   Semaphore election_mutex_;
   Semaphore change_mutex_;
+  Semaphore learner_mutex_;
   TaskScope scope_;
 };
 
@@ -326,20 +332,28 @@ Task<Result<Replica>> LogWriter::identify_replica(HostPort address) {
 }
 
 Task<Result<>> LogWriter::add_replica(Replica replica, Duration timeout) {
-  return driver_->add_replica(std::move(replica), timeout);
+  return driver_->add_replica(std::move(replica), list_replica, timeout);
 }
 
 Task<Result<>> LogWriter::remove_replica(PublicKey key, Duration timeout) {
-  return driver_->remove_replica(key, timeout);
+  return driver_->change_set(std::bind_front(unlist_replica, key), timeout);
+}
+
+Task<Result<>> LogWriter::remove_spare_host(HostPort address, Duration timeout) {
+  return driver_->change_set(std::bind_front(unlist_spare_host, std::move(address)), timeout);
 }
 
 Task<Result<>> LogWriter::force_replicas(ReplicaSet replicas, Duration timeout) {
   return driver_->force_replicas(std::move(replicas), timeout);
 }
 
+void LogWriter::end_term(std::string_view reason) { driver_->end_term(reason); }
+
 Task<> LogWriter::refresh_status() { return driver_->refresh_status(); }
 
 WriterState LogWriter::get_state() const { return driver_->get_state(); }
+
+Term LogWriter::get_term() const { return driver_->get_term(); }
 
 WriterStatus LogWriter::get_status() const { return driver_->get_status(); }
 

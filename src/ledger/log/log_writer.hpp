@@ -12,21 +12,26 @@ namespace larkspur::ledger_log {
 
 // An even number tolerates no more failures than the odd one below it. `seed_count` is at least 1.
 inline size_t get_first_set_size(size_t seed_count) {
-  constexpr size_t kMaxFirstSetSize = 5;
-  return (std::min(seed_count, kMaxFirstSetSize) - 1) | 1;
+  return (std::min(seed_count, kMaxReplicaCount) - 1) | 1;
 }
 
 struct WriterOptions {
   // Returns the bootstrap nodes, or the hosts that the administrator has named instead. They are
   // asked for a log if the outbox names no set or an unreachable one. If there is no log, the first
-  // 5, 3 or 1 of them become the first set, once all of those answer.
-  std::function<std::vector<HostPort>()> list_seed_hosts;
+  // 7, 5, 3 or 1 of them become the first set, once all of those answer, and the rest spare hosts.
+  std::function<std::vector<HostPort>()> list_seed_hosts{};
   // The hosts that are asked for a log after the seed hosts, but never become the first set.
   std::function<std::vector<HostPort>()> list_fallback_hosts = [] {
     return std::vector<HostPort>();
   };
   // Optional. Asks these nodes for a newer network file, which may change both lists of hosts.
   std::function<Task<>(std::vector<HostPort>)> update_hosts{};
+  // The process starts as a follower, and as one it starts no term that counts as a restore.
+  bool is_standby = false;
+  // A member that fails for this long becomes a spare host, and one that answers for that long a
+  // member. Neither affects safety, so the model shortens them.
+  Duration removal_delay = 60s;
+  Duration addition_delay = 10min;
   // For test networks: a set of one is assumed never to restart with an old disk.
   bool trusts_single_replica = false;
   // Optional. Returns the destination in the node's record, for a replica that has moved.
@@ -42,7 +47,7 @@ enum class WriterState {
   kNoReplicaSet,  // Neither the outbox nor a seed host that has answered has a set.
   kRecovering,    // It is winning a term, or replaying the log.
   kNoQuorum,
-  kFenced,  // A process on another copy of the database is writing.
+  kFenced,  // Another process is writing, and this one follows.
   kWriting,
 };
 
@@ -56,16 +61,19 @@ struct ReplicaStatus {
 
 struct WriterStatus {
   WriterState state = WriterState::kRecovering;
-  Term term = 0;
+  bool is_standby = false;
+  Term term = 0;  // The last one that this process has won.
   Index commit_index = 0;
   Term forced_term = 0;  // Of the log's last forced set. It is 0 unless the state is kWriting.
   std::vector<ReplicaStatus> replicas{};
+  std::vector<HostPort> spare_hosts{};
 };
 
 // Replicates the outbox of one ledger process, from construction to destruction. It wins a term,
-// makes the outbox equal to the newest log, and then sends the entries that any process adds to it.
-// It adopts a term that another process on the same database wins. It wins another term if the
-// database goes back in time, or once the copy that fenced it has stopped. It expires old entries.
+// makes the outbox equal to the newest log, and then sends the entries that this process adds to
+// it. While another process writes, it replays that one's entries, and it wins another term once
+// that one has stopped, or if the database goes back in time. It expires old entries, and keeps the
+// set among the listed hosts that answer.
 //
 // Each wait fails with kUnavailable after `timeout`, with a message that gives the state and names
 // the replicas that do not count. No Task may outlive the LogWriter.
@@ -89,17 +97,24 @@ class LogWriter {
 
   // Returns the key of the node at `address`.
   Task<Result<Replica>> identify_replica(HostPort address);
-  // Copies the log to `replica` and then adds it; a call after a timeout resumes the copy. Both
-  // succeed if the set already is as requested, and refuse a set without a reachable majority.
+  // These change the list of hosts. They succeed if it already is as requested, and refuse a set
+  // without a reachable majority. An addition copies the log first, and a call after a timeout
+  // resumes the copy. If the set is full, `replica` becomes a spare host.
   Task<Result<>> add_replica(Replica replica, Duration timeout);
   Task<Result<>> remove_replica(PublicKey key, Duration timeout);
+  Task<Result<>> remove_spare_host(HostPort address, Duration timeout);
   // Replaces the set without its majority, and continues the newest log that is reachable. All of
   // `replicas` must answer. The control entry has `is_forced`.
   Task<Result<>> force_replicas(ReplicaSet replicas, Duration timeout);
 
+  // Stops writing. The next election needs a commit to the outbox, so a follower can take over.
+  void end_term(std::string_view reason);
+
   // Asks each replica, so that get_status() also shows a restart since the last heartbeat.
   Task<> refresh_status();
   WriterState get_state() const;
+  // Returns the only term in which this process may add entries: the last that it has won, or 0.
+  Term get_term() const;
   WriterStatus get_status() const;
 
  private:

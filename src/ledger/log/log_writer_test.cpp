@@ -1,86 +1,15 @@
 #include "common/core/async.hpp"
 #include "ledger/log/log_fixture.hpp"
 #include "ledger/log/log_prefix.hpp"
-#include "testing/support/known_bug.hpp"
 
 namespace larkspur::ledger_log {
 namespace {
 
-constexpr Duration kTimeout = TestWriter::kTimeout;
 constexpr Duration kExpiredAge = kRetentionPeriod + 1h;
-
-class LogWriterTest : public testing::Test {
- protected:
-  explicit LogWriterTest(size_t replica_count = 3) : replicas(world, replica_count) {
-    spdlog::set_level(spdlog::level::err);
-  }
-
-  std::unique_ptr<TestWriter> start_writer(sim::Host& writer_host) {
-    return std::make_unique<TestWriter>(world, writer_host, replicas.get_addresses());
-  }
-  Result<LogPosition> commit_entry(TestWriter& process, EntryKind kind = EntryKind::kExpiring,
-                                   Duration age = 0s) {
-    return world.run_task(process.commit_entry(world.get_random().generate_bytes(50), kind, age));
-  }
-  LogPosition commit_entry() { return commit_entry(*first).value(); }
-  Duration measure_commit() {
-    const TimePoint start_time = world.get_time();
-    commit_entry();
-    return world.get_time() - start_time;
-  }
-  Task<Duration> commit_after(Duration delay) {
-    co_await sleep_for(host.loop, delay);
-    const TimePoint start_time = host.loop.get_time();
-    EXPECT_TRUE(co_await first->commit_entry("payment"));
-    co_return host.loop.get_time() - start_time;
-  }
-  void restart_with_log(size_t index, sim::MemoryLog log) {
-    replicas[index].kill_replica();
-    replicas[index].get_log() = std::move(log);
-    replicas[index].start_replica();
-  }
-  // Drops all packets between `writer_host` and the replicas with `indexes`.
-  void cut_links(const sim::Host& writer_host, const std::vector<size_t>& indexes) {
-    std::set<std::pair<size_t, size_t>> pairs;
-    for (const size_t index : indexes)
-      pairs.insert(std::minmax(writer_host.index, replicas[index].host.index));
-    world.get_network().set_partition([pairs](const sim::Host& source, const sim::Host& target) {
-      return pairs.contains(std::minmax(source.index, target.index));
-    });
-  }
-  bool has_forced_entry(Index after_index = 0) const {
-    return std::ranges::any_of(get_outbox(host).get_entries(), [&](const auto& item) {
-      return item.first > after_index &&
-             first->codec.open_control(item.second).value_or(Control()).is_forced;
-    });
-  }
-  void expect_equal_logs() {
-    world.run_for(15s);
-    for (const sim::LogReplica& replica : replicas) {
-      EXPECT_TRUE(replica.is_admitted());
-      EXPECT_TRUE(replica.get_log().get_entries() == get_outbox(host).get_entries());
-    }
-  }
-
-  sim::World world{{}};
-  sim::LogReplicas replicas;
-  sim::Host& host = world.add_host();
-  sim::Host& other_host = world.add_host();
-  std::unique_ptr<TestWriter> first = start_writer(host);
-};
 
 class FiveReplicasTest : public LogWriterTest {
  protected:
   FiveReplicasTest() : LogWriterTest(5) {}
-
-  void append_unconfirmed_entries(sim::MemoryLog& log) {
-    const EntryCodec codec(world.get_ledger_key_pair().seed);
-    for (int index = 0; index < 2; ++index) {
-      const LogEntry last = log.find_last_entry(kMaxIndex).value();
-      ASSERT_TRUE(log.append_entry(
-          codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "unconfirmed")));
-    }
-  }
 };
 
 TEST_F(LogWriterTest, CreatesFirstSetOnceAllSeedsAnswer) {
@@ -117,7 +46,10 @@ TEST(FirstSetTest, ProcessesThatStartTogetherReportNoLoss) {
     TestWriter second(world, host, replicas.get_addresses());
     for (int index = 0; index < 100; ++index)
       std::ignore = world.run_task(first.append_entry("registration"));
-    ASSERT_TRUE(world.run_task(second.commit_entry("payment")));
+    ASSERT_TRUE(world.run_until([&] { return first.is_writing() || second.is_writing(); }, 20s));
+    world.run_for(1s);
+    ASSERT_NE(first.is_writing(), second.is_writing()) << delay / 1ms;
+    ASSERT_TRUE(world.run_task((first.is_writing() ? first : second).commit_entry("payment")));
     for (const auto& [index, entry] : get_outbox(host).get_entries())
       ASSERT_FALSE(first.codec.open_control(entry).value_or(Control()).is_forced) << delay / 1ms;
   }
@@ -168,16 +100,6 @@ TEST_F(LogWriterTest, ErrorWithoutMajorityNamesTheReplicas) {
   EXPECT_TRUE(commit_entry(*first));
 }
 
-TEST_F(LogWriterTest, ProcessesOnOneDatabaseShareTheTerm) {
-  commit_entry();
-  const auto second = start_writer(host);
-  const Term term = commit_entry(*second).value().term;
-  EXPECT_LT(measure_commit(), 1s);
-  world.run_for(1min);
-  EXPECT_EQ(commit_entry().term, term);
-  EXPECT_EQ(commit_entry(*second).value().term, term);
-}
-
 TEST_F(LogWriterTest, CopyIsFencedUntilTheLaterOneStops) {
   commit_entry();
   get_outbox(other_host) = get_outbox(host);
@@ -187,7 +109,7 @@ TEST_F(LogWriterTest, CopyIsFencedUntilTheLaterOneStops) {
   EXPECT_EQ(has_position(get_outbox(other_host), before), true);
   const LogPosition unconfirmed = world.run_task(first->append_entry("unconfirmed")).value();
   EXPECT_FALSE(world.run_task(first->writer.confirm_read(before, kTimeout)));
-  EXPECT_TRUE(commit_entry(*first).error().message.contains("another copy"));
+  EXPECT_TRUE(commit_entry(*first).error().message.contains("another ledger process"));
   EXPECT_EQ(first->writer.get_state(), WriterState::kFenced);
 
   copy = nullptr;
@@ -207,29 +129,62 @@ TEST_F(LogWriterTest, RollbackUnderRunningProcessIsReplayed) {
   EXPECT_EQ(has_position(get_outbox(host), lost), true);
 }
 
-TEST_F(LogWriterTest, TwoHistoriesOfOneTermWaitForTheDecidingReplica) {
-  commit_entry();
-  world.run_for(1s);
-  const sim::MemoryLog snapshot = get_outbox(host);
-  cut_links(host, {0});
-  const LogPosition committed = commit_entry();
-  first = nullptr;
-  // Replica 0 has a longer history, which a process sent before the database went back.
-  replicas[0].get_log() = snapshot;
-  const EntryCodec codec(world.get_ledger_key_pair().seed);
-  for (int index = 0; index < 3; ++index) {
-    const LogEntry last = replicas[0].get_log().find_last_entry(kMaxIndex).value();
-    ASSERT_TRUE(replicas[0].get_log().append_entry(
-        codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "lost")));
+// The database goes back under its writer and gets a longer history. The writer then reaches only
+// replicas 3 and 4, which lack a confirmed entry.
+class SecondHistoryTest : public FiveReplicasTest {
+ protected:
+  SecondHistoryTest() {
+    commit_entry();
+    world.run_for(1s);
+    const sim::MemoryLog snapshot = get_outbox(host);
+    cut_links(host, {3, 4});
+    committed = commit_entry();
+    get_outbox(host) = snapshot;
+    for (int index = 0; index < 3; ++index) {
+      const LogEntry last = get_outbox(host).find_last_entry(kMaxIndex).value();
+      const LogEntry entry =
+          first->codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "second");
+      EXPECT_TRUE(get_outbox(host).append_entry(entry));
+      unconfirmed.push_back(entry.get_position());
+    }
+    cut_links(host, {0, 1, 2});
+    EXPECT_FALSE(world.run_task(first->writer.wait_for_commit(unconfirmed.back(), kTimeout)));
   }
-  get_outbox(host) = snapshot;
-  cut_links(host, {2});
+
+  void expect_first_history() {
+    cut_links(host, {});
+    world.run_for(30s);
+    ASSERT_TRUE(commit_entry(*first));
+    EXPECT_EQ(has_position(get_outbox(host), committed), true);
+    EXPECT_EQ(has_position(get_outbox(host), unconfirmed.front()), false);
+    expect_equal_logs();
+  }
+
+  LogPosition committed;
+  std::vector<LogPosition> unconfirmed;
+};
+
+TEST_F(SecondHistoryTest, ReachesNoReplica) {
+  for (const sim::LogReplica& replica : replicas)
+    EXPECT_EQ(has_position(replica.get_log(), unconfirmed.front()), false);
+  expect_first_history();
+  EXPECT_FALSE(has_forced_entry());
+}
+
+TEST_F(SecondHistoryTest, IsNotSentAfterRestartOfAllProcesses) {
+  first = nullptr;
+  for (sim::LogReplica& replica : replicas) replica.start_replica();
   first = start_writer(host);
-  EXPECT_TRUE(commit_entry(*first).error().message.contains("two histories"));
-  cut_links(host, {});
-  EXPECT_TRUE(commit_entry(*first));
-  EXPECT_EQ(has_position(get_outbox(host), committed), true);
-  expect_equal_logs();
+  world.run_for(1min);
+  expect_first_history();
+  EXPECT_FALSE(has_forced_entry());
+}
+
+TEST_F(SecondHistoryTest, OutvotesNoConfirmedEntryOfWhichOneCopyRemains) {
+  for (const size_t index : {0, 1}) restart_with_log(index, {});
+  replicas[2].start_replica();
+  expect_first_history();
+  EXPECT_TRUE(has_forced_entry());
 }
 
 TEST_F(LogWriterTest, OldDiskFormsNoMajorityWithLaggingReplica) {
@@ -335,112 +290,6 @@ TEST_F(LogWriterTest, RestartOfTheOnlyReplicaCountsAsForced) {
   replicas[0].start_replica();
   commit_entry();
   EXPECT_TRUE(has_forced_entry());
-}
-
-TEST_F(LogWriterTest, MarkersOfTwoCopiesStartNoSecondHistory) {
-  commit_entry();
-  replicas[2].kill_replica();
-  get_outbox(other_host) = get_outbox(host);
-  cut_links(other_host, {0, 1, 2});
-  auto second = start_writer(other_host);
-  first = nullptr;
-  first = start_writer(host);
-  const Term term = commit_entry().term;
-  world.run_for(1s);
-  // The second process adopts the term of the snapshot. Each process reaches one other replica.
-  get_outbox(other_host) = get_outbox(host);
-  world.run_for(1min);
-  ASSERT_EQ(second->writer.get_status().term, term);
-  const auto connect_restarted_replica = [&](const sim::Host& writer_host) {
-    const std::set<std::pair<size_t, size_t>> pairs = {
-        std::minmax(host.index, replicas[0].host.index),
-        std::minmax(other_host.index, replicas[1].host.index),
-        std::minmax(writer_host.index, replicas[2].host.index)};
-    world.get_network().set_partition([pairs](const sim::Host& source, const sim::Host& target) {
-      return !pairs.contains(std::minmax(source.index, target.index));
-    });
-  };
-  const Index marker_index = get_outbox(host).find_last_entry(kMaxIndex)->index + 1;
-  connect_restarted_replica(host);
-  replicas[2].start_replica();
-  ASSERT_TRUE(world.run_until([&] { return get_outbox(host).get_entries().contains(marker_index); },
-                              1min, 1ms));
-  connect_restarted_replica(other_host);
-  world.run_for(1min);
-  for (sim::LogReplica& replica : replicas)
-    ASSERT_TRUE(replica.get_log().get_entries().contains(marker_index));
-
-  second = nullptr;
-  first = nullptr;
-  cut_links(host, {});
-  first = start_writer(host);
-  commit_entry();
-  EXPECT_FALSE(has_forced_entry());
-  expect_equal_logs();
-}
-
-TEST_F(LogWriterTest, UndecidableHistoriesCountAsForced) {
-  commit_entry();
-  world.run_for(1s);
-  const sim::MemoryLog snapshot = get_outbox(host);
-  cut_links(host, {0});
-  const LogPosition committed = commit_entry();
-  first = nullptr;
-  replicas[0].get_log() = snapshot;
-  const EntryCodec codec(world.get_ledger_key_pair().seed);
-  for (int index = 0; index < 3; ++index) {
-    const LogEntry last = replicas[0].get_log().find_last_entry(kMaxIndex).value();
-    ASSERT_TRUE(replicas[0].get_log().append_entry(
-        codec.seal_entry(last, EntryKind::kExpiring, last.unix_time_s, "lost")));
-  }
-  get_outbox(host) = snapshot;
-  replicas[2].start_replica();
-  cut_links(host, {});
-  first = start_writer(host);
-  ASSERT_TRUE(commit_entry(*first));
-  EXPECT_TRUE(has_forced_entry());
-  EXPECT_EQ(has_position(get_outbox(host), committed), true);
-  expect_equal_logs();
-}
-
-TEST_F(FiveReplicasTest, RefilledReplicasOutvoteNoConfirmedHistory) {
-  commit_entry();
-  world.run_for(1s);
-  sim::MemoryLog second_history = get_outbox(host);
-  replicas[2].kill_replica();
-  const LogPosition committed = commit_entry();
-  world.run_for(1s);
-  first = nullptr;
-  // The database has gone back, and has sent two other entries to two erased replicas.
-  append_unconfirmed_entries(second_history);
-  get_outbox(host) = second_history;
-  ASSERT_TRUE(second_history.set_incomplete(true));
-  for (const size_t index : {1, 4}) restart_with_log(index, second_history);
-  replicas[2].start_replica();
-  first = start_writer(host);
-  ASSERT_TRUE(commit_entry(*first));
-  EXPECT_TRUE(has_forced_entry());
-  EXPECT_EQ(has_position(get_outbox(host), committed), true);
-  expect_equal_logs();
-}
-
-TEST_F(FiveReplicasTest, RefilledReplicasKeepHistoryThatTheyConfirmed) {
-  commit_entry();
-  world.run_for(1s);
-  sim::MemoryLog second_history = get_outbox(host);
-  append_unconfirmed_entries(second_history);
-  cut_links(host, {3, 4});
-  const LogPosition committed = commit_entry();
-  first = nullptr;
-  for (const size_t index : {3, 4}) restart_with_log(index, second_history);
-  sim::MemoryLog refilled = get_outbox(host);
-  ASSERT_TRUE(refilled.set_incomplete(true));
-  for (const size_t index : {0, 1}) restart_with_log(index, refilled);
-  cut_links(host, {});
-  first = start_writer(host);
-  ASSERT_TRUE(commit_entry(*first));
-  ASSERT_TRUE(has_forced_entry());
-  EXPECT_KNOWN_BUG(has_position(get_outbox(host), committed) == true);
 }
 
 TEST_F(LogWriterTest, InterruptedUndoForForcedSetCountsAsForced) {

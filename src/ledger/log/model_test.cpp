@@ -3,12 +3,24 @@
 namespace larkspur::ledger_log {
 namespace {
 
-TEST(LogModelTest, KeepsConfirmedEntriesUnderRandomFaults) { run_log_model(0, 30); }
+using enum LogModel::Mode;
 
-TEST(LogModelTest, CountsEachLossAsRestoreUnderSevereFaults) { run_log_model(0, 30, true); }
+TEST(LogModelTest, KeepsConfirmedEntriesUnderRandomFaults) { run_log_model(0, 30, kOrdinary); }
 
-// Its elections compare several diverged logs over links with a round trip of up to 1.2 s.
-TEST(LogModelTest, RecoversInTimeOnSlowLinks) { run_log_model(9952, 1, true); }
+TEST(LogModelTest, CountsEachLossAsRestoreUnderSevereFaults) { run_log_model(0, 30, kSevere); }
+
+TEST(LogModelTest, KeepsConfirmedEntriesUnderTakeoversAndSetChanges) {
+  run_log_model(0, 30, kAutomatic);
+}
+
+// The first seed has elections over links with a round trip of up to 1.2 s.
+TEST(LogModelTest, RecoversInTimeOnSlowLinks) { run_log_model(9952, 30, kSevere); }
+
+// Only a slow replica has the first entry of another set.
+TEST(LogModelTest, WaitsForTheReplicaWithTheNewestSet) {
+  run_log_model(1079, 1, kAutomatic);
+  run_log_model(2847, 1, kSevere);
+}
 
 }  // namespace
 }  // namespace larkspur::ledger_log

@@ -4,7 +4,6 @@
 
 #include "common/core/async.hpp"
 #include "common/core/coverage_probe.hpp"
-#include "ledger/log/quorum.hpp"
 
 namespace larkspur::ledger_log {
 namespace {
@@ -22,64 +21,24 @@ Task<Result<wire::LogPrefix>> fetch_prefix(WriterContext& context, const LogCopy
   co_return co_await reader(index);
 }
 
-// Returns an identifier of the first entry of `vote` that `copy` lacks, or an empty one.
-Task<Result<std::string>> find_branch(WriterContext& context, const LogCopy& copy,
-                                      const Vote& vote) {
-  if (context.get_rank(vote.log) < context.get_rank(copy.log)) co_return std::string();
-  const LogCopy other{vote.log, vote.replica};
-  CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, copy, other));
-  if (common_index == vote.log.last.index) co_return std::string();
-  CO_ASSIGN_OR_RETURN(const auto prefix, co_await fetch_prefix(context, other, common_index + 1));
-  co_return prefix.SerializeAsString();
-}
-
-// Counts the members with a possibly committed entry that a copy lacks, strongest evidence first. A
-// member that awaits its admission may have got the entry since its start, without helping to
-// commit it. One that started empty certainly has.
-struct Objections {
-  size_t retained_count = 0;  // Those that did not start empty.
-  size_t admitted_count = 0;
-  size_t total_count = 0;
-
-  void add_member(const wire::LogReplicaState& state) {
-    if (state.is_admitted() || !state.has_started_empty()) ++retained_count;
-    if (state.is_admitted()) ++admitted_count;
-    ++total_count;
-  }
-  auto operator<=>(const Objections&) const = default;
-};
-
-Task<Result<Objections>> count_objections(WriterContext& context, const LogCopy& copy,
-                                          const std::vector<Vote>& votes) {
-  const ReplicaSet& members = copy.log.control.replicas;
-  std::vector<std::pair<const Vote*, std::string>> branches;
-  for (const Vote& vote : votes) {
-    if (!has_replica(members, vote.replica.key)) continue;
-    CO_ASSIGN_OR_RETURN(std::string branch, co_await find_branch(context, copy, vote));
-    branches.emplace_back(&vote, std::move(branch));
-  }
-  Objections objections;
-  for (const auto& [holder, branch] : branches) {
-    if (branch.empty()) continue;
-    record_coverage<"ledger_log.two_histories_in_one_term">();
-    Tally others(members.size());
-    for (const auto& [vote, other_branch] : branches) {
-      if (other_branch != branch) others.add_member(vote->state);
-    }
-    if (!others.excludes_commit()) objections.add_member(holder->state);
-  }
-  co_return objections;
+// Returns the length of the longest common prefix.
+Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
+                                   const LogCopy& second) {
+  return find_common_index(
+      context.loop, [&](Index index) { return fetch_prefix(context, first, index); },
+      [&](Index index) { return fetch_prefix(context, second, index); },
+      std::min(first.log.last.index, second.log.last.index));
 }
 
 // Returns entry `index` of `source` from another replica that has the same history.
 Task<Result<LogEntry>> fetch_intact_entry(WriterContext& context, const LogCopy& source,
-                                          const std::vector<Vote>& votes, Term term, Index index) {
+                                          const std::vector<Vote>& votes, Index index) {
   for (const Vote& vote : votes) {
     if (vote.replica == source.holder) continue;
     const LogCopy other{vote.log, vote.replica};
     if ((co_await compare_copies(context, source, other)).value_or(0) < index) continue;
-    const auto batch =
-        co_await context.client.fetch_entries(vote.replica, context.codec, term, index - 1);
+    const auto batch = co_await context.client.fetch_entries(vote.replica, context.codec,
+                                                             vote.log.term, index - 1);
     if (!batch || batch->entries.empty() || batch->entries.front().index != index) continue;
     record_coverage<"ledger_log.damaged_entry_in_replay">();
     co_return batch->entries.front();
@@ -90,14 +49,15 @@ Task<Result<LogEntry>> fetch_intact_entry(WriterContext& context, const LogCopy&
 }
 
 Task<Result<>> fetch_entries(WriterContext& context, const LogCopy& source,
-                             const std::vector<Vote>& votes, Term term, Index after_index,
+                             const std::vector<Vote>& votes, Index after_index,
                              std::vector<LogEntry>& entries) {
-  CO_ASSIGN_OR_RETURN(EntryBatch batch, co_await context.client.fetch_entries(
-                                            *source.holder, context.codec, term, after_index));
+  CO_ASSIGN_OR_RETURN(EntryBatch batch,
+                      co_await context.client.fetch_entries(*source.holder, context.codec,
+                                                            source.log.term, after_index));
   entries = std::move(batch.entries);
   if (batch.damaged_index != 0) {
-    CO_ASSIGN_OR_RETURN(LogEntry entry, co_await fetch_intact_entry(context, source, votes, term,
-                                                                    batch.damaged_index));
+    CO_ASSIGN_OR_RETURN(LogEntry entry,
+                        co_await fetch_intact_entry(context, source, votes, batch.damaged_index));
     entries.push_back(std::move(entry));
   }
   if (context.options.prefetch_entries) co_await context.options.prefetch_entries(entries);
@@ -113,11 +73,23 @@ Result<LogEntry> lock_outbox(LogTable& table, Term term) {
   return last;
 }
 
-Result<> replace_suffix(LogTable& table, Term term, const wire::LogPrefix& prefix,
+// The same for a follower of `term`. Term 0 also stops a writer whose database has gone back in
+// time, from which the replay would otherwise hide that.
+Result<LogEntry> lock_follower_outbox(LogTable& table, Term term) {
+  ASSIGN_OR_RETURN(const Term stored_term, table.get_term());
+  ASSIGN_OR_RETURN(LogEntry last, table.find_last_entry(kMaxIndex));
+  if (std::max(stored_term, last.term) > term) return make_superseded_error(term);
+  if (stored_term != 0) RETURN_IF_ERROR(table.set_term(0));
+  return last;
+}
+
+using OutboxLock = std::function<Result<LogEntry>(LogTable&)>;
+
+Result<> replace_suffix(LogTable& table, const OutboxLock& lock, const wire::LogPrefix& prefix,
                         const std::vector<LogEntry>& entries, bool may_be_confirmed) {
-  ASSIGN_OR_RETURN(LogEntry last, lock_outbox(table, term));
+  ASSIGN_OR_RETURN(LogEntry last, lock(table));
   ASSIGN_OR_RETURN(const bool is_continuation, has_prefix(table, prefix));
-  if (!is_continuation) return make_superseded_error(term);
+  if (!is_continuation) return make_superseded_error(entries.back().term);
   if (last.index > prefix.index()) {
     if (may_be_confirmed) RETURN_IF_ERROR(table.set_incomplete(true));
     RETURN_IF_ERROR(table.truncate_after(prefix.index()));
@@ -135,21 +107,20 @@ Result<> replace_suffix(LogTable& table, Term term, const wire::LogPrefix& prefi
 }
 
 Task<Result<>> replay_log(WriterContext& context, const LogCopy& source,
-                          const std::vector<Vote>& votes, Term term) {
-  CO_ASSIGN_OR_RETURN(const LogSummary summary, co_await context.summarize_outbox());
+                          const std::vector<Vote>& votes, OutboxLock lock,
+                          spdlog::level::level_enum log_level) {
+  LogCopy outbox;
+  CO_ASSIGN_OR_RETURN(outbox.log, co_await context.summarize_outbox());
   // The replicas that a force has dropped may have confirmed what the replay undoes.
   const bool may_be_confirmed =
-      summary.last.term > 0 && summary.control.drop_term < source.log.control.drop_term;
-  LogCopy outbox;
-  const auto lock = [term](LogTable& table) { return lock_outbox(table, term); };
-  CO_ASSIGN_OR_RETURN(outbox.log.last,
-                      co_await query_store(context.outbox, LogAccess::kWrite, lock));
+      outbox.log.last.term > 0 && outbox.log.control.drop_term < source.log.control.drop_term;
   CO_ASSIGN_OR_RETURN(const Index common_index, co_await compare_copies(context, outbox, source));
-  spdlog::warn(
-      "the database lacks log entries {} to {}: undoing {} unconfirmed entries, and "
-      "replaying from {}",
-      common_index + 1, source.log.last.index, outbox.log.last.index - common_index,
-      source.holder->address.to_text());
+  if (common_index == source.log.last.index) co_return {};
+  spdlog::log(log_level,
+              "the database lacks log entries {} to {}: undoing {} unconfirmed entries, and "
+              "replaying from {}",
+              common_index + 1, source.log.last.index, outbox.log.last.index - common_index,
+              source.holder->address.to_text());
   if (common_index < outbox.log.last.index) record_coverage<"ledger_log.undo">();
   CO_ASSIGN_OR_RETURN(wire::LogPrefix prefix, co_await fetch_prefix(context, source, common_index));
   // Each iteration replays one batch while it fetches the next.
@@ -158,13 +129,13 @@ Task<Result<>> replay_log(WriterContext& context, const LogCopy& source,
     if (!fetched.empty()) {
       wire::LogPrefix previous = std::exchange(prefix, make_prefix(fetched.back()));
       stages.push_back(context.outbox.run_transaction(
-          LogAccess::kWrite, [term, may_be_confirmed, previous = std::move(previous),
+          LogAccess::kWrite, [lock, may_be_confirmed, previous = std::move(previous),
                               entries = std::exchange(fetched, {})](LogTable& table) {
-            return replace_suffix(table, term, previous, entries, may_be_confirmed);
+            return replace_suffix(table, lock, previous, entries, may_be_confirmed);
           }));
     }
     if (prefix.index() < source.log.last.index)
-      stages.push_back(fetch_entries(context, source, votes, term, prefix.index(), fetched));
+      stages.push_back(fetch_entries(context, source, votes, prefix.index(), fetched));
     for (const Result<>& result : co_await gather(context.loop, std::move(stages)))
       CO_RETURN_IF_ERROR(result);
   }
@@ -195,14 +166,6 @@ Result<Vote> Vote::from_response(const EntryCodec& codec, Replica replica,
   return vote;
 }
 
-Task<Result<Index>> compare_copies(WriterContext& context, const LogCopy& first,
-                                   const LogCopy& second) {
-  return find_common_index(
-      context.loop, [&](Index index) { return fetch_prefix(context, first, index); },
-      [&](Index index) { return fetch_prefix(context, second, index); },
-      std::min(first.log.last.index, second.log.last.index));
-}
-
 std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogSummary& outbox,
                                         const std::vector<Vote>& votes) {
   std::vector<LogCopy> copies = {{outbox, std::nullopt}};
@@ -218,23 +181,35 @@ std::vector<LogCopy> list_newest_copies(const WriterContext& context, const LogS
   return copies;
 }
 
-Task<Result<ChosenCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
-                                     const std::vector<Vote>& votes) {
-  ChosenCopy best;
-  Objections min_objections{.retained_count = SIZE_MAX};
-  for (const LogCopy& copy : list_newest_copies(context, outbox, votes)) {
-    CO_ASSIGN_OR_RETURN(const Objections objections,
-                        co_await count_objections(context, copy, votes));
-    if (objections.total_count == 0) co_return ChosenCopy{copy};
-    if (objections < min_objections) best = {copy, false};
-    min_objections = std::min(min_objections, objections);
-  }
-  co_return best;
+// A writer sends only one history, so the longest replica has all that is committed. A database
+// that has gone back in time can have a second one, which was never sent.
+Task<Result<LogCopy>> choose_copy(WriterContext& context, const LogSummary& outbox,
+                                  const std::vector<Vote>& votes) {
+  const std::vector<LogCopy> copies = list_newest_copies(context, outbox, votes);
+  if (copies.size() == 1 || copies[0].holder) co_return copies[0];
+  CO_ASSIGN_OR_RETURN(const Index index, co_await compare_copies(context, copies[0], copies[1]));
+  if (index == copies[1].log.last.index) co_return copies[0];
+  record_coverage<"ledger_log.two_histories_in_one_term">();
+  co_return copies[1];
+}
+
+Task<Result<>> follow_log(WriterContext& context, std::vector<Vote> votes) {
+  CO_ASSIGN_OR_RETURN(const LogSummary outbox, co_await context.summarize_outbox());
+  const LogCopy source = list_newest_copies(context, outbox, votes).front();
+  if (!source.holder) co_return {};
+  const OutboxLock lock = [term = source.log.last.term](LogTable& table) {
+    return lock_follower_outbox(table, term);
+  };
+  co_return co_await replay_log(context, source, votes, lock, spdlog::level::debug);
 }
 
 Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, std::vector<Vote> votes,
                                     Term term, Control control) {
-  if (source.holder) CO_RETURN_IF_ERROR(co_await replay_log(context, source, votes, term));
+  if (source.holder) {
+    const OutboxLock lock = [term](LogTable& table) { return lock_outbox(table, term); };
+    CO_RETURN_IF_ERROR(co_await query_store(context.outbox, LogAccess::kWrite, lock));
+    CO_RETURN_IF_ERROR(co_await replay_log(context, source, votes, lock, spdlog::level::warn));
+  }
   control.nonce = context.random();
   // Times never fall, except here, once both this clock and the replicas' are behind the last one.
   const int64_t unix_time_s =
@@ -243,7 +218,7 @@ Task<Result<LogSummary>> start_term(WriterContext& context, LogCopy source, std:
                         context.client.get_median_unix_seconds(control.replicas)));
   const auto append = [term, control, expected = source.log.last, codec = context.codec,
                        unix_time_s](LogTable& table) -> Result<LogSummary> {
-    // Other processes on the database may have added entries since the election.
+    // The previous writer of this database may have added entries since the election.
     ASSIGN_OR_RETURN(const LogEntry last, lock_outbox(table, term));
     ASSIGN_OR_RETURN(const bool has_source, has_prefix(table, make_prefix(expected)));
     if (!has_source || last.term != expected.term) return make_superseded_error(term);

@@ -45,7 +45,7 @@ Result<bool> merge_entries(LogTable& table, const AppendBatch& batch) {
   if (missing.empty()) return true;
   if (last.index == 0) RETURN_IF_ERROR(table.set_incomplete(true));
   if (!missing.front().can_follow(last)) {
-    // Only a database that has gone back in time writes a second history in one term.
+    // A term has only one history.
     if (last.term == batch.term) return false;
     ASSIGN_OR_RETURN(const LogEntry common, table.find_last_entry(common_index));
     if (!missing.front().can_follow(common)) return false;

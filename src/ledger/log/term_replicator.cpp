@@ -23,7 +23,7 @@ TermReplicator::TermReplicator(WriterContext& context, const LogSummary& outbox)
     : context_(context),
       term_(outbox.term),
       control_(outbox.control),
-      tracker_(control_, outbox.last.index),
+      tracker_(control_),
       cache_{outbox.last},
       cached_size_(outbox.last.get_encoded_size()),
       load_requested_(context.loop),
@@ -68,7 +68,7 @@ const LogEntry* TermReplicator::find_cached_entry(Index index) const {
 }
 
 Task<> TermReplicator::follow_outbox() {
-  // The process that has won the term needs a round trip to admit its voters.
+  // Restarted replicas may answer before the voters do.
   const TimePoint first_check_time = context_.loop.get_time() + kHeartbeatInterval;
   while (!is_stopped_) {
     co_await wait_until(context_.loop, load_requested_, kHeartbeatInterval,
@@ -172,9 +172,6 @@ Task<> TermReplicator::repair_replica(Replica replica, Index index) {
 Task<Result<>> TermReplicator::append_marker(PublicKey key) {
   const uint64_t incarnation = tracker_.get_incarnation(key);
   Control control = control_;
-  // A marker depends only on the incarnation and on the preceding entry. Two copies of the database
-  // in one term then write the same one, and a restart alone starts no second history.
-  control.nonce = incarnation;
   control.is_forced = false;
   const auto append = [control, codec = context_.codec](LogTable& table) -> Result<LogEntry> {
     ASSIGN_OR_RETURN(const LogEntry last, table.find_last_entry(kMaxIndex));
@@ -274,7 +271,9 @@ Task<Result<wire::LogPrefix>> TermReplicator::find_common_prefix(Replica replica
   *request.mutable_prefix() = make_prefix(LogEntry());
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_append(replica, std::move(request)));
   const wire::LogReplicaState& state = response.state();
-  CO_RETURN_IF_ERROR(co_await detect_rollback(state));
+  // As after the rollback of a virtual machine together with its memory.
+  if (state.last_term() == term_ && state.last_index() > cache_.back().index)
+    co_return stop("a replica has entries that this process has not sent");
   Index index = std::min(state.last_index(), cache_.back().index);
   if (state.last_term() != term_) {
     CO_ASSIGN_OR_RETURN(
@@ -338,15 +337,11 @@ Task<> TermReplicator::run_request(Pipeline& pipeline, Task<Result<>> request, s
 
 Task<Result<>> TermReplicator::send_entries(Replica replica, wire::AppendLogRequest request,
                                             Index end_index, uint64_t round) {
-  const bool is_heartbeat = request.entries().empty();
   CO_ASSIGN_OR_RETURN(const auto response, co_await call_append(replica, std::move(request)));
   if (!response.is_accepted())
     co_return make_error(ErrorCode::kUnavailable, "the replica has refused entry {}", end_index);
   if (replica == learner_) learner_index_ = end_index;
   tracker_.record_match(replica.key, end_index);
-  context_.progress.notify_all();
-  if (!is_heartbeat && round <= tracker_.get_confirmed_round()) co_return {};
-  CO_RETURN_IF_ERROR(co_await detect_rollback(response.state()));
   if (response.state().is_admitted()) tracker_.record_round(replica.key, round);
   context_.progress.notify_all();
   co_return {};
@@ -373,19 +368,6 @@ Task<Result<wire::AppendLogResponse>> TermReplicator::call_append(Replica replic
   if (response->damaged_index() != 0 && repairs_.get_task_count() < kMaxReplicaCount)
     repairs_.spawn(repair_replica(replica, response->damaged_index()));
   co_return response;
-}
-
-Task<Result<>> TermReplicator::detect_rollback(wire::LogReplicaState state) {
-  if (state.last_term() != term_) co_return {};
-  const LogPosition position{state.last_index(), term_,
-                             Digest::from_bytes(state.last_hash()).value_or(Digest())};
-  const LogEntry* cached = find_cached_entry(position.index);
-  if (cached != nullptr && cached->get_position() == position) co_return {};
-  const auto read = [position](LogTable& table) { return read_prefix(table, position.index); };
-  CO_ASSIGN_OR_RETURN(const auto prefix, co_await query_outbox(LogAccess::kRead, read));
-  const bool has_expired = prefix.hash().empty() && !prefix.anchor_hash().empty();
-  if (has_expired || prefix.hash() == position.hash.get_view()) co_return {};
-  co_return stop("the database has lost entries that a replica has");
 }
 
 std::unexpected<Error> TermReplicator::stop(std::string_view reason) {

@@ -8,8 +8,9 @@
 
 namespace larkspur::ledger_log {
 
-// Sends the outbox to the replicas during one term, with one pipeline for each. It stops once a
-// replica or the outbox shows that the term has ended, or that the outbox has gone back in time.
+// Sends the outbox to the replicas during a term that this process has won, with one pipeline for
+// each. It stops once a replica or the outbox shows that the term has ended. Each read of the
+// outbox checks that it still has all entries that were sent, so the replicas get only one history.
 class TermReplicator {
  public:
   TermReplicator(WriterContext& context, const LogSummary& outbox);
@@ -21,11 +22,11 @@ class TermReplicator {
   // Also sends the log to `learner`, which is not in the set, until the next call.
   void set_learner(const std::optional<Replica>& learner);
   bool has_learner_caught_up() const;
+  std::unexpected<Error> stop(std::string_view reason);
 
   bool is_stopped() const { return is_stopped_; }
   Term get_term() const { return term_; }
-  Term get_forced_term() const { return control_.drop_term; }
-  const ReplicaSet& get_replicas() const { return control_.replicas; }
+  const Control& get_control() const { return control_; }
   const CommitTracker& get_tracker() const { return tracker_; }
   // Returns null unless the entry is among the latest ones. The last committed one always is.
   const LogEntry* find_cached_entry(Index index) const;
@@ -70,9 +71,6 @@ class TermReplicator {
                               uint64_t round);
   Task<Result<wire::AppendLogResponse>> call_append(Replica replica,
                                                     wire::AppendLogRequest request);
-  // Stops if the replica has an entry of this term that the outbox lacks.
-  Task<Result<>> detect_rollback(wire::LogReplicaState state);
-  std::unexpected<Error> stop(std::string_view reason);
 
   WriterContext& context_;
   const Term term_;

@@ -97,14 +97,18 @@ TEST_F(AlertTest, StormGivesOneAlertPerNodeAcrossRestartsAndARestore) {
   EXPECT_EQ(attempted_ids.size(), kStormNodeCount);
 }
 
-TEST_F(AlertTest, ProcessesOnOneDatabaseShareTheAlerts) {
+TEST_F(AlertTest, StandbyOnTheDatabaseRepeatsNoAlert) {
   sim::Process process(world, world.add_host(), world.get_ledger_key_pair().public_key);
+  ledger_options.is_standby = true;
   const Ledger second(process.context, world.get_ledger_key_pair(), database, ledger_options);
   world.run_for(10s);
   add_modelled_nodes(100);
   exceed_min_absence();
   world.run_for(3min);
   expect_one_alert_each(100);
+  stop_ledger();
+  world.run_for(1h);
+  EXPECT_EQ(attempted_ids.size(), 100);
 }
 
 TEST_F(AlertTest, CrashLosesNoAlertAndRepeatsOnlyTheRunningOnes) {

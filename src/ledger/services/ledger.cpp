@@ -110,6 +110,7 @@ struct Ledger::Components final : RequestHandler {
              .list_fallback_hosts = [&config =
                                          network.network] { return config.bootstrap_endpoints; },
              .update_hosts = std::bind_front(&Components::exchange_network_file, this),
+             .is_standby = options.is_standby,
              .trusts_single_replica =
                  network.network.parameters.failure_domain == FailureDomain::kNode,
              .locate_node = std::bind_front(&Components::locate_node, this),

@@ -42,6 +42,7 @@ struct LedgerOptions {
   std::function<void(std::string)> write_peer_cache{};  // Runs on a blocking thread.
   // Replaces the bootstrap nodes in list_seed_hosts. Those are still asked for an existing log.
   std::vector<HostPort> initial_replicas{};
+  bool is_standby = false;  // As in ledger_log::WriterOptions.
   // If set, it carries the calls to nodes other than those of the log, so that the handshakes of a
   // census do not delay payments.
   std::shared_ptr<Transport> background_transport{};
@@ -53,9 +54,10 @@ struct LedgerOptions {
 std::vector<HostPort> list_seed_hosts(const NetworkConfig& network,
                                       const std::vector<HostPort>& initial_replicas);
 
-// One ledger process. All durable state is in `database`, which several instances may share and
-// which a restarted instance is given again. It serves the requests of `context.transport`, whose
-// key is `key_pair`, and runs audits and epochs, from construction to destruction.
+// One ledger process. All durable state is in `database`, which a restarted instance is given
+// again. Of several instances, on one database or on copies, only one writes at a time. It serves
+// the requests of `context.transport`, whose key is `key_pair`, and runs audits and epochs, from
+// construction to destruction.
 class Ledger {
  public:
   Ledger(NetworkContext context, const KeyPair& key_pair, std::shared_ptr<Database> database,

@@ -12,6 +12,8 @@ INSTANTIATE_TEST_SUITE_P(NeedlessRestore, ModelTest, testing::Values(366, 698));
 INSTANTIATE_TEST_SUITE_P(RefilledReplicas, ModelTest, testing::Values(8053));
 // Two copies of the database in one term add a marker for the same restarted replica.
 INSTANTIATE_TEST_SUITE_P(ConcurrentMarkers, ModelTest, testing::Values(4730));
+// A process that has started during a partition ends the writer's term 20 s after it.
+INSTANTIATE_TEST_SUITE_P(LatePreemption, ModelTest, testing::Values(3901));
 
 }  // namespace
 }  // namespace larkspur::ledger

@@ -118,20 +118,26 @@ TEST_F(PaymentTest, AnotherWalletGetsSameProofWithoutQuotesOrFunds) {
   EXPECT_EQ(count_charged(second), 0);
 }
 
-TEST_F(PaymentTest, TwoPayersRacingOnTwoProcessesPayOnce) {
+TEST_F(PaymentTest, TwoPayersRacingDuringTakeoverPayOnce) {
   sim::Host& second_host = world.add_host();
   sim::Process second_process(world, second_host, world.get_ledger_key_pair().public_key);
-  const Ledger second_ledger(second_process.context, world.get_ledger_key_pair(), database);
   const PublicKey rival = create_payer(kBalance);
   sim::Process payer_process(world, caller_host, payer, std::nullopt);
   sim::Process rival_process(world, caller_host, rival, std::nullopt);
 
   const auto request = make_batch(50);
+  const Ledger second_ledger(second_process.context, world.get_ledger_key_pair(), database);
   std::vector<Task<Result<Reply<wire::PayResponse>>>> calls;
   calls.push_back(call_rpc(payer_process.transport, {sim::get_endpoint(ledger_host), {}}, request));
   calls.push_back(call_rpc(rival_process.transport, {sim::get_endpoint(second_host), {}}, request));
   const auto replies = world.run_task(gather(caller_host.loop, std::move(calls)));
-  EXPECT_EQ(count_charged(replies[0].value().body) + count_charged(replies[1].value().body), 50);
+  // The first process refuses, or has confirmed its payment before the takeover.
+  EXPECT_LE(
+      (replies[0] ? count_charged(replies[0]->body) : 0) + count_charged(replies[1].value().body),
+      50);
+  EXPECT_THAT(call(payer, request), fails_with(ErrorCode::kUnavailable));
+  start_ledger();
+  EXPECT_THAT(call(payer, request), succeeds());
   EXPECT_EQ(get_balance(payer) + get_balance(rival), 2 * kBalance - 50 * 300);
 }
 

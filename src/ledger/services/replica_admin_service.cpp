@@ -1,16 +1,19 @@
 #include "ledger/services/replica_admin_service.hpp"
 
+#include "common/core/async.hpp"
+
 namespace larkspur::ledger {
 namespace {
 
 using ledger_log::WriterState;
 
 constexpr Duration kRecoveryTimeout = 4s;
+constexpr Duration kProbeTimeout = 2s;
 // A repeated request resumes the copy of the log.
 constexpr Duration kChangeTimeout = 1h;
 
-std::string get_state_name(WriterState state) {
-  switch (state) {
+std::string get_state_name(const ledger_log::WriterStatus& status) {
+  switch (status.state) {
     case WriterState::kNoReplicaSet:
       return "no_replica_set";
     case WriterState::kRecovering:
@@ -18,7 +21,7 @@ std::string get_state_name(WriterState state) {
     case WriterState::kNoQuorum:
       return "no_quorum";
     case WriterState::kFenced:
-      return "fenced";
+      return status.is_standby ? "standby" : "fenced";
     case WriterState::kWriting:
       return "writing";
   }
@@ -76,7 +79,7 @@ Result<> check_member_address(const ledger_log::WriterStatus& log, const PublicK
 wire::LogStatus get_log_status(const ledger_log::LogWriter& writer) {
   const ledger_log::WriterStatus source = writer.get_status();
   wire::LogStatus status;
-  status.set_state(get_state_name(source.state));
+  status.set_state(get_state_name(source));
   status.set_term(source.term);
   status.set_commit_index(source.commit_index);
   for (const ledger_log::ReplicaStatus& replica : source.replicas) {
@@ -88,6 +91,8 @@ wire::LogStatus get_log_status(const ledger_log::LogWriter& writer) {
     item.set_last_index(replica.last_index);
     item.set_error(replica.error);
   }
+  for (const HostPort& host : source.spare_hosts)
+    status.add_spare_hosts()->set_address(host.to_text());
   return status;
 }
 
@@ -103,7 +108,7 @@ Task<Result<wire::ListReplicasResponse>> ReplicaAdminService::list_replicas(
   std::ignore = co_await writer_.wait_for_recovery(kRecoveryTimeout);
   co_await writer_.refresh_status();
   wire::ListReplicasResponse response;
-  *response.mutable_log() = get_log_status(writer_);
+  *response.mutable_log() = co_await describe_hosts();
   co_return response;
 }
 
@@ -111,8 +116,24 @@ Task<Result<wire::ChangeReplicasResponse>> ReplicaAdminService::change_replicas(
     const wire::ChangeReplicasRequest& request, IncomingRequest& /*incoming*/) {
   CO_RETURN_IF_ERROR(co_await apply_change(request));
   wire::ChangeReplicasResponse response;
-  *response.mutable_log() = get_log_status(writer_);
+  *response.mutable_log() = co_await describe_hosts();
   co_return response;
+}
+
+Task<wire::LogStatus> ReplicaAdminService::describe_hosts() {
+  wire::LogStatus status = get_log_status(writer_);
+  std::vector<Task<Result<ledger_log::Replica>>> probes;
+  for (const HostPort& host : writer_.get_status().spare_hosts)
+    probes.push_back(
+        run_with_timeout(context_.loop, kProbeTimeout, writer_.identify_replica(host)));
+  int index = 0;
+  for (const auto& answer : co_await gather(context_.loop, std::move(probes))) {
+    wire::ReplicaSummary& item = *status.mutable_spare_hosts(index++);
+    item.set_is_reachable(answer.has_value());
+    item.set_key(answer ? answer->key.to_bytes() : "");
+    item.set_error(answer ? "" : answer.error().message);
+  }
+  co_return status;
 }
 
 Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasRequest& request) {
@@ -140,6 +161,12 @@ Task<Result<>> ReplicaAdminService::apply_change(const wire::ChangeReplicasReque
     if (members.size() == 1)
       co_return co_await writer_.remove_replica(members.front().replica.key, kChangeTimeout);
     if (members.empty()) {
+      const wire::LogStatus hosts = co_await describe_hosts();
+      for (const wire::ReplicaSummary& host : hosts.spare_hosts()) {
+        if (name != host.address() && name != encode_hex(host.key())) continue;
+        CO_ASSIGN_OR_RETURN(HostPort address, HostPort::from_text(host.address()));
+        co_return co_await writer_.remove_spare_host(std::move(address), kChangeTimeout);
+      }
       const ledger_log::Term term = writer_.get_status().term;
       CO_ASSIGN_OR_RETURN(
           const PublicKey key,

@@ -15,6 +15,8 @@ class ReplicaAdminService {
                                                          IncomingRequest& incoming);
   Task<Result<wire::ChangeReplicasResponse>> change_replicas(
       const wire::ChangeReplicasRequest& request, IncomingRequest& incoming);
+  // Returns get_log_status after a call to each spare host.
+  Task<wire::LogStatus> describe_hosts();
   Task<Result<>> apply_change(const wire::ChangeReplicasRequest& request);
   Task<Result<ledger_log::Replica>> identify_replica(std::string address);
 

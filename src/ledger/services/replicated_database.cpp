@@ -15,6 +15,7 @@ using ledger_log::EntryKind;
 constexpr Duration kLogTimeout = 4s;
 // For replicas that were unreachable at the last attempt.
 constexpr Duration kReconnectTimeout = 1s;
+constexpr Duration kProbeInterval = 2s;
 
 struct WriteOutcome {
   ledger_log::LogPosition position;
@@ -38,7 +39,7 @@ Result<RecoveryState> get_recovery_state(sql::Connection& connection) {
 struct ReplicatedDatabase::SharedState {
   // The writes that share the running transaction of the queue.
   struct Group {
-    bool is_writable = false;
+    std::optional<ledger_log::Term> term{};  // Only its winner may write.
     EntryKind kind = EntryKind::kExpiring;
     std::vector<std::shared_ptr<WriteOutcome>> outcomes{};
   };
@@ -57,7 +58,7 @@ struct ReplicatedDatabase::SharedState {
   Result<> run_group(sql::Connection& connection, const sql::TransactionBody& run_jobs) {
     ASSIGN_OR_RETURN(Outbox outbox, open_outbox(connection));
     group = {};
-    ASSIGN_OR_RETURN(group.is_writable, outbox.begin_write());
+    ASSIGN_OR_RETURN(group.term, outbox.begin_write());
     RETURN_IF_ERROR(run_jobs(connection));
     if (group.outcomes.empty()) return {};
     ASSIGN_OR_RETURN(const bool has_new_entry, outbox.log_changes(group.kind));
@@ -80,7 +81,9 @@ ReplicatedDatabase::ReplicatedDatabase(NetworkContext context, const KeySeed& se
     : loop_(context.loop),
       state_(std::make_shared<SharedState>(std::move(database), secret)),
       queue_(loop_, state_->database, std::bind_front(&SharedState::run_group, state_)),
-      writer_(context, context.transport, secret, *this, add_prefetch(std::move(options))) {}
+      writer_(context, context.transport, secret, *this, add_prefetch(std::move(options))) {
+  probes_.spawn(probe_database(context.network));
+}
 
 Task<Result<ledger_log::Term>> ReplicatedDatabase::wait_until_recovered() {
   CO_RETURN_IF_ERROR(co_await wait_for_writer());
@@ -97,9 +100,23 @@ Task<Result<ledger_log::Term>> ReplicatedDatabase::wait_until_recovered() {
 uint64_t ReplicatedDatabase::get_generation() const { return state_->database->get_generation(); }
 
 Task<> ReplicatedDatabase::finish_recovery() {
-  recovery_result_ =
-      co_await run_on_outbox(sql::Access::kWrite, sql::kScanTimeout, &Outbox::finish_recovery);
+  const auto finish = [term = writer_.get_term()](Outbox& outbox) {
+    return outbox.finish_recovery(term);
+  };
+  recovery_result_ = co_await run_on_outbox(sql::Access::kWrite, sql::kScanTimeout, finish);
   recovery_ended_.notify_all();
+}
+
+Task<> ReplicatedDatabase::probe_database(const NetworkConfig& network) {
+  while (true) {
+    co_await sleep_for(loop_, kProbeInterval);
+    // A recovery holds the write lock outside the queue.
+    if (network.ledger_endpoints.size() < 2 || !has_quorum() || recovery_.get_task_count() > 0)
+      continue;
+    const Result<> result = co_await queue_.write([](sql::Connection&) { return Result<>(); });
+    if (!result && result.error().code != ErrorCode::kBusy && recovery_.get_task_count() == 0)
+      writer_.end_term(result.error().message);
+  }
 }
 
 ledger_log::WriterOptions ReplicatedDatabase::add_prefetch(ledger_log::WriterOptions options) {
@@ -139,17 +156,19 @@ Task<Result<>> ReplicatedDatabase::wait_for_quorum() {
 Task<Result<>> ReplicatedDatabase::wait_for_writer() {
   CO_RETURN_IF_ERROR(co_await writer_.wait_for_recovery(kLogTimeout));
   if (!has_replica_set()) co_return {};
-  co_return co_await writer_.wait_until_writable(kReconnectTimeout);
+  // A follower refuses at once, so that the caller turns to the writer.
+  const bool is_follower = writer_.get_state() == ledger_log::WriterState::kFenced;
+  co_return co_await writer_.wait_until_writable(is_follower ? 0s : kReconnectTimeout);
 }
 
 Task<Result<>> ReplicatedDatabase::run_write(EntryKind kind, sql::TransactionBody body) {
   CO_RETURN_IF_ERROR(co_await wait_for_writer());
   state_->unix_time_s = to_unix_seconds(loop_.get_unix_time());
   const auto outcome = std::make_shared<WriteOutcome>();
-  auto run_job = [state = state_, kind, outcome,
+  auto run_job = [state = state_, kind, outcome, term = writer_.get_term(),
                   body = std::move(body)](sql::Connection& connection) -> Result<> {
-    if (!state->group.is_writable)
-      return make_error(ErrorCode::kUnavailable, "the ledger is replaying its log");
+    if (state->group.term != term)
+      return make_error(ErrorCode::kUnavailable, "the ledger's log has left term {}", term);
     RETURN_IF_ERROR(body(connection));
     if (kind == EntryKind::kPermanent) state->group.kind = kind;
     state->group.outcomes.push_back(outcome);

@@ -56,6 +56,8 @@ class ReplicatedDatabase final : private ledger_log::LogStore {
   Task<Result<>> run_write(ledger_log::EntryKind kind, sql::TransactionBody body);
   Task<Result<>> wait_for_writer();
   Task<> finish_recovery();
+  // Ends the term whenever the database accepts no commit, if another process could take over.
+  Task<> probe_database(const NetworkConfig& network);
   Task<> prefetch_entries(std::vector<ledger_log::LogEntry> entries);
   ledger_log::WriterOptions add_prefetch(ledger_log::WriterOptions options);
 
@@ -66,6 +68,7 @@ class ReplicatedDatabase final : private ledger_log::LogStore {
   Result<> recovery_result_;
   Condition recovery_ended_{loop_};
   TaskScope recovery_{loop_};
+  TaskScope probes_{loop_};
 };
 
 }  // namespace larkspur::ledger
